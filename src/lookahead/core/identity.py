@@ -1,0 +1,92 @@
+"""Call identity: the key under which a result is started, saved and picked up.
+
+A key is `DIGEST.WRITE.ROUND.K`:
+
+- DIGEST covers what is asked: an HTTP request, or a function and its arguments.
+- WRITE numbers the last write to anything that the call reads, or is 0.
+- ROUND goes up when the script sleeps between two equal calls, so polls never start together.
+- K counts the earlier calls that share the other three.
+
+A side effect's key is `effect.NUMBER.PLACE`: its number among the run's writes, and the place of the
+exchange in its body. The real thread and the shadow each keep a `Ledger`, and so arrive at the same keys.
+"""
+
+from __future__ import annotations
+
+from collections.abc import Iterable
+from hashlib import blake2b
+
+
+def digest(*parts: bytes) -> str:
+    state = blake2b(digest_size=16)
+    for part in parts:
+        state.update(len(part).to_bytes(8, "big"))
+        state.update(part)
+    return state.hexdigest()
+
+
+def effect_key(number: int, place: int) -> str:
+    return f"effect.{number}.{place}"
+
+
+def fences_of(key: str) -> tuple[str, int, int]:
+    """The digest, write number and round of a key that `Ledger` made."""
+    asked, write, round_, _ = key.split(".")
+    return asked, int(write), int(round_)
+
+
+def _lineage(name: str) -> list[str]:
+    """`a/./b/../c` gives ["", "a", "a/c"]: everything that the resource lies inside, then itself."""
+    steps: list[str] = []
+    for step in name.split("/"):
+        if step == "..":
+            del steps[-1:]
+        elif step not in ("", "."):
+            steps.append(step)
+    return ["/".join(steps[:length]) for length in range(len(steps) + 1)]
+
+
+class Ledger:
+    """The counters of one path through a script."""
+
+    def __init__(self) -> None:
+        self.writes = 0
+        self._written: dict[str, int] = {}  # The last write to exactly this resource.
+        self._written_inside: dict[str, int] = {}  # The last write to it or to anything inside it.
+        self._pauses = 0
+        self._rounds: dict[str, tuple[int, int]] = {}  # For each digest: its round, and the pauses when last asked.
+        self.counts: dict[str, int] = {}  # Occurrences so far, by `DIGEST.WRITE.ROUND`.
+
+    def write(self, resources: Iterable[str]) -> int:
+        """Note a side effect, and return its number."""
+        self.writes += 1
+        for resource in resources:
+            lineage = _lineage(resource)
+            self._written[lineage[-1]] = self.writes
+            self._written_inside.update(dict.fromkeys(lineage, self.writes))
+        return self.writes
+
+    def pause(self) -> None:
+        """Note a sleep."""
+        self._pauses += 1
+
+    def last_write(self, reads: Iterable[str]) -> int:
+        last = 0
+        for resource in reads:
+            lineage = _lineage(resource)
+            last = max(last, self._written_inside.get(lineage[-1], 0), *(self._written.get(n, 0) for n in lineage))
+        return last
+
+    def series(self, asked: str, reads: Iterable[str]) -> str:
+        """Note that a call is reached, and return its key without K."""
+        round_, pauses = self._rounds.get(asked, (0, self._pauses))
+        round_ += pauses != self._pauses
+        self._rounds[asked] = round_, self._pauses
+        return f"{asked}.{self.last_write(reads)}.{round_}"
+
+    def next_key(self, asked: str, reads: Iterable[str]) -> str:
+        """Count one more occurrence of a call that may be prefetched, and return its key."""
+        series = self.series(asked, reads)
+        k = self.counts.get(series, 0)
+        self.counts[series] = k + 1
+        return f"{series}.{k}"

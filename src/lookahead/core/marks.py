@@ -1,0 +1,134 @@
+"""The `tool` mark, and the switch through which marked calls reach whichever runtime is active."""
+
+from __future__ import annotations
+
+TYPE_CHECKING = False  # Under plain Python, importing the mark costs next to nothing.
+if TYPE_CHECKING:
+    from collections.abc import Callable, Iterable
+    from typing import Any, Protocol, TypeVar, overload
+
+    from lookahead.core.messages import Part, Request
+
+    F = TypeVar("F", bound=Callable[..., Any])
+    Resources = str | Iterable[str] | Callable[..., str | Iterable[str]] | None
+
+    class Exchange(Protocol):
+        """One HTTP response, as it arrives. The first part has a head or a failure."""
+
+        def __next__(self) -> Part: ...
+        def close(self) -> None: ...
+
+    class Runtime(Protocol):
+        """The real thread has one of these, and a shadow puts its own in its place."""
+
+        def call(self, tool: Tool, args: tuple[Any, ...], kwargs: dict[str, Any]) -> Any:
+            """Run a marked function."""
+
+        def exchange(self, request: Request, direct: Callable[[], Exchange]) -> Exchange:
+            """Answer an HTTP request. `direct` sends it through the script's own transport."""
+
+        def call_id(self) -> str | None: ...
+
+
+ANYTHING = ("",)
+"""The resource that every other lies inside."""
+
+runtime: Runtime | None = None
+
+
+class Tool:
+    """A marked function. Its wrapper carries this as `__lookahead_tool__`."""
+
+    __slots__ = ("function", "name", "prefetch", "quota", "reads", "writes")
+
+    def __init__(
+        self, function: Callable[..., Any], prefetch: bool, quota: str | None, reads: Resources, writes: Resources
+    ) -> None:
+        self.function, self.prefetch, self.quota, self.reads, self.writes = function, prefetch, quota, reads, writes
+        self.name: str = getattr(function, "__qualname__", type(function).__qualname__)
+
+    def resources(self, args: tuple[Any, ...], kwargs: dict[str, Any]) -> tuple[str, ...]:
+        """What this call reads if it may be prefetched, else what it writes."""
+        mark = self.reads if self.prefetch else self.writes
+        if mark is None:
+            return () if self.prefetch else ANYTHING
+        return _names(mark(*args, **kwargs) if callable(mark) else mark)
+
+
+def _names(names: str | Iterable[str]) -> tuple[str, ...]:
+    return (names,) if isinstance(names, str) else tuple(map(str, names))
+
+
+def _wrap(marked: Tool) -> Callable[..., Any]:
+    import functools
+
+    @functools.wraps(marked.function)
+    def wrapper(*args: Any, **kwargs: Any) -> Any:
+        try:
+            return runtime.call(marked, args, kwargs) if runtime else marked.function(*args, **kwargs)
+        except BaseException as error:
+            error.__traceback__ = without_runtime_frames(error.__traceback__)
+            raise
+
+    wrapper.__lookahead_tool__ = marked  # type: ignore[attr-defined]
+    return wrapper
+
+
+def without_runtime_frames(traceback: Any) -> Any:
+    """The traceback that plain Python would have given."""
+    kept = []
+    while traceback:
+        if not traceback.tb_frame.f_globals.get("__name__", "").startswith("lookahead."):
+            kept.append(traceback)
+        traceback = traceback.tb_next
+    for entry in reversed(kept):
+        entry.tb_next, traceback = traceback, entry
+    return traceback
+
+
+if TYPE_CHECKING:
+
+    @overload
+    def tool(function: F, /) -> F: ...
+    @overload
+    def tool(
+        *, prefetch: bool = False, quota: str | None = None, reads: Resources = None, writes: Resources = None
+    ) -> Callable[[F], F]: ...
+
+
+def tool(
+    function: Any = None,
+    /,
+    *,
+    prefetch: bool = False,
+    quota: str | None = None,
+    reads: Resources = None,
+    writes: Resources = None,
+) -> Any:
+    """Mark a function that waits on the outside world. Under plain Python it stays as it is.
+
+    prefetch: the call may start early, and may be made though the script never reaches it.
+    quota: the name of the shared limit that the call counts against.
+    reads: what the call must see after every earlier write: a name, several, or a function of its arguments.
+    writes: what this side effect changes. With no `prefetch` and no `writes`, it may change anything.
+    """
+    if prefetch and writes is not None:
+        raise TypeError("a tool that writes cannot start early: remove prefetch=True or writes=")
+    if not isinstance(quota, str | None):
+        raise TypeError(f'quota takes a name, such as quota="model", not {quota!r}; set its size with --quota NAME=N')
+    reads, writes = (mark if mark is None or callable(mark) else _names(mark) for mark in (reads, writes))
+
+    def mark(function: Any) -> Any:
+        if not callable(function):
+            raise TypeError(f"@tool marks a function, not {function!r}; its options are keywords, as in prefetch=True")
+        return function if runtime is None else _wrap(Tool(function, prefetch, quota, reads, writes))
+
+    return mark if function is None else mark(function)
+
+
+def call_id() -> str | None:
+    """An id for the tool call in progress that stays the same after a resume: use it as an idempotency key.
+
+    None outside a tool, and under plain Python.
+    """
+    return runtime.call_id() if runtime else None

@@ -1,0 +1,221 @@
+"""What a script, its agent and a gateway say to each other about one run.
+
+    script <──> agent <──> gateway
+
+The agent relays the script's messages in order, adds the shadow's plans, and holds each part back
+until the gateway has saved it and the script has asked for it.
+"""
+
+from __future__ import annotations
+
+from typing import Any, NamedTuple
+
+from lookahead.core.wire import record
+
+Headers = tuple[tuple[str, str], ...]
+
+
+@record
+class Request(NamedTuple):
+    """An HTTP request, exactly as the script's library would send it. Never stored."""
+
+    method: str
+    url: str
+    headers: Headers
+    body: bytes
+    connect_timeout: float | None = None
+    read_timeout: float | None = None
+    portable: bool = True  # False if only the script's own transport can send it.
+
+
+@record
+class Head(NamedTuple):
+    status: int
+    reason: str
+    headers: Headers
+    version: str = "HTTP/1.1"
+
+
+@record
+class Failure(NamedTuple):
+    """A transport error, which each HTTP library raises in its own form."""
+
+    kind: str  # connect, connect_timeout, read_timeout, tls, disconnected, too_large
+    message: str
+
+
+@record
+class Part(NamedTuple):
+    """A piece of a call's result. Parts are numbered from 0, and each is saved once.
+
+    Part 0 of an HTTP exchange has a head or a failure, and `data` is the body as it was on the wire, not
+    decompressed. The result of a whole function has neither, and its `data` is opaque to the gateway.
+    """
+
+    key: str
+    number: int
+    data: bytes
+    last: bool
+    head: Head | None = None
+    failure: Failure | None = None
+
+
+@record
+class Call(NamedTuple):
+    """What reports say about a call, and what it counts against."""
+
+    tool: str
+    quota: str | None
+    line: str  # FILE:LINE in the script
+
+
+# From the script.
+
+
+@record
+class Need(NamedTuple):
+    """The real thread has reached this call: get its result, or start it.
+
+    Saved parts are sent if there are any. Otherwise the gateway sends `request`, or, if there is none, answers
+    `Granted` and awaits the script's `Put`. A side effect starts only once its intent, and every `Trail` and
+    `Put` before it, is saved.
+    """
+
+    key: str
+    call: Call
+    request: Request | None
+    effect: bool = False
+
+
+@record
+class Put(NamedTuple):
+    """A part that was produced in the script's process. The last one frees the slot. Answered by `Kept`."""
+
+    part: Part
+
+
+@record
+class Leave(NamedTuple):
+    """The script hung up on a call before its last part."""
+
+    key: str
+
+
+@record
+class Trail(NamedTuple):
+    """The next entries of the run's ordered record. They are opaque to the gateway. Answered by `TrailKept`."""
+
+    first: int
+    entries: tuple[bytes, ...]
+
+
+@record
+class Park(NamedTuple):
+    """The run cannot go on safely. Sent by the script or the gateway; the script then exits with 75."""
+
+    reason: str
+    line: str
+    key: str | None = None  # The side effect whose outcome is unknown, if that is the reason.
+
+
+@record
+class Wrote(NamedTuple):
+    """For the agent alone: write `number` of the ledger has ended. For a marked side effect, also its value."""
+
+    number: int
+    tool: str = ""
+    nth: int = 0  # Earlier calls of this tool.
+    value: bytes | None = None  # Pickled; None if it raised, is large or does not pickle.
+
+
+# From the agent.
+
+
+@record
+class Guess(NamedTuple):
+    """A call that the shadow expects. With no request, the gateway answers `Granted` and the agent runs it."""
+
+    key: str
+    call: Call
+    request: Request | None
+    odds: float
+
+
+@record
+class Plan(NamedTuple):
+    """Changes to the set of calls wanted early. Keys that are needed or finished are left alone."""
+
+    add: tuple[Guess, ...]  # In program order.
+    odds: dict[str, float]
+    drop: tuple[str, ...]
+
+
+@record
+class Output(NamedTuple):
+    """Bytes that the script wrote, at their offset in stream 1 or 2. Cluster runs only."""
+
+    stream: int
+    offset: int
+    data: bytes
+
+
+@record
+class Exit(NamedTuple):
+    """The script has ended. A negative code is a signal."""
+
+    code: int
+    notes: dict[str, Any]  # The agent's account of the lookahead, for the run's report.
+
+
+@record
+class Snapshot(NamedTuple):
+    """To the script: fork a snapshot the next time you wait on a call, and have it connect here."""
+
+    address: str
+
+
+@record
+class Offered(NamedTuple):
+    """To the script: this whole function is being run early, so `Need` it rather than run it."""
+
+    key: str
+
+
+# From the gateway.
+
+
+@record
+class Arrived(NamedTuple):
+    """A part that may not be saved yet. The shadow may use it, and the script may not.
+
+    Each part is sent once to an attempt. A guess's parts are sent when it has ended well or has become needed.
+    """
+
+    part: Part
+
+
+@record
+class Kept(NamedTuple):
+    """Parts of `key` up to and including `number` are saved. The script gets those it asked for as bare `Part`s."""
+
+    key: str
+    number: int
+
+
+@record
+class TrailKept(NamedTuple):
+    length: int
+
+
+@record
+class Granted(NamedTuple):
+    """A slot is held for this call until its last `Put` or a `Leave`, or for a guess until it is dropped."""
+
+    key: str
+
+
+@record
+class Revoked(NamedTuple):
+    """Stop running this granted guess, then say `Leave`."""
+
+    key: str

@@ -1,0 +1,1 @@
+"""Runs scripts: the agent beside each script, and the runner node."""
