@@ -27,6 +27,9 @@ if TYPE_CHECKING:
         def exchange(self, request: Request, direct: Callable[[], Exchange]) -> Exchange:
             """Answer an HTTP request. `direct` sends it through the script's own transport."""
 
+        def sleep(self, seconds: float) -> None:
+            """Stand in for `time.sleep`."""
+
         def call_id(self) -> str | None: ...
 
 

@@ -1,0 +1,1 @@
+"""The sandboxed copy of a script that steps ahead and proposes calls."""
