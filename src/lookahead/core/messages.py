@@ -119,6 +119,15 @@ class Park(NamedTuple):
 
 
 @record
+class Began(NamedTuple):
+    """For the agent alone: the main thread has entered a tool. Those of very quick tools come late, in batches."""
+
+    call: Call
+    effect: bool
+    key: str | None = None  # If it is a closed function.
+
+
+@record
 class Wrote(NamedTuple):
     """For the agent alone: write `number` of the ledger has ended. For a marked side effect, also its value."""
 

@@ -1,0 +1,8 @@
+"""Errors whose message is for the user: it names the cause and the remedy."""
+
+PARKED = 75
+"""The exit code of a run that cannot go on until someone settles it."""
+
+
+class UsageError(Exception):
+    """A command line or a config file is wrong. Commands print the message alone, and exit with 2."""

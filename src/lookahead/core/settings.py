@@ -1,0 +1,46 @@
+"""What one run was asked to do, and where local runs keep their state."""
+
+from __future__ import annotations
+
+import os
+import sys
+from typing import NamedTuple
+
+from lookahead.core.errors import UsageError
+from lookahead.core.wire import record
+
+_ID_CHARACTERS = frozenset("abcdefghijklmnopqrstuvwxyzABCDEFGHIJKLMNOPQRSTUVWXYZ0123456789-_.")
+
+
+@record
+class Settings(NamedTuple):
+    run_id: str
+    sequential: bool = False
+    quotas: dict[str, int] = {}  # noqa: RUF012  # Slots by name. A quota that is not here is unlimited.
+    cancellable: tuple[str, ...] = ()
+    routes: tuple[str, ...] = ()  # The --prefetch patterns.
+    volatile_headers: tuple[str, ...] = ()  # Left out of a request's identity.
+    max_waste: float | None = None  # Most time in unused calls, as a share of the time in needed ones.
+    loopback_is_remote: bool = False  # The gateway is on another machine, so it cannot reach this one's loopback.
+
+
+def state_folder() -> str:
+    """`$LOOKAHEAD_STATE`, else the user's state folder."""
+    if chosen := os.environ.get("LOOKAHEAD_STATE"):
+        return os.path.abspath(chosen)
+    if sys.platform == "linux":  # What platformdirs says, without its import time at the start of every run.
+        return os.path.join(os.environ.get("XDG_STATE_HOME") or os.path.expanduser("~/.local/state"), "lookahead")
+    import platformdirs
+
+    return platformdirs.user_state_dir("lookahead")
+
+
+def run_folder(run_id: str) -> str:
+    """Where a local run keeps its lock and its trail."""
+    if not (0 < len(run_id) <= 1000):
+        raise UsageError("a run id has 1 to 1,000 characters: choose another, or leave out --run-id")
+    if len(run_id) > 100 or run_id[0] == "." or not _ID_CHARACTERS.issuperset(run_id):
+        from lookahead.core.identity import digest
+
+        run_id = "=" + digest(run_id.encode(errors="surrogatepass"))
+    return os.path.join(state_folder(), "runs", run_id)
