@@ -1,0 +1,1 @@
+"""The gateway: it sends calls under their quotas, and saves their results."""

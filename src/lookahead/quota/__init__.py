@@ -1,0 +1,1 @@
+"""Who may call a shared server, and when."""

@@ -1,0 +1,82 @@
+"""What a session asks of a store. A run's record is a set of rows, each written once."""
+
+from __future__ import annotations
+
+from collections.abc import Collection, Sequence
+from enum import IntEnum
+from typing import Any, NamedTuple, Protocol
+
+from lookahead.core.messages import Park
+from lookahead.core.wire import record
+
+
+class Kind(IntEnum):
+    """What a row holds. `store.record` makes and reads them."""
+
+    TRAIL = 1  # number: the index of its first entry.
+    RESULT = 2  # One part of a call that may be prefetched. key: the call's. number: the part's.
+    INTENT = 3  # A side effect is about to start. key: the call's. number: the sender's epoch.
+    OUTPUT = 4  # key: "1" or "2". number: the offset in that stream. data: the bytes as they are.
+    TIMELINE = 5  # key: the epoch. number: counts that epoch's rows.
+    OUTCOME = 6  # One part of a side effect's result, laid out like RESULT.
+    UNSENT = 7  # Takes back the INTENT with this key and number: it never started, and never will.
+
+
+UNFENCED = frozenset({Kind.OUTCOME, Kind.UNSENT})
+"""The epoch does not fence the network, so what became of an intent is accepted at any epoch."""
+
+
+class Row(NamedTuple):
+    """(run, kind, key, number) is unique. Writing a row that exists changes nothing."""
+
+    kind: int
+    key: str
+    number: int
+    data: bytes
+
+
+@record
+class Ending(NamedTuple):
+    """How an attempt ended, if it did not just die."""
+
+    code: int  # The exit code, which is 75 for a parked run. Negative for a signal.
+    park: Park | None
+    notes: dict[str, Any]  # The agent's account of the lookahead.
+
+
+class Batch(NamedTuple):
+    """One run's writes, to be made all at once or not at all. Making them twice does no harm.
+
+    If `epoch` is no longer the run's, only rows of the `UNFENCED` kinds are written.
+    """
+
+    run: str
+    epoch: int
+    rows: Sequence[Row]
+    forget: Sequence[str] = ()  # Delete the RESULT rows of these keys. No batch both forgets a key and adds to it.
+    ending: Ending | None = None  # Marks the run finished or parked, and leaves its epoch as it is.
+
+
+@record
+class Run(NamedTuple):
+    """What `list` and `show` say about a run. Times are Unix times."""
+
+    id: str
+    script: str
+    args: tuple[str, ...]
+    state: str  # queued, running, finished, parked, interrupted, cancelled or failed
+    epoch: int  # Raised for each attempt.
+    submitted: float
+    ended: float | None = None
+    ending: Ending | None = None
+
+
+class Store(Protocol):
+    async def write(self, batches: Sequence[Batch]) -> Collection[tuple[str, int]]:
+        """Save these for good, and return the (run, epoch) of those that were fenced.
+
+        No two have the same run and epoch. After an exception, the same batches are written again.
+        """
+
+    async def rows(self, run: str, kinds: Collection[Kind] = tuple(Kind)) -> Sequence[Row]:
+        """A run's saved rows, in any order."""

@@ -1,0 +1,118 @@
+"""A run's record as rows, and back."""
+
+from __future__ import annotations
+
+import zlib
+from collections import defaultdict
+from collections.abc import Iterable, Sequence
+from typing import Any, NamedTuple
+
+from lookahead.core.messages import Part, Trail
+from lookahead.core.wire import pack, record, unpack
+from lookahead.store.base import Kind, Row
+
+_PLAIN, _DEFLATED = b"\x01", b"\x02"  # A row's first byte names its format.
+_WORTH_DEFLATING = range(1 << 10, 1 << 20)  # A larger row would hold up every other run of the gateway.
+
+
+@record
+class Span(NamedTuple):
+    """One try at one call, in a run's timeline. Times are Unix times on the gateway.
+
+    `fate` is one of:
+    - needed: sent once the script had reached it.
+    - early: sent as a guess, and then used.
+    - unused: a guess that ended well, and that the script never asked for.
+    - dropped: a guess that the shadow took back, or that was in flight when the script ended.
+    - preempted: a guess that gave way to a needed call.
+    - failed: a try that the script never saw, as it was refused, broke or timed out.
+    """
+
+    key: str
+    tool: str
+    line: str
+    quota: str | None
+    effect: bool
+    odds: float  # When it was sent; 1 for a needed call.
+    started: float
+    ended: float
+    needed: float | None  # When the script reached it.
+    fate: str
+    waited: float  # Seconds that the script waited for its quota.
+    behind_guess: bool  # Whether a guess held quota that it waited for.
+    saving: float  # Seconds from its last part's arrival until that was saved.
+
+
+class Mark(NamedTuple):
+    """How much of a run the outside world has seen."""
+
+    intents: int
+    printed: int
+
+
+def _encode(value: object) -> bytes:
+    data = pack(value)
+    if len(data) in _WORTH_DEFLATING and len(smaller := zlib.compress(data, 1)) < len(data):
+        return _DEFLATED + smaller
+    return _PLAIN + data
+
+
+def _decode(data: bytes) -> Any:
+    form, body = data[:1], data[1:]
+    if form not in (_PLAIN, _DEFLATED):
+        raise ValueError("this run was recorded by a newer version of lookahead: upgrade to read it")
+    return unpack(zlib.decompress(body) if form == _DEFLATED else body)
+
+
+def part_row(part: Part, effect: bool, mark: Mark | None = None) -> Row:
+    body = (part.data, part.last, part.head, part.failure, mark and tuple(mark))
+    return Row(Kind.OUTCOME if effect else Kind.RESULT, part.key, part.number, _encode(body))
+
+
+def trail_row(trail: Trail) -> Row:
+    return Row(Kind.TRAIL, "", trail.first, _encode(trail.entries))
+
+
+def timeline_row(epoch: int, number: int, spans: Sequence[Span]) -> Row:
+    return Row(Kind.TIMELINE, str(epoch), number, _encode([tuple(span) for span in spans]))
+
+
+class Record:
+    """Everything saved about one run."""
+
+    def __init__(self, rows: Iterable[Row] = ()) -> None:
+        self.trail: list[bytes] = []
+        self.parts: dict[str, list[Part]] = {}  # A call's parts in order, which may stop short of its last.
+        self.intents: dict[str, int] = {}  # The epoch that sent each side effect, unless it was taken back.
+        self.output: dict[int, bytearray] = {1: bytearray(), 2: bytearray()}
+        self.timeline: list[Span] = []
+        self.marks: dict[str, Mark] = {}  # For a stream: the run's mark when its first part was saved.
+        by_kind: defaultdict[int, list[Row]] = defaultdict(list)
+        for row in sorted(rows, key=lambda row: row.number):
+            by_kind[row.kind].append(row)
+        for row in by_kind[Kind.TRAIL]:
+            self.trail += _decode(row.data)[max(0, len(self.trail) - row.number) :]
+        for row in by_kind[Kind.RESULT] + by_kind[Kind.OUTCOME]:
+            self._add_part(row)
+        unsent = {(row.key, row.number) for row in by_kind[Kind.UNSENT]}
+        self.intents = {row.key: row.number for row in by_kind[Kind.INTENT] if (row.key, row.number) not in unsent}
+        for row in by_kind[Kind.OUTPUT]:
+            stream = self.output[int(row.key)]
+            stream += row.data[len(stream) - row.number :]
+        self.timeline = [Span(*fields) for row in by_kind[Kind.TIMELINE] for fields in _decode(row.data)]
+        self.timeline.sort(key=lambda span: span.started)
+
+    def _add_part(self, row: Row) -> None:
+        parts = self.parts.get(row.key, [])
+        if row.number != len(parts) or (parts and parts[-1].last):
+            return
+        data, last, head, failure, mark = _decode(row.data)
+        parts.append(Part(row.key, row.number, data, last, head, failure))
+        self.parts[row.key] = parts
+        if mark:
+            self.marks[row.key] = Mark(*mark)
+
+    def whole(self, key: str) -> list[Part] | None:
+        """A call's parts, if all of them are saved."""
+        parts = self.parts.get(key)
+        return parts if parts and parts[-1].last else None
