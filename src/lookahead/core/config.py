@@ -1,0 +1,258 @@
+"""cluster.toml: the one file that every node and client of a cluster reads.
+
+`submit` loads it on every call, so this module imports little.
+"""
+
+from __future__ import annotations
+
+import os
+import re
+import tomllib
+from typing import TYPE_CHECKING, Any, NamedTuple, NoReturn
+
+from lookahead.core.errors import UsageError
+
+if TYPE_CHECKING:
+    import ssl
+
+VERSION = 1
+FILE_NAME = "cluster.toml"
+REPLICAS = 3
+PORTS = {
+    "gateway": ("api", "channel"),
+    "runner": (),
+    "store": ("sql", "patroni", "gate"),
+    "etcd": ("client", "peer", "gate"),
+}
+"""The roles, and the ports that each listens on."""
+
+
+class Quota(NamedTuple):
+    slots: int | None = None  # None is unlimited.
+    cancellable: bool = False
+    requests_per_minute: int | None = None
+    tokens_per_minute: int | None = None
+
+
+class Node(NamedTuple):
+    name: str
+    role: str
+    host: str  # Where other nodes and clients reach it.
+    listen: str  # The address that it binds.
+    ports: dict[str, int]
+    data: str  # Holds all of its durable state.
+    capacity: int | None = None  # Most scripts at once on a runner. None leaves it to the runner.
+
+    def address(self, port: str) -> str:
+        return join_address(self.host, self.ports[port])
+
+
+class Config(NamedTuple):
+    path: str
+    secret: str
+    nodes: tuple[Node, ...]
+    quotas: dict[str, Quota]
+    tls: bool = False
+    keep_runs_seconds: float = 7 * 24 * 3600.0
+    longest_call_seconds: float = 30.0  # How long a dead gateway's calls may go on at their server.
+    postgres: str | None = None  # The connection string of an existing PostgreSQL, in place of store nodes.
+
+    def __repr__(self) -> str:
+        return f"<Config {self.path}>"
+
+    @property
+    def folder(self) -> str:
+        return os.path.dirname(self.path)
+
+    def of_role(self, role: str) -> tuple[Node, ...]:
+        return tuple(node for node in self.nodes if node.role == role)
+
+    def node(self, name: str) -> Node:
+        for node in self.nodes:
+            if node.name == name:
+                return node
+        raise UsageError(f"{self.path} has no node {name!r}{_suggestion(name, [node.name for node in self.nodes])}")
+
+    def key(self, purpose: str) -> bytes:
+        """32 bytes derived from the secret, which tell nothing of it or of another purpose's key."""
+        import hmac
+
+        return hmac.digest(self.secret.encode(), purpose.encode(), "sha256")
+
+    def api_url(self, gateway: Node) -> str:
+        return f"{'https' if self.tls else 'http'}://{gateway.address('api')}"
+
+    def client_tls(self) -> ssl.SSLContext | None:
+        """For connecting to a gateway's ports. None if the cluster does not use TLS."""
+        if not self.tls:
+            return None
+        from lookahead.core.tls import client_context
+
+        return client_context(self)
+
+    def server_tls(self, node: Node) -> ssl.SSLContext | None:
+        if not self.tls:
+            return None
+        from lookahead.core.tls import server_context
+
+        return server_context(self, node)
+
+    def conninfo(self, *replicas: Node) -> str:
+        """A libpq connection string for the given store replicas, by default all. It holds the password."""
+        if self.postgres is not None:
+            return self.postgres
+        replicas = replicas or self.of_role("store")
+        text = (
+            f"host={','.join(node.host for node in replicas)} "
+            f"port={','.join(str(node.ports['sql']) for node in replicas)} "
+            f"user=lookahead dbname=postgres password={self.key('postgres').hex()} gssencmode=disable "
+        )
+        # Channel binding makes the server prove that it knows the password too, so no certificate file is needed.
+        return text + ("sslmode=require channel_binding=require" if self.tls else "sslmode=disable")
+
+
+def join_address(host: str, port: int) -> str:
+    return f"[{host}]:{port}" if ":" in host else f"{host}:{port}"
+
+
+def is_loopback(host: str) -> bool:
+    return host in ("localhost", "::1") or re.fullmatch(r"127(\.\d+){3}", host) is not None
+
+
+def load(path: str | os.PathLike[str]) -> Config:
+    """Read and check a cluster.toml, given it or its folder."""
+    path = os.path.abspath(path)
+    if os.path.isdir(path):
+        path = os.path.join(path, FILE_NAME)
+    try:
+        with open(path, "rb") as file:
+            document = tomllib.loads(file.read().decode("utf-8-sig"))
+    except FileNotFoundError:
+        raise UsageError(
+            f"{path} does not exist: `lookahead cluster up --dir DIR` writes DIR/{FILE_NAME}, "
+            "or copy it from a machine of the cluster"
+        ) from None
+    except OSError as error:
+        raise UsageError(f"cannot read {path} ({error.strerror}): use the account that owns the cluster") from None
+    except UnicodeDecodeError:
+        raise UsageError(f"{path} is not UTF-8 text: save it as UTF-8") from None
+    except tomllib.TOMLDecodeError as error:
+        raise UsageError(f"{path} is not valid TOML: {error}. Correct that line") from None
+    return parse(document, path)
+
+
+def parse(document: dict[str, Any], path: str) -> Config:
+    top = _Table(document, path, "")
+    version = top.need("version", int)
+    if version != VERSION:
+        top.fail(f"version is {version}, but this lookahead reads version {VERSION}: install the cluster's release")
+    top.allow("version", "secret", "tls", "keep_runs_hours", "longest_call_seconds", "postgres", "quotas", "nodes")
+    secret = top.need("secret", str)
+    if not re.fullmatch(r"[!-~]{20,}", secret):
+        top.fail("secret must be 20 or more ASCII characters with no spaces: `openssl rand -hex 32` makes one")
+    nodes = tuple(_node(name, table) for name, table in top.tables("nodes"))
+    config = Config(path, secret, nodes, {name: _quota(table) for name, table in top.tables("quotas")})
+    tls = top.get("tls", bool)
+    hours = top.positive("keep_runs_hours", float)
+    config = config._replace(
+        tls=not all(is_loopback(node.host) and is_loopback(node.listen) for node in nodes) if tls is None else tls,
+        keep_runs_seconds=hours * 3600.0 if hours else config.keep_runs_seconds,
+        longest_call_seconds=top.positive("longest_call_seconds", float) or config.longest_call_seconds,
+        postgres=top.get("postgres", str),
+    )
+    _check_layout(config, top)
+    return config
+
+
+def _quota(table: _Table) -> Quota:
+    table.allow(*Quota._fields)
+    return Quota(
+        table.positive("slots", int),
+        table.get("cancellable", bool) or False,
+        table.positive("requests_per_minute", int),
+        table.positive("tokens_per_minute", int),
+    )
+
+
+def _node(name: str, table: _Table) -> Node:
+    if not re.fullmatch(r"[a-z][a-z0-9_-]{0,39}", name):
+        table.fail("a node's name is up to 40 lower-case letters, digits, - and _, and starts with a letter: rename it")
+    role = table.need("role", str)
+    if role not in PORTS:
+        table.fail(f"there is no role {role!r}{_suggestion(role, list(PORTS))}")
+    extra = ["capacity"] if role == "runner" else []
+    table.allow("role", "host", "listen", "data", *extra, *(f"{port}_port" for port in PORTS[role]))
+    host = table.get("host", str) or "127.0.0.1"
+    listen = table.get("listen", str) or host
+    for address in (host, listen):
+        if not re.fullmatch(r"[\w.-]+|[0-9a-fA-F]*:[0-9a-fA-F]*:[0-9a-fA-F:.]*", address, re.ASCII):
+            table.fail(f"{address!r} is not a host name or an IP address: leave out any scheme, port or brackets")
+    ports = {port: table.need(f"{port}_port", int) for port in PORTS[role]}
+    for port, number in ports.items():
+        if not 0 < number < 65536:
+            table.fail(f"{port}_port is {number}: use a port from 1 to 65535")
+    data = os.path.join(os.path.dirname(table.path), table.get("data", str) or os.path.join("data", name))
+    return Node(name, role, host, listen, ports, data, table.positive("capacity", int))
+
+
+def _check_layout(config: Config, top: _Table) -> None:
+    if not config.of_role("gateway"):
+        top.fail('no node has role = "gateway": add one')
+    for role in ("store", "etcd"):
+        count = len(config.of_role(role))
+        if config.postgres is not None and count:
+            top.fail(f"postgres names an existing database, so remove the {role} nodes, or remove postgres")
+        if config.postgres is None and count != REPLICAS:
+            top.fail(f"there are {count} {role} nodes: list {REPLICAS}, or set postgres to an existing database")
+    owners: dict[str, str] = {}
+    for node in config.nodes:
+        for thing in [*map(node.address, node.ports), f"{node.data} on {node.host}"]:
+            if thing in owners:
+                top.fail(f"{owners[thing]} and {node.name} both use {thing}: change one of them")
+            owners[thing] = node.name
+
+
+def _suggestion(word: str, choices: list[str]) -> str:
+    import difflib
+
+    close = difflib.get_close_matches(word, choices, 1)
+    return f": did you mean {close[0]}?" if close else f": use one of {', '.join(choices[:20])}"
+
+
+_KINDS = {int: "a whole number", float: "a number", str: "text in quotes", bool: "true or false", dict: "a [table]"}
+
+
+class _Table:
+    """A TOML table whose errors say where it is. They never repeat a value of the wrong type: it may be a secret."""
+
+    def __init__(self, values: dict[str, Any], path: str, name: str) -> None:
+        self.values, self.path, self.name = values, path, name
+
+    def fail(self, problem: str) -> NoReturn:
+        raise UsageError(f"{self.path}{f' [{self.name}]' if self.name else ''}: {problem}")
+
+    def allow(self, *keys: str) -> None:
+        for key in self.values:
+            if key not in keys:
+                self.fail(f"there is no setting {key!r}{_suggestion(key, list(keys))}")
+
+    def get(self, key: str, kind: type) -> Any:
+        value = self.values.get(key)
+        if value is not None and type(value) is not kind and (kind, type(value)) != (float, int):
+            self.fail(f"{key} must be {_KINDS[kind]}")
+        return value
+
+    def need(self, key: str, kind: type) -> Any:
+        if key not in self.values:
+            self.fail(f"{key} is missing: add it, as {_KINDS[kind]}")
+        return self.get(key, kind)
+
+    def positive(self, key: str, kind: type) -> Any:
+        value = self.get(key, kind)
+        if value is not None and not value > 0:
+            self.fail(f"{key} is {value}: make it more than 0, or leave it out")
+        return value
+
+    def tables(self, key: str) -> list[tuple[str, _Table]]:
+        group = _Table(self.get(key, dict) or {}, self.path, key)
+        return [(name, _Table(group.get(name, dict), self.path, f"{key}.{name}")) for name in group.values]
