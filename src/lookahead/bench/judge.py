@@ -1,0 +1,159 @@
+"""Judging a workload's run from outside: by its trace, the simulator's log and a replay under plain Python."""
+
+from __future__ import annotations
+
+import hashlib
+import json
+import os
+import re
+import subprocess
+import sys
+import tempfile
+import time
+from collections import defaultdict, deque
+from collections.abc import Sequence
+from itertools import pairwise
+from pathlib import Path
+from typing import NamedTuple
+
+from lookahead.bench import WORKLOADS
+from lookahead.sim.settings import EFFECTS
+from lookahead.sim.state import Entry
+from lookahead.sim.text import WORD
+
+_TRACE_LINE = re.compile(r"trace ([0-9a-f]{16}) ([0-9.]+) ([0-9.]+)$", re.MULTILINE)
+
+
+class Traced(NamedTuple):
+    """A result that a script received."""
+
+    checksum: str
+    asked: float
+    got: float
+
+
+class Verdict(NamedTuple):
+    """Times run from the script's first call, and hold the replay's local work."""
+
+    faults: list[str]
+    calls: int = 0
+    plain: float = 0.0  # Every call in turn.
+    ideal: float = 0.0  # Each call at the first moment that it could start, with every branch foreseen.
+    model_needed: float = 0.0  # Seconds of the model calls that the script consumed,
+    model_spent: float = 0.0  # and of all that were made for it.
+
+
+def read_trace(text: str) -> list[Traced]:
+    return [Traced(checksum, float(asked), float(got)) for checksum, asked, got in _TRACE_LINE.findall(text)]
+
+
+def without_trace(text: str) -> str:
+    return _TRACE_LINE.sub("", text).strip()
+
+
+def judge(
+    script: Path,
+    args: Sequence[str],
+    stdout: str,
+    trace_text: str,
+    log: list[Entry],
+    *,
+    work: float = 0.0,
+    clock_error: float = 0.001,
+) -> Verdict:
+    """`work` scales the replay's local work, and `clock_error` is how far the two machines' clocks may differ."""
+    trace = read_trace(trace_text)
+    consumed = _served(trace, log)
+    if not trace or len(consumed) < len(trace):
+        fault = f"call {len(consumed)} got a result that was not served for it" if trace else "no call was traced"
+        return Verdict([fault], len(trace))
+    faults = _against_server(trace, consumed, log, clock_error)
+    replay, ended = _replay(script, args, consumed, work)
+    replayed = read_trace(replay.stderr)
+    if [call.checksum for call in replayed] != [call.checksum for call in trace]:
+        return Verdict([*faults, f"calls differ from a plain replay {without_trace(replay.stderr)[-200:]}"], len(trace))
+    if replay.returncode or replay.stdout != stdout:
+        faults.append("output differs from a plain replay")
+    local = [after.asked - before.got for before, after in pairwise(replayed)] + [ended - replayed[-1].got]
+    return Verdict(
+        faults,
+        len(trace),
+        plain=sum(local) + sum(entry["seconds"] for entry in consumed),
+        ideal=_ideal(consumed, local),
+        model_needed=sum(entry["end"] - entry["start"] for entry in consumed if entry["tool"] == "ask"),
+        model_spent=sum(entry.get("end", time.time()) - entry["start"] for entry in log if entry["tool"] == "ask"),
+    )
+
+
+def _served(trace: list[Traced], log: list[Entry]) -> list[Entry]:
+    """The log's entry for each traced result, up to the first that has none. No entry is used twice."""
+    unused: defaultdict[str, deque[Entry]] = defaultdict(deque)
+    for entry in sorted((entry for entry in log if entry["status"] == "done"), key=lambda entry: entry["end"]):
+        call = json.dumps([entry["tool"], entry["args"], entry["result"]], sort_keys=True)
+        unused[hashlib.sha256(call.encode()).hexdigest()[:16]].append(entry)
+    consumed = []
+    for traced in trace:
+        if not unused[traced.checksum]:
+            break
+        consumed.append(unused[traced.checksum].popleft())
+    return consumed
+
+
+def _against_server(trace: list[Traced], consumed: list[Entry], log: list[Entry], clock_error: float) -> list[str]:
+    faults = []
+    files: dict[str, str] = {}
+    for number, (traced, entry) in enumerate(zip(trace, consumed, strict=True)):
+        tool, args, result = entry["tool"], entry["args"], entry["result"]
+        if traced.got < entry["end"] - clock_error:
+            faults.append(f"call {number} ({tool}) returned before the server answered")
+        if tool in EFFECTS and entry["start"] < traced.asked - clock_error:
+            faults.append(f"call {number} ({tool}) started before the script reached it")
+        if tool == "write_file":
+            files[args["path"]] = args["text"]
+        elif tool == "sandbox":
+            files["sandbox.log"] = result["stdout"]
+        elif tool == "read_file" and files.get(args["path"], result) != result:
+            faults.append(f"call {number} read {args['path']} from before an earlier write")
+    if [entry for entry in log if entry["tool"] in EFFECTS] != [e for e in consumed if e["tool"] in EFFECTS]:
+        faults.append("the server's side effects differ from the script's")
+    return faults
+
+
+def _replay(
+    script: Path, args: Sequence[str], consumed: list[Entry], work: float
+) -> tuple[subprocess.CompletedProcess[str], float]:
+    with tempfile.TemporaryDirectory(prefix="replay-") as folder:
+        results = Path(folder, ".results.json")
+        results.write_text(json.dumps([entry["result"] for entry in consumed]))
+        env = {"AGENT_REPLAY": str(results), "AGENT_TRACE": "-", "AGENT_SCALE": "1", "AGENT_WORK": str(work)}
+        env["PYTHONPATH"] = os.pathsep.join(filter(None, [str(WORKLOADS), os.environ.get("PYTHONPATH")]))
+        env["PYTHONHASHSEED"] = "0"
+        command = [sys.executable, str(Path(script).resolve()), *args]
+        replay = subprocess.run(
+            command, env=os.environ | env, cwd=folder, stdin=subprocess.DEVNULL, capture_output=True, text=True
+        )
+        return replay, time.time()
+
+
+def _words(value: object) -> set[str]:
+    return set(WORD.findall(json.dumps(value).lower()))
+
+
+def _ideal(consumed: list[Entry], local: list[float]) -> float:
+    """A call can start once the results whose words it quotes have arrived. Side effects and local work keep
+    their order, and a read waits for earlier writes."""
+    script_at = written_at = 0.0
+    known_at: dict[str, float] = {}
+    for entry, work_after in zip(consumed, local, strict=True):
+        if entry["tool"] in EFFECTS:
+            start = script_at
+        else:
+            start = max((known_at.get(word, 0.0) for word in _words(entry["args"])), default=0.0)
+            start = max(start, written_at if entry["tool"] == "read_file" else 0.0)
+        end = start + entry["seconds"]
+        for word in _words(entry["result"]):
+            known_at.setdefault(word, end)
+        if entry["tool"] in ("write_file", "sandbox"):
+            written_at = end
+        script_at = max(script_at, end) + work_after
+    return script_at

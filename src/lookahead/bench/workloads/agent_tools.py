@@ -1,0 +1,140 @@
+"""The workloads' tools: calls to `lookahead sim`, marked as a user would mark them.
+
+AGENT_URL     the simulator
+AGENT_RUN     this run's name in the simulator's log
+AGENT_SCALE   the simulator's time scale; it applies to back-off and local work too
+AGENT_WORK    multiplies local work; 0 turns it off
+AGENT_CLIENT  `openai` sends model calls through the official SDK
+AGENT_TRACE   a file, or `-` for stderr, that gets a line for each result that the script receives
+AGENT_REPLAY  a JSON list of results to hand out in order, with no server
+"""
+
+import hashlib
+import json
+import os
+import sys
+import time
+import zlib
+
+from lookahead import tool
+
+URL = os.environ.get("AGENT_URL", "http://127.0.0.1:8100")
+RUN = os.environ.get("AGENT_RUN", "run")
+SCALE = float(os.environ.get("AGENT_SCALE", "1"))
+STEPS_A_SECOND = 12_000_000 * SCALE * float(os.environ.get("AGENT_WORK", "1"))
+
+_replay = _sdk = None
+if "AGENT_REPLAY" in os.environ:
+    with open(os.environ["AGENT_REPLAY"]) as results:
+        _replay = iter(json.load(results))
+else:
+    import httpx
+
+    _http = httpx.Client(
+        base_url=URL,
+        headers={"Authorization": f"Bearer {RUN}"},
+        timeout=600,
+        limits=httpx.Limits(max_connections=None),
+        trust_env=False,
+    )
+    if os.environ.get("AGENT_CLIENT") == "openai":
+        import openai
+
+        _sdk = openai.OpenAI(base_url=f"{URL}/v1", api_key=RUN, max_retries=8)
+
+_trace_path = os.environ.get("AGENT_TRACE", os.devnull)
+_trace = sys.stderr if _trace_path == "-" else open(_trace_path, "a", buffering=1)  # noqa: SIM115
+
+
+def _post(path, body):
+    return _http.post(path, json=body).raise_for_status().json()
+
+
+def _post_until_served(path, body):
+    pause = 0.5
+    for _ in range(50):
+        response = _http.post(path, json=body)
+        if response.status_code not in (429, 503):
+            break
+        time.sleep(pause * SCALE)
+        pause = min(2 * pause, 8)
+    return response.raise_for_status().json()
+
+
+@tool(prefetch=True, quota="model")
+def _ask(prompt, reply, temperature):
+    messages = [{"role": "system", "content": f"Reply as: {reply}"}, {"role": "user", "content": prompt}]
+    if _sdk:
+        completion = _sdk.chat.completions.create(model="sim", messages=messages, temperature=temperature)
+        return completion.choices[0].message.content
+    answer = _post_until_served("/v1/chat/completions", dict(model="sim", messages=messages, temperature=temperature))
+    return answer["choices"][0]["message"]["content"]
+
+
+@tool(prefetch=True)
+def _search(query, k):
+    return _post_until_served("/tools/search", {"query": query, "k": k})
+
+
+@tool(prefetch=True, reads="workspace")
+def _read_file(path):
+    return _post("/tools/read_file", {"path": path})
+
+
+@tool(writes="workspace")
+def _write_file(path, text):
+    return _post("/tools/write_file", {"path": path, "text": text})
+
+
+@tool(writes="workspace")
+def _sandbox(command):
+    return _post("/tools/sandbox", {"command": command})
+
+
+@tool(writes="outbox")
+def _notify(channel, text):
+    return _post("/tools/notify", {"channel": channel, "text": text})
+
+
+def _traced(name, function, **args):
+    asked = time.time()
+    result = function(**args) if _replay is None else next(_replay)
+    checksum = hashlib.sha256(json.dumps([name, args, result], sort_keys=True).encode()).hexdigest()[:16]
+    print("trace", checksum, asked, time.time(), file=_trace)
+    return result
+
+
+def ask(prompt, reply="<words 40>", temperature=0):
+    """A model call. `reply` is the template of its answer."""
+    return _traced("ask", _ask, prompt=prompt, reply=reply, temperature=temperature)
+
+
+def search(query, k=5):
+    """`k` hits, each with a title, url, snippet and score."""
+    return _traced("search", _search, query=query, k=k)
+
+
+def read_file(path):
+    """What was last written at `path`, or made-up text."""
+    return _traced("read_file", _read_file, path=path)
+
+
+def write_file(path, text):
+    return _traced("write_file", _write_file, path=path, text=text)
+
+
+def sandbox(command):
+    """The command's exit_code and stdout. The latter is also written to sandbox.log."""
+    return _traced("sandbox", _sandbox, command=command)
+
+
+def notify(channel, text):
+    return _traced("notify", _notify, channel=channel, text=text)
+
+
+def crunch(text, seconds):
+    """Local work, not a tool: about `seconds` of pure Python, giving a number that depends on `text` alone."""
+    number = state = zlib.crc32(text.encode()) % 1_000_003
+    for step in range(int(seconds * STEPS_A_SECOND)):
+        state = (state * 31 + step) % 1_000_003
+    return number if state >= 0 else state

@@ -1,0 +1,82 @@
+"""The `lookahead` command. Each subcommand is imported only when it is used."""
+
+from __future__ import annotations
+
+from importlib import import_module
+from typing import Any
+
+import click
+
+from lookahead.core.errors import UsageError
+
+_COMMANDS = {
+    "run": "run:run",
+    "explain": "explain:explain",
+    "timeline": "explain:timeline",
+    "verify": "verify:verify",
+    "submit": "submit:submit",
+    "list": "runs:list_runs",
+    "show": "runs:show",
+    "logs": "runs:logs",
+    "cancel": "runs:cancel",
+    "resume": "runs:resume",
+    "settle": "runs:settle",
+    "cluster": "cluster:cluster",
+    "sim": "sim:sim",
+    "bench": "bench:bench",
+    "chaos": "chaos:chaos",
+}
+
+
+def _missing_extra(error: ModuleNotFoundError) -> UsageError:
+    return UsageError(
+        f"this command needs the package {error.name}, which comes with the cluster extra: "
+        "run `pip install '.[cluster]'` in lookahead's source folder"
+    )
+
+
+def _is_dependency(error: ModuleNotFoundError) -> bool:
+    return not (error.name or "lookahead").startswith("lookahead")
+
+
+def _unavailable(name: str, error: ModuleNotFoundError) -> click.Command:
+    """Keeps a command in `--help` though its dependencies are not installed."""
+
+    def fail() -> None:
+        raise error
+
+    anything = {"ignore_unknown_options": True, "allow_extra_args": True}
+    return click.Command(name, anything, fail, help="Needs the cluster extra.", add_help_option=False)
+
+
+class _LazyGroup(click.Group):
+    def list_commands(self, ctx: click.Context) -> list[str]:
+        return list(_COMMANDS)
+
+    def get_command(self, ctx: click.Context, cmd_name: str) -> click.Command | None:
+        if cmd_name not in _COMMANDS:
+            return None
+        module, attribute = _COMMANDS[cmd_name].split(":")
+        try:
+            command: click.Command = getattr(import_module(f"{__name__}.{module}"), attribute)
+        except ModuleNotFoundError as error:
+            return _unavailable(cmd_name, error)
+        return command
+
+    def invoke(self, ctx: click.Context) -> Any:
+        try:
+            try:
+                return super().invoke(ctx)
+            except ModuleNotFoundError as error:
+                if _is_dependency(error):
+                    raise _missing_extra(error) from error
+                raise
+        except UsageError as error:
+            click.echo(f"lookahead: {error}", err=True)
+            ctx.exit(getattr(error, "exit_code", 2))
+
+
+@click.group(cls=_LazyGroup, context_settings={"help_option_names": ["-h", "--help"], "max_content_width": 110})
+@click.version_option(package_name="lookahead-runtime")
+def cli() -> None:
+    """Run plain, step-by-step agent scripts faster by starting their slow calls early."""

@@ -1,0 +1,79 @@
+"""`lookahead sim`."""
+
+from __future__ import annotations
+
+import json
+import os
+import re
+from contextlib import ExitStack, suppress
+from typing import IO, Any
+
+import click
+
+from lookahead.core.errors import UsageError
+from lookahead.sim.process import Simulator
+
+
+def _latencies(context: click.Context, option: click.Parameter, values: tuple[str, ...]) -> dict[str, Any]:
+    found: dict[str, Any] = {}
+    for value in values:
+        tool, _, numbers = value.partition("=")
+        try:
+            found[tool] = [float(number) for number in numbers.split(",")] if "," in numbers else float(numbers)
+        except ValueError:
+            raise click.BadParameter(f"write TOOL=SECONDS or TOOL=MEDIAN,SIGMA,LOW,HIGH, not {value}") from None
+    return found
+
+
+def _rules(context: click.Context, option: click.Parameter, file: IO[bytes] | None) -> dict[str, str]:
+    try:
+        return {re.compile(pattern).pattern: reply for pattern, reply in (json.load(file) if file else {}).items()}
+    except (AttributeError, ValueError, re.error) as error:
+        raise click.BadParameter(f"not a JSON object of regular expressions and reply templates: {error}") from None
+
+
+@click.command(context_settings={"show_default": True})
+@click.option("--host", default="127.0.0.1")
+@click.option("--port", type=click.IntRange(0, 65535), default=8100, help="0 takes a free one.")
+@click.option("--processes", type=click.IntRange(1), default=1, help="Separate simulators, on ports from --port up.")
+@click.option("--scale", default=1.0, help="Multiplies every latency.")
+@click.option("--latency", multiple=True, callback=_latencies, help="TOOL=SECONDS or TOOL=MEDIAN,SIGMA,LOW,HIGH.")
+@click.option("--quota", type=int, help="Model calls at once. More get 429.")
+@click.option("--requests-per-minute", type=int, help="Model calls in any minute. More get 429.")
+@click.option("--tokens-per-minute", type=int, help="Words of prompts and answers in any minute. More get 429.")
+@click.option("--minute", default=60.0, help="The length of that minute in seconds.")
+@click.option("--failure-rate", default=0.0, help="The share of model calls and searches that get 503.")
+@click.option("--drop-rate", default=0.0, help="The share of them whose connection is closed with no reply.")
+@click.option("--seed", default=0)
+@click.option(
+    "--output",
+    type=click.Choice(["auto", "seeded", "random"]),
+    default="auto",
+    help="The model's answers. auto: truly random above temperature 0, else seeded.",
+)
+@click.option(
+    "--hang-up",
+    type=click.Choice(["at-once", "late", "never"]),
+    default="at-once",
+    help="When a call whose client has left gives up its slot.",
+)
+@click.option("--late-seconds", default=2.0, help="The delay of --hang-up late.")
+@click.option("--chunks", default=8, help="Pieces in a streamed answer.")
+@click.option("--prefix-cache", is_flag=True, help="Cache prompt prefixes, and report hits in the usage figures.")
+@click.option("--rules", type=click.File("rb"), callback=_rules, help="JSON file of {prompt regex: reply template}.")
+@click.option("--log-file", type=click.Path(dir_okay=False, writable=True), help="Append each ended call, as JSON.")
+def sim(host: str, port: int, processes: int, **settings: Any) -> None:
+    """Serve a simulated model, search, files and sandbox.
+
+    Prints each simulator's URL once it is ready, and runs until it is interrupted.
+    """
+    if settings["log_file"]:
+        try:
+            open(settings["log_file"], "ab").close()
+        except OSError as error:
+            raise click.FileError(settings["log_file"], error.strerror) from None
+    with ExitStack() as stack, suppress(KeyboardInterrupt):
+        for index in range(processes):
+            click.echo(stack.enter_context(Simulator(host, port and port + index, **settings)).url)
+        os.wait()
+        raise UsageError("a simulator process died; its error is above")

@@ -1,0 +1,1 @@
+"""Simulated model, search, file, sandbox and notify servers that log every call."""

@@ -1,0 +1,73 @@
+"""Reading a simulator's log, and telling it what to do next."""
+
+from __future__ import annotations
+
+import json
+import time
+from collections.abc import Callable, Iterable, Sequence
+from typing import Any
+from urllib.error import HTTPError
+from urllib.parse import urlencode
+from urllib.request import ProxyHandler, Request, build_opener
+
+from lookahead.core.errors import UsageError
+from lookahead.sim.state import Entry
+
+
+def most_at_once(entries: Iterable[Entry]) -> int:
+    """The largest number of these calls that a server worked on at one moment."""
+    served = [entry for entry in entries if entry["status"] != "refused"]
+    changes = [(entry["start"], 1) for entry in served] + [(entry["end"], -1) for entry in served if "end" in entry]
+    running = most = 0
+    for _, change in sorted(changes):
+        running += change
+        most = max(most, running)
+    return most
+
+
+class SimClient:
+    def __init__(self, url: str) -> None:
+        self.url = url.rstrip("/")
+        self._opener = build_opener(ProxyHandler({}))
+
+    def env(self, run: str) -> dict[str, str]:
+        """The variables that point the workloads' tools and the official SDKs at this simulator, as `run`."""
+        urls = {"AGENT_URL": self.url, "OPENAI_BASE_URL": f"{self.url}/v1", "ANTHROPIC_BASE_URL": self.url}
+        return urls | dict.fromkeys(("AGENT_RUN", "OPENAI_API_KEY", "ANTHROPIC_API_KEY"), run)
+
+    def log(self, run: str | None = None, *, forget: bool = False) -> list[Entry]:
+        """The calls of one run or of all, in order of arrival. `forget` also frees the memory that they hold."""
+        query = "" if run is None else "?" + urlencode({"run": run})
+        return list(self._ask("DELETE" if forget else "GET", f"/log{query}"))
+
+    def stats(self) -> dict[str, Any]:
+        return dict(self._ask("GET", "/stats"))
+
+    def script(self, steps: Sequence[object], match: str = "", tool: str | None = None, run: str | None = None) -> None:
+        """Have the next calls whose arguments contain `match` take these steps, one each."""
+        self._ask("POST", "/script", {"steps": steps, "match": match, "tool": tool, "run": run})
+
+    def release(self) -> None:
+        """Let every held call go on."""
+        self._ask("POST", "/release")
+
+    def wait_for(
+        self, condition: Callable[[list[Entry]], object], run: str | None = None, timeout: float = 60
+    ) -> list[Entry]:
+        deadline = time.monotonic() + timeout
+        while not condition(log := self.log(run)):
+            if time.monotonic() > deadline:
+                raise TimeoutError(f"the simulator's log did not get there in {timeout} s; it ends with {log[-3:]}")
+            time.sleep(0.02)
+        return log
+
+    def _ask(self, method: str, path: str, body: object = None) -> Any:
+        request = Request(self.url + path, None if body is None else json.dumps(body).encode(), method=method)
+        try:
+            with self._opener.open(request, timeout=120) as response:
+                return json.load(response)
+        except HTTPError as error:
+            with error:
+                raise UsageError(f"the simulator at {self.url} refused {path}: {error.read().decode()}") from None
+        except OSError as error:
+            raise UsageError(f"no simulator answers at {self.url} ({error}): start `lookahead sim`") from None

@@ -1,0 +1,129 @@
+"""A model's answer as OpenAI's chat API and Anthropic's messages API put it on the wire."""
+
+from __future__ import annotations
+
+from typing import Any, NamedTuple, Protocol
+
+import msgspec
+
+from lookahead.sim.text import pieces
+
+Json = dict[str, Any]
+
+
+class Usage(NamedTuple):
+    prompt: int
+    completion: int
+    cache_read: int = 0
+    cache_written: int = 0
+
+
+class Dialect(Protocol):
+    def whole(self, asked: Json, texts: list[str], usage: Usage) -> Json: ...
+
+    def stream(self, asked: Json, texts: list[str], usage: Usage, chunks: int) -> list[bytes]:
+        """Server-sent events, in the batches in which they are to be written."""
+
+    def error(self, status: int, message: str) -> Json: ...
+
+
+def texts_of(asked: Json) -> list[str]:
+    """The text of each message in a request of either dialect."""
+    contents = [asked.get("system"), *(message.get("content") for message in asked["messages"])]
+    return [
+        content if isinstance(content, str) else "\n".join(block.get("text") or str(block) for block in content)
+        for content in contents
+        if content is not None
+    ]
+
+
+def _error_type(status: int) -> str:
+    return "rate_limit_error" if status == 429 else "api_error" if status >= 500 else "invalid_request_error"
+
+
+def _data(value: Json) -> bytes:
+    return b"data: %b\n\n" % msgspec.json.encode(value)
+
+
+class OpenAI:
+    def whole(self, asked: Json, texts: list[str], usage: Usage) -> Json:
+        choices = [
+            {"index": index, "message": {"role": "assistant", "content": text}, "finish_reason": "stop"}
+            for index, text in enumerate(texts)
+        ]
+        return self._envelope(asked, "chat.completion", choices=choices, usage=self._usage(usage))
+
+    def stream(self, asked: Json, texts: list[str], usage: Usage, chunks: int) -> list[bytes]:
+        def chunk(**fields: Any) -> bytes:
+            return _data(self._envelope(asked, "chat.completion.chunk", **fields))
+
+        def choice(index: int, finish_reason: str | None = None, **delta: str) -> bytes:
+            return chunk(choices=[{"index": index, "delta": delta, "finish_reason": finish_reason}])
+
+        batches: list[bytes] = []
+        for index, text in enumerate(texts):
+            own = [choice(index, content=piece) for piece in pieces(text, chunks)]
+            own[0] = choice(index, role="assistant", content="") + own[0]
+            own[-1] += choice(index, "stop")
+            batches += own
+        if (asked.get("stream_options") or {}).get("include_usage"):
+            batches[-1] += chunk(choices=[], usage=self._usage(usage))
+        batches[-1] += b"data: [DONE]\n\n"
+        return batches
+
+    def error(self, status: int, message: str) -> Json:
+        return {"error": {"message": message, "type": _error_type(status), "param": None, "code": None}}
+
+    def _envelope(self, asked: Json, kind: str, **fields: Any) -> Json:
+        return {"id": "chatcmpl-sim", "object": kind, "created": 0, "model": asked.get("model", "sim"), **fields}
+
+    def _usage(self, usage: Usage) -> Json:
+        return {
+            "prompt_tokens": usage.prompt,
+            "completion_tokens": usage.completion,
+            "total_tokens": usage.prompt + usage.completion,
+            "prompt_tokens_details": {"cached_tokens": usage.cache_read},
+        }
+
+
+class Anthropic:
+    def whole(self, asked: Json, texts: list[str], usage: Usage) -> Json:
+        return {
+            "id": "msg_sim",
+            "type": "message",
+            "role": "assistant",
+            "model": asked.get("model", "sim"),
+            "content": [{"type": "text", "text": text} for text in texts],
+            "stop_reason": "end_turn" if texts else None,
+            "stop_sequence": None,
+            "usage": {
+                "input_tokens": usage.prompt - usage.cache_read - usage.cache_written,
+                "cache_read_input_tokens": usage.cache_read,
+                "cache_creation_input_tokens": usage.cache_written,
+                "output_tokens": usage.completion,
+            },
+        }
+
+    def stream(self, asked: Json, texts: list[str], usage: Usage, chunks: int) -> list[bytes]:
+        def event(kind: str, **fields: Any) -> bytes:
+            return b"event: %b\n%b" % (kind.encode(), _data({"type": kind, **fields}))
+
+        batches = [
+            event("content_block_delta", index=0, delta={"type": "text_delta", "text": piece})
+            for piece in pieces(texts[0], chunks)
+        ]
+        batches[0] = (
+            event("message_start", message=self.whole(asked, [], usage._replace(completion=0)))
+            + event("content_block_start", index=0, content_block={"type": "text", "text": ""})
+            + batches[0]
+        )
+        stop = {"stop_reason": "end_turn", "stop_sequence": None}
+        batches[-1] += (
+            event("content_block_stop", index=0)
+            + event("message_delta", delta=stop, usage={"output_tokens": usage.completion})
+            + event("message_stop")
+        )
+        return batches
+
+    def error(self, status: int, message: str) -> Json:
+        return {"type": "error", "error": {"type": _error_type(status), "message": message}}

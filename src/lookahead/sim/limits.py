@@ -1,0 +1,55 @@
+"""What a model provider keeps track of between calls: rates and cached prompt prefixes."""
+
+from __future__ import annotations
+
+from collections import deque
+from itertools import accumulate
+
+CACHE_BLOCK = 128
+CACHE_MINIMUM = 1024
+
+
+class Window:
+    """A limit on the total spent in any span of `seconds`. Nothing is ever refunded."""
+
+    def __init__(self, limit: int | None, seconds: float) -> None:
+        self._limit, self._seconds = limit, seconds
+        self._spent: deque[tuple[float, int]] = deque()
+        self._total = 0
+
+    def wait(self, amount: int, now: float) -> float:
+        """How long until `amount` fits. 0 if it does now."""
+        while self._spent and self._spent[0][0] <= now:
+            self._total -= self._spent.popleft()[1]
+        if self._limit is None or self._total + amount <= self._limit:
+            return 0.0
+        over = self._total + amount - self._limit
+        for expires, spent in self._spent:
+            over -= spent
+            if over <= 0:
+                return expires - now
+        return self._seconds
+
+    def spend(self, amount: int, now: float) -> None:
+        if self._limit is not None:
+            self._spent.append((now + self._seconds, amount))
+            self._total += amount
+
+
+class PrefixCache:
+    """Prompts are cached in whole blocks, and can be read only from the moment that their first answer begins."""
+
+    def __init__(self) -> None:
+        self._ready_at: dict[int, float] = {}
+
+    def use(self, tokens: list[str], now: float, ready_at: float) -> tuple[int, int]:
+        """The tokens of this prompt that are read from the cache, and those that are written to it."""
+        if len(tokens) < CACHE_MINIMUM:
+            return 0, 0
+        blocks = (tuple(tokens[end - CACHE_BLOCK : end]) for end in range(CACHE_BLOCK, len(tokens) + 1, CACHE_BLOCK))
+        prefixes = list(accumulate(map(hash, blocks), lambda before, block: hash((before, block))))
+        read = CACHE_BLOCK * sum(self._ready_at.get(prefix, ready_at + 1) <= now for prefix in prefixes)
+        read = read if read >= CACHE_MINIMUM else 0
+        for prefix in prefixes:
+            self._ready_at[prefix] = min(ready_at, self._ready_at.get(prefix, ready_at))
+        return read, CACHE_BLOCK * len(prefixes) - read

@@ -1,0 +1,166 @@
+"""The simulator's HTTP routes."""
+
+from __future__ import annotations
+
+import asyncio
+import json
+import math
+import re
+import socket
+import time
+from collections.abc import Callable
+from functools import partial
+from random import Random
+from typing import Any, cast
+
+import msgspec
+from aiohttp import web
+from aiohttp.typedefs import Handler
+
+from lookahead.sim.call import FIRST_TOKEN, Call
+from lookahead.sim.dialects import Anthropic, Dialect, Json, OpenAI, Usage, texts_of
+from lookahead.sim.settings import Settings, Tool
+from lookahead.sim.state import Entry, Script, State
+from lookahead.sim.text import expand, words
+
+_REPLY_AS = "Reply as: "
+_FAILED = "the simulator was told to fail this call"
+
+
+def _encoded(value: object) -> list[bytes]:
+    return [json.dumps(value).encode()]
+
+
+def _run_of(request: web.Request) -> str:
+    return request.headers.get("x-api-key") or request.headers.get("Authorization", "").removeprefix("Bearer ")
+
+
+def _tool_work(tool: Tool, args: Json, files: dict[str, str], rng: Random) -> Callable[[], Any]:
+    """What a tool does when its call ends. A read sees the state at its start and a write lands at its end,
+    which is the worst case for whoever orders them."""
+
+    def store(path: str, text: str, result: Any) -> Any:
+        files[path] = text
+        return result
+
+    def hit() -> Json:
+        url = f"https://example.org/{words(rng, 1)}"
+        return {"title": words(rng, 3), "url": url, "snippet": words(rng, 25), "score": round(rng.random(), 3)}
+
+    if tool == "write_file":
+        return partial(store, str(args["path"]), args["text"], len(args["text"]))
+    if tool == "sandbox":
+        printed = words(rng, 10)
+        return partial(store, "sandbox.log", printed, {"exit_code": int(rng.random() < 0.3), "stdout": printed})
+    result: Any = None
+    if tool == "search":
+        result = [hit() for _ in range(args.get("k", 5))]
+    elif tool == "read_file":
+        result = files.get(args["path"], words(rng, 60))
+    return lambda: result
+
+
+@web.middleware
+async def _refuse_malformed(request: web.Request, handler: Handler) -> web.StreamResponse:
+    try:
+        return await handler(request)
+    except (AttributeError, KeyError, TypeError, ValueError) as error:
+        message = f"malformed request: {type(error).__name__}: {error}"
+        return web.json_response(OpenAI().error(400, message), status=400)
+
+
+class _Routes:
+    def __init__(self, settings: Settings) -> None:
+        self._settings, self._state = settings, State(settings)
+        self._released = asyncio.Event()
+
+    def _begin(self, request: web.Request, tool: Tool, args: Json) -> Entry:
+        entry = self._state.begin(_run_of(request), tool, args)
+        if "Idempotency-Key" in request.headers:
+            entry["idempotency_key"] = request.headers["Idempotency-Key"]
+        return entry
+
+    def _question(self, asked: Json) -> Json:
+        texts = texts_of(asked)
+        prompt = "\n".join(text for text in texts if not text.startswith(_REPLY_AS))
+        templates = [text.removeprefix(_REPLY_AS) for text in texts if text.startswith(_REPLY_AS)]
+        templates += (reply for pattern, reply in self._settings.rules.items() if re.search(pattern, prompt, re.S))
+        return {"prompt": prompt, "reply": [*templates, "<words 40>"][0], "temperature": asked.get("temperature", 0)}
+
+    async def model(self, dialect: Dialect, request: web.Request) -> web.StreamResponse:
+        asked, settings = await request.json(), self._settings
+        args = self._question(asked)
+        random = settings.output == "random" or (settings.output == "auto" and args["temperature"])
+        rng = Random() if random else self._state.seeded("ask", args)
+        texts = [expand(args["reply"], rng) for _ in range(asked.get("n") or 1)]
+        tokens = args["prompt"].split()
+        usage = Usage(len(tokens), sum(len(text.split()) for text in texts))
+
+        entry = self._begin(request, "ask", args)
+        if refusal := self._state.refusal(usage.prompt + usage.completion):
+            self._state.end(entry, "refused")
+            limit, wait = refusal
+            headers = {"retry-after": str(math.ceil(wait)), "retry-after-ms": str(math.ceil(wait * 1000))}
+            return web.json_response(dialect.error(429, f"over the limit on {limit}"), status=429, headers=headers)
+        call = Call(self._state, request, entry, self._released)
+        if settings.prefix_cache and not call.fails:
+            now, cache = time.monotonic(), self._state.accounts[entry["run"]].cache
+            usage = Usage(*usage[:2], *cache.use(tokens, now, now + call.seconds * FIRST_TOKEN))
+        entry["usage"] = usage._asdict()
+
+        def batches() -> list[bytes]:
+            if call.fails:
+                return _encoded(dialect.error(call.step.status, _FAILED))
+            if asked.get("stream"):
+                return dialect.stream(asked, texts, usage, settings.chunks)
+            return _encoded(dialect.whole(asked, texts, usage))
+
+        return await call.answer(lambda: texts[0], batches, bool(asked.get("stream")))
+
+    async def tool(self, request: web.Request) -> web.StreamResponse:
+        tool, args = cast(Tool, request.match_info["tool"]), dict(await request.json())
+        work = _tool_work(tool, args, self._state.accounts[_run_of(request)].files, self._state.seeded(tool, args))
+        entry = self._begin(request, tool, args)
+        call = Call(self._state, request, entry, self._released)
+
+        def batches() -> list[bytes]:
+            return _encoded(OpenAI().error(call.step.status, _FAILED) if call.fails else entry["result"])
+
+        return await call.answer(work, batches, stream=False)
+
+    async def log(self, request: web.Request) -> web.Response:
+        accounts = self._state.accounts
+        runs = [run for run in request.query.getall("run", accounts) if run in accounts]
+        entries = [entry for run in runs for entry in accounts[run].log]
+        if request.method == "DELETE":
+            for run in runs:
+                del accounts[run]
+        return web.json_response(sorted(entries, key=lambda entry: entry["start"]))
+
+    async def stats(self, request: web.Request) -> web.Response:
+        return web.json_response({**self._state.stats, "cpu": time.process_time(), "scale": self._settings.scale})
+
+    async def script(self, request: web.Request) -> web.Response:
+        self._state.scripts.append(msgspec.convert(await request.json(), Script))
+        return web.json_response(None)
+
+    async def release(self, request: web.Request) -> web.Response:
+        self._released.set()
+        self._released = asyncio.Event()
+        return web.json_response(None)
+
+
+def serve(settings: Settings, listener: socket.socket) -> None:
+    """Answer on `listener` until this process is ended."""
+    routes = _Routes(settings)
+    app = web.Application(client_max_size=256 << 20, middlewares=[_refuse_malformed])
+    app.router.add_post("/v1/chat/completions", partial(routes.model, OpenAI()))
+    app.router.add_post("/v1/messages", partial(routes.model, Anthropic()))
+    app.router.add_post("/tools/{tool:search|read_file|write_file|sandbox|notify}", routes.tool)
+    app.router.add_get("/log", routes.log)
+    app.router.add_delete("/log", routes.log)
+    app.router.add_get("/stats", routes.stats)
+    app.router.add_post("/script", routes.script)
+    app.router.add_post("/release", routes.release)
+    options: Json = {"handler_cancellation": True, "handle_signals": False, "access_log": None, "print": None}
+    web.run_app(app, sock=listener, backlog=socket.SOMAXCONN, **options)

@@ -1,0 +1,42 @@
+"""Fixtures that tests of every part may use."""
+
+from contextlib import ExitStack, closing
+
+import pytest
+from hypothesis import settings
+
+pytest.register_assert_rewrite("support")
+
+from support.scripts import Scripts  # noqa: E402
+
+from lookahead.sim.process import Simulator  # noqa: E402
+from lookahead.sim.settings import REAL_LATENCY  # noqa: E402
+
+settings.register_profile("seeded", derandomize=True, deadline=None, database=None)
+settings.load_profile("seeded")
+
+QUICK = dict.fromkeys(REAL_LATENCY, 0.05) | {"ask": 0.2}
+
+
+@pytest.fixture(scope="session")
+def sim():
+    with Simulator(latency=QUICK) as simulator:
+        yield simulator
+
+
+@pytest.fixture
+def start_sim():
+    """Starts simulators of the test's own. With a `scale`, latencies are the real ones times that."""
+    with ExitStack() as stack:
+
+        def start(latency=None, **options):
+            latency = ({} if "scale" in options else QUICK) | (latency or {})
+            return stack.enter_context(Simulator(latency=latency, **options))
+
+        yield start
+
+
+@pytest.fixture
+def scripts(tmp_path, sim):
+    with closing(Scripts(tmp_path, sim)) as running:
+        yield running

@@ -1,0 +1,109 @@
+"""Running scripts under plain Python and under lookahead, against a simulator."""
+
+import contextlib
+import os
+import signal
+import subprocess
+import sys
+import tempfile
+import textwrap
+import time
+import uuid
+from pathlib import Path
+from typing import NamedTuple
+
+from lookahead.bench import TOOLS
+from lookahead.sim.client import most_at_once as overlap
+from lookahead.sim.settings import EFFECTS
+
+__all__ = ["LOOKAHEAD", "Outcome", "Scripts", "overlap"]
+
+LOOKAHEAD = (sys.executable, "-m", "lookahead")
+
+
+class Outcome(NamedTuple):
+    code: int
+    stdout: str
+    stderr: str
+    seconds: float
+    run: str  # Its name in the simulator's log.
+    cwd: Path
+
+
+class Scripts:
+    """Each command gets a fresh working folder and a fresh name in the simulator's log, unless it is given one."""
+
+    def __init__(self, root, sim):
+        self.sim = sim
+        self._root = root
+        self.folder, self.state, self._tools = root / "scripts", root / "state", root / "tools"
+        for folder in (self.folder, self._tools):
+            folder.mkdir()
+        (self._tools / TOOLS.name).write_bytes(TOOLS.read_bytes())
+        self._started = []
+
+    def write(self, source, name="script.py"):
+        path = self.folder / name
+        path.parent.mkdir(parents=True, exist_ok=True)
+        path.write_text(textwrap.dedent(source).lstrip("\n"))
+        return path
+
+    def env(self, run):
+        inherited = {name: value for name, value in os.environ.items() if not name.lower().endswith("_proxy")}
+        path = os.pathsep.join(filter(None, [str(self._tools), inherited.get("PYTHONPATH")]))
+        return inherited | self.sim.env(run) | {"LOOKAHEAD_STATE": str(self.state), "PYTHONPATH": path}
+
+    def start(self, *arguments, program=LOOKAHEAD, env=None, run=None, cwd=None, **popen):
+        run, cwd = run or uuid.uuid4().hex, Path(cwd or tempfile.mkdtemp(dir=self._root, prefix="cwd-"))
+        pipes = dict.fromkeys(("stdin", "stdout", "stderr"), subprocess.PIPE)
+        process = subprocess.Popen(
+            [*program, *map(str, arguments)],
+            env=self.env(run) | (env or {}),
+            cwd=cwd,
+            **{"text": True, "start_new_session": True, **pipes, **popen},
+        )
+        process.run, process.cwd = run, cwd
+        self._started.append(process)
+        return process
+
+    def cli(self, *arguments, stdin="", timeout=120, **how):
+        began = time.monotonic()
+        process = self.start(*arguments, **how)
+        stdout, stderr = process.communicate(stdin, timeout)
+        return Outcome(process.returncode, stdout, stderr, time.monotonic() - began, process.run, process.cwd)
+
+    def plain(self, script, *arguments, **how):
+        return self.cli(script, *arguments, program=[sys.executable], **how)
+
+    def ahead(self, script, *arguments, options=(), **how):
+        return self.cli("run", *options, script, *arguments, **how)
+
+    def submit(self, cluster, script, *arguments, options=(), env=None, run=None, **how):
+        """`submit --wait`, with the workloads' tools put beside the script."""
+        run = run or uuid.uuid4().hex
+        if not (tools := Path(script).with_name(TOOLS.name)).exists():
+            tools.write_bytes(TOOLS.read_bytes())
+        shipped = [f"--env={name}={value}" for name, value in (self.sim.env(run) | (env or {})).items()]
+        command = ["submit", "--cluster", cluster.config, "--wait", *shipped, *options, script, *arguments]
+        return self.cli(*command, run=run, **how)
+
+    def same(self, script, *arguments, options=(), **how):
+        """Assert that lookahead changes nothing about a script with seeded answers, and return its outcome."""
+        plain = self.plain(script, *arguments, **how)
+        ahead = self.ahead(script, *arguments, options=options, **how)
+        assert (ahead.stdout, ahead.code) == (plain.stdout, plain.code), ahead.stderr + plain.stderr
+        assert self.effects(ahead) == self.effects(plain)
+        return ahead
+
+    def calls(self, outcome, tool=None):
+        return [entry for entry in self.sim.log(outcome.run) if tool in (None, entry["tool"])]
+
+    def effects(self, outcome):
+        return [(entry["tool"], entry["args"]) for entry in self.calls(outcome) if entry["tool"] in EFFECTS]
+
+    def close(self):
+        for process in self._started:
+            with contextlib.suppress(OSError), process:
+                if process.poll() is None:
+                    process.kill()
+                    os.killpg(process.pid, signal.SIGKILL)
