@@ -1,0 +1,3 @@
+"""Nothing but start-up and exit."""
+
+print("done")
