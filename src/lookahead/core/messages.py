@@ -12,7 +12,21 @@ from typing import Any, NamedTuple
 
 from lookahead.core.wire import record
 
-Headers = tuple[tuple[str, str], ...]
+Headers = tuple[tuple[str, str], ...]  # Latin-1, so any bytes survive.
+MAX_RESULT = 64 << 20
+UNSENT = frozenset({"connect", "connect_timeout", "tls"})
+"""The kinds of `Failure` after which the server has certainly not had the request."""
+
+
+@record
+class Trust(NamedTuple):
+    """How the script's library would check a TLS server."""
+
+    stores: tuple[str, ...] = ("system",)  # Root stores that every machine has: system, certifi.
+    roots: str = ""  # More roots, as PEM.
+    verify: bool = True
+    check_hostname: bool = True
+    flags: int | None = None  # ssl.VerifyFlags
 
 
 @record
@@ -26,6 +40,7 @@ class Request(NamedTuple):
     connect_timeout: float | None = None
     read_timeout: float | None = None
     portable: bool = True  # False if only the script's own transport can send it.
+    trust: Trust | None = None  # For https. None is `Trust()`.
 
 
 @record
@@ -42,6 +57,8 @@ class Failure(NamedTuple):
 
     kind: str  # connect, connect_timeout, read_timeout, tls, disconnected, too_large
     message: str
+    errno: int = 0  # If the operating system reported it.
+    raised: str = ""  # The exception's class, if the script's own transport raised it.
 
 
 @record
@@ -58,6 +75,7 @@ class Part(NamedTuple):
     last: bool
     head: Head | None = None
     failure: Failure | None = None
+    cuts: tuple[int, ...] = ()  # For a chunked body, the offsets in `data` at which its chunks end.
 
 
 @record

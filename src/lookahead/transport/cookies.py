@@ -1,0 +1,58 @@
+"""Which cookies say who is asking, and which only steer a request through a load balancer.
+
+A cookie counts toward a request's identity unless there is evidence against it. The evidence is that a server set
+it, and either it has a balancer's name, or it came from a model API that knows the caller by a key.
+"""
+
+from __future__ import annotations
+
+from lookahead.transport.routes import is_model_route
+
+TYPE_CHECKING = False
+if TYPE_CHECKING:
+    from lookahead.core.messages import Head, Request
+
+_BALANCERS = (
+    "__cf_bm", "__cflb", "_cfuvid", "arraffinity", "awsalb", "awselb", "bigipserver", "gclb", "ingresscookie",
+    "routeid", "serverid", "srv_id", "lb_", "lb-", "nsc_", "ak_bmsc", "bm_sv", "x-mapping-",
+)  # fmt: skip
+_BALANCER_NAMES = ("lb", "route", "backend")
+_BALANCER_WORDS = ("affinity", "balanc", "sticky")
+_SESSION_WORDS = ("sess", "sid", "auth", "token", "user", "uid", "login", "jwt", "account", "tenant", "conv", "chat")
+_API_KEYS = ("authorization", "x-api-key", "api-key", "x-goog-api-key")
+
+ignored: set[str] = set()
+"""Names that the user has declared volatile."""
+_steering: set[int] = set()  # Hashes of NAME=VALUE, so the same name with the script's own value still counts.
+
+
+def telling(header: str) -> str:
+    """The part of a Cookie header that may change the answer."""
+    pairs = (pair.strip() for pair in header.split(";"))
+    return "; ".join(pair for pair in pairs if hash(pair) not in _steering and pair.partition("=")[0] not in ignored)
+
+
+def observe(request: Request, head: Head) -> None:
+    """Note the steering cookies that a response sets."""
+    for header, value in head.headers:
+        if len(header) == 10 and header.lower() == "set-cookie":
+            pair = value.partition(";")[0].strip()
+            name = pair.partition("=")[0].lower()
+            if _is_balancers(name) or (_needs_no_cookie(request, head) and not _has(name, _SESSION_WORDS)):
+                _steering.add(hash(pair))
+
+
+def _has(name: str, words: tuple[str, ...]) -> bool:
+    return any(word in name for word in words)
+
+
+def _is_balancers(name: str) -> bool:
+    return name.startswith(_BALANCERS) or name in _BALANCER_NAMES or _has(name, _BALANCER_WORDS)
+
+
+def _needs_no_cookie(request: Request, head: Head) -> bool:
+    return (
+        is_model_route(request.url)
+        and any(name.lower() in _API_KEYS for name, _ in request.headers)
+        and not any(name.lower() == "vary" and "cookie" in value.lower() for name, value in head.headers)
+    )

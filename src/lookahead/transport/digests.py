@@ -1,0 +1,107 @@
+"""The identity of a request: what makes two of them the same question, asked by the same user."""
+
+from __future__ import annotations
+
+from lookahead.core.identity import digest
+from lookahead.transport import cookies
+
+TYPE_CHECKING = False
+if TYPE_CHECKING:
+    from collections.abc import Iterable
+
+    from lookahead.core.messages import Request
+
+_VOLATILE = {
+    "b3", "baggage", "connection", "content-length", "date", "newrelic", "sentry-trace", "traceparent", "tracestate",
+    "amz-sdk-invocation-id", "amz-sdk-request", "langsmith-trace", "x-amz-date", "x-cloud-trace-context", "x-ms-date",
+    "x-stainless-read-timeout", "x-stainless-retry-count", "x-stainless-timeout",
+}  # fmt: skip
+_VOLATILE_ENDINGS = ("requestid", "correlationid", "traceid", "spanid", "idempotencykey")
+_VOLATILE_STARTS = ("x-b3-", "x-datadog-")
+# These may differ when a run is resumed: on another machine, or after a key was rotated.
+_INCIDENTAL_STARTS = ("user-agent", "accept-encoding", "x-stainless-", "x-goog-api-client")
+_CREDENTIAL_WORDS = ("auth", "key", "token", "secret", "signature", "credential", "password", "cookie")
+_CREDENTIAL_PARAMETERS = {"key", "apikey", "token", "accesstoken", "authtoken", "sig", "signature", "clientsecret"}
+
+_IGNORED, _ASKED, _ASKER = range(3)
+_roles: dict[str, int] = {}
+_latest: tuple[Request | None, str, str] = None, "", ""
+
+
+def ignore(names: Iterable[str]) -> None:
+    """Leave these headers out of every identity. `cookie:NAME` names one cookie."""
+    for name in names:
+        header, _, cookie = name.partition(":")
+        if cookie and header.lower() == "cookie":
+            cookies.ignored.add(cookie.strip())
+        else:
+            _VOLATILE.add(name.lower())
+    _roles.clear()
+
+
+def digest_of(request: Request) -> str:
+    """What a result is kept under. It covers credentials, so one user's guess never answers another's request."""
+    return _digests(request)[2]
+
+
+def replay_digest_of(request: Request) -> str:
+    """What a resumed script must ask again: the request without its credentials, or anything about the machine."""
+    return _digests(request)[1]
+
+
+def _role(name: str) -> int:
+    squeezed = name.replace("-", "").replace("_", "")
+    if name in _VOLATILE or name.startswith(_VOLATILE_STARTS) or squeezed.endswith(_VOLATILE_ENDINGS):
+        return _IGNORED
+    return _ASKER if name.startswith(_INCIDENTAL_STARTS) or any(word in name for word in _CREDENTIAL_WORDS) else _ASKED
+
+
+def _digests(request: Request) -> tuple[Request | None, str, str]:
+    global _latest
+    latest = _latest
+    if latest[0] is request:
+        return latest
+    body = request.body
+    lines: dict[int, list[tuple[str, str]]] = {_IGNORED: [], _ASKED: [], _ASKER: []}
+    for name, value in request.headers:
+        name = name.lower()
+        role = _roles.get(name)
+        if role is None:
+            role = _roles[name] = _role(name)
+        if name == "cookie" and not (value := cookies.telling(value)):
+            continue
+        if name == "content-type" and value[:10].lower() == "multipart/":
+            value, body = _without_boundary(value, body)
+        lines[role].append((name, value))
+    asked = digest(_text(request.method, _without_credentials(request.url), _in_order(lines[_ASKED])), body)
+    asker = _text(asked, request.url, _in_order(lines[_ASKER]), request.portable, request.trust)
+    _latest = latest = request, asked, digest(asker)
+    return latest
+
+
+def _text(*values: object) -> bytes:
+    return ascii(values).encode()
+
+
+def _in_order(headers: list[tuple[str, str]]) -> list[tuple[str, str]]:
+    return sorted(headers, key=lambda header: header[0])  # Stable: the order of one header's values has a meaning.
+
+
+def _without_credentials(url: str) -> str:
+    address, _, query = url.partition("?")
+    if not query:
+        return url
+    kept = (
+        parameter
+        for parameter in query.split("&")
+        if parameter.partition("=")[0].lower().replace("_", "").replace("-", "") not in _CREDENTIAL_PARAMETERS
+    )
+    return f"{address}?{'&'.join(kept)}"
+
+
+def _without_boundary(content_type: str, body: bytes) -> tuple[str, bytes]:
+    boundary = content_type.partition("boundary=")[2].partition(";")[0].strip('" ')
+    if not boundary:
+        return content_type, body
+    pieces = body.split(b"--" + boundary.encode("latin-1"))
+    return content_type.replace(boundary, ""), digest(*pieces).encode()

@@ -1,0 +1,2 @@
+def hook(aiohttp: object) -> None:
+    pass

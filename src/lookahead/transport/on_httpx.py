@@ -1,0 +1,197 @@
+"""The hook in httpx and httpx2, whose transports are alike."""
+
+from __future__ import annotations
+
+import functools
+from collections.abc import AsyncGenerator, AsyncIterator, Iterator
+from typing import Any
+
+from lookahead.core import marks
+from lookahead.core.messages import Failure, Head, Request
+from lookahead.transport import framing
+from lookahead.transport.answer import Answer, Failed, Pieces
+
+_KINDS = {
+    "ConnectError": "connect",
+    "LocalProtocolError": "connect",
+    "ProxyError": "connect",
+    "UnsupportedProtocol": "connect",
+    "ConnectTimeout": "connect_timeout",
+    "PoolTimeout": "connect_timeout",
+    "ReadTimeout": "read_timeout",
+    "WriteTimeout": "read_timeout",
+}
+_ERRORS = {"connect": "ConnectError", "tls": "ConnectError", "connect_timeout": "ConnectTimeout"}
+_OWN_EXTENSIONS = frozenset({"sni_hostname", "target", "trace"})
+
+
+def hook(httpx: Any) -> None:
+    _hook_sync(httpx)
+    _hook_async(httpx)
+
+
+def _hook_sync(httpx: Any) -> None:
+    original = httpx.HTTPTransport.handle_request
+
+    class Body(httpx.SyncByteStream):  # type: ignore[misc]
+        def __init__(self, answer: Answer) -> None:
+            self._answer = answer
+
+        def __iter__(self) -> Iterator[bytes]:
+            try:
+                yield from self._answer
+                return
+            except Failed as failed:
+                error = _error(httpx, failed)
+            raise error
+
+        def close(self) -> None:
+            self._answer.close()
+
+    @functools.wraps(original)
+    def handle_request(self: Any, request: Any) -> Any:
+        if marks.runtime is None or _leaves_http(request):
+            return original(self, request)
+
+        def send() -> Pieces:
+            response = original(self, request)
+            try:
+                yield _head(response)
+                yield from response.stream
+            finally:
+                response.stream.close()
+
+        for described in _attempts(self._pool, request, request.read() if _is_bounded(request) else None):
+            try:
+                answer = Answer(described, send, _classify)
+                return _response(httpx, answer.head, Body(answer))
+            except Failed as failed:
+                error = _error(httpx, failed)
+            if not isinstance(error, httpx.ConnectError | httpx.ConnectTimeout):
+                break
+        raise error
+
+    httpx.HTTPTransport.handle_request = handle_request
+
+
+def _hook_async(httpx: Any) -> None:
+    original = httpx.AsyncHTTPTransport.handle_async_request
+
+    class Body(httpx.AsyncByteStream):  # type: ignore[misc]
+        def __init__(self, answer: Any) -> None:
+            self._answer = answer
+
+        async def __aiter__(self) -> AsyncIterator[bytes]:
+            try:
+                while piece := await self._answer.read():
+                    yield piece
+                return
+            except Failed as failed:
+                error = _error(httpx, failed)
+            raise error
+
+        async def aclose(self) -> None:
+            self._answer.close()
+
+    @functools.wraps(original)
+    async def handle_async_request(self: Any, request: Any) -> Any:
+        if marks.runtime is None or _leaves_http(request):
+            return await original(self, request)
+        from lookahead.transport.bridge import AsyncAnswer
+
+        async def send() -> AsyncGenerator[Head | bytes, None]:
+            response = await original(self, request)
+            try:
+                yield _head(response)
+                async for piece in response.stream:
+                    yield piece
+            finally:
+                await response.stream.aclose()
+
+        for described in _attempts(self._pool, request, await request.aread() if _is_bounded(request) else None):
+            answer = AsyncAnswer(described, send, _classify)
+            try:
+                return _response(httpx, await answer.head(), Body(answer))
+            except Failed as failed:
+                error = _error(httpx, failed)
+            if not isinstance(error, httpx.ConnectError | httpx.ConnectTimeout):
+                break
+        raise error
+
+    httpx.AsyncHTTPTransport.handle_async_request = handle_async_request
+
+
+def _leaves_http(request: Any) -> bool:
+    """A WebSocket or a tunnel is a raw socket, not an exchange."""
+    return request.method == "CONNECT" or "upgrade" in request.headers
+
+
+def _is_bounded(request: Any) -> bool:
+    if hasattr(request, "_content"):
+        return True
+    length = request.headers.get("content-length", "")
+    return bool(length.isdecimal()) and int(length) <= framing.MAX_UPLOAD
+
+
+def _attempts(pool: Any, request: Any, body: bytes | None) -> Iterator[Request]:
+    """The request. If that does not connect and the transport has `retries`, the same for the transport to send."""
+    url, headers, timeouts = request.url, framing.decoded(request.headers.raw), request.extensions.get("timeout", {})
+    portable = (
+        body is not None
+        and url.scheme in ("http", "https")
+        and type(pool).__name__ in ("ConnectionPool", "AsyncConnectionPool")
+        and type(pool._network_backend).__name__ in ("SyncBackend", "AutoBackend")
+        and not (getattr(pool, "_proxy", None) or pool._uds or pool._local_address)
+        and pool._http1
+        and _OWN_EXTENSIONS.isdisjoint(request.extensions)
+        and len(body) == (framing.declared_length(headers) or 0) <= framing.MAX_UPLOAD
+        and not framing.is_chunked(headers)
+        and framing.is_well_formed(headers)
+    )
+    trust = None
+    if portable and url.scheme == "https":
+        from lookahead.transport.trust import trust_of
+
+        trust = trust_of(pool._ssl_context)
+        portable = trust is not None
+    address = f"{url.scheme}://{url.netloc.decode()}{url.raw_path.decode()}"
+    described = Request(
+        request.method, address, headers, body or b"", timeouts.get("connect"), timeouts.get("read"), portable, trust
+    )
+    yield described
+    if portable and pool._retries:
+        yield described._replace(portable=False)
+
+
+def _head(response: Any) -> Head:
+    return Head(
+        response.status_code, response.reason_phrase, framing.decoded(response.headers.raw), response.http_version
+    )
+
+
+def _response(httpx: Any, head: Head, body: Any) -> Any:
+    return httpx.Response(
+        head.status,
+        headers=[(name.encode("latin-1"), value.encode("latin-1")) for name, value in head.headers],
+        stream=body,
+        extensions={"http_version": head.version.encode(), "reason_phrase": head.reason.encode("latin-1")},
+    )
+
+
+def _classify(error: Exception) -> Failure:
+    name = type(error).__name__
+    # httpx quotes the header that it refuses, which may be a key.
+    message = "Illegal header value" if str(error).startswith("Illegal header value") else str(error)
+    return Failure(_KINDS.get(name, "disconnected"), message, raised=name)
+
+
+def _error(httpx: Any, failed: Failed) -> Exception:
+    if failed.original:
+        return failed.original
+    failure = failed.failure
+    if failure.kind == "disconnected":
+        name = "ReadError" if failure.errno else "RemoteProtocolError"
+    else:
+        name = _ERRORS.get(failure.kind, "ReadTimeout")
+    error: Exception = (getattr(httpx, failure.raised, None) or getattr(httpx, name))(failure.message)
+    return error

@@ -1,0 +1,114 @@
+"""Carries the script's TLS settings to the gateway, which must accept exactly the servers that the script would.
+
+An `SSLContext` cannot say what was loaded into it, so its methods are made to take notes.
+"""
+
+from __future__ import annotations
+
+import functools
+import os
+import ssl
+from collections.abc import Callable
+from typing import Any
+
+from lookahead.core.messages import Trust
+
+_NOTES = "_lookahead_roots"
+_SYSTEM_FILES = ("/etc/ssl/certs/ca-certificates.crt", "/etc/pki/tls/certs/ca-bundle.crt", "/etc/ssl/cert.pem")
+_LARGEST_FILE = 1 << 20
+
+Source = Trust | None
+"""One load of roots, or None for a setting that only the script's own transport can honour."""
+
+
+def hook(_: object) -> None:
+    _take_notes("load_verify_locations", sources_of)
+    _take_notes("set_default_verify_paths", default_sources)
+    _take_notes("load_cert_chain", lambda *_, **__: [None])
+
+
+def _take_notes(method: str, describe: Callable[..., list[Source]]) -> None:
+    original = getattr(ssl.SSLContext, method)
+
+    @functools.wraps(original)
+    def noted(context: ssl.SSLContext, /, *args: Any, **kwargs: Any) -> None:
+        original(context, *args, **kwargs)
+        vars(context).setdefault(_NOTES, []).extend(describe(*args, **kwargs))
+
+    setattr(ssl.SSLContext, method, noted)
+
+
+@functools.cache
+def _system_paths() -> tuple[str, ...]:
+    paths = ssl.get_default_verify_paths()
+    return tuple(map(os.path.realpath, (paths.openssl_cafile, *_SYSTEM_FILES, paths.openssl_capath)))
+
+
+def sources_of(cafile: Any = None, capath: Any = None, cadata: Any = None) -> list[Source]:
+    sources = [_source_at(os.fsdecode(path)) for path in (cafile, capath) if path]
+    if cadata:
+        sources.append(Trust((), cadata) if isinstance(cadata, str) else None)
+    return sources
+
+
+def default_sources() -> list[Source]:
+    """What OpenSSL loads by default. Each variable replaces one of the system's two places."""
+    file, folder = os.environ.get("SSL_CERT_FILE"), os.environ.get("SSL_CERT_DIR")
+    return sources_of(file, folder) + ([] if file and folder else [Trust()])
+
+
+def _source_at(path: str) -> Source:
+    if path.endswith(os.path.join("certifi", "cacert.pem")):
+        return Trust(("certifi",))
+    if os.path.realpath(path) in _system_paths():
+        return Trust()
+    try:
+        with open(path, encoding="latin-1") as file:
+            text = file.read(_LARGEST_FILE)
+    except OSError:  # A folder, most likely.
+        return None
+    # Certificates alone: the file may hold a private key too.
+    begin, end = "-----BEGIN CERTIFICATE-----", "-----END CERTIFICATE-----"
+    roots = "".join(f"{begin}{block.partition(end)[0]}{end}\n" for block in text.split(begin)[1:])
+    return Trust((), roots) if roots and len(text) < _LARGEST_FILE else None
+
+
+def merged(sources: list[Source], verify: bool, check_hostname: bool, flags: int | None) -> Trust | None:
+    known = [source for source in sources if source is not None]
+    if len(known) < len(sources) or (verify and not known):
+        return None
+    stores = tuple(sorted({store for source in known for store in source.stores}))
+    return Trust(stores, "".join(dict.fromkeys(source.roots for source in known)), verify, check_hostname, flags)
+
+
+def trust_of(context: Any, more: list[Source] | None = None) -> Trust | None:
+    """How this context checks servers, or None if a gateway could not do the same."""
+    if type(context) is not ssl.SSLContext or context.verify_flags & ssl.VERIFY_CRL_CHECK_LEAF:
+        return None
+    if context.maximum_version != ssl.TLSVersion.MAXIMUM_SUPPORTED or context.minimum_version > ssl.TLSVersion.TLSv1_2:
+        return None
+    sources = vars(context).get(_NOTES, []) + (more or [])
+    return merged(sources, context.verify_mode != ssl.CERT_NONE, context.check_hostname, int(context.verify_flags))
+
+
+@functools.lru_cache(maxsize=64)
+def context_for(trust: Trust) -> ssl.SSLContext:
+    """The gateway's context. Its own environment has no say in it."""
+    context = ssl.SSLContext(ssl.PROTOCOL_TLS_CLIENT)
+    context.set_alpn_protocols(["http/1.1"])
+    context.check_hostname = trust.check_hostname and trust.verify
+    if not trust.verify:
+        context.verify_mode = ssl.CERT_NONE
+        return context
+    if trust.flags is not None:
+        context.verify_flags = ssl.VerifyFlags(trust.flags)
+    if "system" in trust.stores:
+        *files, folder = _system_paths()
+        context.load_verify_locations(next(filter(os.path.isfile, files), None), folder)
+    if "certifi" in trust.stores:
+        import certifi
+
+        context.load_verify_locations(certifi.where())
+    if trust.roots:
+        context.load_verify_locations(cadata=trust.roots)
+    return context
