@@ -2,11 +2,18 @@
 
 from __future__ import annotations
 
-from typing import NamedTuple
+import re
+from typing import TYPE_CHECKING, NamedTuple
 
+from lookahead.core.errors import UsageError
+from lookahead.core.settings import Settings
 from lookahead.core.wire import record
 
+if TYPE_CHECKING:
+    from lookahead.core.config import Quota
+
 MIB = 1 << 20
+MAX_RUN_ID = 500
 MAX_STDIN = 8 * MIB
 MAX_ARGUMENTS = MIB  # Arguments, options and environment together.
 MAX_OUTPUT = 64 * MIB  # Of each stream.
@@ -28,3 +35,42 @@ class Job(NamedTuple):
     stdin: bytes = b""
     line_buffered: bool = False  # Flush standard output at each line, as Python does on a terminal.
     code: str = ""  # The hash of the folder's Python files alone.
+
+    def settings(self, run: str, quotas: dict[str, Quota]) -> Settings:
+        """What the script's process is told, on a cluster with these quotas."""
+        return Settings(
+            run,
+            sequential=self.sequential,
+            quotas={name: quota.slots for name, quota in quotas.items() if quota.slots},
+            rates={
+                name: (quota.requests_per_minute, quota.tokens_per_minute)
+                for name, quota in quotas.items()
+                if quota.requests_per_minute or quota.tokens_per_minute
+            },
+            cancellable=tuple(name for name, quota in quotas.items() if quota.cancellable),
+            routes=self.routes,
+            volatile_headers=self.volatile_headers,
+            max_waste=self.max_waste,
+        )
+
+
+def check(run: str, job: Job, env: dict[str, str]) -> None:
+    """Raise `UsageError` if a runner could not start this. Clients call it to fail early, and gateways to be sure."""
+    texts = (run, job.script, *job.args, *job.routes, *job.volatile_headers, *env, *env.values())
+    if not all(type(text) is str and "\0" not in text for text in texts):
+        raise UsageError("the run id, arguments and environment must be text with no NUL character")
+    if not 0 < len(run) <= MAX_RUN_ID or not run.isprintable():
+        raise UsageError(f"a run id has 1 to {MAX_RUN_ID:,} printable characters: choose another, or leave it out")
+    if sum(map(len, texts)) > MAX_ARGUMENTS:
+        raise UsageError(f"the arguments and environment pass {MAX_ARGUMENTS // MIB} MiB: put the data in a file")
+    if len(job.stdin) > MAX_STDIN:
+        raise UsageError(f"standard input passes {MAX_STDIN // MIB} MiB: put the data in a file beside the script")
+    if any(not name or "=" in name for name in env):
+        raise UsageError("the name of an environment variable cannot be empty or contain '='")
+    if not re.fullmatch(r"[0-9a-f]{64}", job.bundle) or "/" in job.script or job.script in ("", ".", ".."):
+        raise UsageError("a job names a bundle by its hash, and a file at the top of that bundle")
+    for name, limit in (("time", job.time_limit), ("memory", job.memory_limit)):
+        if limit is not None and not limit > 0:
+            raise UsageError(f"a {name} limit must be more than 0: leave it out for no limit")
+    if job.max_waste is not None and not job.max_waste >= 0:
+        raise UsageError("the limit on waste is a share of the time in needed calls, such as 0.2: it cannot be negative")

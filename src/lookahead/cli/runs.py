@@ -1,0 +1,178 @@
+"""`list`, `show`, `logs`, `cancel`, `resume` and `settle`, for local and cluster runs alike."""
+
+from __future__ import annotations
+
+import json
+import shlex
+import time
+from collections.abc import Iterable
+
+import click
+
+from lookahead.cli.submit import (
+    attend,
+    cluster_flag,
+    cluster_option,
+    json_option,
+    output_printer,
+    print_json,
+    print_output,
+)
+from lookahead.client import Client
+from lookahead.client.describe import STATES, calls, describe, exit_code, trouble
+from lookahead.core.errors import UsageError
+from lookahead.core.messages import Output
+from lookahead.store.base import Run
+
+__all__ = ["cancel", "cluster_option", "list_runs", "logs", "resume", "settle", "show"]
+
+run_argument = click.argument("run_id", metavar="RUN")
+wait_option = click.option("--wait", is_flag=True, help="Give the script's output and exit code.")
+
+
+@click.command("list")
+@cluster_option
+@click.option("--state", type=click.Choice(STATES), help="Only runs in this state.")
+@click.option("--limit", type=click.IntRange(1), default=50, show_default=True, help="The most runs to list.")
+@json_option
+def list_runs(client: Client, state: str | None, limit: int, as_json: bool) -> None:
+    """List runs, the newest first."""
+    runs = client.list(limit, state)
+    if as_json:
+        print_json([describe(run) for run in runs])
+    elif runs:
+        rows = [(run.id, run.state, _code(run), _date(run.submitted), _took(run), _command(run)) for run in runs]
+        _print_table(("RUN", "STATE", "EXIT", "SUBMITTED", "TIME", "COMMAND"), rows)
+    else:
+        click.echo(f"No {state + ' ' if state else ''}runs.")
+
+
+@click.command()
+@cluster_option
+@json_option
+@run_argument
+def show(client: Client, run_id: str, as_json: bool) -> None:
+    """Show a run's state and its calls."""
+    run, counts = client.show(run_id), calls(client.timeline(run_id))
+    if as_json:
+        return print_json(describe(run) | {"calls": counts})
+    rows = {
+        "Run": run.id,
+        "Command": _command(run),
+        "State": run.state,
+        "Exit code": _code(run),
+        "Attempts": str(run.epoch),
+        "Submitted": _date(run.submitted),
+        "Time": _took(run),
+        "Calls": ", ".join(f"{count} {fate}" for fate, count in sorted(counts.items())) or "none",
+    }
+    _print_table((), [row for row in rows.items() if row[1]])
+    if text := trouble(run, cluster_flag(client)):
+        click.echo("\n" + "\n".join(map(_printable, text.splitlines())))
+
+
+@click.command()
+@cluster_option
+@click.option("-f", "--follow", is_flag=True, help="Go on until the run ends.")
+@json_option
+@run_argument
+def logs(client: Client, run_id: str, follow: bool, as_json: bool) -> None:
+    """Print a run's standard output and standard error."""
+    if follow:
+        print_output(client, run_id, as_json)
+        return
+    for number, data in enumerate(client.logs(run_id), 1):
+        if data:
+            output_printer(as_json)(Output(number, 0, data))
+
+
+@click.command()
+@cluster_option
+@json_option
+@run_argument
+def cancel(client: Client, run_id: str, as_json: bool) -> None:
+    """Stop a run. It can be resumed later."""
+    _report(client, client.cancel(run_id), False, as_json)
+
+
+@click.command()
+@cluster_option
+@wait_option
+@json_option
+@run_argument
+def resume(client: Client, run_id: str, wait: bool, as_json: bool) -> None:
+    """Start a stopped run again from what it has saved."""
+    _report(client, client.resume(run_id), wait, as_json)
+
+
+@click.command()
+@cluster_option
+@click.option("--done/--not-done", default=None, help="The call took effect, or it did not and is to be made again.")
+@click.option("--value", metavar="JSON", help="With --done: the tool's return value, or the body of the response.")
+@click.option("--status", type=click.IntRange(200, 599), default=200, help="With --done: the response's status.")
+@wait_option
+@json_option
+@run_argument
+def settle(
+    client: Client, run_id: str, done: bool | None, value: str | None, status: int, wait: bool, as_json: bool
+) -> None:
+    """Say what became of the call that a run is parked on, and resume it."""
+    if done is None:
+        raise UsageError(
+            "say --done if the call took effect, or --not-done to make it again: `lookahead show` names it"
+        )
+    if value is not None and not done:
+        raise UsageError("a call that is made again gets its own result: leave out --value, or say --done")
+    try:
+        parsed = None if value is None else json.loads(value)
+    except ValueError as error:
+        raise UsageError(f"--value is not JSON ({error}): put text in double quotes, as in '\"sent\"'") from None
+    _report(client, client.settle(run_id, done, parsed, status), wait, as_json)
+
+
+def _report(client: Client, run: Run, wait: bool, as_json: bool) -> None:
+    if wait:
+        attend(client, run.id, as_json)
+    elif as_json:
+        print_json(describe(run))
+    else:
+        click.echo(f"{_printable(run.id)}: {run.state}")
+
+
+def _print_table(headings: tuple[str, ...], rows: Iterable[tuple[str, ...]]) -> None:
+    from rich.console import Console
+    from rich.table import Table
+
+    table = Table(*headings, box=None, show_header=bool(headings), pad_edge=False)
+    for row in rows:
+        table.add_row(*map(_printable, row))
+    for column in table.columns:
+        column.overflow = "fold"
+    console = Console(markup=False, highlight=False, emoji=False)
+    if not console.is_terminal:
+        console.width = 10_000  # One line a row, for grep.
+    with console.capture() as drawn:
+        console.print(table)
+    click.echo("\n".join(line.rstrip() for line in drawn.get().splitlines()))
+
+
+def _printable(text: str) -> str:
+    """Arguments and reasons come from scripts, and must not steer the terminal."""
+    return "".join(character if character.isprintable() else ascii(character)[1:-1] for character in text)
+
+
+def _command(run: Run) -> str:
+    return shlex.join((run.script, *run.args))
+
+
+def _code(run: Run) -> str:
+    return str(exit_code(run)) if run.state == "finished" else ""
+
+
+def _date(moment: float) -> str:
+    return time.strftime("%Y-%m-%d %H:%M:%S", time.localtime(moment))
+
+
+def _took(run: Run) -> str:
+    end = time.time() if exit_code(run) is None else run.ended
+    return "" if end is None else f"{end - run.submitted:.1f} s"

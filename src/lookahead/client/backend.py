@@ -1,0 +1,31 @@
+"""What a `Client` needs from the place where runs are kept."""
+
+from __future__ import annotations
+
+from collections.abc import Collection, Iterator, Sequence
+from typing import TYPE_CHECKING, NamedTuple, Protocol
+
+if TYPE_CHECKING:
+    from lookahead.core.messages import Output
+    from lookahead.core.settings import Settings
+    from lookahead.store.base import Kind, Run
+    from lookahead.store.record import Record
+
+
+class Origin(NamedTuple):
+    """How a run was started."""
+
+    script: str
+    args: tuple[str, ...]
+    settings: Settings
+
+
+class Backend(Protocol):
+    def runs(self, limit: int, state: str | None) -> Sequence[Run]: ...
+    def run(self, run: str) -> Run: ...
+    def record(self, run: str, kinds: Collection[Kind]) -> Record: ...
+    def checkout(self, run: str, folder: str) -> Origin: ...
+    def follow(self, run: str) -> Iterator[Output | Run]: ...
+    def cancel(self, run: str) -> None: ...
+    def resume(self, run: Run, entry: bytes | None) -> None:
+        """Start another attempt, unless one has begun since `run` was read. `entry` is first added to the trail."""

@@ -1,0 +1,181 @@
+"""One interface to the runs of a cluster and to those of this machine."""
+
+from __future__ import annotations
+
+import os
+from collections.abc import Collection, Iterable, Iterator, Mapping, Sequence
+from typing import TYPE_CHECKING, Any, NamedTuple
+
+from lookahead.client import folder
+from lookahead.client.describe import ACTIVE, STATES, exit_code
+from lookahead.client.folder import Shipment
+from lookahead.client.remote import Remote
+from lookahead.core import config, job
+from lookahead.core.api import Conflict
+from lookahead.core.errors import UsageError
+from lookahead.core.messages import Output
+from lookahead.core.settings import state_folder
+from lookahead.store.base import Kind, Run
+
+if TYPE_CHECKING:
+    from lookahead.client.backend import Backend, Origin
+    from lookahead.store.record import Record, Span
+
+Path = str | os.PathLike[str]
+
+
+class Result(NamedTuple):
+    run: Run
+    code: int  # The script's, or 128 + its signal. 75 if the run is parked, 130 if cancelled, 70 if failed.
+    stdout: bytes
+    stderr: bytes
+
+
+class Client:
+    """`Client("cluster.toml")` manages that cluster's runs, and `Client()` those of `lookahead run` on this machine.
+
+    It holds no connection, so threads can share it. Every error that it raises is a `UsageError`.
+    """
+
+    def __init__(self, cluster: Path | config.Config | None = None) -> None:
+        self.config = cluster if cluster is None or isinstance(cluster, config.Config) else config.load(cluster)
+        self._backend: Backend
+        if self.config is None:
+            from lookahead.client.local import Local
+
+            self._backend = Local()
+        else:
+            self._backend = Remote(self.config)
+
+    def pack(self, script: Path) -> Shipment:
+        """Read a script's folder now, to submit it many times. The cluster's own files are left out."""
+        private = [state_folder()]
+        if self.config:
+            own = (os.path.join(self.config.folder, name) for name in ("logs", "run"))
+            private += [self.config.path, self.config.folder, *own, *(node.data for node in self.config.nodes)]
+        return folder.pack(script, private)
+
+    def submit(
+        self,
+        script: Path | Shipment,
+        args: Iterable[str] = (),
+        *,
+        run_id: str | None = None,
+        env: Mapping[str, str] | None = None,
+        stdin: bytes = b"",
+        sequential: bool = False,
+        prefetch: Iterable[str] = (),
+        volatile_headers: Iterable[str] = (),
+        max_waste: float | None = None,
+        time_limit: float | None = None,
+        memory_limit: int | None = None,
+        line_buffered: bool = True,
+    ) -> str:
+        """Queue a run, and return its id. The same script and arguments under the same id again are the same run.
+
+        `time_limit` is in seconds, and `memory_limit` in bytes.
+        """
+        if not isinstance(self._backend, Remote):
+            raise UsageError("submitting needs a cluster: name its cluster.toml, or use `lookahead run` without one")
+        shipment = script if isinstance(script, Shipment) else self.pack(script)
+        run_id, env = os.urandom(8).hex() if run_id is None else run_id, dict(env or {})
+        asked = job.Job(
+            shipment.hash,
+            shipment.script,
+            _texts(args),
+            sequential=sequential,
+            routes=_texts(prefetch),
+            volatile_headers=_texts(volatile_headers),
+            max_waste=max_waste,
+            time_limit=time_limit,
+            memory_limit=memory_limit,
+            stdin=stdin,
+            line_buffered=line_buffered,
+            code=shipment.code,
+        )
+        job.check(run_id, asked, env)
+        self._backend.submit(run_id, asked, env, shipment)
+        return run_id
+
+    def follow(self, run_id: str) -> Iterator[Output | Run]:
+        """The run's output as it is saved, each byte once, and last the run itself when it has ended or parked."""
+        return self._backend.follow(run_id)
+
+    def wait(self, run_id: str) -> Result:
+        streams = {1: bytearray(), 2: bytearray()}
+        for item in self.follow(run_id):
+            if isinstance(item, Output):
+                streams[item.stream] += item.data
+        assert isinstance(item, Run)
+        return Result(item, exit_code(item) or 0, bytes(streams[1]), bytes(streams[2]))
+
+    def run(self, script: Path | Shipment, args: Iterable[str] = (), **options: Any) -> Result:
+        """`submit`, then `wait`."""
+        return self.wait(self.submit(script, args, **options))
+
+    def list(self, limit: int = 50, state: str | None = None) -> Sequence[Run]:
+        """The newest runs first."""
+        if state not in (None, *STATES):
+            raise UsageError(f"there is no state {state!r}: use one of {', '.join(STATES)}")
+        return [*self._backend.runs(limit, state)]
+
+    def show(self, run_id: str) -> Run:
+        return self._backend.run(run_id)
+
+    def record(self, run_id: str, kinds: Collection[Kind] = tuple(Kind)) -> Record:
+        """What is saved of a run: at least the rows of these kinds."""
+        return self._backend.record(run_id, kinds)
+
+    def timeline(self, run_id: str) -> Sequence[Span]:
+        return self.record(run_id, [Kind.TIMELINE]).timeline
+
+    def logs(self, run_id: str) -> tuple[bytes, bytes]:
+        """Standard output and standard error so far."""
+        output = self.record(run_id, [Kind.OUTPUT]).output
+        return bytes(output[1]), bytes(output[2])
+
+    def checkout(self, run_id: str, into: Path) -> Origin:
+        """The code of a run. A cluster's is unpacked into this empty folder, and a local run's stays where it is."""
+        return self._backend.checkout(run_id, os.path.abspath(into))
+
+    def cancel(self, run_id: str) -> Run:
+        """Stop a run. What it has saved is kept, so it can be resumed."""
+        run = self.show(run_id)
+        if run.state == "finished":
+            raise Conflict(f"run {run_id} has already finished, so there is nothing to cancel")
+        self._backend.cancel(run_id)
+        return self.show(run_id)
+
+    def resume(self, run_id: str) -> Run:
+        """Start a run again from what it has saved, without waiting for it. An active run is left alone."""
+        run = self.show(run_id)
+        if run.state == "finished":
+            raise Conflict(f"run {run_id} has finished: see its output with `lookahead logs`, or use a new run id")
+        if run.state == "parked" and _unknown_call(run):
+            raise Conflict(f"run {run_id} is parked on a call whose outcome is unknown: use `lookahead settle`")
+        if run.state not in ACTIVE:
+            self._backend.resume(run, None)
+        return self.show(run_id)
+
+    def settle(self, run_id: str, done: bool, value: object = None, status: int = 200) -> Run:
+        """Say whether the call that a run is parked on took effect, and resume the run. If not, it is made again.
+
+        If it did, the script gets `value`: as the tool's return value, or as the body of a response with `status`.
+        """
+        from lookahead.script.trail import settlement
+
+        run = self.show(run_id)
+        if run.state != "parked":
+            raise Conflict(f"run {run_id} is {run.state}, not parked, so there is nothing to settle")
+        if (key := _unknown_call(run)) is None:
+            raise Conflict(f"run {run_id} is not parked on a call: remove the cause, then use `lookahead resume`")
+        self._backend.resume(run, settlement(key, done, value, status))
+        return self.show(run_id)
+
+
+def _unknown_call(run: Run) -> str | None:
+    return run.ending.park.key if run.ending and run.ending.park else None
+
+
+def _texts(values: Iterable[str]) -> tuple[str, ...]:
+    return (values,) if isinstance(values, str) else tuple(values)

@@ -1,0 +1,66 @@
+"""The runs of a cluster."""
+
+from __future__ import annotations
+
+import os
+from collections.abc import Collection, Iterator, Sequence
+from typing import TYPE_CHECKING, cast
+
+from lookahead.client.backend import Origin
+from lookahead.client.folder import Shipment
+from lookahead.client.gateways import Gateways
+from lookahead.core import bundle
+from lookahead.core.api import Answer, NoBundle
+from lookahead.core.config import Config
+from lookahead.core.job import Job
+from lookahead.core.messages import Output
+from lookahead.store.base import Kind, Row, Run
+
+if TYPE_CHECKING:
+    from lookahead.store.record import Record
+
+
+class Remote:
+    def __init__(self, config: Config) -> None:
+        self.config, self._gateways = config, Gateways(config)
+
+    def submit(self, run: str, job: Job, env: dict[str, str], shipment: Shipment) -> None:
+        try:
+            self._gateways.ask("submit", run, job, env)
+        except NoBundle:
+            self._gateways.ask("upload", shipment.hash, shipment.bundle())
+            self._gateways.ask("submit", run, job, env)
+
+    def runs(self, limit: int, state: str | None) -> Sequence[Run]:
+        return cast("Sequence[Run]", self._gateways.ask("runs", limit, state))
+
+    def run(self, run: str) -> Run:
+        return cast(Run, self._gateways.ask("run", run))
+
+    def record(self, run: str, kinds: Collection[Kind]) -> Record:
+        from lookahead.store.record import Record
+
+        *rows, _ = self._gateways.stream("rows", lambda: (run, tuple(map(int, kinds))))
+        return Record({row[:3]: Row(*row) for row in rows}.values())  # A second gateway starts from the first row.
+
+    def checkout(self, run: str, folder: str) -> Origin:
+        job, data = self._gateways.ask("checkout", run)
+        if os.path.isdir(folder):
+            os.rmdir(folder)
+        bundle.unpack(bundle.read(data, job.bundle), folder)
+        return Origin(os.path.join(folder, job.script), job.args, job.settings(run, self.config.quotas))
+
+    def follow(self, run: str) -> Iterator[Output | Run]:
+        seen = {1: 0, 2: 0}
+        for item in self._gateways.stream("follow", lambda: (run, (seen[1], seen[2]))):
+            if type(item) is Answer:
+                yield item.value
+            elif data := item.data[seen[item.stream] - item.offset :]:
+                seen[item.stream] += len(data)
+                yield Output(item.stream, seen[item.stream] - len(data), data)
+
+    def cancel(self, run: str) -> None:
+        self._gateways.ask("cancel", run)
+
+    def resume(self, run: Run, entry: bytes | None) -> None:
+        self._gateways.ask("resume", run.id, run.epoch, entry)

@@ -1,0 +1,54 @@
+"""What clients and gateways say to each other.
+
+A request is `POST /api/v1/OPERATION` with `Authorization: Bearer SECRET`, and its body is the packed tuple of the
+operation's arguments. A status other than 200 refuses it, with the reason as text. Otherwise the body is a stream of
+packed values. `None` comes every `PULSE_SECONDS` while there is nothing to say, so that a client can tell a waiting
+gateway from a frozen one. The last value is an `Answer` or a `Fault`. A stream that ends without one means "ask
+another gateway", and every operation may be asked twice.
+"""
+
+from __future__ import annotations
+
+from typing import Any, NamedTuple
+
+from lookahead.core.errors import UsageError
+from lookahead.core.wire import record
+
+PREFIX = "/api/v1/"
+PULSE_SECONDS = 1.0
+
+
+@record
+class Answer(NamedTuple):
+    value: Any
+
+
+@record
+class Fault(NamedTuple):
+    kind: str  # A name in `ERRORS`.
+    message: str
+
+
+class UnknownRun(UsageError):
+    """There is no run with this id."""
+
+
+class Conflict(UsageError):
+    """The run is not in a state that allows this."""
+
+
+class NoBundle(UsageError):
+    """The store does not have the script's folder yet."""
+
+
+class Refused(UsageError):
+    """The secret is wrong, or the request is malformed or past a limit."""
+
+
+class Unreachable(UsageError):
+    """No gateway answered."""
+
+    exit_code = 69
+
+
+ERRORS = {error.__name__: error for error in (UnknownRun, Conflict, NoBundle, Refused)}

@@ -1,0 +1,177 @@
+"""A gateway's side of `core.api`: the operations that clients may ask for."""
+
+from __future__ import annotations
+
+import asyncio
+import hmac
+import inspect
+import time
+import typing
+from collections.abc import AsyncGenerator, Awaitable, Callable
+from contextlib import aclosing, suppress
+from typing import Any
+
+import msgspec
+from aiohttp import web
+
+from lookahead.core import bundle, job, wire
+from lookahead.core.api import ERRORS, PREFIX, PULSE_SECONDS, Answer, Conflict, Fault, Refused
+from lookahead.core.config import Config
+from lookahead.core.errors import UsageError
+from lookahead.core.job import MIB, Job
+from lookahead.core.messages import Output
+from lookahead.gateway.desk import Desk
+from lookahead.store.base import Kind
+
+REQUESTS_PER_SECOND = 2_000  # To one gateway, in bursts of up to `BURST`.
+BURST = 20_000
+MOST_LISTED = 10_000
+UPLOADS_AT_ONCE = 4  # Each is unpacked in memory to be checked.
+PATIENCE_SECONDS = 30.0  # Then the client is sent to ask again, in case only this gateway is cut off from the store.
+_LARGEST_BODY = {"upload": bundle.MAX_BUNDLE, "submit": job.MAX_STDIN + 5 * job.MAX_ARGUMENTS}
+_LARGEST_OTHER_BODY = 8 * MIB
+
+Values = AsyncGenerator[Any, None]
+
+
+class Operations:
+    """Each public method is an operation, and its arguments are checked against its annotations."""
+
+    def __init__(self, desk: Desk) -> None:
+        self._desk = desk
+        self._uploading = asyncio.Semaphore(UPLOADS_AT_ONCE)
+
+    async def upload(self, name: str, data: bytes) -> Values:
+        async with self._uploading:
+            await asyncio.to_thread(bundle.read, data, name)
+        await self._desk.put_bundle(name, data)
+        yield Answer(None)
+
+    async def submit(self, run: str, asked: Job, env: dict[str, str]) -> Values:
+        job.check(run, asked, env)
+        try:
+            await self._desk.submit(run, asked, env)
+        except Conflict:
+            # A log or a result that has appeared beside the script does not make it another run.
+            pinned = await self._desk.job(run)
+            if asked._replace(bundle=pinned.bundle, line_buffered=pinned.line_buffered) != pinned:
+                raise
+        yield Answer(None)
+
+    async def follow(self, run: str, offsets: tuple[int, int]) -> Values:
+        async with aclosing(self._desk.follow(run, offsets)) as items:
+            async for item in items:
+                yield item if isinstance(item, Output) else Answer(item)
+
+    async def runs(self, limit: int, state: str | None) -> Values:
+        if not 0 < limit <= MOST_LISTED:
+            raise Refused(f"a list has 1 to {MOST_LISTED:,} runs: ask for fewer, or for those in one state")
+        yield Answer(await self._desk.store.runs(limit, state))
+
+    async def run(self, run: str) -> Values:
+        yield Answer(await self._desk.run(run))
+
+    async def rows(self, run: str, kinds: tuple[Kind, ...]) -> Values:
+        await self._desk.run(run)
+        for row in await self._desk.store.rows(run, kinds):
+            yield tuple(row)
+        yield Answer(None)
+
+    async def checkout(self, run: str) -> Values:
+        pinned = await self._desk.job(run)
+        yield Answer((pinned, await self._desk.store.bundle(pinned.bundle)))
+
+    async def cancel(self, run: str) -> Values:
+        await self._desk.cancel(run)
+        yield Answer(None)
+
+    async def resume(self, run: str, epoch: int, entry: bytes | None) -> Values:
+        await self._desk.resume(run, epoch, entry)
+        yield Answer(None)
+
+
+_ARGUMENTS = {
+    name: tuple[*(hint for argument, hint in typing.get_type_hints(method).items() if argument != "return")]  # type: ignore[misc]
+    for name, method in inspect.getmembers(Operations, inspect.isasyncgenfunction)
+}
+
+
+class Api:
+    def __init__(self, desk: Desk, secret: str) -> None:
+        self._operations = Operations(desk)
+        self._authorization = f"Bearer {secret}".encode()
+        self._allowance, self._counted_at = float(BURST), time.monotonic()
+
+    async def handle(self, request: web.Request) -> web.StreamResponse:
+        given = request.headers.get("Authorization", "").encode(errors="surrogateescape")
+        if not hmac.compare_digest(given, self._authorization):
+            raise web.HTTPUnauthorized(text="the secret is missing or wrong: use this cluster's own cluster.toml")
+        name = request.path.removeprefix(PREFIX)
+        if request.method != "POST" or name not in _ARGUMENTS:
+            raise web.HTTPNotFound(text="there is no such operation: use the cluster's version of lookahead")
+        self._count()
+        args = await _arguments(request, name)
+        response = web.StreamResponse(headers={"Content-Type": "application/vnd.msgpack"})
+        await response.prepare(request)
+        with suppress(ConnectionError):
+            await _pulsing(response.write, getattr(self._operations, name)(*args))
+        return response
+
+    def _count(self) -> None:
+        now = time.monotonic()
+        self._allowance = min(BURST, self._allowance + (now - self._counted_at) * REQUESTS_PER_SECOND)
+        self._counted_at = now
+        if self._allowance < 1:
+            text = f"a gateway takes {REQUESTS_PER_SECOND:,} requests a second: slow down, or add gateways"
+            raise web.HTTPTooManyRequests(text=text, headers={"Retry-After": "1"})
+        self._allowance -= 1
+
+
+async def _arguments(request: web.Request, name: str) -> tuple[Any, ...]:
+    largest = _LARGEST_BODY.get(name, _LARGEST_OTHER_BODY)
+    if request.content_length is None:
+        raise web.HTTPLengthRequired(text="the request needs a Content-Length")
+    if request.content_length > largest:
+        text = f"a request to {name} holds at most {largest // MIB} MiB"
+        raise web.HTTPRequestEntityTooLarge(largest, request.content_length, text=text)
+    body = await request.clone(client_max_size=largest + 1).read()
+    try:
+        args: tuple[Any, ...] = msgspec.convert(wire.unpack(body), _ARGUMENTS[name], builtin_types=[bytes])
+    except (ValueError, TypeError, LookupError, msgspec.ValidationError):
+        raise web.HTTPBadRequest(text=f"these are not the arguments of {name}: see lookahead.core.api") from None
+    if args and isinstance(args[0], str) and not args[0].isprintable():
+        raise web.HTTPBadRequest(text="a run id has only printable characters")
+    return args
+
+
+async def _pulsing(write: Callable[[bytes], Awaitable[None]], values: Values) -> None:
+    """Write the values, and a pulse whenever there has been nothing to write for a while."""
+    spoke_at = time.monotonic()
+
+    async def relay() -> None:
+        nonlocal spoke_at
+        try:
+            async with aclosing(values):
+                async for value in values:
+                    await write(wire.pack(value))
+                    spoke_at = time.monotonic()
+        except UsageError as error:
+            kind = type(error).__name__
+            await write(wire.pack(Fault(kind if kind in ERRORS else "Refused", str(error))))
+
+    relaying = asyncio.create_task(relay())
+    try:
+        while not (await asyncio.wait([relaying], timeout=PULSE_SECONDS))[0]:
+            if time.monotonic() - spoke_at > PATIENCE_SECONDS:
+                return
+            await write(wire.pack(None))
+        relaying.result()
+    finally:
+        relaying.cancel()
+
+
+def make_app(desk: Desk, config: Config) -> web.Application:
+    """An app with everything under /api/. More routes may be added to it."""
+    app = web.Application()
+    app.router.add_route("*", "/api/{rest:.*}", Api(desk, config.secret).handle)
+    return app

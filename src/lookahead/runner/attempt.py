@@ -1,0 +1,288 @@
+"""One attempt at a run on a runner: it joins the script's descriptors, its agent and the gateway."""
+
+from __future__ import annotations
+
+import asyncio
+import logging
+import os
+import signal
+import socket
+from collections.abc import Callable
+from contextlib import suppress
+from typing import Any
+
+from lookahead.core import wire
+from lookahead.core.bundle import BadBundle
+from lookahead.core.job import MAX_OUTPUT, MIB
+from lookahead.core.messages import Exit, Granted, Kept, Leave, Need, Park, Part, Put
+from lookahead.core.nodes import Assign, Ended, Envelope, Outcome
+from lookahead.runner.agent import Agent
+from lookahead.runner.dependencies import CannotInstall
+from lookahead.runner.launch import Finished
+from lookahead.runner.output import Stream
+from lookahead.runner.warm import CannotStart
+from lookahead.runner.workshop import Fetch, Process, Workshop
+
+log = logging.getLogger(__name__)
+
+OUT_OF_TIME, OUT_OF_ROOM = 124, 137  # As `timeout` and the kernel's killer of large processes give.
+_READ = 1 << 16
+_PIPE_READ = MIB  # The most that a pipe can be made to hold.
+
+
+class Attempt:
+    """`run` it as a task. It tells the gateway of its end once: by `Exit`, `Park` or `Ended`."""
+
+    def __init__(self, assign: Assign, send: Callable[[Any], None], deliver: Callable[[Outcome], None]) -> None:
+        """`send` reaches the assigning gateway, and `deliver` any gateway."""
+        self.assign, self._send, self._deliver = assign, send, deliver
+        self._loop = asyncio.get_running_loop()
+        self._streams = {number: Stream(number, *assign.written[number - 1]) for number in (1, 2)}
+        self._reader, self._unsent = wire.reader(), bytearray()
+        self._starting: asyncio.Task[Process] | None = None
+        self._process: Process | None = None
+        self._agent: Agent | None = None
+        self._notes: dict[str, Any] = {}
+        self._park: Park | None = None  # The script's own, held back until its output has been sent.
+        self._asked: set[str] = set()  # Side effects that the script would send itself, not yet granted.
+        self._sending: dict[str, list[Part]] = {}  # Those that are granted, with their parts so far.
+        self.over = False  # The gateway hears no more of this attempt.
+
+    @property
+    def finishing(self) -> bool:
+        """Whether it has been cut off, and lives on only to see a side effect through."""
+        return self.over and bool(self._sending)
+
+    async def run(self, workshop: Workshop, fetch: Fetch) -> None:
+        folder = workshop.new_folder()
+        try:
+            if self.over:
+                return
+            self._starting = asyncio.create_task(workshop.start(self.assign, folder, fetch))
+            await asyncio.wait([self._starting])
+            if not self._starting.cancelled():
+                self._process = self._starting.result()
+                self._agent = Agent(
+                    self._to_script,
+                    self._to_gateway,
+                    sequential=self.assign.job.sequential,
+                    cache=workshop.branch_counts,
+                )
+                await self._attend(self._process)
+        except (CannotStart, CannotInstall, BadBundle) as error:
+            self._end(str(error), blame=True)
+        except OSError as error:
+            self._end(f"the runner could not start the script: {error}", blame=False)
+        except Exception as error:
+            self._fail(error)
+        finally:
+            self._close()
+            await workshop.discard(folder)
+
+    def receive(self, message: Any) -> None:
+        """Take a message from the run's session."""
+        if self.over or self._agent is None:
+            return
+        if type(message) is Granted and message.key in self._asked:
+            self._asked.remove(message.key)
+            self._sending[message.key] = []
+        elif type(message) is Kept and (parts := self._sending.get(message.key)):
+            if parts[-1].last and parts[-1].number <= message.number:
+                del self._sending[message.key]
+        elif type(message) is Park:
+            return self.cut_off()
+        self._guarded(self._agent.from_gateway, message)
+
+    def cut_off(self) -> None:
+        """This runner may no longer own the run. Kill the script, once any side effect that it is sending has ended."""
+        if self.over:
+            return
+        self.over = True
+        self._close_agent()
+        for key in list(self._sending):
+            self._see_through(key)
+        if not self._sending:
+            self._kill()
+
+    # The script's descriptors.
+
+    async def _attend(self, process: Process) -> None:
+        if self.over:
+            self._kill()
+        self._loop.add_reader(process.agent, self._guarded, self._read_script)
+        for number, pipe in process.pipes.items():
+            self._loop.add_reader(pipe, self._guarded, self._read_pipe, number)
+        report = await self._loop.sock_recv(process.keeper, _READ)
+        self._read_script()
+        for number in process.pipes:
+            self._read_pipe(number)
+        self._finish(wire.unpack(report) if report else Finished(-signal.SIGKILL, "exit"))
+        await self._loop.sock_recv(process.keeper, _READ)  # It hangs up when every process is gone.
+
+    def _read_script(self) -> None:
+        assert self._process
+        while True:
+            try:
+                data = self._process.agent.recv(_READ)
+            except BlockingIOError:
+                return
+            except ConnectionError:
+                data = b""
+            if not data:
+                self._loop.remove_reader(self._process.agent)
+                return
+            self._reader.feed(data)
+            for message in self._reader:
+                self._from_script(message)
+            if len(data) < _READ:
+                return
+
+    def _read_pipe(self, number: int) -> None:
+        assert self._process
+        try:
+            data = os.read(self._process.pipes[number], _PIPE_READ)
+        except BlockingIOError:
+            return
+        if not data:
+            self._loop.remove_reader(self._process.pipes[number])
+            return
+        self._read_script()  # What the output depends on was sent first, and must be saved first.
+        stream = self._streams[number]
+        output = stream.take(data[: MAX_OUTPUT - stream.length])
+        if number == 1 and stream.differs:
+            return self._diverge("other text")
+        if output:
+            self._to_gateway(output)
+        if stream.length >= MAX_OUTPUT:
+            self._stop(OUT_OF_ROOM, f"the script's output reached the limit of {MAX_OUTPUT // MIB} MiB: print less")
+
+    def _to_script(self, message: Any) -> None:
+        waiting = bool(self._unsent)
+        self._unsent += wire.pack(message)
+        if not waiting and self._process:
+            self._write_script()
+            if self._unsent:
+                self._loop.add_writer(self._process.agent, self._write_script)
+
+    def _write_script(self) -> None:
+        assert self._process
+        try:
+            del self._unsent[: self._process.agent.send(self._unsent)]
+        except BlockingIOError:
+            pass
+        except ConnectionError:
+            self._unsent.clear()
+        if not self._unsent:
+            self._loop.remove_writer(self._process.agent)
+
+    # Messages.
+
+    def _from_script(self, message: Any) -> None:
+        kind = type(message)
+        if kind is Need and message.effect and message.request is None:
+            self._asked.add(message.key)
+        elif kind is Put and message.part.key in self._sending:
+            self._sending[message.part.key].append(message.part)
+            if self.over:
+                self._see_through(message.part.key)
+        elif kind is Leave:
+            self._sending.pop(message.key, None)
+        if self.over:
+            if not self._sending:
+                self._kill()
+        elif kind is Park:
+            self._park = message
+        elif self._agent and kind is not Exit:
+            self._agent.from_script(message)
+
+    def _see_through(self, key: str) -> None:
+        """Stand in for the lost gateway. The script never gets past the last part, which is not saved yet."""
+        parts = self._sending[key]
+        if parts and parts[-1].last:
+            self._deliver(Outcome(self.assign.run, tuple(self._sending.pop(key))))
+        elif parts:
+            self._to_script(Kept(key, parts[-1].number))
+
+    def _to_gateway(self, message: Any) -> None:
+        if not self.over:
+            self._send(Envelope(self.assign.run, self.assign.epoch, message))
+
+    # Endings.
+
+    def _finish(self, finished: Finished) -> None:
+        job = self.assign.job
+        if self._park:
+            self._conclude(self._park)
+        elif finished.cause == "time":
+            self._stop(OUT_OF_TIME, f"the script passed its time limit of {job.time_limit:g} s: raise --time-limit")
+        elif finished.cause == "memory":
+            limit = (job.memory_limit or 0) / MIB
+            self._stop(OUT_OF_ROOM, f"the script passed its memory limit of {limit:g} MiB: raise --memory-limit")
+        elif finished.cause == "stopped":
+            self._end("its runner was told to stop", blame=False)
+        elif finished.code == -signal.SIGKILL:
+            self._end("the script's process was killed, perhaps because its machine ran out of memory", blame=True)
+        elif self._streams[1].replaying:
+            self._diverge("less text")
+        else:
+            self._close_agent()
+            self._conclude(Exit(finished.code, self._notes))
+
+    def _diverge(self, what: str) -> None:
+        reason = (
+            f"on replay the script printed {what} than it had before. It depends on something that is not recorded, "
+            "such as its process id, its folder's path or a file outside its folder"
+        )
+        self._conclude(Park(reason, self.assign.job.script))
+
+    def _stop(self, code: int, reason: str) -> None:
+        self._close_agent()
+        self._to_gateway(self._streams[2].remark(reason))
+        self._conclude(Exit(code, self._notes))
+
+    def _conclude(self, message: Exit | Park) -> None:
+        self._to_gateway(message)
+        self.cut_off()
+
+    def _end(self, reason: str, *, blame: bool) -> None:
+        if not self.over:
+            self.cut_off()
+            self._send(Ended(self.assign.run, self.assign.epoch, reason, blame))
+
+    def _guarded(self, step: Callable[..., None], *args: Any) -> None:
+        """A fault in one attempt must not close the connection that the others share."""
+        try:
+            step(*args)
+        except Exception as error:
+            self._fail(error)
+
+    def _fail(self, error: Exception) -> None:
+        log.error("attempt %s at run %r failed", self.assign.epoch, self.assign.run, exc_info=error)
+        self._sending.clear()
+        self._end(f"the runner failed with {type(error).__name__}: see its log", blame=True)
+        self._kill()
+
+    def _close_agent(self) -> None:
+        agent, self._agent = self._agent, None
+        if agent:
+            self._notes = agent.close()
+
+    def _kill(self) -> None:
+        if self._process:
+            with suppress(OSError):
+                self._process.keeper.shutdown(socket.SHUT_WR)
+        elif self._starting:
+            self._starting.cancel()
+
+    def _close(self) -> None:
+        self._sending.clear()
+        self._close_agent()
+        process, self._process = self._process, None
+        if process:
+            self._loop.remove_reader(process.agent)
+            self._loop.remove_writer(process.agent)
+            process.agent.close()
+            process.keeper.close()
+            for pipe in process.pipes.values():
+                self._loop.remove_reader(pipe)
+                os.close(pipe)

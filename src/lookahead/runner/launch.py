@@ -1,0 +1,51 @@
+"""What a runner, its warm interpreters and their keepers say to each other."""
+
+from __future__ import annotations
+
+import os
+from typing import NamedTuple
+
+from lookahead.core.job import Job
+from lookahead.core.settings import Settings
+from lookahead.core.wire import record
+
+
+@record
+class Warmed(NamedTuple):
+    """A warm interpreter is ready to fork."""
+
+    variables: tuple[str, ...]  # Environment variables that were read while it imported.
+    modules: tuple[str, ...]  # Top-level modules that it holds, and that a script's own could replace.
+    forkable: bool  # False if an import failed or started a thread.
+
+
+@record
+class Launch(NamedTuple):
+    folder: str
+    job: Job
+    env: dict[str, str]
+    settings: Settings
+    trail: tuple[bytes, ...]
+    shadowed: tuple[str, ...]  # Modules to forget, because the script's folder has its own.
+
+
+class Descriptors(NamedTuple):
+    """What is passed to a warm interpreter for each script."""
+
+    launch: int  # A file that holds the `Launch`.
+    keeper: int  # The keeper writes `Finished` here, and kills the script when the other end closes.
+    agent: int
+    stdin: int
+    stdout: int
+    stderr: int
+
+
+@record
+class Finished(NamedTuple):
+    code: int  # Negative for a signal.
+    cause: str  # exit, time, memory, or stopped: by the runner, or by a signal to its whole process group.
+
+
+def search_path(env: dict[str, str]) -> list[str]:
+    """The entries of PYTHONPATH."""
+    return env["PYTHONPATH"].split(os.pathsep) if env.get("PYTHONPATH") else []

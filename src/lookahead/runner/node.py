@@ -1,0 +1,206 @@
+"""A runner: it keeps a connection to every gateway, and runs the attempts that they assign."""
+
+from __future__ import annotations
+
+import asyncio
+import logging
+import os
+import random
+import resource
+import signal
+from functools import partial
+from pathlib import Path
+from typing import Any
+
+from lookahead.core import machine
+from lookahead.core.channel import Channel, connect
+from lookahead.core.config import Config, Node
+from lookahead.core.job import MIB
+from lookahead.core.nodes import (
+    ABANDON_SECONDS,
+    BEAT_SECONDS,
+    SILENT_SECONDS,
+    Assign,
+    Beat,
+    Bundle,
+    Ended,
+    Envelope,
+    Fetch,
+    Hello,
+    Outcome,
+    OutcomeKept,
+    Revoke,
+)
+from lookahead.runner.attempt import Attempt
+from lookahead.runner.workshop import Workshop
+
+log = logging.getLogger(__name__)
+
+MEMORY_PER_SCRIPT = 64 * MIB
+OUTCOME_RETRY_SECONDS = 2.0
+PRUNE_SECONDS = 600.0
+
+
+class Link:
+    """One connection to a gateway. Its attempts end with it."""
+
+    def __init__(self, channel: Channel) -> None:
+        self.channel = channel
+        self.attempts: dict[str, Attempt] = {}  # The latest for each run.
+        self._bundles: dict[str, asyncio.Future[bytes | None]] = {}
+
+    async def fetch(self, name: str) -> bytes | None:
+        if name not in self._bundles:
+            self._bundles[name] = asyncio.get_running_loop().create_future()
+            self.channel.send(Fetch(name))
+        return await asyncio.shield(self._bundles[name])
+
+    def fetched(self, bundle: Bundle) -> None:
+        if waiting := self._bundles.pop(bundle.hash, None):
+            waiting.set_result(bundle.data)
+
+
+class Runner:
+    def __init__(self, config: Config, node: Node) -> None:
+        self._config, self._node = config, node
+        self._capacity = node.capacity or _default_capacity()
+        self._workshop = Workshop(config, Path(node.data))
+        self._links: set[Link] = set()
+        self._attempts: dict[Attempt, asyncio.Task[None]] = {}
+        self._outcomes: dict[tuple[str, str], tuple[Outcome, float]] = {}  # Not yet saved, and when to send each.
+        self._draining = self._leaving = False
+
+    async def serve(self) -> None:
+        """Returns when it has drained."""
+        loop = asyncio.get_running_loop()
+        for number in (signal.SIGTERM, signal.SIGINT):
+            loop.add_signal_handler(number, self._drain)
+        async with asyncio.TaskGroup() as group:
+            chores = [group.create_task(self._call(gateway)) for gateway in self._config.of_role("gateway")]
+            chores.append(group.create_task(self._prune()))
+            while not self._leaving and (not self._draining or self._attempts or self._outcomes):
+                await asyncio.sleep(BEAT_SECONDS)
+                self._beat()
+            for link in self._links:
+                link.channel.close()
+            if self._links:
+                await asyncio.wait([link.channel.closed for link in self._links], timeout=SILENT_SECONDS)
+            for chore in chores:
+                chore.cancel()
+
+    def _drain(self) -> None:
+        self._leaving, self._draining = self._draining, True
+        log.info("leaving now" if self._leaving else f"draining {self._running()} scripts")
+        self._beat()
+
+    async def _call(self, gateway: Node) -> None:
+        tls, reported = self._config.client_tls(), False
+        while True:
+            try:
+                channel = await connect(gateway.host, gateway.ports["channel"], self._config.secret, tls)
+            except OSError as error:
+                if not reported:
+                    log.warning("cannot reach %s, and will keep trying: %s", gateway.name, error or "timed out")
+                reported = True
+            else:
+                log.info("connected to %s", gateway.name)
+                reported = False
+                await self._serve_link(Link(channel))
+                log.warning("the connection to %s has ended", gateway.name)
+            await asyncio.sleep(random.uniform(0.2, 1.0))
+
+    async def _serve_link(self, link: Link) -> None:
+        self._links.add(link)
+        try:
+            link.channel.send(Hello(self._node.name, machine.identity(), self._capacity))
+            link.channel.send(self._state())
+            link.channel.start(partial(self._receive, link))
+            await asyncio.shield(link.channel.closed)
+        finally:
+            self._links.remove(link)
+            for attempt in link.attempts.values():
+                attempt.cut_off()
+            self._beat()
+
+    def _receive(self, link: Link, message: Any) -> None:
+        if type(message) is Envelope:
+            attempt = link.attempts.get(message.run)
+            if attempt and attempt.assign.epoch == message.epoch:
+                attempt.receive(message.message)
+        elif type(message) is Assign:
+            self._revoke(message.run, message.epoch - 1)
+            self._accept(link, message)
+        elif type(message) is Revoke:
+            self._revoke(message.run, message.epoch)
+        elif type(message) is Bundle:
+            link.fetched(message)
+        elif type(message) is OutcomeKept:
+            self._outcomes.pop((message.run, message.key), None)
+
+    def _revoke(self, run: str, epoch: int) -> None:
+        for link in self._links:
+            if (attempt := link.attempts.get(run)) and attempt.assign.epoch <= epoch:
+                attempt.cut_off()
+
+    def _accept(self, link: Link, assign: Assign) -> None:
+        if self._draining or self._running() >= self._capacity:
+            link.channel.send(self._state())
+            link.channel.send(Ended(assign.run, assign.epoch, f"{self._node.name} has no room", blame=False))
+            return
+        attempt = link.attempts[assign.run] = Attempt(assign, link.channel.send, self._deliver)
+        self._attempts[attempt] = asyncio.create_task(attempt.run(self._workshop, link.fetch))
+        self._attempts[attempt].add_done_callback(lambda _: self._forget(link, attempt))
+
+    def _forget(self, link: Link, attempt: Attempt) -> None:
+        del self._attempts[attempt]
+        if link.attempts.get(attempt.assign.run) is attempt:
+            del link.attempts[attempt.assign.run]
+
+    def _deliver(self, outcome: Outcome) -> None:
+        self._outcomes[outcome.run, outcome.parts[0].key] = outcome, 0.0
+        self._send_outcomes()
+
+    def _send_outcomes(self) -> None:
+        now = asyncio.get_running_loop().time()
+        for name, (outcome, due) in self._outcomes.items():
+            if due <= now and self._links:
+                for link in self._links:
+                    link.channel.send(outcome)
+                self._outcomes[name] = outcome, now + OUTCOME_RETRY_SECONDS
+
+    def _running(self) -> int:
+        return sum(not attempt.over for attempt in self._attempts)
+
+    def _state(self) -> Beat:
+        finishing = {attempt.assign.run for attempt in self._attempts if attempt.finishing}
+        return Beat(self._running(), self._draining, tuple(finishing.union(run for run, _ in self._outcomes)))
+
+    def _beat(self) -> None:
+        now, state = asyncio.get_running_loop().time(), self._state()
+        for link in self._links:
+            if now - link.channel.heard > ABANDON_SECONDS:
+                link.channel.abort()
+            link.channel.send(state)
+        self._send_outcomes()
+        self._workshop.interpreters.expire()
+
+    async def _prune(self) -> None:
+        while True:
+            await asyncio.sleep(PRUNE_SECONDS)
+            try:
+                await asyncio.to_thread(self._workshop.prune)
+            except OSError as error:
+                log.warning("could not prune the caches: %s", error)
+
+
+def _default_capacity() -> int:
+    """Scripts mostly wait, so memory is what limits them."""
+    return max(1, os.sysconf("SC_PHYS_PAGES") * os.sysconf("SC_PAGE_SIZE") // MEMORY_PER_SCRIPT)
+
+
+def main(config: Config, name: str) -> None:
+    """Blocks until SIGTERM has drained the runner. A second signal ends it at once."""
+    logging.basicConfig(level=logging.INFO, format="%(asctime)s %(levelname)s %(name)s: %(message)s")
+    most_files = resource.getrlimit(resource.RLIMIT_NOFILE)[1]
+    resource.setrlimit(resource.RLIMIT_NOFILE, (most_files, most_files))
+    asyncio.run(Runner(config, config.node(name)).serve())

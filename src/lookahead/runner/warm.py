@@ -1,0 +1,138 @@
+"""A runner's warm interpreters: which one a script may be forked from, and when to let one go."""
+
+from __future__ import annotations
+
+import asyncio
+import os
+import socket
+import sys
+import time
+from collections.abc import Iterable
+from typing import NamedTuple
+
+from lookahead.core import wire
+from lookahead.runner.launch import Descriptors, Warmed, search_path
+
+IDLE_SECONDS = 600.0
+MOST_INTERPRETERS = 8
+START_SECONDS = 120.0
+# Read by the interpreter, the C library or native libraries as they load, where no hook can see it.
+_READ_AT_START = (
+    *("PYTHON", "LD_", "LC_", "LANG", "LOCPATH", "TZ", "HOME", "MALLOC_", "GLIBC_", "OPENSSL_"),
+    *("OMP_", "GOTO_", "OPENBLAS_", "MKL_", "NPY_", "NUMPY_", "ARROW_"),
+)
+_ENTRY = "import sys; before = set(sys.modules); from lookahead.runner.zygote import main; main(before)"
+
+
+class CannotStart(Exception):
+    """Python does not start with this environment."""
+
+
+class _Recipe(NamedTuple):
+    modules: tuple[str, ...]
+    env: tuple[tuple[str, str], ...]
+
+
+class Interpreter:
+    """The runner's end of one zygote."""
+
+    def __init__(self, link: socket.socket, process: asyncio.subprocess.Process, warmed: Warmed) -> None:
+        self._link, self._process, self.warmed = link, process, warmed
+
+    @classmethod
+    async def start(cls, modules: tuple[str, ...], env: dict[str, str]) -> Interpreter:
+        link, theirs = socket.socketpair(socket.AF_UNIX, socket.SOCK_SEQPACKET)
+        noise, noisy = os.pipe()  # A pipe, because `sys.stdout` remembers what kind of file it began with.
+        with open(noise, "rb", buffering=0) as printed:
+            with theirs, open(noisy, "wb"):
+                process = await asyncio.create_subprocess_exec(
+                    *(sys.executable, "-c", _ENTRY, str(theirs.fileno()), *modules),
+                    stdin=asyncio.subprocess.DEVNULL,
+                    stdout=noisy,
+                    stderr=noisy,
+                    pass_fds=[theirs.fileno()],
+                    env=env,
+                    cwd="/",
+                )
+            link.setblocking(False)
+            os.set_blocking(noise, False)
+            try:
+                answer = await asyncio.wait_for(asyncio.get_running_loop().sock_recv(link, 1 << 17), START_SECONDS)
+            except TimeoutError:
+                process.kill()
+                answer = b""
+            said = printed.read() or b""
+        if not answer:
+            link.close()
+            raise CannotStart(f"Python did not start: {said.decode(errors='replace').strip()[-2000:]}")
+        warmed: Warmed = wire.unpack(answer)
+        # What an import prints belongs in the output of each script that makes it.
+        return cls(link, process, warmed._replace(forkable=warmed.forkable and not said))
+
+    @property
+    def alive(self) -> bool:
+        return self._process.returncode is None and self._link.fileno() >= 0
+
+    async def fork(self, descriptors: Descriptors) -> None:
+        while True:
+            try:
+                socket.send_fds(self._link, [b"!"], descriptors)
+                return
+            except BlockingIOError:
+                await asyncio.sleep(0.01)
+
+    def close(self) -> None:
+        self._link.close()
+
+
+class Interpreters:
+    """None is started until a script needs it, so an idle runner is one small process."""
+
+    def __init__(self, base_env: dict[str, str]) -> None:
+        self._base_env = base_env
+        self._started: dict[_Recipe, asyncio.Task[Interpreter]] = {}
+        self._used: dict[_Recipe, float] = {}
+        self._variables: set[str] = set()  # Seen to be read by some import.
+
+    async def pick(self, modules: tuple[str, ...], env: dict[str, str], own: Iterable[str]) -> Interpreter:
+        """One that differs from a new Python with `env` only by its imports. `own` names the script's modules."""
+        while True:
+            recipe = self._recipe(modules, env)
+            interpreter = await self._get(recipe)
+            warmed = interpreter.warmed
+            self._variables.update(warmed.variables)
+            if recipe != self._recipe(modules, env):
+                continue
+            if not modules or (warmed.forkable and set(warmed.modules).isdisjoint(own)):
+                return interpreter
+            modules = ()
+
+    def expire(self) -> None:
+        """Let go of those that have been idle for long, and of the least recently used if there are too many."""
+        for rank, recipe in enumerate(sorted(self._used, key=self._used.__getitem__, reverse=True)):
+            idle = time.monotonic() - self._used[recipe]
+            if self._started[recipe].done() and idle > (IDLE_SECONDS if rank < MOST_INTERPRETERS else 1.0):
+                self._forget(recipe)
+
+    def _recipe(self, modules: tuple[str, ...], env: dict[str, str]) -> _Recipe:
+        early = {name: env[name] for name in env if name.startswith(_READ_AT_START) or name in self._variables}
+        if "PYTHONPATH" in early:  # Relative entries mean the run's folder, and are added after the fork.
+            early["PYTHONPATH"] = os.pathsep.join(filter(os.path.isabs, search_path(early)))
+        return _Recipe(modules, tuple(sorted((self._base_env | early).items())))
+
+    async def _get(self, recipe: _Recipe) -> Interpreter:
+        task = self._started.get(recipe)
+        if task and task.done() and (task.exception() or not task.result().alive):
+            self._forget(recipe)
+        if recipe not in self._started:
+            self._started[recipe] = asyncio.create_task(Interpreter.start(recipe.modules, dict(recipe.env)))
+        self._used[recipe] = time.monotonic()
+        interpreter = await asyncio.shield(self._started[recipe])
+        if recipe in self._used:
+            self._used[recipe] = time.monotonic()
+        return interpreter
+
+    def _forget(self, recipe: _Recipe) -> None:
+        del self._used[recipe]
+        if not (task := self._started.pop(recipe)).exception():
+            task.result().close()

@@ -1,0 +1,149 @@
+"""From an assignment to a running process: the pinned code in a fresh folder, its packages, and a warm Python."""
+
+from __future__ import annotations
+
+import asyncio
+import itertools
+import os
+import shutil
+import socket
+import time
+from collections.abc import Awaitable, Callable
+from contextlib import ExitStack, suppress
+from pathlib import Path
+from typing import NamedTuple
+
+from lookahead.core import bundle, wire
+from lookahead.core.config import Config
+from lookahead.core.job import MIB
+from lookahead.core.nodes import Assign
+from lookahead.runner import dependencies, imports
+from lookahead.runner.launch import Descriptors, Launch, search_path
+from lookahead.runner.warm import CannotStart, Interpreters
+
+BUNDLE_CACHE_BYTES = 1024 * MIB
+UNUSED_SECONDS = 7 * 24 * 3600.0  # Bundles and packages that no script has used for this long are deleted.
+
+Fetch = Callable[[str], Awaitable[bytes | None]]
+
+
+class Process(NamedTuple):
+    """The runner's ends of a script's descriptors. None of them blocks."""
+
+    keeper: socket.socket
+    agent: socket.socket
+    pipes: dict[int, int]  # By stream.
+
+
+class Workshop:
+    def __init__(self, config: Config, data: Path) -> None:
+        self._config = config
+        self._runs, self._bundles, self._packages = data / "runs", data / "bundles", data / "packages"
+        self.branch_counts = data / "branches"
+        shutil.rmtree(self._runs, ignore_errors=True)
+        for folder in (self._runs, self._bundles, self.branch_counts):
+            folder.mkdir(0o700, parents=True, exist_ok=True)
+        self._names = (f"{os.getpid()}-{number}" for number in itertools.count(1))
+        self._base_env = _without_secrets(config) | {"PYTHONHASHSEED": "0"}
+        self._installer = dependencies.Installer(self._packages, self._base_env)
+        self.interpreters = Interpreters(self._base_env)
+
+    def new_folder(self) -> Path:
+        """A name for `start` to use and `discard` to delete."""
+        return self._runs / next(self._names)
+
+    async def start(self, assign: Assign, folder: Path, fetch: Fetch) -> Process:
+        """Raises `CannotStart`, `CannotInstall`, `BadBundle` or `OSError`."""
+        job, env = assign.job, assign.env | {"PWD": str(folder)}
+        if env.get("PYTHONHASHSEED") in ("", "random"):  # Every attempt must have the same.
+            env["PYTHONHASHSEED"] = str(int.from_bytes(assign.seed[:4]))
+        script = str(folder / job.script)
+        await self._unpack(job.bundle, folder, fetch)
+        own_path = [str(folder / entry) for entry in (".", *search_path(self._base_env | env))]
+        if requirements := dependencies.declared(Path(script).read_bytes()):
+            packages, full = await self._installer.install(requirements, env), self._base_env | env
+            env["PYTHONPATH"] = os.pathsep.join([*search_path(full), str(packages)])
+            env["PATH"] = os.pathsep.join([str(packages / "bin"), full.get("PATH", os.defpath)])
+        own = {name for path in own_path if Path(path).is_relative_to(folder) for name in _modules_in(path)}
+        interpreter = await self.interpreters.pick(imports.preloadable(script, own_path), env, own)
+        shadowed = tuple(own.intersection(interpreter.warmed.modules))
+        settings = job.settings(assign.run, self._config.quotas)._replace(loopback_is_remote=not assign.local)
+        launch = Launch(str(folder), job._replace(stdin=b""), env, settings, assign.trail, shadowed)
+        with ExitStack() as theirs, ExitStack() as ours:
+            keeper, agent = socket.socketpair(), socket.socketpair()
+            for near, far in (keeper, agent):
+                ours.enter_context(near).setblocking(False)
+                theirs.enter_context(far)
+            out, err = _pipe(ours, theirs), _pipe(ours, theirs)
+            told, stdin = _memory_file(wire.pack(launch), theirs), _memory_file(job.stdin, theirs)
+            await interpreter.fork(Descriptors(told, keeper[1].fileno(), agent[1].fileno(), stdin, out[1], err[1]))
+            ours.pop_all()
+        return Process(keeper[0], agent[0], {1: out[0], 2: err[0]})
+
+    async def discard(self, folder: Path) -> None:
+        await asyncio.to_thread(shutil.rmtree, folder, ignore_errors=True)
+
+    def prune(self) -> None:
+        """Keep the caches within their limits. It blocks."""
+        kept = 0
+        for status, path in _newest_first(self._bundles):
+            kept += status.st_size
+            if kept > BUNDLE_CACHE_BYTES or time.time() - status.st_mtime > UNUSED_SECONDS:
+                path.unlink(missing_ok=True)
+        for status, path in _newest_first(self._packages):
+            if time.time() - status.st_mtime > UNUSED_SECONDS:
+                shutil.rmtree(path.rename(self.new_folder()), ignore_errors=True)
+
+    async def _unpack(self, name: str, folder: Path, fetch: Fetch) -> None:
+        cached = self._bundles / name
+        try:
+            entries = await asyncio.to_thread(lambda: bundle.read(cached.read_bytes(), name))
+            os.utime(cached)
+        except (OSError, bundle.BadBundle):  # Not there, or left half written by a crash.
+            if (data := await fetch(name)) is None:
+                raise CannotStart("the store no longer has the script's folder: submit it under a new run id") from None
+            entries = await asyncio.to_thread(bundle.read, data, name)
+            with suppress(OSError):
+                await asyncio.to_thread(cached.write_bytes, data)
+        await asyncio.to_thread(bundle.unpack, entries, str(folder))
+
+
+def _without_secrets(config: Config) -> dict[str, str]:
+    secrets = [config.secret, *filter(None, [config.postgres])]
+    return {
+        name: value
+        for name, value in os.environ.items()
+        if name not in ("LOOKAHEAD_CLUSTER", "PGPASSWORD") and not any(secret in value for secret in secrets)
+    }
+
+
+def _modules_in(folder: str) -> list[str]:
+    """The names that an import could find in this folder ahead of an installed module."""
+    try:
+        names = os.listdir(folder)
+    except OSError:
+        return []
+    files = [name.partition(".")[0] for name in names if name.endswith((".py", ".pyc", ".so"))]
+    return files + [name for name in names if os.path.isfile(os.path.join(folder, name, "__init__.py"))]
+
+
+def _newest_first(folder: Path) -> list[tuple[os.stat_result, Path]]:
+    return sorted(((path.stat(), path) for path in folder.glob("*")), key=lambda item: -item[0].st_mtime)
+
+
+def _pipe(ours: ExitStack, theirs: ExitStack) -> tuple[int, int]:
+    reading, writing = os.pipe()
+    ours.callback(os.close, reading)
+    theirs.callback(os.close, writing)
+    os.set_blocking(reading, False)
+    return reading, writing
+
+
+def _memory_file(data: bytes, stack: ExitStack) -> int:
+    """A file that is on no disk, since a launch holds the run's secrets."""
+    fd = os.memfd_create("lookahead")
+    stack.callback(os.close, fd)
+    with open(fd, "wb", closefd=False) as file:
+        file.write(data)
+        file.seek(0)
+    return fd
