@@ -65,7 +65,7 @@ def _decode(data: bytes) -> Any:
 
 
 def part_row(part: Part, effect: bool, mark: Mark | None = None) -> Row:
-    body = (part.data, part.last, part.head, part.failure, mark and tuple(mark))
+    body = (mark and tuple(mark), *part[2:])
     return Row(Kind.OUTCOME if effect else Kind.RESULT, part.key, part.number, _encode(body))
 
 
@@ -106,8 +106,8 @@ class Record:
         parts = self.parts.get(row.key, [])
         if row.number != len(parts) or (parts and parts[-1].last):
             return
-        data, last, head, failure, mark = _decode(row.data)
-        parts.append(Part(row.key, row.number, data, last, head, failure))
+        mark, *fields = _decode(row.data)
+        parts.append(Part(row.key, row.number, *fields))
         self.parts[row.key] = parts
         if mark:
             self.marks[row.key] = Mark(*mark)

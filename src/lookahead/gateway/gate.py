@@ -1,0 +1,90 @@
+"""A quota's state machine, driven by the event loop."""
+
+from __future__ import annotations
+
+import asyncio
+from collections.abc import Callable, Hashable
+from typing import Protocol
+
+from lookahead.quota.limit import Limit
+from lookahead.quota.machine import Demand, Preempt, Quota, Start
+
+
+class Holder(Hashable, Protocol):
+    run: str
+    key: str
+
+    def admit(self, waited: float, behind_guess: bool) -> None: ...
+    def preempt(self) -> None: ...
+
+
+class Gate:
+    """Give events to `quota`, then call `stir`."""
+
+    def __init__(self, limit: Limit, may_send: Callable[[], bool], on_wait: Callable[[], None] | None = None) -> None:
+        self.quota: Quota[Holder] = Quota(limit)
+        self._may_send, self._on_wait = may_send, on_wait
+        self._loop = asyncio.get_running_loop()
+        self._seating: dict[str, asyncio.Future[None]] = {}
+        self._stirred = False
+        self._timer: asyncio.TimerHandle | None = None
+
+    def resize(self, limit: Limit, hold_guesses: bool = False) -> None:
+        self.quota.limit, self.quota.hold_guesses = limit, hold_guesses
+        self.stir()
+
+    def demand(self) -> Demand:
+        return self.quota.demand(self._loop.time())
+
+    def holders(self) -> list[tuple[str, str, str]]:
+        """The run, key and state of each call that holds a slot or waits for one."""
+        return [(holder.run, holder.key, state.value) for holder, state in self.quota.holders().items()]
+
+    def join(self, run: str) -> asyncio.Future[None]:
+        """Done once the run has its seat, or has left."""
+        self.leave(run)
+        self.quota.join(run)
+        self._seating[run] = seated = self._loop.create_future()
+        return seated
+
+    def leave(self, run: str) -> None:
+        self.quota.leave(run)
+        self._end_wait(run)
+        self.stir()
+
+    def stir(self) -> None:
+        """Step once the events at hand are all in, so that a plan's guesses are ranked together."""
+        if not self._stirred:
+            self._stirred = True
+            self._loop.call_soon(self._step)
+
+    def _end_wait(self, run: str) -> None:
+        seated = self._seating.pop(run, None)
+        if seated and not seated.done():
+            seated.set_result(None)
+
+    def _step(self) -> None:
+        self._stirred = False
+        if self._may_send():
+            now = self._loop.time()
+            for todo in self.quota.step(now):
+                if isinstance(todo, Start):
+                    todo.holder.admit(todo.waited, todo.behind_guess)
+                elif isinstance(todo, Preempt):
+                    todo.holder.preempt()
+                else:
+                    self._end_wait(todo.run)
+            self._wake_at(self.quota.wake_at(now))
+        if self._on_wait and self.quota.is_short():
+            self._on_wait()
+
+    def _wake_at(self, when: float | None) -> None:
+        if when is None or (self._timer and self._timer.when() <= when):
+            return
+        if self._timer:
+            self._timer.cancel()
+        self._timer = self._loop.call_at(when + 0.001, self._wake)  # Some loops round a timer down to the millisecond.
+
+    def _wake(self) -> None:
+        self._timer = None
+        self.stir()

@@ -1,0 +1,390 @@
+"""The gateway's side of one attempt at a run: get-or-start by key, plans, and resuming from the record."""
+
+from __future__ import annotations
+
+import asyncio
+from collections import defaultdict
+from collections.abc import Awaitable, Callable
+from typing import Any
+
+from lookahead.core.errors import PARKED
+from lookahead.core.messages import (
+    Arrived,
+    Exit,
+    Guess,
+    Kept,
+    Leave,
+    Need,
+    Output,
+    Park,
+    Part,
+    Plan,
+    Put,
+    Request,
+    Trail,
+    TrailKept,
+)
+from lookahead.gateway.flight import Flight
+from lookahead.gateway.hub import Hub
+from lookahead.gateway.occurrence import Occurrence
+from lookahead.gateway.recorder import Recorder
+from lookahead.gateway.waste import Waste
+from lookahead.quota.ranking import Ranking
+from lookahead.store.base import Ending, Kind
+from lookahead.store.record import Record, trail_row
+
+Orphan = Callable[[str, int], Awaitable[None]]
+
+_HANDOVER_SECONDS = 60.0  # For how long results that were fenced are kept for the run's next attempt here.
+_INTERRUPT_SECONDS = 0.25  # If Ctrl-C ends the script this soon after a hang-up, the call is left open for a resume.
+_INTERRUPTED = -2
+_UNKNOWN = "this side effect was started, and the run was cut off before its outcome was saved"
+_CUT = "this streamed answer was cut off by a crash, after the script had printed or acted on its start"
+
+
+def _sendable(request: Request | None) -> Request | None:
+    return request if request and request.portable else None
+
+
+class Session:
+    def __init__(
+        self,
+        hub: Hub,
+        run: str,
+        epoch: int,
+        send: Callable[[Any], None],
+        max_waste: float | None = None,
+        orphan: Orphan | None = None,
+    ) -> None:
+        """`send` reaches the attempt's agent.
+
+        `orphan` is given the key and epoch of an earlier intent that has no outcome. It returns once the store
+        says what became of it, or never will.
+        """
+        self.hub, self.run, self.epoch = hub, run, epoch
+        self.recorder = Recorder(hub, run, epoch, self._fenced)
+        self.ended: asyncio.Future[Ending | None] = asyncio.get_running_loop().create_future()
+        """Set once the script's exit or parking is saved, or to None if another attempt has taken the run."""
+        self.detached = False
+        self.flights: set[Flight] = set()
+        self.revoked: dict[str, Flight] = {}  # Guesses that the agent has been told to stop.
+        self._send, self._orphan = send, orphan
+        self._calls: dict[str, Occurrence] = {}
+        self._spent: set[str] = set()  # Keys whose whole result the attempt has.
+        self._record = Record()  # What is left to replay.
+        self._resumed_at = self.recorder.mark
+        self._wastes: defaultdict[str | None, Waste] = defaultdict(lambda: Waste(max_waste))
+        self._proposed: defaultdict[str | None, Ranking[Occurrence]] = defaultdict(Ranking)
+        self._closings: dict[Occurrence, Part] = {}
+        self._lookups: set[asyncio.Task[None]] = set()
+        self._landed = asyncio.Event()
+        self._muted = self._pumping = False
+        self._earlier = hub.sessions.get(run)
+        if self._earlier:
+            self._inherit(self._earlier)
+        hub.sessions[run] = self
+
+    # The attempt's life.
+
+    async def open(self, fresh: bool = False) -> Record:
+        """Load the run's record, unless it is known to be empty, and wait for its seat in each quota."""
+        earlier, self._earlier = self._earlier, None
+        if earlier:
+            await earlier.flushed()
+        record = Record() if fresh else await self.recorder.read(*(kind for kind in Kind if kind != Kind.TIMELINE))
+        self.recorder.resume_from(record)
+        self._resumed_at = self.recorder.mark
+        self._record.parts = {**record.parts, **self._record.parts}
+        self._record.intents, self._record.marks = record.intents, record.marks
+        if not self.detached:
+            await asyncio.gather(*(gate.join(self.run) for gate in self.hub.gates.values()))
+        return record
+
+    def receive(self, message: Any) -> None:
+        handler = _HANDLERS.get(type(message))
+        if handler and not self.detached:
+            handler(self, message)
+
+    def mute(self, muted: bool) -> None:
+        """Drop the guesses of a runner that has gone silent, or bring them back."""
+        if muted == self._muted or self.detached:
+            return
+        self._muted = muted
+        for call in list(self._calls.values()) if muted else ():
+            if call.needed_at is None and not call.done and call.flight:
+                if call.flight.by_gateway:
+                    call.stop("dropped")
+                    self.propose(call)
+                else:
+                    call.preempted()
+        self._pump_soon()
+
+    def detach(self) -> None:
+        """The script is gone. Needed calls and side effects that the gateway has sent are finished and saved."""
+        if self.detached:
+            return
+        self.detached = True
+        self._close_left_calls()
+        self._proposed.clear()
+        self._calls = {key: call for key, call in list(self._calls.items()) if call.detach()}
+        for flight in self.revoked.values():
+            flight.hang_up()
+        for task in self._lookups:
+            task.cancel()
+        for gate in self.hub.gates.values():
+            gate.leave(self.run)
+        self._record = Record()
+        self.recorder.save_spans()
+        self.hub.watch(asyncio.create_task(self._linger()))
+
+    def hang_up(self, effects: bool = False) -> None:
+        """After `detach`, stop draining and finishing calls too. Side effects go on, unless `effects` is set."""
+        for flight in list(self.flights):
+            if flight.owner and flight.effect and not effects:
+                continue
+            if flight.owner:
+                flight.owner.abort()
+            flight.hang_up()
+
+    async def flushed(self) -> None:
+        """Wait until everything received so far is saved."""
+        await self.recorder.flushed()
+
+    async def idle(self) -> None:
+        """Wait until nothing is in flight, and everything is saved."""
+        while self.flights:
+            self._landed.clear()
+            await self._landed.wait()
+        await self.flushed()
+        self.recorder.save_spans()
+        await self.flushed()
+
+    async def _linger(self) -> None:
+        await self.idle()
+        if any(call.done for call in self._calls.values()):
+            await asyncio.sleep(_HANDOVER_SECONDS)
+        if self.hub.sessions.get(self.run) is self:
+            del self.hub.sessions[self.run]
+
+    def _inherit(self, earlier: Session) -> None:
+        earlier.detach()
+        for key, call in list(earlier._calls.items()):
+            # An attempt in between may have had another result for the key. It cannot have sent the side effect.
+            if call.effect or earlier.epoch + 1 == self.epoch:
+                self._calls[key] = earlier._calls.pop(key)
+                call.move_to(self)
+
+    def _fenced(self) -> None:
+        self.detach()
+        self._end_with(None)
+
+    def _end_with(self, ending: Ending | None) -> None:
+        if not self.ended.done():
+            self.ended.set_result(ending)
+
+    def _finish(self, ending: Ending) -> None:
+        if ending.code == _INTERRUPTED:
+            self._closings.clear()
+        self.detach()
+        self.recorder.end(ending, lambda: self._end_with(ending))
+
+    # Messages.
+
+    def _on_need(self, need: Need) -> None:
+        key = need.key
+        if call := self._calls.get(key):
+            self._proposed[call.call.quota].discard(call)
+            call.need(need.call, _sendable(need.request), need.effect)
+            self._pump_soon()
+        elif self._replay(key):
+            return
+        elif key in self._record.intents or key in self._spent:
+            task = self.hub.watch(asyncio.create_task(self._look_up(need)))
+            self._lookups.add(task)
+            task.add_done_callback(self._lookups.discard)
+        elif key in self._record.parts:
+            self._restart_stream(need)
+        else:
+            self._start(need)
+
+    def _start(self, need: Need) -> None:
+        if self.detached:
+            return
+        if not need.effect:
+            self._wastes[need.call.quota].missed()
+        self._calls[need.key] = call = Occurrence(self, need.key, need.call, None)
+        call.need(need.call, _sendable(need.request), need.effect)
+
+    def _replay(self, key: str) -> bool:
+        parts = self._record.whole(key)
+        if parts:
+            del self._record.parts[key]
+            self._spent.add(key)
+            for part in parts:
+                self.send(Arrived(part))
+            self.send(Kept(key, parts[-1].number))
+        return bool(parts)
+
+    async def _look_up(self, need: Need) -> None:
+        """Ask the store again about a side effect that an earlier attempt left open, or a key that is asked twice."""
+        key = need.key
+        if self._orphan and key not in self._spent:
+            await self._orphan(key, self._record.intents[key])
+        record = await self.recorder.read(
+            *((Kind.INTENT, Kind.UNSENT, Kind.OUTCOME) if need.effect else (Kind.RESULT,))
+        )
+        if parts := record.whole(key):
+            self._record.parts[key] = parts
+            self._replay(key)
+        elif key in record.intents:
+            self._park(Park(_UNKNOWN, need.call.line, key))
+        else:
+            self._start(need)
+
+    def _restart_stream(self, need: Need) -> None:
+        """Only the start of this answer is saved. Its rest cannot be had, and another answer would not match it."""
+        if self._record.marks.get(need.key, self._resumed_at) != self._resumed_at:
+            self._park(Park(_CUT, need.call.line, need.key))
+        else:
+            self.recorder.forget(need.key, lambda: self._start(need))
+
+    def _park(self, park: Park) -> None:
+        self.send(park)
+        self._on_park(park)
+
+    def _on_park(self, park: Park) -> None:
+        self._finish(Ending(PARKED, park, {}))
+
+    def _on_exit(self, exit: Exit) -> None:
+        self._finish(Ending(exit.code, None, exit.notes))
+
+    def _on_put(self, put: Put) -> None:
+        part = put.part
+        call = self._calls.get(part.key)
+        if call and call.flight and call.flight.started and not call.flight.by_gateway:
+            call.put(part)
+        elif part.key not in self.revoked and not (call and call.done):
+            # It was made without a slot of its own. Any guess at the same key must not be saved over it.
+            if call:
+                self._drop(call)
+            if part.last:
+                self._spent.add(part.key)
+            self.recorder.part(part, False, part.last, lambda: self.send(Kept(part.key, part.number)))
+
+    def _on_leave(self, leave: Leave) -> None:
+        call = self._calls.get(leave.key)
+        if flight := self.revoked.pop(leave.key, None):
+            flight.hang_up()
+            if call and call.needed_at is not None:
+                call.launch()
+            elif call:
+                self.propose(call)
+        elif call and call not in self._closings and (last := call.leave()):
+            self._closings[call] = last
+            asyncio.get_running_loop().call_later(_INTERRUPT_SECONDS, self._close_left_calls)
+
+    def _close_left_calls(self) -> None:
+        closings, self._closings = self._closings, {}
+        for call, last in closings.items():
+            call.close(last)
+
+    def _on_trail(self, trail: Trail) -> None:
+        if trail.entries:
+            self.recorder.row(trail_row(trail), lambda: self.send(TrailKept(trail.first + len(trail.entries))))
+
+    def _on_output(self, output: Output) -> None:
+        self.recorder.output(output)
+
+    def _on_plan(self, plan: Plan) -> None:
+        for key in plan.drop:
+            if key in self.revoked:
+                self._on_leave(Leave(key))
+            if (call := self._calls.get(key)) and call.needed_at is None:
+                self._drop(call)
+        for guess in plan.add:
+            self._guess(guess)
+        for key, odds in plan.odds.items():
+            self._rank(key, odds)
+        self._pump()
+
+    # Guesses.
+
+    def _guess(self, guess: Guess) -> None:
+        key = guess.key
+        if key in self._calls:
+            self._rank(key, guess.odds)
+        elif key not in self._spent and not self._replay(key) and key not in self._record.parts:
+            self._calls[key] = call = Occurrence(self, key, guess.call, _sendable(guess.request))
+            call.odds = guess.odds
+            self.propose(call)
+
+    def _rank(self, key: str, odds: float) -> None:
+        if call := self._calls.get(key):
+            call.odds = odds
+            if call.flight:
+                call.flight.rank(odds)
+            elif call in self._proposed[call.call.quota]:
+                self._proposed[call.call.quota].put(call, odds)
+
+    def _drop(self, call: Occurrence) -> None:
+        if call.done:
+            self._wastes[call.call.quota].write_off(call)
+        else:
+            self._proposed[call.call.quota].discard(call)
+            call.abort()
+            self.forget(call)
+
+    def _pump_soon(self) -> None:
+        if not self._pumping and any(self._proposed.values()):
+            self._pumping = True
+            asyncio.get_running_loop().call_soon(self._pump)
+
+    def _pump(self) -> None:
+        """Pass on to the quotas as many guesses as the run's waste allows."""
+        self._pumping = False
+        for quota, proposed in self._proposed.items():
+            while proposed and not self._muted and self._wastes[quota].allows((call := proposed.best()).odds):
+                proposed.discard(call)
+                call.launch()
+
+    # For this session's calls and flights.
+
+    def send(self, message: Any) -> None:
+        if not self.detached:
+            self._send(message)
+
+    def waste(self, quota: str | None) -> Waste:
+        return self._wastes[quota]
+
+    def propose(self, call: Occurrence) -> None:
+        """Queue a guess that has no try under way."""
+        self._proposed[call.call.quota].put(call, call.odds)
+        self._pump_soon()
+
+    def landed(self, flight: Flight) -> None:
+        self.flights.discard(flight)
+        self._landed.set()
+        self._pump_soon()
+
+    def forget(self, call: Occurrence) -> None:
+        self._calls.pop(call.key, None)
+
+    def retire(self, call: Occurrence, unseen: list[Part]) -> None:
+        """A needed call's result is saved. `unseen` is that result, if the attempt has not been sent it."""
+        self.forget(call)
+        if unseen:
+            self._record.parts[call.key] = unseen
+        else:
+            self._spent.add(call.key)
+
+
+_HANDLERS: dict[type, Callable[[Session, Any], None]] = {
+    Need: Session._on_need,
+    Plan: Session._on_plan,
+    Put: Session._on_put,
+    Leave: Session._on_leave,
+    Trail: Session._on_trail,
+    Output: Session._on_output,
+    Park: Session._on_park,
+    Exit: Session._on_exit,
+}

@@ -1,0 +1,155 @@
+"""The process beside a local script: its agent, its gateway and its store."""
+
+from __future__ import annotations
+
+import asyncio
+import contextlib
+import gc
+import os
+import resource
+import socket
+import sqlite3
+import time
+from collections.abc import Callable
+from pathlib import Path
+from typing import Any
+
+from lookahead.core import wire
+from lookahead.core.errors import UsageError
+from lookahead.core.messages import Exit, Park
+from lookahead.core.settings import Settings, run_folder, state_folder
+from lookahead.gateway.hub import Hub
+from lookahead.gateway.session import Session
+from lookahead.quota.limit import limits_of
+from lookahead.runner.agent import Agent
+from lookahead.store import sqlite
+
+_EFFECT_SECONDS = 600.0  # The longest that a side effect in flight keeps this process alive after the script.
+_STORE_SECONDS = 5.0  # A local store that fails for this long is full or gone, and will not come back by itself.
+
+
+class _Link(asyncio.Protocol):
+    """The script's socket. What is sent in one turn of the event loop goes in one write."""
+
+    def __init__(self, deliver: Callable[[Any], None], gone: asyncio.Event) -> None:
+        self._deliver, self._gone = deliver, gone
+        self._reader = wire.reader()
+        self._outbox: list[bytes] = []
+        self._transport: Any = None
+
+    def connection_made(self, transport: asyncio.BaseTransport) -> None:
+        self._transport = transport
+
+    def data_received(self, data: bytes) -> None:
+        self._reader.feed(data)
+        for message in self._reader:
+            self._deliver(message)
+
+    def connection_lost(self, exc: Exception | None) -> None:
+        self._gone.set()
+
+    def send(self, message: Any) -> None:
+        if not self._outbox:
+            asyncio.get_running_loop().call_soon(self._flush)
+        self._outbox.append(wire.pack(message))
+
+    def _flush(self) -> None:
+        outbox, self._outbox = self._outbox, []
+        if not self._transport.is_closing():
+            self._transport.write(b"".join(outbox))
+
+
+def serve(fd: int, settings: Settings, script: str, args: tuple[str, ...]) -> None:
+    """Serve the script on this socket until it is gone, and any side effect in flight is saved."""
+    _, most = resource.getrlimit(resource.RLIMIT_NOFILE)
+    with contextlib.suppress(ValueError, OSError):
+        resource.setrlimit(resource.RLIMIT_NOFILE, (most, most))
+    sock = socket.socket(fileno=fd)
+    try:
+        store = sqlite.SqliteStore(settings.run_id)
+        epoch = store.begin(script, args)
+    except (OSError, sqlite3.Error, UsageError) as error:
+        sock.sendall(wire.pack(_cannot_save(settings, error)))
+        while sock.recv(1 << 16):
+            pass
+        return
+    gc.freeze()
+    with contextlib.closing(store):
+        asyncio.run(_serve(sock, settings, store, epoch))
+    with contextlib.suppress(OSError):
+        sqlite.expire()
+
+
+def _cannot_save(settings: Settings, error: Exception) -> Park:
+    folder = run_folder(settings.run_id)
+    return Park(f"results cannot be saved in {folder} ({error}): free some space there, or set LOOKAHEAD_STATE", "")
+
+
+async def _serve(sock: socket.socket, settings: Settings, store: sqlite.SqliteStore, epoch: int) -> None:
+    gone = asyncio.Event()
+    exits: list[Exit] = []
+
+    def from_script(message: Any) -> None:
+        if type(message) is Exit:
+            exits.append(message)
+            gone.set()
+        else:
+            agent.from_script(message)
+
+    hub = Hub(store, limits_of(settings.quotas, settings.rates, settings.cancellable))
+    link = _Link(from_script, gone)
+    session = Session(hub, settings.run_id, epoch, lambda message: agent.from_gateway(message), settings.max_waste)
+    agent = Agent(link.send, session.receive, sequential=settings.sequential, cache=Path(state_folder(), "odds"))
+    await session.open(fresh=epoch == 1)
+    loop = asyncio.get_running_loop()
+    await loop.create_unix_connection(lambda: link, sock=sock)
+    _watch_script(settings, sock)
+
+    try:
+        if error := await _unless_stalled(hub, session, asyncio.create_task(gone.wait()), _STORE_SECONDS):
+            link.send(_cannot_save(settings, error))
+            await gone.wait()
+    finally:
+        notes = agent.close()
+    if exits:
+        session.receive(exits[0]._replace(notes={**exits[0].notes, **notes}))
+    session.detach()
+    session.hang_up()
+    loop.call_later(_EFFECT_SECONDS, session.hang_up, True)
+    await _unless_stalled(hub, session, asyncio.create_task(session.idle()), 0.3)
+    await hub.close()
+
+
+def _watch_script(settings: Settings, sock: socket.socket) -> None:
+    """A child of the script may keep its socket open. So when the script dies, end the stream after what it wrote."""
+    pid = sqlite.script_pid(run_folder(settings.run_id))
+    if pid is None or not hasattr(os, "pidfd_open"):
+        return
+    loop = asyncio.get_running_loop()
+
+    def end_stream() -> None:
+        with contextlib.suppress(OSError):
+            sock.shutdown(socket.SHUT_RD)
+
+    def on_death() -> None:
+        loop.remove_reader(pidfd)
+        end_stream()
+
+    try:
+        pidfd = os.pidfd_open(pid)
+    except ProcessLookupError:
+        end_stream()
+    except OSError:
+        return  # An old kernel: the end of the socket has to do.
+    else:
+        loop.add_reader(pidfd, on_death)
+
+
+async def _unless_stalled(hub: Hub, session: Session, task: asyncio.Task[Any], patience: float) -> Exception | None:
+    """Wait for a task. Give up, and return the error, if the store keeps failing."""
+    saver = hub.saver(session.run)
+    while not (await asyncio.wait([task], timeout=patience / 2))[0]:
+        if saver.trouble and time.monotonic() - saver.trouble[0] > patience:
+            task.cancel()
+            return saver.trouble[1]
+    return None

@@ -1,0 +1,321 @@
+"""One quota as a state machine: events go in, and `step` says what to do. It has no clock and does no I/O.
+
+    need ──> ASKING ──> NEEDED ──abandon──> DRAINING ──release──> (cooling, after a hang-up) ──> free
+                           ^need               ^abandon, or `Preempt`
+    guess ─> HOPING ──> GUESSING ──────────────┘
+
+Each live run has a seat: a slot that no guess may take. So its next needed call finds a free slot, even
+if the server ignores hang-ups.
+"""
+
+from __future__ import annotations
+
+import heapq
+import math
+from collections import Counter, OrderedDict, deque
+from collections.abc import Hashable
+from dataclasses import dataclass
+from enum import Enum
+from itertools import count
+from typing import Generic, NamedTuple, TypeVar
+
+from lookahead.quota.limit import Limit
+from lookahead.quota.ranking import Ranking
+from lookahead.quota.rates import WINDOW, Charge, Rates
+
+H = TypeVar("H", bound=Hashable)
+
+COOLING = 0.1
+"""Seconds for which a slot stays taken after a hang-up, so that the server sees that before the next request."""
+
+_TICK = 0.05
+
+
+class State(Enum):
+    ASKING = "needed, waiting"
+    HOPING = "guess, waiting"
+    NEEDED = "needed"
+    GUESSING = "guess"
+    DRAINING = "draining"
+
+
+@dataclass(slots=True)
+class Start(Generic[H]):
+    """This holder now has a slot."""
+
+    holder: H
+    waited: float = 0.0
+    behind_guess: bool = False
+
+
+@dataclass(slots=True)
+class Preempt(Generic[H]):
+    """Hang up on this guess, then `release` it."""
+
+    holder: H
+
+
+@dataclass(slots=True)
+class Seated:
+    """This run may start."""
+
+    run: str
+
+
+class Demand(NamedTuple):
+    busy: int  # Slots that the server may be working on.
+    needed: int  # Needed calls in flight.
+    waiting: int  # Needed calls that wait.
+    oldest_wait: float
+    seats: int
+    empty_seats: int  # Slots kept for needed calls that are not in flight, those that wait included.
+    guessing: int  # Slots held by guesses, wanted or not.
+    guesses_waiting: int
+    runs_waiting: int
+    longest_call: float
+
+    @property
+    def floor(self) -> int:
+        """Any slots above this many can be given up at once."""
+        return self.busy + self.empty_seats
+
+
+@dataclass(slots=True)
+class _Claim:
+    run: str
+    state: State
+    tokens: int
+    since: float  # When it was asked for, and later when it started.
+    odds: float = 1.0
+    guess: bool = False  # Its slot counts as speculation.
+    blocked: bool = False
+    behind_guess: bool = False
+    leaving: bool = False  # It has been told to hang up.
+    charge: Charge | None = None
+
+
+@dataclass(slots=True)
+class _Seat:
+    age: int
+    size: int = 1  # Grows to the most needed calls that the run's threads have had at once.
+
+
+class Quota(Generic[H]):
+    """A holder is any hashable name for one try at one call."""
+
+    def __init__(self, limit: Limit) -> None:
+        self.limit = limit
+        self.hold_guesses = False  # Set while a needed call or a new run waits for another share of this quota.
+        self._claims: dict[H, _Claim] = {}
+        self._asking: OrderedDict[H, _Claim] = OrderedDict()
+        self._unblocked: list[_Claim] = []  # Those in `_asking` that came since the last step.
+        self._hoping: Ranking[H] = Ranking()
+        self._guessing: dict[H, _Claim] = {}
+        self._cooling: deque[tuple[float, bool]] = deque()  # Until when, and whether it was a guess.
+        self._seats: dict[str, _Seat] = {}
+        self._joining: dict[str, None] = {}
+        self._ages = count()
+        self._wants: Counter[str] = Counter()  # Each run's needed calls, waiting or in flight.
+        self._reserved = 0  # The sum over runs of the larger of its seat and its needed calls.
+        self._busy = self._needed = self._speculative = self._leaving = 0
+        self._rates = Rates()
+        self._first_start = math.inf
+        self._typical: float | None = None
+        self._longest = 0.0
+
+    # Events.
+
+    def join(self, run: str) -> None:
+        """A run is about to start. It gets `Seated` once no guess is in its seat."""
+        self._joining[run] = None
+
+    def leave(self, run: str) -> None:
+        self._joining.pop(run, None)
+        self._reserved -= self._reserved_for(run)
+        self._seats.pop(run, None)
+        self._reserved += self._reserved_for(run)
+
+    def need(self, holder: H, run: str, now: float, tokens: int = 0) -> None:
+        self._claims[holder] = self._asking[holder] = claim = _Claim(run, State.ASKING, tokens, now)
+        self._unblocked.append(claim)
+        self._want(run, 1)
+
+    def guess(self, holder: H, run: str, now: float, odds: float, tokens: int = 0) -> None:
+        self._claims[holder] = _Claim(run, State.HOPING, tokens, now, guess=True)
+        self.rank(holder, odds)
+
+    def rank(self, holder: H, odds: float) -> None:
+        claim = self._claims[holder]
+        claim.odds = odds
+        if claim.state is State.HOPING:
+            seat = self._seats.get(claim.run)
+            self._hoping.put(holder, odds, seat.age if seat else 0)
+
+    def promote(self, holder: H) -> None:
+        """The script has reached a guess that is in flight."""
+        claim = self._guessing.pop(holder)
+        claim.state, claim.guess = State.NEEDED, False
+        self._speculative -= 1
+        self._needed += 1
+        self._want(claim.run, 1)
+
+    def abandon(self, holder: H) -> None:
+        """Nobody wants this call in flight any more. It holds its slot until it is released."""
+        claim = self._claims[holder]
+        if claim.state is State.NEEDED:
+            self._needed -= 1
+            self._want(claim.run, -1)
+        self._guessing.pop(holder, None)
+        claim.state = State.DRAINING
+
+    def release(self, holder: H, now: float, *, hung_up: bool = False, tokens: int | None = None) -> None:
+        """A call has ended, or is withdrawn before its start. Give the `tokens` it used, or 0, if it ended well."""
+        claim = self._claims[holder]
+        if claim.state is State.ASKING:
+            del self._asking[holder]
+            self._want(claim.run, -1)
+        elif claim.state is State.HOPING:
+            self._hoping.discard(holder)
+        else:
+            self.abandon(holder)
+            self._leaving -= claim.leaving
+            if hung_up and self.limit.slots is not None:
+                self._cooling.append((now + COOLING, claim.guess))
+            else:
+                self._free(claim.guess)
+            took = now - claim.since
+            self._longest = max(self._longest, took)
+            if tokens is not None:
+                self._typical = took if self._typical is None else 0.9 * self._typical + 0.1 * took
+                if claim.charge:
+                    self._rates.amend(claim.charge, tokens, now)
+        del self._claims[holder]
+
+    # Instructions.
+
+    def step(self, now: float) -> list[Start[H] | Preempt[H] | Seated]:
+        """What to do now. Call it after any events, after changing `limit`, and at `wake_at`."""
+        while self._cooling and self._cooling[0][0] <= now:
+            self._free(self._cooling.popleft()[1])
+        self._rates.expire(now)
+        slots = math.inf if self.limit.slots is None else self.limit.slots
+        todo: list[Start[H] | Preempt[H] | Seated] = []
+        while self._asking and self._busy < slots:
+            holder, claim = next(iter(self._asking.items()))
+            if not self._rates.admits_needed(self.limit, claim.tokens):
+                break
+            del self._asking[holder]
+            todo.append(Start(holder, now - claim.since if claim.blocked else 0.0, claim.behind_guess))
+            self._start(claim, State.NEEDED, now)
+            self._needed += 1
+        self._note_blocked(slots)
+        while self._joining and (not self._speculative or self._committed() < slots):
+            run = next(iter(self._joining))
+            self.leave(run)
+            self._reserved -= self._reserved_for(run)
+            self._seats[run] = _Seat(next(self._ages))
+            self._reserved += self._reserved_for(run)
+            todo.append(Seated(run))
+        if self.limit.cancellable:
+            todo += self._preempt(self._committed() + len(self._joining) - self._leaving - len(self._cooling) - slots)
+        while self._may_guess() and self._committed() < slots:
+            holder = self._hoping.best()
+            claim = self._claims[holder]
+            if self._has_rates() and not self._rates.admits_guess(self.limit, claim.tokens, self._needed_calls(now)):
+                break
+            self._hoping.discard(holder)
+            self._start(claim, State.GUESSING, now)
+            self._guessing[holder] = claim
+            self._speculative += 1
+            todo.append(Start(holder))
+        return todo
+
+    def wake_at(self, now: float) -> float | None:
+        """When the passing of time alone may next give `step` something to say."""
+        times = [self._cooling[0][0] if self._cooling else None]
+        if self._has_rates() and (self._asking or self._hoping):
+            times.append(self._rates.next_expiry())
+            if self._typical is None and self._busy and self._may_guess():
+                times.append(now + _TICK)
+        return min((time for time in times if time is not None), default=None)
+
+    def _start(self, claim: _Claim, state: State, now: float) -> None:
+        claim.state, claim.since = state, now
+        self._busy += 1
+        self._first_start = min(self._first_start, now)
+        if self._has_rates():
+            claim.charge = self._rates.charge(now, claim.tokens, claim.guess)
+
+    def _free(self, guess: bool) -> None:
+        self._busy -= 1
+        self._speculative -= guess
+
+    def _note_blocked(self, slots: float) -> None:
+        for claim in self._unblocked:
+            if claim.state is State.ASKING:
+                claim.blocked = True
+                claim.behind_guess = self._busy - self._speculative < slots and self._rates.admits_needed(
+                    self.limit, claim.tokens, without_guesses=True
+                ) and (self._busy >= slots or not self._rates.admits_needed(self.limit, claim.tokens))  # fmt: skip
+        self._unblocked.clear()
+
+    def _preempt(self, excess: float) -> list[Preempt[H]]:
+        if excess <= 0:
+            return []
+        victims = heapq.nsmallest(int(excess), self._guessing.items(), key=lambda item: (item[1].odds, -item[1].since))
+        for holder, claim in victims:
+            self.abandon(holder)
+            claim.leaving = True
+            self._leaving += 1
+        return [Preempt(holder) for holder, _ in victims]
+
+    def _may_guess(self) -> bool:
+        return bool(self._hoping) and not (self._asking or self._joining or self.hold_guesses)
+
+    def _has_rates(self) -> bool:
+        return self.limit.requests is not None or self.limit.tokens is not None
+
+    def _needed_calls(self, now: float) -> float:
+        """Until a call has ended, the age of the first is the best known bound on how long one takes."""
+        seconds = now - self._first_start if self._typical is None else self._typical
+        return max(1, self._reserved) * (1 + WINDOW / max(seconds, 0.001))
+
+    def _committed(self) -> int:
+        """Slots that are in use or kept for needed calls."""
+        return self._busy - self._needed + self._reserved
+
+    def _reserved_for(self, run: str) -> int:
+        seat = self._seats.get(run)
+        return max(self._wants[run], seat.size if seat else 0)
+
+    def _want(self, run: str, change: int) -> None:
+        self._reserved -= self._reserved_for(run)
+        self._wants[run] += change
+        if seat := self._seats.get(run):
+            seat.size = max(seat.size, self._wants[run])
+        if not self._wants[run]:
+            del self._wants[run]
+        self._reserved += self._reserved_for(run)
+
+    # Readings.
+
+    def is_short(self) -> bool:
+        """Whether anything waits."""
+        return bool(self._asking or self._joining or self._hoping)
+
+    def holders(self) -> dict[H, State]:
+        return {holder: claim.state for holder, claim in self._claims.items()}
+
+    def demand(self, now: float) -> Demand:
+        return Demand(
+            busy=self._busy,
+            needed=self._needed,
+            waiting=len(self._asking),
+            oldest_wait=now - next(iter(self._asking.values())).since if self._asking else 0.0,
+            seats=len(self._seats),
+            empty_seats=self._reserved - self._needed,
+            guessing=self._speculative,
+            guesses_waiting=len(self._hoping),
+            runs_waiting=len(self._joining),
+            longest_call=self._longest,
+        )

@@ -1,0 +1,244 @@
+"""The store of `lookahead run`: one SQLite file in each run's folder, so runs never wait for each other."""
+
+from __future__ import annotations
+
+import contextlib
+import fcntl
+import os
+import shutil
+import sqlite3
+import time
+from collections.abc import Collection, Iterator, Sequence
+
+from lookahead.core.errors import UsageError
+from lookahead.core.settings import run_folder, state_folder
+from lookahead.core.wire import pack, unpack
+from lookahead.store.base import UNFENCED, Batch, Kind, Row, Run
+from lookahead.store.record import Record
+
+KEEP_SECONDS = 14 * 24 * 3600
+"""For how long a finished run is kept."""
+
+_VERSION = 1
+_FILE = "record.db"
+_SCHEMA = f"""
+BEGIN;
+CREATE TABLE run (info BLOB NOT NULL);
+CREATE TABLE rows (kind INTEGER, key TEXT, number INTEGER, data BLOB NOT NULL, PRIMARY KEY (kind, key, number));
+PRAGMA user_version = {_VERSION};
+COMMIT;
+"""
+
+
+def _version(db: sqlite3.Connection, folder: str) -> int:
+    version: int = db.execute("PRAGMA user_version").fetchone()[0]
+    if version > _VERSION:
+        raise UsageError(f"{folder} was written by a newer version of lookahead: upgrade, or use another run id")
+    return version
+
+
+def _run(db: sqlite3.Connection) -> Run | None:
+    found = db.execute("SELECT info FROM run").fetchone()
+    run: Run | None = unpack(found[0]) if found else None
+    return run
+
+
+def _rows(db: sqlite3.Connection, kinds: Collection[Kind]) -> list[Row]:
+    query = f"SELECT kind, key, number, data FROM rows WHERE kind IN ({','.join('?' * len(kinds))})"
+    return [Row(*row) for row in db.execute(query, tuple(kinds))]
+
+
+class SqliteStore:
+    """One run's store. A commit survives the death of any process. One with an intent survives a power cut too."""
+
+    def __init__(self, run_id: str) -> None:
+        self._folder = run_folder(run_id)
+        self._id = run_id
+        path = os.path.join(self._folder, _FILE)
+        os.makedirs(self._folder, 0o700, exist_ok=True)
+        os.close(os.open(path, os.O_CREAT | os.O_WRONLY, 0o600))  # SQLite gives its other files the same mode.
+        self._db = db = sqlite3.connect(path, timeout=10, isolation_level=None)
+        self._synced = False
+        is_new = not _version(db, self._folder)
+        db.execute("PRAGMA synchronous = OFF")  # There is nothing to lose yet, and the script is waiting.
+        db.execute("PRAGMA journal_mode = WAL")
+        if is_new:
+            db.executescript(_SCHEMA)
+        db.execute("PRAGMA synchronous = NORMAL")
+
+    def begin(self, script: str, args: Sequence[str]) -> int:
+        """Start an attempt, and return its epoch."""
+        with self._transaction():
+            old = _run(self._db)
+            epoch, submitted = (old.epoch + 1, old.submitted) if old else (1, time.time())
+            self._describe(Run(self._id, script, tuple(args), "running", epoch, submitted))
+        return epoch
+
+    async def write(self, batches: Sequence[Batch]) -> Collection[tuple[str, int]]:
+        """A commit takes less time than handing it to a thread would, so it is made on the event loop."""
+        fenced = []
+        durable = any(row.kind == Kind.INTENT for batch in batches for row in batch.rows)
+        if durable:
+            self._sync_folder()
+        with self._transaction(durable):
+            run = _run(self._db)
+            assert run, "an attempt writes only after `begin`"
+            for batch in batches:
+                rows = batch.rows
+                if batch.epoch != run.epoch:
+                    fenced.append((batch.run, batch.epoch))
+                    rows = [row for row in rows if row.kind in UNFENCED]
+                else:
+                    for key in batch.forget:
+                        self._db.execute("DELETE FROM rows WHERE kind = ? AND key = ?", (Kind.RESULT, key))
+                    if batch.ending:
+                        state = "parked" if batch.ending.park else "finished"
+                        self._describe(run._replace(state=state, ended=time.time(), ending=batch.ending))
+                self._db.executemany("INSERT OR IGNORE INTO rows VALUES (?, ?, ?, ?)", rows)
+        return fenced
+
+    async def rows(self, run: str, kinds: Collection[Kind] = tuple(Kind)) -> Sequence[Row]:
+        return _rows(self._db, kinds)
+
+    def close(self) -> None:
+        self._db.close()
+
+    def _describe(self, run: Run) -> None:
+        self._db.execute("INSERT OR REPLACE INTO run (rowid, info) VALUES (1, ?)", (pack(run),))
+
+    def _sync_folder(self) -> None:
+        """Put on the disk what an intent follows: the script's own files here, and the first time their names."""
+        paths = [entry.path for entry in os.scandir(self._folder) if entry.name == "trail"]
+        if not self._synced:
+            # Closing a descriptor of the database would drop SQLite's locks on it, so a checkpoint syncs that.
+            self._db.execute("PRAGMA wal_checkpoint")
+            paths += [self._folder, os.path.dirname(self._folder)]
+        for path in paths:
+            fd = os.open(path, os.O_RDONLY)
+            try:
+                os.fsync(fd)
+            finally:
+                os.close(fd)
+        self._synced = True
+
+    @contextlib.contextmanager
+    def _transaction(self, durable: bool = False) -> Iterator[None]:
+        if durable:
+            self._db.execute("PRAGMA synchronous = FULL")
+        try:
+            self._db.execute("BEGIN IMMEDIATE")
+            with self._db:
+                yield
+        finally:
+            if durable:
+                self._db.execute("PRAGMA synchronous = NORMAL")
+
+
+@contextlib.contextmanager
+def _reading(folder: str) -> Iterator[sqlite3.Connection | None]:
+    path = os.path.join(folder, _FILE)
+    if not os.path.exists(path):
+        yield None
+        return
+    with contextlib.closing(sqlite3.connect(path, timeout=10)) as db:
+        yield db if _version(db, folder) else None
+
+
+@contextlib.contextmanager
+def _unless_running(folder: str) -> Iterator[bool]:
+    """Hold a run's lock if it is free, and say whether it was."""
+    try:
+        lock = os.open(os.path.join(folder, "lock"), os.O_RDONLY)
+    except FileNotFoundError:
+        yield True
+        return
+    try:
+        try:
+            fcntl.flock(lock, fcntl.LOCK_SH | fcntl.LOCK_NB)
+        except BlockingIOError:
+            yield False
+        else:
+            yield True
+    finally:
+        os.close(lock)
+
+
+def script_pid(folder: str) -> int | None:
+    """The process that took the run's lock last."""
+    try:
+        with open(os.path.join(folder, "lock")) as lock:
+            return int(lock.read())
+    except (OSError, ValueError):
+        return None
+
+
+def _await_sidecar(folder: str) -> None:
+    """A script does not wait for its record to be closed, so a command that follows it at once has to."""
+    deadline = time.monotonic() + 2
+    while time.monotonic() < deadline:
+        with _unless_running(folder) as free:
+            pid = script_pid(folder)
+            if free or pid is None:
+                return
+        with contextlib.suppress(ProcessLookupError, PermissionError):
+            os.kill(pid, 0)
+            return
+        time.sleep(0.01)
+
+
+def _read_run(folder: str) -> Run | None:
+    _await_sidecar(folder)
+    with _unless_running(folder) as free, _reading(folder) as db:
+        run = _run(db) if db else None
+    return run._replace(state="interrupted") if run and run.state == "running" and free else run
+
+
+def read_run(run_id: str) -> Run | None:
+    return _read_run(run_folder(run_id))
+
+
+def read_record(run_id: str) -> Record:
+    """A local run's record, without its trail, which the script keeps in a file of its own."""
+    _await_sidecar(run_folder(run_id))
+    with _reading(run_folder(run_id)) as db:
+        return Record(_rows(db, tuple(Kind)) if db else ())
+
+
+def _folders() -> list[tuple[float, str]]:
+    """Each run's folder with the time of its last use, newest first."""
+    found = []
+    with contextlib.suppress(FileNotFoundError), os.scandir(os.path.join(state_folder(), "runs")) as entries:
+        for entry in entries:
+            with contextlib.suppress(OSError):
+                found.append((entry.stat().st_mtime, entry.path))
+    return sorted(found, reverse=True)
+
+
+def list_runs(limit: int | None = None) -> list[Run]:
+    """The runs that were used last, newest first. A record that cannot be read is left out."""
+    runs: list[Run] = []
+    for _, folder in _folders():
+        if len(runs) == limit:
+            break
+        with contextlib.suppress(sqlite3.Error, UsageError):
+            runs += filter(None, [_read_run(folder)])
+    return sorted(runs, key=lambda run: -run.submitted)
+
+
+def expire(seconds: float = 0.2) -> None:
+    """Spend at most about this long on deleting old finished runs. Those that can be resumed are kept."""
+    stamp, now = os.path.join(state_folder(), "expired"), time.time()
+    with contextlib.suppress(FileNotFoundError):
+        if 0 <= now - os.stat(stamp).st_mtime < 3600:
+            return
+    for used, folder in reversed(_folders()):
+        if now - used < KEEP_SECONDS:
+            break
+        if time.time() - now > seconds:
+            return
+        with contextlib.suppress(OSError, sqlite3.Error, UsageError), _unless_running(folder) as free:
+            with _reading(folder) as db:
+                run = _run(db) if db else None
+            if free and (run is None or run.state == "finished"):
+                shutil.rmtree(folder)
+    os.close(os.open(stamp, os.O_CREAT | os.O_WRONLY | os.O_TRUNC, 0o600))
