@@ -42,9 +42,8 @@ class FakeSocket:
 
     def ask(self, portable: bool, trust: Trust | None, send: Callable[[Any], Pieces]) -> None:
         """Make the exchange. `send` takes a body, and sends the request on a real connection. Raises `Failed`."""
-        first, *lines = self._sent[0].decode("latin-1").split("\r\n")[:-2]  # The head is always sent on its own.
+        first, headers = framing.parse_head(self._sent[0])  # The head is always sent on its own.
         method, target, _ = first.split(" ")
-        headers = tuple((name, value) for name, _, value in (line.partition(": ") for line in lines))
         body = b"".join(self._sent[1:])
         portable = (
             portable

@@ -49,6 +49,12 @@ def head_bytes(first_line: str, headers: Headers) -> bytes:
     return "\r\n".join([first_line, *map(": ".join, headers), "\r\n"]).encode("latin-1")
 
 
+def parse_head(data: bytes) -> tuple[str, Headers]:
+    """The first line and the headers of a request that a library has written."""
+    first, *lines = data.decode("latin-1").split("\r\n")[:-2]
+    return first, tuple((name, value) for name, _, value in (line.partition(": ") for line in lines))
+
+
 def status_bytes(head: Head) -> bytes:
     return head_bytes(f"{head.version} {head.status} {head.reason}", head.headers)
 

@@ -3,7 +3,7 @@
 from __future__ import annotations
 
 import functools
-from collections.abc import AsyncGenerator, AsyncIterator, Iterator
+from collections.abc import AsyncGenerator, AsyncIterator, Callable, Iterator
 from typing import Any
 
 from lookahead.core import marks
@@ -78,8 +78,8 @@ def _hook_async(httpx: Any) -> None:
     original = httpx.AsyncHTTPTransport.handle_async_request
 
     class Body(httpx.AsyncByteStream):  # type: ignore[misc]
-        def __init__(self, answer: Any) -> None:
-            self._answer = answer
+        def __init__(self, answer: Any, release: Callable[[], None]) -> None:
+            self._answer, self._release = answer, release
 
         async def __aiter__(self) -> AsyncIterator[bytes]:
             try:
@@ -92,6 +92,7 @@ def _hook_async(httpx: Any) -> None:
 
         async def aclose(self) -> None:
             self._answer.close()
+            self._release()
 
     @functools.wraps(original)
     async def handle_async_request(self: Any, request: Any) -> Any:
@@ -108,17 +109,35 @@ def _hook_async(httpx: Any) -> None:
             finally:
                 await response.stream.aclose()
 
-        for described in _attempts(self._pool, request, await request.aread() if _is_bounded(request) else None):
-            answer = AsyncAnswer(described, send, _classify)
-            try:
-                return _response(httpx, await answer.head(), Body(answer))
-            except Failed as failed:
-                error = _error(httpx, failed)
-            if not isinstance(error, httpx.ConnectError | httpx.ConnectTimeout):
-                break
-        raise error
+        body = await request.aread() if _is_bounded(request) else None
+        release = await _take_turn(httpx, self, request)
+        try:
+            for described in _attempts(self._pool, request, body):
+                answer = AsyncAnswer(described, send, _classify)
+                try:
+                    return _response(httpx, await answer.head(), Body(answer, release))
+                except Failed as failed:
+                    error = _error(httpx, failed)
+                if not isinstance(error, httpx.ConnectError | httpx.ConnectTimeout):
+                    break
+            raise error
+        except BaseException:
+            release()
+            raise
 
     httpx.AsyncHTTPTransport.handle_async_request = handle_async_request
+
+
+async def _take_turn(httpx: Any, transport: Any, request: Any) -> Callable[[], None]:
+    """Keep to the client's `max_connections`, which scripts use as a throttle. Returns what ends the turn."""
+    import anyio
+
+    if not hasattr(transport, "_lookahead_turns"):
+        transport._lookahead_turns = anyio.Semaphore(transport._pool._max_connections)
+    with anyio.move_on_after(request.extensions.get("timeout", {}).get("pool")):
+        await transport._lookahead_turns.acquire()
+        return functools.cache(transport._lookahead_turns.release)  # Only the first call counts.
+    raise httpx.PoolTimeout("")
 
 
 def _leaves_http(request: Any) -> bool:

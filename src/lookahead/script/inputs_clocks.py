@@ -1,0 +1,228 @@
+"""Clocks that read on replay as they did before, and then carry on.
+
+The script's own readings are one series, and each library function has its own, so a library that reads a clock
+more or less often on replay shifts nothing else. A series that runs out goes on with live readings.
+"""
+
+from __future__ import annotations
+
+import sys
+import time
+from _thread import RLock, get_ident
+
+from lookahead.script.inputs_hooks import RUNTIME, SCRIPT, package_of, replace
+from lookahead.transport.imports import when_imported
+
+TYPE_CHECKING = False
+if TYPE_CHECKING:
+    from collections.abc import Callable
+    from types import CodeType, FrameType
+    from typing import Any
+
+    from lookahead.script.inputs_hooks import Recorder
+
+# These wait on the operating system until a deadline, so they need the machine's own clock.
+_WAITERS = frozenset({
+    RUNTIME, "anyio", "asyncio", "concurrent", "importlib", "multiprocessing", "queue", "selectors", "socket", "ssl",
+    "subprocess", "threading", "trio",
+})  # fmt: skip
+# Once a series has had this many readings between two calls, those within HOLD of each other are saved as one run.
+_EXACT_READINGS = 1000
+_HOLD_NS = 1_000_000
+_TICK_NS = 10  # Readings in a run go up by this, which is less than a reading takes.
+
+
+class _Series:
+    """One caller's readings of one clock."""
+
+    __slots__ = ("first", "kind", "last", "left", "readings", "until")
+
+    def __init__(self, kind: str) -> None:
+        self.kind = kind
+        self.readings = self.first = self.last = 0
+        self.until = 0  # When the live run in progress ends, by the machine's clock.
+        self.left = 0  # Readings left in the run being replayed.
+
+
+class _Clock:
+    def __init__(self, name: str, real: Callable[[], int], recorder: Recorder, *, steady: bool) -> None:
+        self._name, self._real, self._recorder, self._steady = name, real, recorder, steady
+        self.thread: int | None = get_ident()  # The one whose readings are recorded.
+        self._offset: int | None = None if steady else 0  # From this machine's clock to the run's.
+        self._callers: dict[CodeType, _Series | None] = {}
+        self._series: dict[str, _Series] = {}
+        self._used: list[_Series] = []
+        self._lock = RLock()
+        self._latest: tuple[CodeType | None, _Series] = None, _Series("")
+
+    def read(self, frame: FrameType) -> int:
+        """Nanoseconds, for the code of `frame`."""
+        now = self._real()
+        code, series = self._latest
+        if code is not frame.f_code:
+            code = frame.f_code
+            if code not in self._callers:
+                self._callers[code] = self._series_of(frame)
+            if (found := self._callers[code]) is None:
+                return now
+            self._latest = code, (series := found)
+        if get_ident() != self.thread:
+            return now + (self._offset or 0)
+        if series.until - _HOLD_NS <= now < series.until:
+            series.last += _TICK_NS
+        elif series.left:
+            series.left -= 1
+            series.last += _TICK_NS
+        else:
+            self._begin_run(series, now)
+        return series.last
+
+    def stamp(self) -> None:
+        """Save the time, so that a resumed run goes on from here though it has skipped the wait."""
+        self._saved(f"clock.{self._name}.stamp", self._real())
+
+    def flush(self) -> None:
+        for series in self._used:
+            if series.until:
+                self._end_run(series)
+
+    def step(self) -> None:
+        self.flush()
+        for series in self._used:
+            series.readings = series.left = 0
+        self._used.clear()
+
+    def _series_of(self, frame: FrameType) -> _Series | None:
+        package, function = package_of(frame), frame.f_code.co_qualname
+        if package in _WAITERS or (package != SCRIPT and function == "<module>"):  # A runner imports some in advance.
+            return None
+        kind = f"clock.{self._name}" if package == SCRIPT else f"clock.{self._name}.{package}.{function}"
+        return self._series.setdefault(kind, _Series(kind))
+
+    def _begin_run(self, series: _Series, now: int) -> None:
+        self._end_run(series)
+        if not series.readings:
+            self._used.append(series)
+        series.readings += 1
+        series.last, live = self._saved(series.kind, now)
+        if series.readings > _EXACT_READINGS:
+            if live:
+                series.first, series.until = series.last, now + _HOLD_NS
+            else:
+                series.left = self._recorder.recorded(f"{series.kind}+", int)
+
+    def _end_run(self, series: _Series) -> None:
+        with self._lock:
+            until, series.until = series.until, 0
+        if until:
+            self._recorder.recorded(f"{series.kind}+", lambda: (series.last - series.first) // _TICK_NS)
+
+    def _saved(self, kind: str, now: int) -> tuple[int, bool]:
+        """A reading through the record, and whether it is a new one."""
+        fresh = now + (self._offset or 0)
+        value = self._recorder.recorded(kind, lambda: fresh)
+        if self._steady and (self._offset is None or value > fresh):
+            self._offset = value - now
+        return value, value is fresh
+
+
+class Clocks:
+    """Creating it replaces the clocks in `time` and `datetime`."""
+
+    def __init__(self, recorder: Recorder) -> None:
+        self._wall = _Clock("wall", time.time_ns, recorder, steady=False)
+        self._monotonic = _Clock("monotonic", time.monotonic_ns, recorder, steady=True)
+        self._counter = self._monotonic
+        if time.get_clock_info("perf_counter").implementation != time.get_clock_info("monotonic").implementation:
+            self._counter = _Clock("counter", time.perf_counter_ns, recorder, steady=True)
+        self._cpu = _Clock("cpu", time.process_time_ns, recorder, steady=True)
+        named = {"time": self._wall, "monotonic": self._monotonic, "perf_counter": self._counter}
+        named["process_time"] = self._cpu
+        self._all = tuple(dict.fromkeys(named.values()))
+        self._monotonic.stamp()
+        for name, clock in named.items():
+            _replace_readings(name, clock.read)
+        self._replace_calendar()
+        when_imported("datetime", self._replace_now)
+
+    def step(self) -> None:
+        if self._wall.thread == get_ident():
+            for clock in self._all:
+                clock.step()
+            self._monotonic.stamp()
+
+    def flush(self) -> None:
+        if self._wall.thread is not None:
+            for clock in self._all:
+                clock.flush()
+
+    def run_free(self) -> None:
+        for clock in self._all:
+            clock.thread = None
+
+    def _seconds(self) -> float:
+        """The time, for the caller of the stand-in that asks."""
+        return self._wall.read(_caller(2)) / 1e9
+
+    def _replace_calendar(self) -> None:
+        localtime, strftime, asctime = time.localtime, time.strftime, time.asctime
+
+        def from_seconds(convert: Callable[[float], Any]) -> Callable[..., Any]:
+            return lambda seconds=None, /: convert(self._seconds() if seconds is None else seconds)
+
+        for name in ("localtime", "gmtime", "ctime"):
+            replace(time, name, from_seconds(getattr(time, name)))
+        replace(time, "strftime", lambda format, /, *when: strftime(format, *when or [localtime(self._seconds())]))
+        replace(time, "asctime", lambda *when: asctime(*when or [localtime(self._seconds())]))
+
+    def _replace_now(self, module: Any) -> None:
+        """The classes stay the same ones, so `isinstance`, pickles and C extensions see no change."""
+        import gc
+
+        utcnow = vars(module.datetime)["utcnow"]
+
+        def now(cls: Any, /, tz: Any = None) -> Any:
+            return cls.fromtimestamp(self._wall.read(_caller(1)) // 1000 / 1e6, tz)
+
+        def today(cls: Any, /) -> Any:
+            return cls.fromtimestamp(self._seconds())
+
+        def in_utc(cls: Any, /) -> Any:
+            if sys.version_info >= (3, 12):
+                import warnings
+
+                with warnings.catch_warnings(record=True, action="always") as deprecations:
+                    utcnow(cls)
+                for deprecation in deprecations:
+                    warnings.warn(deprecation.message, stacklevel=2)
+            return cls.fromtimestamp(self._seconds(), module.UTC).replace(tzinfo=None)
+
+        for owner, name, function in (
+            (module.datetime, "now", now),
+            (module.datetime, "utcnow", in_utc),
+            (module.date, "today", today),
+        ):
+            function.__name__, function.__qualname__ = name, f"{owner.__name__}.{name}"
+            gc.get_referents(vars(owner))[0][name] = classmethod(function)  # The dict behind the read-only view.
+        getattr(sys, "_clear_internal_caches", sys._clear_type_cache)()
+
+
+def _caller(depth: int) -> FrameType:
+    """The frame `depth` above the one that asks, or the outermost there is."""
+    frame = sys._getframe(1)
+    for _ in range(depth):
+        frame = frame.f_back or frame
+    return frame
+
+
+def _replace_readings(name: str, read: Callable[[FrameType], int]) -> None:
+    frame = sys._getframe
+
+    def seconds() -> float:
+        return read(frame().f_back or frame()) / 1e9
+
+    def nanoseconds() -> int:
+        return read(frame().f_back or frame())
+
+    replace(time, name, seconds)
+    replace(time, f"{name}_ns", nanoseconds)

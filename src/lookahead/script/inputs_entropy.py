@@ -1,0 +1,104 @@
+"""Randomness from the run's secret seed, so that a replay repeats it and a shadow can foresee it.
+
+A draw is SHAKE-256 of the seed, the name of a stream and a counter. The script has one stream, and each library and
+each body that a replay may skip has its own, so none of them shifts another's draws.
+"""
+
+from __future__ import annotations
+
+import os
+import sys
+from _thread import get_ident
+from hashlib import shake_256
+
+from lookahead.script.inputs_hooks import RUNTIME, package_of, replace
+from lookahead.transport.imports import when_imported
+
+TYPE_CHECKING = False
+if TYPE_CHECKING:
+    from collections.abc import Callable
+    from typing import Any
+
+    from lookahead.script.inputs_hooks import Recorder
+
+_GO_BETWEENS = frozenset({"os", "random", "secrets", "uuid", __name__})
+
+
+class Entropy:
+    """Creating it replaces the sources behind `os.urandom`, `secrets`, `uuid`, `random` and numpy's generators."""
+
+    def __init__(self, recorder: Recorder, seed: bytes) -> None:
+        self.scope = ""
+        self._recorder, self._seed, self._real = recorder, seed, os.urandom
+        self._thread = get_ident()  # Other threads run in no fixed order, so they draw from the system.
+        self._counts: dict[tuple[str, str], int] = {}
+        self._random: Any = None
+        self._for_child: Any = None
+        replace(os, "urandom", self._urandom)
+        if hasattr(os, "getrandom"):
+            replace(os, "getrandom", lambda size, flags=0: self._urandom(size))
+        when_imported("random", self._seed_random)
+        when_imported("numpy.random", lambda module: module.seed(list(self._draw("numpy.random.seed", 32, ""))))
+        when_imported("uuid", self._record_uuid1)
+
+    def after_each_fork(self, handler: Callable[[], None]) -> None:
+        """Call `handler` in each child, once, and after `random` has reseeded itself there."""
+        os.register_at_fork(after_in_child=lambda: None if self._random else handler())
+        when_imported("random", lambda _: os.register_at_fork(after_in_child=handler))
+
+    def before_fork(self, by_script: bool) -> None:
+        if by_script:
+            self._for_child = self._draw("fork", 32) if get_ident() == self._thread else self._real(32)
+        else:
+            self._for_child = self._random and self._random.getstate()
+
+    def in_child(self, by_script: bool) -> None:
+        self._thread = get_ident()
+        if by_script:
+            self._seed = self._for_child
+            if self._random:
+                self._random.seed(self._draw("random.seed", 32, ""))
+        elif self._for_child:
+            self._random.setstate(self._for_child)
+
+    def _draw(self, stream: str, size: int, scope: str | None = None) -> bytes:
+        name = self.scope if scope is None else scope, stream
+        self._counts[name] = count = self._counts.get(name, 0) + 1
+        return shake_256(self._seed + f"\0{name[0]}\0{stream}\0{count}".encode()).digest(size)
+
+    def _urandom(self, size: int, /) -> bytes:
+        if type(size) is not int or size < 0 or get_ident() != self._thread:
+            return self._real(size)
+        frame = sys._getframe()
+        while frame.f_globals.get("__name__") in _GO_BETWEENS and frame.f_back:
+            frame = frame.f_back
+        package = package_of(frame)
+        if package == RUNTIME:
+            return self._real(size)
+        # A runner imports some libraries in advance, so what they draw meanwhile must shift nothing.
+        return self._draw(f"{package} import" if package and _is_importing(frame) else package, size)
+
+    def _seed_random(self, random: Any) -> None:
+        seed = random.Random.seed
+
+        def seed_from_run(generator: Any, /, a: Any = None, version: int = 2) -> None:
+            seed(generator, int.from_bytes(self._urandom(32)) if a is None else a, version)
+
+        seed_from_run.__name__, seed_from_run.__qualname__, seed_from_run.__doc__ = "seed", "Random.seed", seed.__doc__
+        random.Random.seed = seed_from_run
+        random.seed, random._urandom = random._inst.seed, os.urandom
+        random.seed(self._draw("random.seed", 32, ""))
+        self._random = random
+
+    def _record_uuid1(self, uuid: Any) -> None:
+        if generate := uuid._generate_time_safe:
+            uuid._generate_time_safe = lambda: self._recorder.recorded("uuid1", generate)
+
+
+def _is_importing(frame: Any) -> bool:
+    """Whether a library's code is running because a library is being imported."""
+    while frame and package_of(frame):
+        if frame.f_code.co_name == "<module>":
+            return True
+        frame = frame.f_back
+    return False

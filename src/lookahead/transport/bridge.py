@@ -1,0 +1,110 @@
+"""Lets a coroutine make an exchange, which blocks, without blocking its event loop.
+
+Each exchange has a thread of its own, so there is no pool to limit how many overlap. It is a raw thread, which the
+script does not see in `threading` and which does not hold up its exit.
+"""
+
+from __future__ import annotations
+
+import _thread
+import asyncio
+import contextlib
+import contextvars
+import sys
+from collections.abc import AsyncGenerator, Awaitable, Callable
+from queue import SimpleQueue
+from typing import Any
+
+from lookahead.core.messages import Failure, Head, Request
+from lookahead.transport.answer import Answer, Pieces
+
+AsyncPieces = AsyncGenerator[Head | bytes, None]
+
+
+class _Loop:
+    """The running event loop, asyncio's or trio's, as another thread can use it."""
+
+    def __init__(self) -> None:
+        self.event: Callable[[], Any]
+        self.call_soon: Callable[..., Any]
+        self.run: Callable[[Callable[[], Any]], Any]
+        if loop := asyncio._get_running_loop():
+            self.event, self.call_soon = asyncio.Event, loop.call_soon_threadsafe
+            self.run = lambda function: asyncio.run_coroutine_threadsafe(function(), loop).result()
+        else:
+            trio = sys.modules["trio"]
+            token = trio.lowlevel.current_trio_token()
+            self.event, self.call_soon = trio.Event, token.run_sync_soon
+            self.run = lambda function: trio.from_thread.run(function, trio_token=token)
+
+
+class AsyncAnswer:
+    """An `Answer` to await: first `head`, then `read` until it gives no bytes."""
+
+    def __init__(
+        self, request: Request, send: Callable[[], AsyncPieces], classify: Callable[[Exception], Failure]
+    ) -> None:
+        self._loop = loop = _Loop()
+        self._asks: SimpleQueue[Callable[[Any], None] | None] = SimpleQueue()
+        arguments = self._asks, lambda: Answer(request, lambda: _blocking(loop, send()), classify)
+        _thread.start_new_thread(contextvars.copy_context().run, (_serve, *arguments))
+
+    def head(self) -> Awaitable[Head]:
+        return self._next()
+
+    def read(self) -> Awaitable[bytes]:
+        return self._next()
+
+    def close(self) -> None:
+        self._asks.put(None)
+
+    __del__ = close
+
+    async def _next(self) -> Any:
+        ready, loop, outcome = self._loop.event(), self._loop, []
+
+        def deliver(value: Any) -> None:
+            outcome.append(value)
+            with contextlib.suppress(RuntimeError):  # The loop has ended.
+                loop.call_soon(ready.set)
+
+        self._asks.put(deliver)
+        try:
+            await ready.wait()
+            if isinstance(outcome[0], BaseException):
+                raise outcome.pop()
+        except BaseException:
+            self.close()
+            raise
+        return outcome[0]
+
+
+def _serve(asks: SimpleQueue[Callable[[Any], None] | None], begin: Callable[[], Answer]) -> None:
+    answer = pieces = None
+    while deliver := asks.get():
+        try:
+            if pieces is None:
+                answer = begin()
+                pieces = iter(answer)
+                deliver(answer.head)
+            else:
+                deliver(next(pieces, b""))
+        except BaseException as error:
+            deliver(error)
+    if answer:
+        answer.close()
+
+
+def _blocking(loop: _Loop, pieces: AsyncPieces) -> Pieces:
+    async def advance() -> Head | bytes | None:
+        return await anext(pieces, None)
+
+    async def close() -> None:
+        await pieces.aclose()
+
+    try:
+        while (piece := loop.run(advance)) is not None:
+            yield piece
+    finally:
+        with contextlib.suppress(Exception):  # The loop has ended, and closed it.
+            loop.run(close)
