@@ -1,0 +1,72 @@
+"""Progress and a closing summary, for a person at a terminal.
+
+They are whole lines with no escape codes, because the script writes to the same terminal meanwhile.
+"""
+
+from __future__ import annotations
+
+import os
+import shlex
+import threading
+import time
+from collections.abc import Callable, Iterator, Sequence
+from contextlib import contextmanager, suppress
+from typing import TYPE_CHECKING
+
+from lookahead.core.errors import UsageError
+from lookahead.report.summary import summarise
+
+if TYPE_CHECKING:
+    from lookahead.store.record import Span
+
+PERIOD = 15.0
+
+
+class Live:
+    def __init__(self, run_id: str, terminal: int, flags: str = "") -> None:
+        """`flags` are those that commands need to find the run."""
+        self.spans: list[Span] = []
+        self._terminal, self._target = terminal, f"{flags} {shlex.quote(run_id)}".lstrip()
+        self._began, self._shown = time.monotonic(), 0
+
+    def add(self, span: Span) -> None:
+        self.spans.append(span)
+
+    def progress(self) -> None:
+        """Silent unless a call has ended since the last time, so that it never writes over a waiting prompt twice."""
+        if len(self.spans) > self._shown:
+            self._shown = len(self.spans)
+            self._say(f"so far {summarise(self.spans, time.monotonic() - self._began)}")
+
+    def finish(self) -> None:
+        if self.spans:
+            summary = summarise(self.spans, time.monotonic() - self._began)
+            self._say(f"{summary} (lookahead explain {self._target})")
+
+    def _say(self, text: str) -> None:
+        with suppress(OSError):  # The terminal may be gone.
+            os.write(self._terminal, f"lookahead: {text}\n".encode(errors="replace"))
+
+
+@contextmanager
+def watching(timeline: Callable[[], Sequence[Span]], run_id: str, flags: str = "") -> Iterator[None]:
+    """Report on stderr about a run that goes on elsewhere, until the block ends."""
+    live, ended = Live(run_id, 2, flags), threading.Event()
+
+    def refresh() -> None:
+        with suppress(UsageError):
+            live.spans = list(timeline())
+
+    def follow() -> None:
+        while not ended.wait(PERIOD):
+            refresh()
+            if not ended.is_set():
+                live.progress()
+
+    threading.Thread(target=follow, daemon=True).start()
+    try:
+        yield
+    finally:
+        ended.set()
+    refresh()
+    live.finish()

@@ -1,0 +1,65 @@
+"""A run's timeline as a few figures."""
+
+from __future__ import annotations
+
+from collections.abc import Sequence
+from typing import TYPE_CHECKING, NamedTuple
+
+if TYPE_CHECKING:
+    from lookahead.store.record import Span
+
+
+def used(span: Span) -> bool:
+    return span.fate in ("needed", "early")
+
+
+def length(span: Span) -> float:
+    return max(0.0, span.ended - span.started)
+
+
+def blocked(span: Span) -> float:
+    """How long the script stood still while this call was on its way."""
+    if not used(span):
+        return 0.0
+    return max(0.0, span.ended - max(span.started, span.started if span.needed is None else span.needed))
+
+
+def plural(count: int, noun: str) -> str:
+    return f"{count} {noun}{'es' * noun.endswith('s') or 's'}" if count != 1 else f"1 {noun}"
+
+
+class Summary(NamedTuple):
+    seconds: float
+    saved: float  # The time that the script would have waited for its early calls, and did not.
+    calls: int
+    early: int
+    wasted: int
+    extra: float  # Time in wasted calls over time in used ones: of calls under a quota, or of all if none is.
+    of_quota: bool
+
+    @property
+    def speedup(self) -> float:
+        return 1 + self.saved / self.seconds if self.seconds > 0 else 1.0
+
+    def __str__(self) -> str:
+        return (
+            f"{self.seconds:.1f} s, about {self.speedup:.1f}x the speed of a plain run; "
+            f"{self.early} of {plural(self.calls, 'call')} prefetched; "
+            f"{self.extra:.0%} extra {'model' if self.of_quota else 'call'} time"
+        )
+
+
+def summarise(spans: Sequence[Span], seconds: float) -> Summary:
+    consumed = [span for span in spans if used(span)]
+    under_quota = [span for span in spans if span.quota]
+    paid = under_quota or spans
+    useful = sum(length(span) for span in paid if used(span))
+    return Summary(
+        seconds,
+        saved=sum(length(span) - blocked(span) for span in consumed),
+        calls=len(consumed),
+        early=sum(span.fate == "early" for span in spans),
+        wasted=len(spans) - len(consumed),
+        extra=sum(length(span) for span in paid if not used(span)) / useful if useful else 0.0,
+        of_quota=bool(under_quota),
+    )
