@@ -1,0 +1,252 @@
+"""`lookahead cluster`: lays out, starts and stops nodes."""
+
+from __future__ import annotations
+
+import contextlib
+from collections.abc import Callable, Iterator
+from pathlib import Path
+from typing import Any
+
+import click
+
+from lookahead.core.config import FILE_NAME, Config, Quota, load
+from lookahead.core.errors import UsageError
+
+_COUNT = click.IntRange(1, 2000)
+_folder = click.option(
+    "--dir", "folder", required=True, type=click.Path(path_type=Path), help=f"The folder that holds {FILE_NAME}."
+)
+
+
+def _layout_options(command: Callable[..., Any]) -> Callable[..., Any]:
+    options = [
+        _folder,
+        click.option("--runners", type=click.IntRange(0, 2000), help="Default: 3."),
+        click.option("--gateways", type=_COUNT, help="Default: 3."),
+        click.option(
+            "--quota", "sizes", multiple=True, metavar="NAME=N", help="Calls at once. Or NAME=N,600rpm,90000tpm."
+        ),
+        click.option("--cancellable", multiple=True, metavar="NAME", help="Its server frees a slot on a hang-up."),
+        click.option("--tls/--no-tls", default=None, help="Default: on if any host is not loopback."),
+        click.option("--postgres", metavar="CONNINFO", envvar="LOOKAHEAD_POSTGRES", help="Use an existing PostgreSQL."),
+    ]
+    for option in reversed(options):
+        command = option(command)
+    return command
+
+
+@click.group()
+def cluster() -> None:
+    """Start, watch and stop a cluster."""
+
+
+@cluster.command()
+@_layout_options
+def up(folder: Path, sizes: tuple[str, ...], cancellable: tuple[str, ...], **options: Any) -> None:
+    """Start this machine's nodes, and return when they are ready.
+
+    A new folder gets a cluster.toml with every node on loopback. In an existing one, the cluster carries on from its
+    disks, and options change its cluster.toml.
+    """
+    from lookahead.cluster import control, layout
+
+    given = {name: value for name, value in options.items() if value is not None}
+    if (folder / FILE_NAME).exists() or folder.is_file():
+        config = load(folder)
+        config = _amend(config, _quotas(sizes, cancellable, config.quotas), given)
+    else:
+        config = layout.create(folder, quotas=_quotas(sizes, cancellable, {}), **given)
+    with _start_errors():
+        control.up(config)
+    click.echo(f"The cluster is ready. Its web page is at {config.api_url(config.of_role('gateway')[0])}/")
+    click.echo(f"Run a script with: lookahead submit --cluster {config.path} --wait SCRIPT")
+
+
+@cluster.command()
+@_layout_options
+@click.option("--host", "hosts", multiple=True, metavar="NODE=ADDRESS", help="Where a node, such as store2, will run.")
+def init(
+    folder: Path, sizes: tuple[str, ...], cancellable: tuple[str, ...], hosts: tuple[str, ...], **options: Any
+) -> None:
+    """Write a cluster.toml for several machines, and start nothing."""
+    from lookahead.cluster import layout
+    from lookahead.core.config import is_loopback
+
+    placed = {name: host for name, _, host in (flag.partition("=") for flag in hosts)}
+    if not all(placed.values()):
+        raise UsageError("write --host NODE=ADDRESS, such as --host store2=10.0.0.2")
+    given = {name: value for name, value in options.items() if value is not None}
+    config = layout.create(folder, quotas=_quotas(sizes, cancellable, {}), hosts=placed, **given)
+    unplaced = [node.name for node in config.nodes if is_loopback(node.host)]
+    if unplaced and len(unplaced) < len(config.nodes):
+        click.echo(f"These are on loopback, which other machines cannot reach: {', '.join(unplaced)}", err=True)
+    click.echo(f"Wrote {config.path}. Copy it to each machine, and run `lookahead cluster up --dir DIR` there.")
+
+
+@cluster.command()
+@_folder
+@click.option("--json", "as_json", is_flag=True)
+def ps(folder: Path, as_json: bool) -> None:
+    """List the nodes. A node has a pid while it runs on this machine."""
+    from lookahead.cli.runs import print_table
+    from lookahead.cli.submit import print_json
+    from lookahead.cluster import control
+
+    nodes = control.ps(load(folder))
+    if as_json:
+        print_json(nodes)
+    else:
+        columns = ("name", "role", "host", "pid", "state")
+        print_table(tuple(map(str.upper, columns)), (tuple(str(node[c] or "-") for c in columns) for node in nodes))
+
+
+@cluster.command()
+@click.argument("names", metavar="NAME...", nargs=-1, required=True)
+@_folder
+@click.option("--wait/--no-wait", default=True, help="Wait until it is ready, or needs other nodes. The default.")
+def start(names: tuple[str, ...], folder: Path, wait: bool) -> None:
+    """Start a node that is not running."""
+    from lookahead.cluster import control
+
+    with _start_errors():
+        for name, health in control.start(load(folder), *names, wait=wait).items():
+            click.echo(f"{name}: {health.state}")
+
+
+@cluster.command()
+@click.argument("names", metavar="NAME...", nargs=-1, required=True)
+@_folder
+@click.option("--timeout", type=click.FloatRange(0), default=float("inf"), help="Kill it after this many seconds.")
+def stop(names: tuple[str, ...], folder: Path, timeout: float) -> None:
+    """Drain a node: it takes no more work, finishes what it has, and exits."""
+    from lookahead.cluster import control
+
+    control.stop(load(folder), *names, seconds=timeout)
+
+
+@cluster.command()
+@click.argument("names", metavar="[NAME]...", nargs=-1)
+@_folder
+def restart(names: tuple[str, ...], folder: Path) -> None:
+    """Restart nodes one at a time, by default all that run on this machine. No run is lost."""
+    from lookahead.cluster import control
+
+    with _start_errors():
+        control.restart(load(folder), names, lambda name: click.echo(f"restarting {name}"))
+
+
+@cluster.command()
+@_folder
+@click.option("--timeout", type=click.FloatRange(0), default=10.0, help="Seconds for calls in flight. Default: 10.")
+def down(folder: Path, timeout: float) -> None:
+    """Stop all of this machine's nodes. Unfinished runs go on after the next `up`."""
+    from lookahead.cluster import control
+
+    control.down(load(folder), timeout)
+
+
+@cluster.command("add-runners")
+@click.argument("number", type=_COUNT, default=1)
+@_folder
+@click.option("--host", metavar="ADDRESS", help="The machine that they will run on. Default: this one.")
+def add_runners(number: int, folder: Path, host: str | None) -> None:
+    """Add runners to cluster.toml, and start them if they belong on this machine."""
+    from lookahead.cluster import control, layout
+
+    before = load(folder)
+    config = layout.add_nodes(before, "runner", number, host)
+    added = [node for node in config.nodes if node not in before.nodes]
+    if control.is_here(added[0]):
+        with _start_errors():
+            control.start(config, *(node.name for node in added))
+    click.echo("\n".join(node.name for node in added))
+
+
+@cluster.command()
+@click.argument("names", metavar="NAME...", nargs=-1, required=True)
+@_folder
+def remove(names: tuple[str, ...], folder: Path) -> None:
+    """Drain runners, and take them out of cluster.toml."""
+    from lookahead.cluster import control, layout
+
+    config = load(folder)
+    for name in names:
+        if config.node(name).role != "runner":
+            raise UsageError(f"{name} is not a runner: stop it, edit {config.path} on every machine, and restart them")
+    control.stop(config, *names)
+    layout.remove_nodes(config, list(dict.fromkeys(names)))
+
+
+@cluster.command()
+@click.argument("name")
+@_folder
+def node(name: str, folder: Path) -> None:
+    """Run one node in the foreground, as under systemd. SIGTERM drains it."""
+    from lookahead.cluster.node import run
+
+    config = load(folder)
+    if config.node(name).role == "gateway":
+        from lookahead.web.app import mounter
+
+        run(config, config.node(name), mounter(config, config.node(name)))
+    else:
+        run(config, config.node(name))
+
+
+@cluster.command()
+@_folder
+def certificate(folder: Path) -> None:
+    """Print the certificate that a browser or Prometheus must trust when TLS is on."""
+    from lookahead.core.tls import authority
+
+    click.echo(authority(load(folder)), nl=False)
+
+
+@contextlib.contextmanager
+def _start_errors() -> Iterator[None]:
+    from lookahead.cluster.control import StartError
+
+    try:
+        yield
+    except StartError as error:
+        raise click.ClickException(str(error)) from None
+
+
+def _quotas(sizes: tuple[str, ...], cancellable: tuple[str, ...], before: dict[str, Quota]) -> dict[str, Quota]:
+    from lookahead.quota.limit import parse_quotas
+
+    slots, rates = parse_quotas(sizes)
+    quotas = dict(before)
+    for name in [*slots, *rates]:
+        quotas[name] = Quota(slots.get(name), before.get(name, Quota()).cancellable, *rates.get(name, (None, None)))
+    for name in cancellable:
+        if quotas and name not in quotas:
+            click.echo(f"lookahead: --cancellable {name} names no quota with a limit ({', '.join(quotas)})", err=True)
+        quotas[name] = quotas.get(name, Quota())._replace(cancellable=True)
+    return quotas
+
+
+def _amend(config: Config, quotas: dict[str, Quota], given: dict[str, Any]) -> Config:
+    """Apply `up`'s options to a cluster that already has a cluster.toml."""
+    from lookahead.cluster import layout
+    from lookahead.cluster.node import pid_of
+
+    for setting in ("tls", "postgres"):
+        if given.get(setting, getattr(config, setting)) != getattr(config, setting):
+            raise UsageError(f"--{setting} differs from {config.path}: edit that file, or choose another --dir")
+    extra = {
+        role: given[f"{role}s"] - len(config.of_role(role)) for role in ("gateway", "runner") if f"{role}s" in given
+    }
+    if quotas == config.quotas and not any(extra.values()):
+        return config
+    if any(pid_of(config, node) for node in config.nodes):
+        raise UsageError(
+            f"these options differ from {config.path}, and that cluster is running: leave them out, "
+            "or run `lookahead cluster down` first"
+        )
+    for role, number in extra.items():
+        if number < 0:
+            config = layout.remove_nodes(config, [node.name for node in config.of_role(role)[number:]])
+        elif number > 0:
+            config = layout.add_nodes(config, role, number)
+    return layout.set_quotas(config, quotas)

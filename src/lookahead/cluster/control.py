@@ -1,0 +1,234 @@
+"""Starts, lists and stops the nodes that run in the background on this machine."""
+
+from __future__ import annotations
+
+import asyncio
+import contextlib
+import fcntl
+import os
+import signal
+import socket
+import subprocess
+import sys
+import threading
+import time
+from collections.abc import Callable, Sequence
+from pathlib import Path
+from typing import Any
+
+import psutil
+
+from lookahead.cluster import programs
+from lookahead.cluster.health import Health, survey
+from lookahead.cluster.node import pid_of, run_file
+from lookahead.cluster.peers import open_session
+from lookahead.core.config import Config, Node
+from lookahead.core.errors import UsageError
+
+START_SECONDS = 180.0
+DRAIN_SECONDS = 10.0
+_POLL = 0.05
+_BLOCKED_SECONDS = 3.0
+
+
+class StartError(Exception):
+    """A node ended, or did not become ready."""
+
+
+def log_file(config: Config, node: Node) -> Path:
+    return Path(config.folder, "logs", f"{node.name}.log")
+
+
+def is_here(node: Node) -> bool:
+    """Whether the node's address is one of this machine's."""
+    try:
+        family, _, _, _, address = socket.getaddrinfo(node.host, 0)[0]
+        with socket.socket(family) as trial:
+            trial.bind(address)
+    except OSError:
+        return False
+    return True
+
+
+def up(config: Config) -> None:
+    """Start this machine's nodes that are not running, and wait until they are ready. On failure, stop those again."""
+    here = [node for node in config.nodes if is_here(node)]
+    if not here:
+        raise UsageError(f"no node in {config.path} has an address of this machine: correct their `host` lines")
+    keepers = _launch(config, here)
+    try:
+        _wait_until_ready(config, here, keepers, may_be_blocked=False)
+    except (StartError, KeyboardInterrupt):
+        _stop(config, [config.node(name) for name in keepers], 0)
+        raise
+
+
+def start(config: Config, *names: str, wait: bool = True) -> dict[str, Health]:
+    """Start nodes, and wait until each is ready or cannot be for want of other nodes."""
+    nodes = [config.node(name) for name in names]
+    keepers = _launch(config, nodes)
+    return _wait_until_ready(config, nodes, keepers, may_be_blocked=True) if wait else {}
+
+
+def stop(config: Config, *names: str, seconds: float = float("inf")) -> None:
+    """Let nodes finish their work and leave. Kill those that take longer than `seconds`."""
+    _stop(config, [config.node(name) for name in names], seconds)
+
+
+def down(config: Config, seconds: float = DRAIN_SECONDS) -> None:
+    """Stop every node. Unfinished runs go on after the next `up`."""
+    _signal(config, config.of_role("runner"), signal.SIGTERM)
+    _stop(config, config.of_role("gateway"), seconds)  # Before the store, to which they give back their shares.
+    _stop(config, config.of_role("runner"), 0)
+    _stop(config, config.of_role("store"), 15)
+    _stop(config, config.of_role("etcd"), 2)
+
+
+def restart(config: Config, names: Sequence[str], report: Callable[[str], None]) -> None:
+    """Restart nodes one at a time, each only while the others are ready, and the store's primary last of the store."""
+    running = [node for node in config.nodes if pid_of(config, node) is not None]
+    nodes = [config.node(name) for name in names] or running
+    health = _wait_until_ready(config, running, {}, may_be_blocked=False)
+    order = ["etcd", "store", "gateway", "runner"]
+    for node in sorted(nodes, key=lambda node: (order.index(node.role), health.get(node.name, Health("")).primary)):
+        if "gate" in node.ports:
+            _wait_until_ready(config, [peer for peer in config.of_role(node.role) if peer != node], {}, False)
+        report(node.name)
+        stop(config, node.name)
+        _wait_until_ready(config, [node], _launch(config, [node]), may_be_blocked=False)
+
+
+def ps(config: Config) -> list[dict[str, Any]]:
+    pids = {node.name: pid_of(config, node) for node in config.nodes}
+    local = {name: state for name, pid in pids.items() if (state := _local_state(config.node(name), pid))}
+    health = asyncio.run(_survey(config, [node for node in config.nodes if node.name not in local]))
+    health |= {name: Health(state) for name, state in local.items()}
+    return [
+        {
+            "name": node.name,
+            "role": node.role,
+            "pid": pids[node.name],
+            "data": node.data,
+            "host": node.host,
+            "state": health[node.name].state,
+            "ready": health[node.name].ready,
+            "primary": health[node.name].primary,
+        }
+        for node in config.nodes
+    ]
+
+
+def _local_state(node: Node, pid: int | None) -> str | None:
+    """The state of a node that it is no use asking."""
+    if pid is None:
+        return "down" if is_here(node) else None
+    with contextlib.suppress(psutil.NoSuchProcess):
+        return "frozen" if psutil.Process(pid).status() == psutil.STATUS_STOPPED else None
+    return "down"
+
+
+async def _survey(config: Config, nodes: Sequence[Node]) -> dict[str, Health]:
+    async with open_session(config, config.nodes[0]) as session:
+        return await survey(session, config, nodes)
+
+
+def _launch(config: Config, nodes: Sequence[Node]) -> dict[str, subprocess.Popen[bytes]]:
+    nodes = [node for node in nodes if pid_of(config, node) is None]
+    roles = {node.role for node in nodes}
+    if "store" in roles:
+        programs.postgres_folder()
+    if "etcd" in roles:
+        programs.etcd_program()
+    for folder in ("run", "logs", "data"):
+        Path(config.folder, folder).mkdir(mode=0o700, exist_ok=True)
+    python = [sys.executable, "-P", "-m"]
+    keepers = {}
+    for node in nodes:
+        keeper = [*python, "lookahead.cluster.keeper", str(run_file(config, f"{node.name}.keeper"))]
+        command = [*keeper, *python, "lookahead", "cluster", "node", node.name, "--dir", config.path]
+        with open(os.open(log_file(config, node), os.O_WRONLY | os.O_APPEND | os.O_CREAT, 0o600), "ab") as log:
+            process = subprocess.Popen(
+                command, stdin=subprocess.DEVNULL, stdout=log, stderr=log, cwd=config.folder, start_new_session=True
+            )
+        threading.Thread(target=process.wait, daemon=True).start()
+        keepers[node.name] = process
+    for name, process in keepers.items():
+        while pid_of(config, config.node(name)) is None and process.returncode is None:
+            time.sleep(_POLL / 2)
+    return keepers
+
+
+def _wait_until_ready(
+    config: Config, nodes: Sequence[Node], keepers: dict[str, subprocess.Popen[bytes]], may_be_blocked: bool
+) -> dict[str, Health]:
+    async def wait() -> dict[str, Health]:
+        began = time.monotonic()
+        async with open_session(config, config.nodes[0]) as session:
+            while True:
+                states = {node.name: _local_state(node, pid_of(config, node)) for node in config.nodes}
+                absent = {name for name, state in states.items() if state}
+                asked = [
+                    node
+                    for node in config.nodes
+                    if node in nodes or (node.role == "gateway" and node.name not in absent)
+                ]
+                health = await survey(session, config, asked)
+                late = [node for node in nodes if not health[node.name].ready]
+                waited = time.monotonic() - began
+                if may_be_blocked and waited > _BLOCKED_SECONDS:
+                    late = [node for node in late if not _is_blocked(config, node, health[node.name], absent)]
+                if not late:
+                    return {node.name: health[node.name] for node in nodes}
+                for node in late:
+                    if node.name in keepers and pid_of(config, node) is None:
+                        raise StartError(f"{node.name} has ended. {_log_tail(config, node)}")
+                if waited > START_SECONDS:
+                    states_of_late = ", ".join(f"{node.name} ({health[node.name].state})" for node in late)
+                    raise StartError(f"not ready after {waited:.0f} s: {states_of_late}. {_log_tail(config, late[0])}")
+                await asyncio.sleep(_POLL * 2)
+
+    return asyncio.run(wait())
+
+
+def _is_blocked(config: Config, node: Node, health: Health, absent: set[str]) -> bool:
+    """Whether a node may be waiting for others that nobody has started yet."""
+
+    def missing(role: str) -> int:
+        return sum(other.name in absent for other in config.of_role(role))
+
+    if node.role == "etcd":
+        return health.state.startswith("waiting") and missing("etcd") > 0
+    if node.role == "store":
+        return health.state.startswith(("waiting", "held up", "holds another")) or missing("etcd") > 1
+    no_gateway = missing("gateway") == len(config.of_role("gateway"))
+    return missing("store") > 1 or missing("etcd") > 1 or no_gateway
+
+
+def _log_tail(config: Config, node: Node) -> str:
+    path = log_file(config, node)
+    if not path.exists():
+        return f"See its log on {node.host}."
+    with path.open("rb") as file:
+        file.seek(max(0, path.stat().st_size - 4000))
+        lines = file.read().decode(errors="replace").splitlines()
+    return "\n".join([f"The end of {path}:", *lines[-15:]])
+
+
+def _signal(config: Config, nodes: Sequence[Node], number: signal.Signals) -> None:
+    for node in nodes:
+        if (pid := pid_of(config, node)) is not None:
+            with contextlib.suppress(ProcessLookupError):
+                os.kill(pid, number)
+                os.kill(pid, signal.SIGCONT)
+
+
+def _stop(config: Config, nodes: Sequence[Node], seconds: float) -> None:
+    _signal(config, nodes, signal.SIGTERM)
+    deadline = time.monotonic() + seconds
+    while any(pid_of(config, node) is not None for node in nodes):
+        if time.monotonic() > deadline + 1:
+            _signal(config, nodes, signal.SIGKILL)
+        time.sleep(_POLL / 2)
+    for node in nodes:  # A keeper lets go of its lock when the last of its node's processes is gone.
+        with contextlib.suppress(FileNotFoundError), run_file(config, f"{node.name}.keeper").open("rb") as lock:
+            fcntl.flock(lock, fcntl.LOCK_SH)

@@ -1,0 +1,129 @@
+"""Writes and edits cluster.toml, keeping the comments that people have added."""
+
+from __future__ import annotations
+
+import os
+import random
+import secrets
+import socket
+import tempfile
+from collections.abc import Iterator, Mapping, Sequence
+from contextlib import contextmanager
+from itertools import count
+from pathlib import Path
+from typing import Any
+
+import tomlkit
+
+from lookahead.core.config import FILE_NAME, PORTS, REPLICAS, VERSION, Config, Quota, load, parse
+from lookahead.core.errors import UsageError
+
+RUNNERS = GATEWAYS = 3
+_PORT_BLOCK = 32
+_PORT_BLOCKS = range(10240, 32768, _PORT_BLOCK)  # Below the ports that the kernel hands out while a node is down.
+_reservations: list[socket.socket] = []
+
+
+def create(
+    folder: str | os.PathLike[str],
+    *,
+    runners: int = RUNNERS,
+    gateways: int = GATEWAYS,
+    quotas: Mapping[str, Quota] | None = None,
+    hosts: Mapping[str, str] | None = None,
+    tls: bool | None = None,
+    postgres: str | None = None,
+) -> Config:
+    """Write a new cluster.toml with a new secret. `hosts` maps node names to addresses; the rest are on loopback."""
+    path = Path(folder, FILE_NAME).absolute()
+    if path.exists():
+        raise UsageError(f"{path} already exists: edit it, or choose another --dir")
+    try:
+        path.parent.mkdir(mode=0o700, parents=True, exist_ok=True)
+    except OSError as error:
+        raise UsageError(f"cannot make the folder {path.parent} ({error.strerror}): choose another --dir") from None
+    document: Any = tomlkit.document()
+    document.add(tomlkit.comment("Whoever can read this file can run code on the cluster and read its records."))
+    document.update(version=VERSION, secret=secrets.token_hex(32))
+    document.update({key: value for key, value in {"tls": tls, "postgres": postgres}.items() if value is not None})
+    _set_quotas(document, quotas or {})
+    document["nodes"] = tomlkit.table(is_super_table=True)
+    replicas = 0 if postgres else REPLICAS
+    ports = _free_ports()
+    for role, number in {"etcd": replicas, "store": replicas, "gateway": gateways, "runner": runners}.items():
+        for _ in range(number):
+            _add(document, role, ports)
+    for name, host in (hosts or {}).items():
+        if name not in document["nodes"]:
+            raise UsageError(f"there is no node {name!r} to give a host: use one of {', '.join(document['nodes'])}")
+        document["nodes"][name]["host"] = host
+    _save(document, path)
+    return load(path)
+
+
+def add_nodes(config: Config, role: str, number: int, host: str | None = None) -> Config:
+    ports = _free_ports()
+    with _editing(config) as document:
+        for _ in range(number):
+            _add(document, role, ports, host)
+    return load(config.path)
+
+
+def remove_nodes(config: Config, names: Sequence[str]) -> Config:
+    with _editing(config) as document:
+        for name in names:
+            del document["nodes"][name]
+    return load(config.path)
+
+
+def set_quotas(config: Config, quotas: Mapping[str, Quota]) -> Config:
+    with _editing(config) as document:
+        _set_quotas(document, quotas)
+    return load(config.path)
+
+
+def _set_quotas(document: Any, quotas: Mapping[str, Quota]) -> None:
+    for name, quota in quotas.items():
+        group = document.setdefault("quotas", tomlkit.table(is_super_table=True))
+        group[name] = {key: value for key, value in quota._asdict().items() if value is not None}
+
+
+def _add(document: Any, role: str, ports: Iterator[int], host: str | None = None) -> None:
+    name = next(name for number in count(1) if (name := f"{role}{number}") not in document["nodes"])
+    node_ports = {f"{port}_port": next(ports) for port in PORTS[role]}
+    document["nodes"][name] = {"role": role, "host": host or "127.0.0.1", **node_ports}
+
+
+@contextmanager
+def _editing(config: Config) -> Iterator[Any]:
+    path = Path(config.path)
+    document = tomlkit.parse(path.read_text(encoding="utf-8-sig"))
+    yield document
+    _save(document, path)
+
+
+def _save(document: Any, path: Path) -> None:
+    parse(document.unwrap(), str(path))
+    with tempfile.NamedTemporaryFile("w", encoding="utf-8", dir=path.parent, delete=False) as file:  # Mode 0600.
+        file.write(tomlkit.dumps(document))
+        file.flush()
+        os.fsync(file.fileno())
+    os.replace(file.name, path)
+
+
+def _free_ports() -> Iterator[int]:
+    """Ports from wholly unused blocks. A block stays reserved while this process lives, as its nodes bind it later."""
+    for first in random.SystemRandom().sample(_PORT_BLOCKS, len(_PORT_BLOCKS)):
+        block = range(first, first + _PORT_BLOCK)
+        reservation = socket.socket(socket.AF_UNIX)
+        try:
+            reservation.bind(f"\0lookahead-ports-{first}")
+            for port in block:
+                with socket.socket() as trial:
+                    trial.bind(("127.0.0.1", port))
+        except OSError:
+            reservation.close()
+            continue
+        _reservations.append(reservation)
+        yield from block
+    raise UsageError("this machine has no free ports: stop some of its servers")

@@ -1,0 +1,81 @@
+"""Patroni's keys in etcd, through etcd's JSON API."""
+
+from __future__ import annotations
+
+import asyncio
+import base64
+import json
+from collections.abc import Sequence
+from typing import Any
+
+import aiohttp
+
+from lookahead.cluster.peers import UNREACHABLE
+from lookahead.core.config import Node
+
+SCOPE = "lookahead"
+TTL = 20  # Patroni's least.
+
+
+def encode(text: str) -> str:
+    return base64.b64encode(text.encode()).decode()
+
+
+def _key(name: str) -> str:
+    return encode(f"/service/{SCOPE}/{name}")
+
+
+async def call_etcd(session: aiohttp.ClientSession, members: Sequence[Node], method: str, **body: Any) -> Any:
+    """The first answer of any member. Asking all at once means that a frozen one costs no time."""
+
+    async def call(member: Node) -> Any:
+        try:
+            async with session.post(f"https://{member.address('client')}/v3/{method}", json=body) as response:
+                return await response.json()
+        except UNREACHABLE:
+            return None
+
+    calls = [asyncio.create_task(call(member)) for member in members]
+    try:
+        for finished in asyncio.as_completed(calls):
+            if (reply := await finished) is not None:
+                return reply
+        raise ConnectionError("etcd has no quorum")
+    finally:
+        for pending in calls:
+            pending.cancel()
+
+
+class LeaderKey:
+    """Every write is conditional, so one that is repeated or arrives late does nothing new."""
+
+    def __init__(self, session: aiohttp.ClientSession, members: Sequence[Node]) -> None:
+        self._session, self._members = session, members
+
+    async def holder(self) -> str | None:
+        return (await self._read("leader"))[0]
+
+    async def claim(self, name: str) -> None:
+        """Hand the key to a replica. Its Patroni then asks to promote, and the others' follow it."""
+        holder, revision = await self._read("leader")
+        if holder != name:
+            lease = await call_etcd(self._session, self._members, "lease/grant", TTL=TTL)
+            await self._write_if("leader", revision, key=_key("leader"), value=encode(name), lease=lease["ID"])
+
+    async def announce_database(self, system: int) -> None:
+        """Patroni adopts a running replica only if etcd already names its database."""
+        await self._write_if("initialize", "0", key=_key("initialize"), value=encode(str(system)))
+
+    async def announce_timeline(self, timeline: int) -> None:
+        """Patroni does not let a primary take the key back once the history has passed its timeline."""
+        _, revision = await self._read("history")
+        history = json.dumps([[timeline - 1, 0, "elected"]])
+        await self._write_if("history", revision, key=_key("history"), value=encode(history))
+
+    async def _read(self, name: str) -> tuple[str | None, str]:
+        found = (await call_etcd(self._session, self._members, "kv/range", key=_key(name))).get("kvs")
+        return (base64.b64decode(found[0]["value"]).decode(), found[0]["mod_revision"]) if found else (None, "0")
+
+    async def _write_if(self, name: str, revision: str, **put: str) -> None:
+        unchanged = {"key": _key(name), "target": "MOD", "mod_revision": revision}
+        await call_etcd(self._session, self._members, "kv/txn", compare=[unchanged], success=[{"request_put": put}])

@@ -1,0 +1,129 @@
+"""Runs one node in the foreground, and tells whether one is running on this machine."""
+
+from __future__ import annotations
+
+import fcntl
+import importlib.util
+import os
+import pwd
+import shutil
+import struct
+import subprocess
+import sys
+from pathlib import Path
+from typing import TYPE_CHECKING, NoReturn
+
+from lookahead.core.config import Config, Node, load
+from lookahead.core.errors import UsageError
+
+if TYPE_CHECKING:
+    from collections.abc import Callable
+
+    from aiohttp.web import Application
+
+    from lookahead.gateway.desk import Desk
+
+_FLOCK = struct.Struct("hhqqi4x")  # Linux's struct flock.
+_CAP_DAC_READ_SEARCH = 1 << 2
+
+
+def run_file(config: Config, name: str) -> Path:
+    return Path(config.folder, "run", name)
+
+
+def pid_of(config: Config, node: Node) -> int | None:
+    """The kernel knows who holds the node's lock, so this is never a stale or reused pid."""
+    try:
+        with run_file(config, f"{node.name}.lock").open("rb") as file:
+            holder = _FLOCK.unpack(fcntl.fcntl(file, fcntl.F_GETLK, _FLOCK.pack(fcntl.F_WRLCK, 0, 0, 0, 0)))
+    except FileNotFoundError:
+        return None
+    return None if holder[0] == fcntl.F_UNLCK else int(holder[4])
+
+
+def run(config: Config, node: Node, mount: Callable[[Application, Desk], None] | None = None) -> None:
+    """Until the node is told to stop. `mount` adds pages to a gateway."""
+    lock = _take_lock(config, node)
+    os.makedirs(node.data, exist_ok=True)
+    os.chmod(node.data, 0o700)
+    if node.role == "gateway":
+        from lookahead.gateway.node import main as gateway
+
+        gateway(config, node.name, mount)
+    elif node.role == "runner":
+        from lookahead.runner.node import main as runner
+
+        runner(config, node.name)
+    elif node.role == "store" and os.geteuid() == 0:
+        os.set_inheritable(lock, True)
+        _leave_root(config, node)
+    else:
+        _supervise(config, node)
+
+
+def _take_lock(config: Config, node: Node) -> int:
+    path = run_file(config, f"{node.name}.lock")
+    path.parent.mkdir(mode=0o700, exist_ok=True)
+    lock = os.open(path, os.O_RDWR | os.O_CREAT, 0o600)
+    try:
+        fcntl.lockf(lock, fcntl.LOCK_EX | fcntl.LOCK_NB)
+    except OSError:
+        raise UsageError(f"{node.name} is already running: `lookahead cluster stop {node.name}` stops it") from None
+    return lock
+
+
+def _supervise(config: Config, node: Node) -> None:
+    import asyncio
+    import logging
+
+    from lookahead.cluster import programs
+
+    logging.basicConfig(level=logging.INFO, format=f"%(asctime)s {node.name}: %(message)s")
+    os.umask(0o077)
+    programs.forget_outside_settings()
+
+    async def supervise() -> None:
+        if node.role == "store":
+            from lookahead.cluster.store import StoreNode
+
+            await StoreNode(config, node).run()
+        else:
+            from lookahead.cluster.etcd import EtcdNode
+
+            await EtcdNode(config, node).run()
+
+    asyncio.run(supervise())
+
+
+def _leave_root(config: Config, node: Node) -> NoReturn:
+    """PostgreSQL refuses to run as root. Go on as another user, who may still read what lies in root's folders."""
+    if shutil.which("setpriv") is None:
+        raise UsageError("a store node needs setpriv to give up root: install util-linux, or start it as another user")
+    users = {user.pw_name: user for user in pwd.getpwall()}
+    user = users.get("postgres") or users["nobody"]
+    subprocess.run(["chown", "-R", f"{user.pw_uid}:{user.pw_gid}", node.data], check=True)
+    _compile_patroni()
+    status = dict(line.split(":", 1) for line in Path("/proc/self/status").read_text().splitlines())
+    # Containers withhold the narrower capability.
+    capability = "+dac_read_search" if int(status["CapEff"], 16) & _CAP_DAC_READ_SEARCH else "+dac_override"
+    identity = [f"--reuid={user.pw_uid}", f"--regid={user.pw_gid}", "--clear-groups"]
+    # Without no_setuid_fixup, access(2) ignores the capability, and PostgreSQL cannot find its own programs.
+    rights = [f"--inh-caps={capability}", f"--ambient-caps={capability}", "--securebits=+no_setuid_fixup"]
+    os.environ["HOME"] = node.data
+    os.environ.pop("TMPDIR", None)
+    os.execvp("setpriv", ["setpriv", *identity, *rights, sys.executable, "-P", "-m", __name__, config.path, node.name])
+
+
+def _compile_patroni() -> None:
+    """The other user cannot write bytecode, and would compile Patroni anew at every start."""
+    patroni = importlib.util.find_spec("patroni")
+    if patroni is None or patroni.origin is None:
+        return
+    if not os.path.exists(importlib.util.cache_from_source(str(Path(patroni.origin).with_name("ha.py")))):
+        modules = "patroni.dcs.etcd3, patroni.api, patroni.ha, lookahead.cluster.store"
+        subprocess.run([sys.executable, "-P", "-c", f"import {modules}"], check=False)
+
+
+if __name__ == "__main__":
+    _config = load(sys.argv[1])
+    _supervise(_config, _config.node(sys.argv[2]))

@@ -1,0 +1,131 @@
+"""The gate port, on which the three nodes of a role tell each other how they are. It takes only cluster certificates."""
+
+from __future__ import annotations
+
+import asyncio
+import logging
+import signal
+from abc import ABC, abstractmethod
+from pathlib import Path
+from typing import Any, Generic, TypeVar
+
+import aiohttp
+import msgspec
+from aiohttp import web
+
+from lookahead.core import tls
+from lookahead.core.config import Config, Node
+
+TICK = 0.2
+SILENCE = 2.0
+"""A node that has not answered for this many seconds counts as gone. A wrong guess costs a failover, never data."""
+
+UNREACHABLE = (aiohttp.ClientError, OSError)  # TimeoutError is an OSError.
+_S = TypeVar("_S")
+log = logging.getLogger("lookahead.cluster")
+
+
+def open_session(config: Config, node: Node) -> aiohttp.ClientSession:
+    """A client for gate ports and etcd, which presents `node`'s certificate."""
+    return aiohttp.ClientSession(
+        connector=aiohttp.TCPConnector(ssl=tls.client_context(config, node)),
+        timeout=aiohttp.ClientTimeout(total=SILENCE),
+        raise_for_status=True,
+    )
+
+
+async def ask(session: aiohttp.ClientSession, node: Node, path: str, kind: type[_S], **body: Any) -> _S | None:
+    """A gate port's answer, or None if there is none in time."""
+    try:
+        async with session.post(f"https://{node.address('gate')}/{path}", json=body) as response:
+            return msgspec.json.decode(await response.read(), type=kind)
+    except UNREACHABLE:
+        return None
+
+
+def answer(value: object) -> web.Response:
+    return web.Response(body=msgspec.json.encode(value), content_type="application/json")
+
+
+class Supervisor(ABC, Generic[_S]):
+    """Runs one server, taking a step towards what it should be doing on every tick."""
+
+    def __init__(self, config: Config, node: Node, status_type: type[_S]) -> None:
+        self.config, self.node = config, node
+        self.peers = [peer for peer in config.of_role(node.role) if peer != node]
+        self.session = open_session(config, node)
+        self.app = web.Application()
+        self.state = "starting"
+        self.authority = Path(node.data, "settings", "authority.pem")
+        self.credentials = Path(node.data, "settings", "node.pem")
+        self._status_type = status_type
+        self._heard: dict[str, _S | None] = {}
+
+    @abstractmethod
+    async def status(self) -> _S: ...
+
+    @abstractmethod
+    async def step(self) -> None: ...
+
+    @abstractmethod
+    async def stop(self) -> None: ...
+
+    def others(self) -> list[_S]:
+        """The last word of each peer that is answering."""
+        return [status for status in self._heard.values() if status is not None]
+
+    def absent(self) -> str:
+        return " and ".join(peer.name for peer in self.peers if self._heard.get(peer.name) is None)
+
+    def say(self, state: str) -> None:
+        if state != self.state:
+            self.state = state
+            log.info("%s", state)
+
+    async def run(self) -> None:
+        """Until SIGTERM or SIGINT."""
+        self.authority.parent.mkdir(exist_ok=True)
+        write_if_changed(self.authority, tls.authority(self.config))
+        write_if_changed(self.credentials, tls.credentials(self.config, self.node))
+        self.app.router.add_post("/status", self._answer_status)
+        server = web.AppRunner(self.app, access_log=None, shutdown_timeout=0.1)
+        await server.setup()
+        context = tls.server_context(self.config, self.node, mutual=True)
+        await web.TCPSite(server, self.node.listen, self.node.ports["gate"], ssl_context=context).start()
+        work = asyncio.gather(self._keep_stepping(), *map(self._listen_to, self.peers))
+        for number in (signal.SIGTERM, signal.SIGINT):
+            asyncio.get_running_loop().add_signal_handler(number, work.cancel)
+        try:
+            await work
+        except asyncio.CancelledError:
+            self.say("stopping")
+        finally:
+            await self.stop()
+            await server.cleanup()
+            await self.session.close()
+
+    async def _answer_status(self, request: web.Request) -> web.Response:
+        return answer(await self.status())
+
+    async def _keep_stepping(self) -> None:
+        while True:
+            try:
+                await self.step()
+            except UNREACHABLE as error:  # A full disk or a silent etcd: both can pass.
+                self.say(f"held up: {error or 'no answer in time'}")
+            await asyncio.sleep(TICK)
+
+    async def _listen_to(self, peer: Node) -> None:
+        while True:
+            self._heard[peer.name] = await ask(self.session, peer, "status", self._status_type)
+            await asyncio.sleep(TICK)
+
+
+def write_if_changed(path: Path, text: str) -> bool:
+    """Replace a file whole, so that a full disk leaves the old one. True if it was different."""
+    if path.exists() and path.read_bytes() == text.encode():
+        return False
+    fresh = path.with_name(path.name + ".new")
+    fresh.write_bytes(text.encode())
+    fresh.replace(path)
+    return True

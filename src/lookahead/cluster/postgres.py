@@ -1,0 +1,268 @@
+"""One replica's disk and server: creating, copying, starting as a standby, stopping, and reading its position."""
+
+from __future__ import annotations
+
+import asyncio
+import contextlib
+import os
+import shutil
+import signal
+from pathlib import Path
+from typing import Any
+
+import psutil
+import psycopg
+from psycopg.conninfo import conninfo_to_dict, make_conninfo
+
+from lookahead.cluster import programs, settings
+from lookahead.cluster.leader_key import SCOPE
+from lookahead.cluster.peers import SILENCE, write_if_changed
+from lookahead.cluster.rules import Position, Replica
+from lookahead.core.config import Config, Node
+
+_SKIPPED = "# This timeline was promised in an election that did not finish.\n"
+_STATE = """
+select not pg_is_in_recovery(),
+       pg_last_wal_replay_lsn()::text,
+       (select wait_event from pg_stat_activity where backend_type = 'startup'),
+       current_setting('primary_conninfo'),
+       (select coalesce(conninfo, '') from pg_stat_wal_receiver),
+       (select status from pg_stat_wal_receiver)
+"""
+UNKNOWN_SOURCE = -1
+
+
+class Postgres:
+    def __init__(self, config: Config, node: Node, credentials: Path) -> None:
+        self.pgdata = Path(node.data, "postgres")
+        self._config, self._node, self._credentials = config, node, credentials
+        self._programs = programs.postgres_folder()
+        self._fresh = Path(node.data, "postgres.new")
+        self._promise = Path(node.data, "promised-timeline")
+        self._server: asyncio.subprocess.Process | None = None
+        self._connection: psycopg.AsyncConnection[Any] | None = None
+        self._one_query = asyncio.Lock()
+        self._password = str(conninfo_to_dict(config.conninfo(node))["password"])
+        self.promised = int(self._promise.read_text() or 0) if self._promise.exists() else 0
+        os.environ["PGPASSWORD"] = self._password  # A command line is public.
+
+    @property
+    def empty(self) -> bool:
+        return not (self.pgdata / "PG_VERSION").exists()
+
+    @property
+    def started(self) -> bool:
+        """Whether the server that `start` began is still running."""
+        return programs.is_running(self._server)
+
+    def promise(self, timeline: int) -> None:
+        if timeline > self.promised:
+            fresh = self._promise.with_suffix(".new")
+            fresh.write_text(str(timeline))
+            _put_in_place(fresh, self._promise)
+            self.promised = timeline
+
+    def skip_to(self, timeline: int, current: int) -> None:
+        """Make the next promotion take `timeline`: PostgreSQL takes the first one that has no history file."""
+        for skipped in range(current + 1, timeline):
+            if not self._history_file(skipped).exists():
+                self._history_file(skipped).write_text(_SKIPPED)
+
+    async def create(self) -> None:
+        shutil.rmtree(self._fresh, ignore_errors=True)
+        password_file = self._credentials.with_name("password")
+        password_file.write_text(self._password)
+        options = ["--data-checksums", "--auth=scram-sha-256", "--encoding=UTF8", "--locale=C", "--username=lookahead"]
+        if await programs.succeeds(self._programs / "initdb", *options, "--pwfile", password_file, self._fresh):
+            self._adopt_fresh()
+
+    async def copy(self, primary: Node) -> None:
+        """Replace the disk with a copy of the primary's. The old one stays until the copy is whole."""
+        shutil.rmtree(self._fresh, ignore_errors=True)
+        options = ["--checkpoint=fast", "--wal-method=stream", "--no-manifest", "--dbname", self._login(primary)]
+        if await programs.succeeds(self._programs / "pg_basebackup", *options, "--pgdata", self._fresh):
+            self._adopt_fresh()
+        shutil.rmtree(self._fresh, ignore_errors=True)
+
+    async def rewind(self, primary: Node) -> None:
+        """Cut off the end of the log that the primary lacks. If that fails or is interrupted, the disk is empty."""
+        shutil.rmtree(self._fresh, ignore_errors=True)
+        _put_in_place(self.pgdata, self._fresh)
+        with contextlib.suppress(psycopg.Error):  # Until a checkpoint, pg_rewind sees the primary's old timeline.
+            async with await psycopg.AsyncConnection.connect(self._login(primary), autocommit=True) as connection:
+                await connection.execute("checkpoint")
+        options = ["--no-ensure-shutdown", "--source-server", self._login(primary), "--target-pgdata", self._fresh]
+        if await programs.succeeds(self._programs / "pg_rewind", *map(str, options)):
+            self._adopt_fresh()
+
+    def discard(self) -> None:
+        shutil.rmtree(self._fresh, ignore_errors=True)
+        if self.pgdata.exists():
+            _put_in_place(self.pgdata, self._fresh)  # First, so that half a database is never taken for one.
+            shutil.rmtree(self._fresh)
+
+    def _adopt_fresh(self) -> None:
+        old = Path(self._node.data, "postgres.old")
+        shutil.rmtree(old, ignore_errors=True)
+        if self.pgdata.exists():
+            self.pgdata.rename(old)
+        _put_in_place(self._fresh, self.pgdata)
+        shutil.rmtree(old, ignore_errors=True)
+
+    async def start(self, primary: Node | None) -> None:
+        """Always as a standby: crash recovery as a primary would append to a log that may be an old copy."""
+        await self.stop()
+        self.pgdata.chmod(0o700)
+        (self.pgdata / "postmaster.pid").unlink(missing_ok=True)
+        (self.pgdata / "standby.signal").touch()
+        for history in sorted(self.pgdata.glob("pg_wal/*.history"), reverse=True):
+            if history.read_text() not in (_SKIPPED, ""):
+                break
+            history.unlink()  # PostgreSQL would try to recover to it.
+        self._configure(primary)
+        self._server = await asyncio.create_subprocess_exec(self._programs / "postgres", "-D", self.pgdata)
+
+    def follow(self, primary: Node | None) -> None:
+        if self._configure(primary) and self._server is not None and self.started:
+            self._server.send_signal(signal.SIGHUP)
+
+    def _configure(self, primary: Node | None) -> bool:
+        parameters = settings.postgres_parameters(self._config, self._credentials) | {
+            "cluster_name": SCOPE,  # Patroni would restart the server to set it.
+            "listen_addresses": self._node.listen,
+            "port": self._node.ports["sql"],
+            "primary_conninfo": make_conninfo(self._login(primary), application_name=self._node.name)
+            if primary
+            else "",
+        }
+        quoted = {name: str(value).replace("\\", "\\\\").replace("'", "''") for name, value in parameters.items()}
+        write_if_changed(self.pgdata / "pg_hba.conf", "\n".join(settings.access_rules(self._config)) + "\n")
+        text = "".join(f"{name} = '{value}'\n" for name, value in quoted.items())
+        return write_if_changed(self.pgdata / "postgresql.conf", text)
+
+    async def stop(self, patience: float = 0.0) -> None:
+        """Stop every PostgreSQL process on this disk, whoever started it. Cleanly, if that takes under `patience`."""
+        processes = self._processes()
+        if patience:
+            pids = {process.pid for process in processes}
+            for process in processes:
+                with contextlib.suppress(psutil.Error):
+                    if process.ppid() not in pids:
+                        process.send_signal(signal.SIGINT)
+            with contextlib.suppress(TimeoutError):
+                async with asyncio.timeout(patience):
+                    while any(map(_is_alive, processes)):
+                        await asyncio.sleep(0.02)
+        while processes := self._processes():
+            for process in processes:
+                with contextlib.suppress(psutil.NoSuchProcess):
+                    process.kill()
+            await asyncio.sleep(0.02)
+        await programs.kill(self._server)
+
+    def recovery_progress(self) -> tuple[str, float]:
+        """Changes for as long as a server that does not answer yet is getting through its log."""
+        with contextlib.suppress(psutil.Error):
+            for child in psutil.Process(self._server.pid).children() if self._server else []:
+                if "startup" in (title := " ".join(child.cmdline())):
+                    return title, child.io_counters().write_chars
+        return "", 0
+
+    def _processes(self) -> list[psutil.Process]:
+        here = str(self.pgdata.resolve())
+        found = []
+        for process in psutil.process_iter():
+            with contextlib.suppress(psutil.Error):
+                if process.name() == "postgres" and process.cwd().removesuffix(" (deleted)") == here:
+                    found.append(process)
+        return found
+
+    async def read(self) -> Replica:
+        """The part of a replica's status that only the server knows."""
+        reading = asyncio.ensure_future(self._read_in_turn())
+        done, _ = await asyncio.wait([reading], timeout=SILENCE * 0.75)
+        if done:
+            return reading.result()
+        if self._connection is not None:
+            self._connection.pgconn.finish()  # Or psycopg would wait for the server to confirm a cancel.
+        reading.cancel()
+        return Replica(self._node.name)
+
+    async def _read_in_turn(self) -> Replica:
+        async with self._one_query:
+            try:
+                return await self._read()
+            except (psycopg.Error, OSError):
+                if self._connection is not None:
+                    await self._connection.close()
+                return Replica(self._node.name)
+
+    async def _read(self) -> Replica:
+        if self._connection is None or self._connection.closed:
+            self._connection = await psycopg.AsyncConnection.connect(
+                self._login(self._node), replication="database", autocommit=True, prepare_threshold=None
+            )
+        # In this order, a promotion between the two cannot show a primary on its old timeline.
+        primary, replayed, waits_for, wanted, receiving, link = (await self._rows(_STATE))[0]
+        system, timeline, flushed, _ = (await self._rows("IDENTIFY_SYSTEM"))[0]
+        sources = {self._place(conninfo) for conninfo in (wanted or None, receiving) if conninfo is not None}
+        return Replica(
+            self._node.name,
+            position=Position(int(timeline), _lsn(flushed if primary else replayed)),
+            # The server asks for a stream, or sleeps between tries, only after the log on its own disk has run out.
+            settled=waits_for == "RecoveryRetrieveRetryInterval"
+            or (link == "streaming" and waits_for == "RecoveryWalStream"),
+            primary=primary,
+            history=self._history(int(timeline)) if primary else {},
+            system=int(system),
+            source=None if primary or not sources else sources.pop() if len(sources) == 1 else UNKNOWN_SOURCE,
+        )
+
+    async def _rows(self, query: str) -> list[Any]:
+        assert self._connection is not None
+        return await (await self._connection.execute(query.encode())).fetchall()
+
+    def _place(self, conninfo: str) -> int:
+        login = conninfo_to_dict(conninfo)
+        addresses = [(node.host, str(node.ports["sql"])) for node in self._config.of_role("store")]
+        address = (str(login.get("host")), str(login.get("port")))
+        return addresses.index(address) if address in addresses else UNKNOWN_SOURCE
+
+    def _history(self, timeline: int) -> dict[int, int]:
+        lines = self._history_file(timeline).read_text().splitlines() if timeline > 1 else []
+        return {int(line.split()[0]): _lsn(line.split()[1]) for line in lines if line[:1].isdigit()}
+
+    def _history_file(self, timeline: int) -> Path:
+        return self.pgdata / "pg_wal" / f"{timeline:08X}.history"
+
+    def _login(self, node: Node) -> str:
+        login = conninfo_to_dict(self._config.conninfo(node))
+        del login["password"]
+        return make_conninfo("", **login, connect_timeout=2, tcp_user_timeout=10000, keepalives_idle=5)
+
+
+def _lsn(text: str) -> int:
+    high, low = text.split("/")
+    return int(high, 16) << 32 | int(low, 16)
+
+
+def _is_alive(process: psutil.Process) -> bool:
+    try:
+        return bool(process.status() != psutil.STATUS_ZOMBIE)
+    except psutil.NoSuchProcess:
+        return False
+
+
+def _put_in_place(source: Path, target: Path) -> None:
+    """Rename, so that it survives a power loss."""
+    _sync(source)
+    source.replace(target)
+    _sync(target.parent)
+
+
+def _sync(path: Path) -> None:
+    descriptor = os.open(path, os.O_RDONLY)
+    try:
+        os.fsync(descriptor)
+    finally:
+        os.close(descriptor)

@@ -1,0 +1,102 @@
+"""When a store replica may vote, follow or lead. No I/O.
+
+A commit is acknowledged once two of the three replicas have it, so any two replicas hold every acknowledged commit
+between them, unless one has forgotten what it acknowledged. A replica cannot tell whether its disk is the one it had
+before it started. So it starts out untrusted, and becomes trusted once its log is known to hold all that it could
+have acknowledged.
+
+Each election takes a new timeline, which two replicas promise first. A log on a later timeline is therefore the
+better one, whatever its length, and a primary below a promised timeline is deposed.
+"""
+
+from __future__ import annotations
+
+from collections.abc import Sequence
+from typing import Literal, NamedTuple
+
+import msgspec
+
+
+class Position(NamedTuple):
+    timeline: int
+    lsn: int
+
+
+NOTHING = Position(0, 0)
+
+
+class Replica(msgspec.Struct, frozen=True):
+    """What a store node says of itself."""
+
+    name: str
+    state: str = ""  # For people.
+    disk: Literal["empty", "broken", "used"] = "used"
+    position: Position | None = None  # None while PostgreSQL does not answer.
+    settled: bool = False  # It has replayed all the log on its disk, so `position` is not too low.
+    primary: bool = False
+    history: dict[int, int] = {}  # A primary's earlier timelines, and where each ended.
+    system: int = 0  # Equal in all copies of one database.
+    source: int | None = None  # The replica that it takes its log from, by its place in the config.
+    promised: int = 0
+    trusted: bool = False
+    managed: bool = False  # It has passed the gate, and Patroni runs it.
+    ready: bool = False  # Managed, and it is or follows the primary.
+    promoting: bool = False
+    sees_primary: bool = False
+
+
+def newest_timeline(replicas: Sequence[Replica]) -> int:
+    return max(max(replica.promised, (replica.position or NOTHING).timeline) for replica in replicas)
+
+
+def current_primary(replicas: Sequence[Replica]) -> Replica | None:
+    """The primary among these, unless one of them knows of a later election."""
+    newest = newest_timeline(replicas)
+    return next((r for r in replicas if r.primary and r.position and r.position.timeline == newest), None)
+
+
+def holds_everything(me: Replica, others: Sequence[Replica]) -> bool:
+    """The start gate when there is no primary: all three disks are present, and none is ahead of mine.
+
+    A broken disk may hold commits that cannot be seen, so it is passed over only if both other disks are usable.
+    """
+    disks = [other.disk for other in others]
+    if len(others) < 2 or ("broken" in disks and "used" not in disks):
+        return False
+    return all(other.disk != "used" or _is_not_ahead(other, me) for other in others) and me.position is not None
+
+
+def may_lead(me: Replica, voters: Sequence[Replica]) -> bool:
+    """Whether I have every acknowledged commit, given replicas that acknowledge no more for an earlier primary."""
+    if not me.trusted or me.position is None:
+        return False
+    if any(voter.position is not None and voter.position > me.position for voter in voters):
+        return False
+    return any(voter.trusted and _is_not_ahead(voter, me) for voter in voters) or holds_everything(me, voters)
+
+
+def should_claim(me: Replica, others: Sequence[Replica]) -> bool:
+    """Whether to take the leader key now, rather than wait for it to expire. This only affects speed."""
+    if any(replica.sees_primary or replica.promoting for replica in (me, *others)):
+        return False
+    rivals = [other for other in others if other.managed and other.position == me.position and other.name < me.name]
+    # A replica is not settled for as long as it waits on a silent primary. The vote will insist on it.
+    return not rivals and may_lead(me, [msgspec.structs.replace(other, settled=True) for other in others])
+
+
+def should_create(me: Replica, others: Sequence[Replica]) -> bool:
+    """A new database is made only when all three disks are empty, and by one replica."""
+    return len(others) == 2 and all(other.disk == me.disk == "empty" and me.name < other.name for other in others)
+
+
+def has_diverged(me: Replica, primary: Replica) -> bool:
+    """Whether my log has an end that the primary's lacks. Such an end was never acknowledged."""
+    if me.position is None or primary.position is None or me.position.timeline >= primary.position.timeline:
+        return False
+    return me.position.lsn > primary.history.get(me.position.timeline, -1)
+
+
+def _is_not_ahead(other: Replica, me: Replica) -> bool:
+    if other.position is None or me.position is None:
+        return False
+    return other.settled and not other.primary and other.system == me.system and other.position <= me.position

@@ -1,0 +1,99 @@
+"""The settings of PostgreSQL and Patroni on one store node."""
+
+from __future__ import annotations
+
+import shlex
+import sys
+from pathlib import Path
+from typing import Any
+
+from psycopg.conninfo import conninfo_to_dict
+
+from lookahead.cluster import leader_key, programs
+from lookahead.core.config import Config, Node, join_address
+
+
+def postgres_parameters(config: Config, credentials: Path) -> dict[str, str | int]:
+    replicas = ", ".join(f'"{node.name}"' for node in config.of_role("store"))
+    parameters: dict[str, str | int] = {
+        # Fixed, so that no failure of Patroni or etcd can let a commit through on one copy.
+        "synchronous_standby_names": f"ANY 1 ({replicas})",
+        "synchronous_commit": "on",
+        "unix_socket_directories": "",
+        "dynamic_shared_memory_type": "mmap",  # Inside the data folder, so a killed node leaves none behind.
+        "max_connections": 500,
+        "shared_buffers": "256MB",
+        "max_wal_size": "4GB",
+        "wal_keep_size": "1GB",
+        "wal_log_hints": "on",
+        "wal_retrieve_retry_interval": "200ms",
+        "wal_receiver_timeout": "10s",
+        "wal_sender_timeout": "10s",
+        "tcp_keepalives_idle": 10,
+        "tcp_keepalives_interval": 5,
+        "tcp_keepalives_count": 3,
+        "log_checkpoints": "off",
+        "log_error_verbosity": "terse",  # The details of an error quote rows.
+    }
+    if config.tls:
+        parameters |= {"ssl": "on", "ssl_cert_file": str(credentials), "ssl_key_file": str(credentials)}
+    return parameters
+
+
+def access_rules(config: Config) -> list[str]:
+    kind = "hostssl" if config.tls else "host"
+    return [f"{kind} {database} all all scram-sha-256" for database in ("all", "replication")]
+
+
+def patroni_settings(config: Config, node: Node, pgdata: Path, authority: Path, credentials: Path) -> dict[str, Any]:
+    login = conninfo_to_dict(config.conninfo(node))
+    user = {key: login[key] for key in ("password", "sslmode", "channel_binding", "gssencmode") if key in login}
+    user["username"] = login["user"]
+    parameters = postgres_parameters(config, credentials)
+    certificates = {"certfile": str(credentials), "keyfile": str(credentials)}
+    ask_to_promote = [sys.executable, "-I", "-S", str(Path(__file__).with_name("promote.py"))]
+    return {
+        "scope": leader_key.SCOPE,
+        "name": node.name,
+        "log": {"level": "INFO", "deduplicate_heartbeat_logs": True},
+        "watchdog": {"mode": "off"},
+        "restapi": {
+            "listen": join_address(node.listen, node.ports["patroni"]),
+            "connect_address": node.address("patroni"),
+            "cafile": str(authority),
+            "verify_client": "required",
+            **certificates,
+        },
+        "ctl": {"cacert": str(authority), **certificates},
+        "etcd3": {
+            "hosts": [member.address("client") for member in config.of_role("etcd")],
+            "use_proxies": True,  # The members are known, so do not discover them.
+            "protocol": "https",
+            "cacert": str(authority),
+            "cert": str(credentials),
+            "key": str(credentials),
+        },
+        "bootstrap": {
+            "dcs": {
+                "ttl": leader_key.TTL,
+                "loop_wait": 1,
+                "retry_timeout": 4,
+                "primary_start_timeout": 0,
+                "failsafe_mode": True,
+                "max_timelines_history": 10,
+                "postgresql": {"use_slots": False, "use_pg_rewind": False, "parameters": parameters},
+            },
+        },
+        "postgresql": {
+            "listen": join_address(node.listen, node.ports["sql"]),
+            "connect_address": node.address("sql"),
+            "data_dir": str(pgdata),
+            "bin_dir": str(programs.postgres_folder()),
+            "custom_conf": "/dev/null",
+            "pgpass": str(credentials.with_name("pgpass")),
+            "authentication": {"superuser": user, "replication": user},
+            "parameters": parameters,
+            "pg_hba": access_rules(config),
+            "pre_promote": shlex.join([*ask_to_promote, node.address("gate"), str(authority), str(credentials)]),
+        },
+    }

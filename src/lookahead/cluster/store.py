@@ -1,0 +1,270 @@
+"""A store node: holds its replica at the start gate, then hands it to Patroni and rules on Patroni's promotions."""
+
+from __future__ import annotations
+
+import asyncio
+import json
+import sys
+import time
+
+from aiohttp import web
+from msgspec.structs import replace
+
+from lookahead.cluster import programs, rules, settings
+from lookahead.cluster.leader_key import LeaderKey
+from lookahead.cluster.peers import SILENCE, TICK, UNREACHABLE, Supervisor, answer, ask, log, write_if_changed
+from lookahead.cluster.postgres import Postgres
+from lookahead.cluster.rules import NOTHING, Position, Replica
+from lookahead.core.config import Config, Node
+
+_STUCK_TICKS = round(15 / TICK)  # Counted in ticks, so that time spent frozen does not count.
+_ELECTION_SECONDS = 5.0
+_CLEAN_STOP_SECONDS = 10.0
+
+
+class StoreNode(Supervisor[Replica]):
+    def __init__(self, config: Config, node: Node) -> None:
+        super().__init__(config, node, Replica)
+        self._postgres = Postgres(config, node, self.credentials)
+        self._key = LeaderKey(self.session, config.of_role("etcd"))
+        self._patroni: asyncio.subprocess.Process | None = None
+        self._trusted = False
+        self._broken = False
+        self._starts = 0  # Since the server last answered.
+        self._goal: Position | None = None  # Where the primary was when this node began to follow it.
+        self._progress: object = None
+        self._still_ticks = 0
+        self._promoting_until = 0.0
+        self._next_claim = 0.0
+        self.app.router.add_post("/vote", self._vote)
+        self.app.router.add_post("/elect", self._elect)
+
+    async def status(self) -> Replica:
+        empty = self._postgres.empty
+        me = replace(
+            Replica(self.node.name) if empty else await self._postgres.read(),
+            state=self.state,
+            promised=self._postgres.promised,
+            trusted=self._trusted,
+            promoting=time.monotonic() < self._promoting_until,
+        )
+        sees_primary = rules.current_primary([me, *self.others()]) is not None
+        return replace(
+            me,
+            disk="empty" if empty else "broken" if self._broken and me.position is None else "used",
+            managed=programs.is_running(self._patroni),
+            ready=sees_primary and me.position is not None and self.state in ("primary", "standby"),
+            sees_primary=sees_primary,
+        )
+
+    async def step(self) -> None:
+        me, others = await self.status(), self.others()
+        primary = rules.current_primary([me, *others])
+        self._note_progress(me, primary)
+        if programs.is_running(self._patroni):
+            await self._serve(me, others, primary)
+        elif self._patroni is not None:
+            await self._return_to_gate("Patroni has ended")
+        elif primary is not None and await self._is_confirmed(primary, others):
+            await self._catch_up(me, others, primary)
+        else:
+            await self._compare_disks(me, others)
+
+    async def stop(self) -> None:
+        await programs.kill(self._patroni)
+        await self._postgres.stop(_CLEAN_STOP_SECONDS)
+
+    # At the gate.
+
+    async def _is_confirmed(self, primary: Replica, others: list[Replica]) -> bool:
+        """A deposed primary may not know it, and my own disk may have forgotten. The third replica or etcd knows."""
+        if any(other.trusted and other is not primary for other in others):
+            return True
+        return await self._key.holder() == primary.name
+
+    async def _catch_up(self, me: Replica, others: list[Replica], primary: Replica) -> None:
+        assert primary.position is not None
+        source = self.config.node(primary.name)
+        if me.system not in (0, primary.system):
+            self._postgres.follow(None)
+            self.say(f"holds another database than {primary.name}: stop it and empty {self.node.data} to join")
+        elif me.disk != "used" or self._is_stuck() or rules.has_diverged(me, primary):
+            await self._repair(me, others, primary)
+        elif not self._postgres.started:
+            await self._start_server(source)
+        else:
+            self._postgres.follow(source)
+            self._goal = self._goal or primary.position
+            if me.position is not None and me.position >= self._goal:
+                await self._admit(me, others)
+            else:
+                self.say(f"catching up with {primary.name}")
+
+    async def _repair(self, me: Replica, others: list[Replica], primary: Replica) -> None:
+        source = self.config.node(primary.name)
+        assert primary.position is not None
+        # While a third replica has joined the primary's timeline, this disk is not the second copy of much.
+        spare = any(
+            other is not primary
+            and other.trusted
+            and (other.position or NOTHING) >= (self._goal or (primary.position.timeline, 0))
+            for other in others
+        )
+        self._trusted, self._goal = False, None
+        await self._postgres.stop(_CLEAN_STOP_SECONDS)
+        if spare and rules.has_diverged(me, primary):
+            self.say(f"rewinding to {primary.name}")
+            await self._postgres.rewind(source)
+        else:
+            self.say(f"copying from {primary.name}")
+            if spare:
+                self._postgres.discard()
+            await self._postgres.copy(source)
+        self._broken, self._starts, self._still_ticks = False, 0, 0
+        if not self._postgres.empty:
+            await self._start_server(source)
+
+    async def _compare_disks(self, me: Replica, others: list[Replica]) -> None:
+        self._goal = None
+        if rules.should_create(me, others):
+            self.say("creating the database")
+            await self._postgres.create()
+        if not self._postgres.empty and not self._postgres.started:
+            await self._start_server(None)
+        elif me.position is not None and (self._trusted or rules.holds_everything(me, others)):
+            await self._admit(me, others)
+        else:
+            if me.disk != "empty":
+                self._postgres.follow(None)
+            self.say(f"waiting for {self.absent() or 'a primary'}")
+
+    async def _start_server(self, source: Node | None) -> None:
+        self._starts += 1
+        if self._starts > 3:
+            self._broken = True
+            self.say("PostgreSQL does not start: see the log")
+            await asyncio.sleep(1)
+        await self._postgres.start(source)
+
+    async def _admit(self, me: Replica, others: list[Replica]) -> None:
+        self._postgres.promise(rules.newest_timeline([me, *others]))
+        self._trusted, self._goal = True, None
+        await self._key.announce_database(me.system)
+        path = self.credentials.with_name("patroni.json")
+        chosen = settings.patroni_settings(
+            self.config, self.node, self._postgres.pgdata, self.authority, self.credentials
+        )
+        write_if_changed(path, json.dumps(chosen, ensure_ascii=False))
+        (self._postgres.pgdata / "patroni.dynamic.json").unlink(missing_ok=True)
+        self._patroni = await asyncio.create_subprocess_exec(sys.executable, "-P", "-m", "patroni", path)
+        self.say("starting Patroni")
+
+    def _note_progress(self, me: Replica, primary: Replica | None) -> None:
+        progress = me.position or self._postgres.recovery_progress()
+        behind = me.position is None or (primary is not None and me.position < (primary.position or NOTHING))
+        self._still_ticks = self._still_ticks + 1 if behind and progress == self._progress else 0
+        self._progress = progress
+        if me.position is not None:
+            self._starts, self._broken = 0, False
+        elif self._is_stuck():
+            self._broken = True
+
+    def _is_stuck(self) -> bool:
+        return self._still_ticks > _STUCK_TICKS
+
+    # Under Patroni.
+
+    async def _serve(self, me: Replica, others: list[Replica], primary: Replica | None) -> None:
+        if me.primary and primary is not me:
+            await self._return_to_gate("a later election has been held")
+        elif primary is not None and rules.has_diverged(me, primary):
+            await self._return_to_gate(f"its log has diverged from {primary.name}'s")
+        elif self._is_stuck():
+            await self._return_to_gate("it is making no progress")
+        elif primary is not None:
+            if me.primary:
+                self._promoting_until = 0.0
+            if self.state in ("primary", "standby") or await self._patroni_answers():
+                self.say("primary" if me.primary else "standby")
+        elif time.monotonic() > self._next_claim and rules.should_claim(me, others):
+            log.info("no replica sees a primary: taking the leader key")
+            await self._key.claim(self.node.name)
+            self._next_claim = time.monotonic() + SILENCE
+        elif not any(other.trusted for other in others) and self.absent():
+            self.say(f"waiting for {self.absent()}")
+        else:
+            self.say("electing a primary")
+
+    async def _patroni_answers(self) -> bool:
+        try:
+            async with self.session.get(f"https://{self.node.address('patroni')}/health"):
+                return True
+        except UNREACHABLE:
+            return False
+
+    async def _return_to_gate(self, reason: str) -> None:
+        self.say(f"back at the gate: {reason}")
+        await programs.kill(self._patroni)
+        self._patroni = None
+        await self._postgres.stop()
+
+    async def _elect(self, request: web.Request) -> web.Response:
+        """Patroni holds the leader key, and promotes this replica if the answer is true."""
+        self._promoting_until = time.monotonic() + _ELECTION_SECONDS
+        try:
+            async with asyncio.timeout(_ELECTION_SECONDS):
+                won = await self._hold_election()
+        except UNREACHABLE:
+            won = False
+        self._promoting_until = time.monotonic() + _ELECTION_SECONDS if won else 0.0
+        return answer(won)
+
+    async def _hold_election(self) -> bool:
+        # A trial first, so that a lost election uses up no timeline.
+        while (voters := await self._collect_votes(0)) is None:
+            me = await self.status()
+            if me.settled and any((other.position or NOTHING) > (me.position or NOTHING) for other in self.others()):
+                return False
+            await asyncio.sleep(TICK / 4)
+        me = await self.status()
+        timeline = rules.newest_timeline([me, *voters]) + 1
+        self._postgres.promise(timeline)
+        if me.position is None or await self._collect_votes(timeline) is None:
+            return False
+        await self._key.announce_timeline(timeline)
+        self._postgres.skip_to(timeline, me.position.timeline)
+        log.info("elected for timeline %d by %s", timeline, " and ".join(voter.name for voter in voters))
+        return self._postgres.promised == timeline
+
+    async def _collect_votes(self, timeline: int) -> list[Replica] | None:
+        """The voters, as soon as they are enough."""
+        ballots = [
+            asyncio.create_task(ask(self.session, peer, "vote", Replica, candidate=self.node.name, timeline=timeline))
+            for peer in self.peers
+        ]
+        voters = []
+        try:
+            for ballot in asyncio.as_completed(ballots):
+                if (voter := await ballot) is not None:
+                    voters.append(voter)
+                    if rules.may_lead(await self.status(), voters):
+                        return voters
+            return None
+        finally:
+            for pending in ballots:
+                pending.cancel()
+
+    async def _vote(self, request: web.Request) -> web.Response:
+        """Answer with my position once it is final: while I stream from an old primary, it can still commit."""
+        ballot = await request.json()
+        candidate = self.config.of_role("store").index(self.config.node(ballot["candidate"]))
+        deadline = time.monotonic() + SILENCE * 0.75
+        while time.monotonic() < deadline:
+            me = await self.status()
+            if me.disk != "used" or (me.settled and not me.primary and me.source in (None, candidate)):
+                if 0 < ballot["timeline"] <= self._postgres.promised:
+                    break
+                self._postgres.promise(ballot["timeline"])
+                return answer(me)
+            await asyncio.sleep(TICK / 8)
+        raise web.HTTPConflict
