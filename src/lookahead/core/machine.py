@@ -1,0 +1,57 @@
+"""Which machine this is, and whether a process on it has certainly ended."""
+
+from __future__ import annotations
+
+import os
+import socket
+from functools import cache
+from pathlib import Path
+from typing import NamedTuple
+
+from lookahead.core.wire import record
+
+
+def _read(path: str) -> str:
+    try:
+        return Path(path).read_text().strip()
+    except OSError:
+        return ""
+
+
+def _namespace(kind: str) -> str:
+    try:
+        return os.readlink(f"/proc/self/ns/{kind}")
+    except OSError:
+        return ""
+
+
+@cache
+def _boot() -> str:
+    # Machines cloned from one memory image share a boot id, so the host's name is part of it.
+    return f"{socket.gethostname()}/{_read('/proc/sys/kernel/random/boot_id')}"
+
+
+def identity() -> str:
+    """Equal in processes that mean the same thing by `localhost`."""
+    return f"{_boot()}/{_namespace('net')}"
+
+
+def _start_time(pid: int) -> str:
+    """Empty if there is no such process, or only its remains."""
+    fields = _read(f"/proc/{pid}/stat").rpartition(")")[2].split()
+    return fields[19] if fields and fields[0] != "Z" else ""
+
+
+@record
+class Process(NamedTuple):
+    table: str  # The table of processes that it is in, as one user sees it.
+    pid: int
+    started: str
+
+    @classmethod
+    def current(cls) -> Process:
+        return cls(f"{_boot()}/{_namespace('pid')}/{os.getuid()}", os.getpid(), _start_time(os.getpid()))
+
+    def seen_dead_by(self, witness: Process) -> bool:
+        """True only if certain. `witness` is the current process."""
+        return bool(self.started) and self.table == witness.table and _start_time(self.pid) != self.started

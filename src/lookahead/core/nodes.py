@@ -1,0 +1,117 @@
+"""What a runner and a gateway say to each other. Every runner keeps one connection to every gateway.
+
+An attempt is one go at a run, named by the run's id and an epoch. It lives on one connection, and ends with it.
+"""
+
+from __future__ import annotations
+
+from typing import Any, NamedTuple
+
+from lookahead.core.job import Job
+from lookahead.core.messages import Part
+from lookahead.core.wire import record
+
+BEAT_SECONDS = 0.5
+SILENT_SECONDS = 2.0  # A runner not heard for this long loses its guesses, and gets no new runs.
+LOST_SECONDS = 8.0  # After this long the gateway hangs up, and the runs start again elsewhere.
+ABANDON_SECONDS = 20.0  # A runner hangs up on a gateway that it has not heard for this long, and calls again.
+
+
+# From the runner.
+
+
+@record
+class Hello(NamedTuple):
+    """The first message."""
+
+    name: str
+    machine: str  # `core.machine.identity()`. A gateway sends a script's loopback requests only from its machine.
+    capacity: int  # Scripts at once, from all gateways together.
+
+
+@record
+class Beat(NamedTuple):
+    """Sent after `Hello`, every `BEAT_SECONDS`, and at once when draining begins."""
+
+    running: int  # From all gateways together.
+    draining: bool = False
+    finishing: tuple[str, ...] = ()  # Runs whose attempt was cut off, and for which an `Outcome` is still to come.
+
+
+@record
+class Fetch(NamedTuple):
+    """Answered by `Bundle`."""
+
+    bundle: str
+
+
+@record
+class Ended(NamedTuple):
+    """This attempt is over without an `Exit`, and its processes are gone. The run is tried again."""
+
+    run: str
+    epoch: int
+    reason: str
+    blame: bool  # Whether the script may be the cause. If so, the run fails after a few of these.
+
+
+@record
+class Outcome(NamedTuple):
+    """The whole result of a granted side effect whose attempt was cut off. Any gateway takes it, at any epoch."""
+
+    run: str
+    parts: tuple[Part, ...]
+
+
+# From the gateway.
+
+
+@record
+class Alive(NamedTuple):
+    """Sent every few seconds."""
+
+
+@record
+class Assign(NamedTuple):
+    """Start an attempt. Any attempt at this run with a lower epoch is revoked."""
+
+    run: str
+    epoch: int
+    job: Job
+    env: dict[str, str]
+    quotas: dict[str, tuple[Any, ...]]  # The fields of each `config.Quota`, as the gateway knows them.
+    trail: tuple[bytes, ...]
+    written: tuple[tuple[int, str], ...]  # For streams 1 and 2: how many bytes are saved, and their SHA-256 in hex.
+    local: bool  # Whether the gateway is on the runner's machine.
+
+
+@record
+class Bundle(NamedTuple):
+    hash: str
+    data: bytes | None  # None if the store has no such bundle.
+
+
+@record
+class Revoke(NamedTuple):
+    """End any attempt at this run up to this epoch, whichever gateway assigned it."""
+
+    run: str
+    epoch: int
+
+
+@record
+class OutcomeKept(NamedTuple):
+    run: str
+    key: str
+
+
+# Both ways.
+
+
+@record
+class Envelope(NamedTuple):
+    """One of `core.messages`, between an attempt's agent and its session."""
+
+    run: str
+    epoch: int
+    message: Any

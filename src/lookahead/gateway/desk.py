@@ -1,0 +1,116 @@
+"""What clients and operators can ask of a gateway. Any gateway answers for any run, and waits out a store stall."""
+
+from __future__ import annotations
+
+from collections.abc import AsyncGenerator, Mapping, Sequence
+from typing import Any
+
+from lookahead.core.api import Conflict
+from lookahead.core.job import Job
+from lookahead.core.messages import Output, Trail
+from lookahead.gateway.fleet import Fleet
+from lookahead.gateway.follow import Followers, unknown
+from lookahead.gateway.host import Host
+from lookahead.gateway.peers import Peers
+from lookahead.store.base import Kind, Run
+from lookahead.store.postgres import PostgresStore
+from lookahead.store.queue import Queue
+from lookahead.store.record import Record, trail_row
+
+
+class Desk:
+    def __init__(
+        self, store: PostgresStore, queue: Queue, peers: Peers, fleet: Fleet, host: Host, followers: Followers
+    ) -> None:
+        self._queue, self._peers, self._fleet, self._host, self._followers = queue, peers, fleet, host, followers
+        self.store, self.hub, self.counters = store, peers.hub, host.counters
+        self.put_bundle = store.put_bundle
+
+    @property
+    def ready(self) -> bool:
+        return not self._host.draining and self.store.primary.address is not None and self._peers.leased()
+
+    async def submit(self, run: str, job: Job, env: Mapping[str, str]) -> bool:
+        """Whether the run is new. It is safe to repeat, at any gateway. Raises `Conflict` or `NoBundle`."""
+        new = await self._host.submit(run, job, env)
+        if run not in self._host.owned:
+            self._peers.hurry()
+        return new
+
+    def follow(self, run: str, offsets: Sequence[int] = (0, 0)) -> AsyncGenerator[Output | Run, None]:
+        """Saved output from these offsets on, and then the run, once it has ended or parked."""
+        return self._followers.follow(run, offsets)
+
+    async def run(self, run: str) -> Run:
+        if found := await self.store.run(run):
+            return found
+        raise unknown(run)
+
+    async def job(self, run: str) -> Job:
+        if found := await self._queue.job(run):
+            return found
+        raise unknown(run)
+
+    async def cancel(self, run: str) -> None:
+        await self._queue.cancel(run)
+        self._host.check_soon()
+        if (state := (await self.run(run)).state) in ("finished", "failed"):
+            raise Conflict(f"run {run} has already {state}, so there is nothing to cancel")
+
+    async def resume(self, run: str, epoch: int, entry: bytes | None = None) -> None:
+        """Queue a run if it is still stopped at `epoch`. An `entry` for its trail settles the call that parked it."""
+        await self.run(run)
+        row = None
+        if entry is not None:
+            row = trail_row(Trail(len(Record(await self.store.rows(run, [Kind.TRAIL])).trail), (entry,)))
+        await self._queue.reopen(run, epoch, row)
+        self._peers.hurry()
+
+    def nodes(self) -> list[dict[str, Any]]:
+        """The gateways as the store last listed them, and the runners that this gateway hears from."""
+        states = {"deposed": "silent", "dead": "dead"}
+        gateways = [
+            {
+                "name": member.report.name,
+                "role": "gateway",
+                "state": states.get(member.state, "draining" if member.report.draining else "live"),
+                "running": member.report.running if member.state == "live" else 0,
+                "capacity": None,
+            }
+            for member in sorted(self._peers.members, key=lambda member: member.state == "live")
+        ]
+        runners = [
+            {
+                "name": runner.name,
+                "role": "runner",
+                "state": "silent" if runner.silent else "draining" if runner.draining else "live",
+                "running": runner.running,
+                "capacity": runner.capacity,
+            }
+            for runner in self._fleet.runners
+        ]
+        # Of the lives of one node, show the live one.
+        return list({node["name"]: node for node in gateways + runners}.values())
+
+    def quotas(self) -> list[dict[str, Any]]:
+        """For each limit of each quota: every gateway's share and demand, and who holds this gateway's slots."""
+        return [
+            {
+                "name": share.pool.quota,
+                "kind": share.pool.kind,
+                "limit": share.pool.total,
+                "cancellable": share.pool.cancellable,
+                "gateways": [
+                    {
+                        "name": member.report.name,
+                        "state": member.state,
+                        "share": member.held.get(share.name, 0),
+                        **member.report.wants[share.name]._asdict(),
+                    }
+                    for member in self._peers.members
+                    if share.name in member.report.wants
+                ],
+                "holders": self.hub.gates[share.pool.quota].holders() if share.pool.kind == "slots" else [],
+            }
+            for share in self._peers.shares
+        ]

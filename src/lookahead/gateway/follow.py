@@ -1,0 +1,99 @@
+"""Saved output, as it comes, for the clients that wait on runs.
+
+A run that this gateway hosts costs no reads: its output is passed on as it is saved. All the other runs that are
+being followed here share one query.
+"""
+
+from __future__ import annotations
+
+import asyncio
+from collections import defaultdict
+from collections.abc import AsyncGenerator, Container, Sequence
+
+from lookahead.core.api import UnknownRun
+from lookahead.core.messages import Output
+from lookahead.store.base import Batch, Kind, Run
+from lookahead.store.postgres import PostgresStore
+
+_POLL_SECONDS = 0.05
+_POLL_SECONDS_A_RUN = 0.0005
+_BUFFER_BYTES = 1 << 20  # A client that falls further behind is served from the store.
+
+
+def unknown(run: str) -> UnknownRun:
+    return UnknownRun(f"there is no run {run}: `lookahead list` shows the runs, and finished ones expire")
+
+
+class _Follower:
+    def __init__(self) -> None:
+        self.news = asyncio.Event()
+        self.pieces: list[Output] = []
+        self.size = 0
+        self.stale = True  # Only the store can say what comes next.
+
+    def look_again(self) -> None:
+        self.stale = True
+        self.news.set()
+
+
+class Followers:
+    def __init__(self, store: PostgresStore, hosted: Container[str]) -> None:
+        self._store, self._hosted = store, hosted
+        self._followers: defaultdict[str, set[_Follower]] = defaultdict(set)
+        store.on_saved = self._saved
+
+    async def follow(self, run: str, offsets: Sequence[int]) -> AsyncGenerator[Output | Run, None]:
+        follower, sent = _Follower(), list(offsets)
+        self._followers[run].add(follower)
+        try:
+            while True:
+                follower.news.clear()
+                pieces, follower.pieces, follower.size = follower.pieces, [], 0
+                last = None
+                if follower.stale and not pieces:
+                    follower.stale = False
+                    found, pieces, more = await self._store.output(run, sent)
+                    if found is None:
+                        raise unknown(run)
+                    if more:
+                        follower.look_again()
+                    elif found.state not in ("queued", "running"):
+                        last = found
+                for stream, offset, data in pieces:
+                    start = sent[stream - 1]
+                    if offset > start:
+                        follower.look_again()
+                    elif offset + len(data) > start:
+                        sent[stream - 1] = offset + len(data)
+                        yield Output(stream, start, data[start - offset :])
+                if last is not None:
+                    yield last
+                    return
+                if not follower.stale:
+                    await follower.news.wait()
+        finally:
+            self._followers[run].discard(follower)
+            if not self._followers[run]:
+                del self._followers[run]
+
+    async def poll(self) -> None:
+        seen: dict[str, object] = {}
+        while True:
+            await asyncio.sleep(_POLL_SECONDS + _POLL_SECONDS_A_RUN * len(seen))
+            # A run that has just come here is looked at once more, for what its last gateway saved.
+            away = [run for run in self._followers if run not in self._hosted]
+            before, seen = seen, await self._store.glance(away) if away else {}
+            for run in {*away, *before}:
+                if run not in seen or seen[run] != before.get(run):
+                    for follower in self._followers.get(run, ()):
+                        follower.look_again()
+
+    def _saved(self, batch: Batch) -> None:
+        for follower in self._followers.get(batch.run, ()):
+            for row in batch.rows:
+                if row.kind == Kind.OUTPUT and follower.size < _BUFFER_BYTES:
+                    follower.pieces.append(Output(int(row.key), row.number, row.data))
+                    follower.size += len(row.data)
+                    follower.news.set()
+            if batch.ending is not None or follower.size >= _BUFFER_BYTES:
+                follower.look_again()

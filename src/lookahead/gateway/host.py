@@ -1,0 +1,260 @@
+"""The runs that this gateway owns: it claims them, keeps an attempt going for each, and hands them back."""
+
+from __future__ import annotations
+
+import asyncio
+import logging
+import random
+from collections import Counter
+from collections.abc import Awaitable, Callable, Coroutine, Mapping
+from functools import partial
+from typing import Any
+
+from lookahead.core.job import Job
+from lookahead.gateway.attempt import HANDED_OVER, Attempt, Cut
+from lookahead.gateway.fleet import Fleet, Runner
+from lookahead.gateway.hub import Hub
+from lookahead.store.queue import Claim, Crashes, Queue
+from lookahead.store.record import Record
+
+log = logging.getLogger(__name__)
+
+MAX_STRIKES = 6  # A lost runner is one strike, and a script killed by itself is two. Getting further clears them.
+MAX_CRASHES = 100
+ROOM_WAIT_SECONDS = 3.0  # Then the run is queued, in case another gateway can reach a runner.
+RECONCILE_SECONDS = 5.0
+DRAIN_STAGES = (15.0, 105.0)  # Seconds to wait for a safe point, and then for any request.
+_CLAIM_PAGE = 200
+_NO_ROOM = Cut("no runner has room", 0)
+
+
+class _Owned:
+    def __init__(self, claim: Claim) -> None:
+        self.claim = claim
+        self.attempt: Attempt | None = None
+        self.task: asyncio.Task[None]
+
+
+class Host:
+    def __init__(
+        self,
+        queue: Queue,
+        hub: Hub,
+        fleet: Fleet,
+        quotas: dict[str, tuple[Any, ...]],
+        orphan: Callable[[str, str, int], Awaitable[None]],
+        spawn: Callable[[Coroutine[Any, Any, None]], asyncio.Task[None]],
+    ) -> None:
+        self._queue, self._hub, self._fleet, self._quotas = queue, hub, fleet, quotas
+        self._orphan, self._spawn = orphan, spawn
+        self.owned: dict[str, _Owned] = {}
+        self._finishing: Counter[str] = Counter()  # Stopped attempts with calls in flight.
+        self._arriving: Counter[str] = Counter()  # Submits that may turn out to be claims.
+        self._unplaced = 0
+        self._queued, self._gateways = 0, 1
+        self._advancing: list[tuple[Claim, asyncio.Future[bool]]] = []
+        self._work = asyncio.Event()
+        self._reconcile_at = 0.0
+        self._claiming = asyncio.Lock()
+        self.draining = False
+        self.counters: Counter[str] = Counter()
+
+    def counts(self) -> tuple[int, tuple[str, ...]]:
+        return len(self.owned), tuple(self._finishing)
+
+    def finishing(self, run: str) -> bool:
+        return run in self._finishing
+
+    def hear_queue(self, queued: int, gateways: int) -> None:
+        self._queued, self._gateways = queued, max(1, gateways)
+        self._work.set()
+
+    def check_soon(self) -> None:
+        """Some run may have been taken away."""
+        self._reconcile_at = 0.0
+        self._work.set()
+
+    async def submit(self, run: str, job: Job, env: Mapping[str, str]) -> bool:
+        take = not self._queued and self._room() > self._arriving.total()
+        self._arriving[run] += 1
+        try:
+            new, claim = await self._queue.submit(run, job, env, take)
+        finally:
+            self._arriving -= Counter([run])
+        if claim is not None:
+            self._adopt(claim)
+        self.counters["runs_submitted"] += new
+        return new
+
+    async def run(self) -> None:
+        loop = asyncio.get_running_loop()
+        while True:
+            await self._work.wait()
+            self._work.clear()
+            await self._advance()
+            if loop.time() >= self._reconcile_at:
+                self._reconcile_at = loop.time() + RECONCILE_SECONDS
+                await self._queue.sweep()
+                await self.reconcile()
+            if self._queued and (room := self._room()) > 0:
+                most = min(room, _CLAIM_PAGE, -(-self._queued // self._gateways))
+                async with self._claiming:
+                    claims = await self._queue.claim(most)
+                    for claim in claims:
+                        self._adopt(claim)
+                if len(claims) < most:
+                    self._queued = 0
+                self._queued = max(0, self._queued - len(claims))
+                # A short wait lets the other gateways hear of the queue, and take their part.
+                loop.call_later(0.05 * (self._gateways - 1) * min(1, 4 / self._gateways), self._work.set)
+
+    async def reconcile(self) -> None:
+        """Let go of runs that the store says are not ours, and queue those whose claim we never heard back from."""
+        async with self._claiming:
+            before, arriving = dict(self.owned), set(self._arriving)
+            stored = await self._queue.owned()
+            for run, owned in before.items():
+                if run not in stored and self.owned.get(run) is owned:
+                    owned.task.cancel()
+            known = before.keys() | self.owned.keys() | arriving | self._arriving.keys()
+            if strays := [(run, epoch) for run, epoch in stored.items() if run not in known]:
+                await self._queue.release(strays)
+
+    async def drain(self) -> None:
+        """Return once every run is with another gateway or in the queue, and no call is in flight."""
+        self.draining = True
+        began = asyncio.get_running_loop().time()
+        while self.owned or self._finishing or self._arriving or self._claiming.locked():
+            waited = asyncio.get_running_loop().time() - began
+            for owned in list(self.owned.values()):
+                if owned.attempt is not None and waited > sum(DRAIN_STAGES):
+                    owned.attempt.stop(HANDED_OVER)
+                elif owned.attempt is not None:
+                    owned.attempt.hand_over(at_effects=waited > DRAIN_STAGES[0])
+            await asyncio.sleep(0.05)
+
+    def _room(self) -> int:
+        return 0 if self.draining else self._fleet.room() - self._unplaced
+
+    def _adopt(self, claim: Claim) -> None:
+        if stale := self.owned.get(claim.run):
+            if stale.claim.epoch >= claim.epoch:
+                return
+            stale.task.cancel()
+        owned = self.owned[claim.run] = _Owned(claim)
+        owned.task = self._spawn(self._keep(owned))
+        owned.task.add_done_callback(lambda _: self._disown(owned))
+
+    def _disown(self, owned: _Owned) -> None:
+        if self.owned.get(owned.claim.run) is owned:
+            del self.owned[owned.claim.run]
+
+    async def _keep(self, owned: _Owned) -> None:
+        run = owned.claim.run
+        try:
+            while await self._attempt(owned):
+                advanced = asyncio.get_running_loop().create_future()
+                self._advancing.append((owned.claim, advanced))
+                self._work.set()
+                if not await advanced:
+                    return
+                owned.claim = owned.claim._replace(epoch=owned.claim.epoch + 1)
+                self.counters["runs_restarted"] += 1
+        except Exception as error:
+            log.exception("run %s cannot be hosted", run)
+            reason = f"its gateway could not host it ({type(error).__name__}): see that gateway's log"
+            await self._queue.fail(run, owned.claim.epoch, reason)
+
+    async def _attempt(self, owned: _Owned) -> bool:
+        """Whether to try again on this gateway."""
+        run, epoch = owned.claim[:2]
+        attempt = owned.attempt = Attempt(self._hub, owned.claim, partial(self._orphan, run))
+        session = attempt.session
+        stops: list[asyncio.Future[Any]] = [session.ended, attempt.cut]
+        starting = asyncio.create_task(self._start(owned, attempt))
+        try:
+            await asyncio.wait([*stops, starting], return_when=asyncio.FIRST_COMPLETED)
+            if starting.done() and (refusal := starting.result()):
+                await self._queue.fail(run, epoch, refusal)
+                return False
+            await asyncio.wait(stops, return_when=asyncio.FIRST_COMPLETED)
+        finally:
+            starting.cancel()
+            attempt.stop()
+            if not attempt.cut.done():
+                attempt.give_up_calls()
+            self._finishing[run] += 1
+            self._spawn(self._finish(run, attempt))
+        await session.flushed()
+        if session.ended.done():
+            return False
+        cut = attempt.cut.result()
+        if cut is _NO_ROOM or self.draining:
+            await attempt.answered()
+            await self._queue.release([(run, epoch)])
+            return False
+        log.info("run %s starts again: %s", run, cut.reason)
+        strikes, progress, total, _ = owned.claim.crashes
+        crashes = Crashes(strikes + cut.strikes, progress, total + bool(cut.strikes), cut.reason)
+        owned.claim = owned.claim._replace(crashes=crashes)
+        if not cut.strikes:
+            await asyncio.sleep(random.uniform(0.05, 0.5))  # The runner refused it, and its next beat will say why.
+        return True
+
+    async def _start(self, owned: _Owned, attempt: Attempt) -> str | None:
+        """Returns the reason if the run has to fail."""
+        claim = owned.claim
+        if claim.env is None:
+            return "its environment was encrypted under another secret: restore the cluster's secret, and resume it"
+        self._unplaced += 1
+        try:
+            record = await attempt.session.open(fresh=claim.epoch == 1)
+            crashes = claim.crashes
+            if (progress := _progress(record)) > crashes.progress:
+                crashes = crashes._replace(strikes=0, progress=progress)
+            owned.claim = claim._replace(crashes=crashes)
+            if crashes.strikes >= MAX_STRIKES or crashes.total >= MAX_CRASHES:
+                return (
+                    f"it was cut off {crashes.total} times, and keeps failing to finish. The last time, "
+                    f"{crashes.reason}. If the script is not the cause, `lookahead resume` tries it again"
+                )
+            if crashes.strikes > 1:
+                # Runs that died together come back apart, so one that kills its runner takes the others only once.
+                await asyncio.sleep(random.uniform(0.25, 0.5) * 2 ** (crashes.strikes - 1))
+            runner = await self._find_runner()
+        finally:
+            self._unplaced -= 1
+        if runner is None:
+            attempt.stop(_NO_ROOM)
+        elif not attempt.cut.done():
+            attempt.start(runner, record, self._quotas)
+        return None
+
+    async def _find_runner(self) -> Runner | None:
+        for _ in range(round(ROOM_WAIT_SECONDS / 0.25)):
+            if runner := self._fleet.choose():
+                return runner
+            await asyncio.sleep(0.25)
+        return None
+
+    async def _finish(self, run: str, attempt: Attempt) -> None:
+        try:
+            await attempt.session.idle()
+        finally:
+            self._finishing[run] -= 1
+            if not self._finishing[run]:
+                del self._finishing[run]
+        if self._queued:
+            self._work.set()
+
+    async def _advance(self) -> None:
+        waiting, self._advancing = self._advancing, []
+        if waiting:
+            advanced = await self._queue.advance([claim for claim, _ in waiting])
+            for claim, future in waiting:
+                if not future.done():
+                    future.set_result(claim.run in advanced)
+
+
+def _progress(record: Record) -> int:
+    return len(record.trail) + len(record.parts) + len(record.output[1]) + len(record.output[2])

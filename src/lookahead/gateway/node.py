@@ -1,0 +1,183 @@
+"""A gateway's process: its parts, its ports, and how it starts and stops."""
+
+from __future__ import annotations
+
+import asyncio
+import contextlib
+import gc
+import logging
+import secrets
+import signal
+from collections.abc import Callable, Coroutine
+from typing import Any
+
+import uvloop
+from aiohttp import web
+
+from lookahead.core import channel
+from lookahead.core.config import Config
+from lookahead.core.errors import UsageError
+from lookahead.core.nodes import Ended, Fetch, Outcome
+from lookahead.gateway.api import make_app
+from lookahead.gateway.bundles import Bundles
+from lookahead.gateway.desk import Desk
+from lookahead.gateway.fleet import Fleet, Runner
+from lookahead.gateway.follow import Followers
+from lookahead.gateway.host import Host
+from lookahead.gateway.outcomes import Outcomes
+from lookahead.gateway.peers import Peers
+from lookahead.quota.limit import Limit
+from lookahead.store.postgres import PostgresStore
+from lookahead.store.queue import Queue
+
+log = logging.getLogger(__name__)
+
+Mount = Callable[[web.Application, Desk], None]
+
+_LEAVE_SECONDS = 5.0
+_EXPIRE_SECONDS = 60.0
+
+
+class Gateway:
+    def __init__(self, config: Config, name: str) -> None:
+        self._config, self._node = config, config.node(name)
+        boot = f"{name}/{secrets.token_hex(8)}"
+        limits = {
+            quota: Limit(size.slots, size.requests_per_minute, size.tokens_per_minute, size.cancellable)
+            for quota, size in config.quotas.items()
+            if size.slots or size.requests_per_minute or size.tokens_per_minute
+        }
+        self._tasks: set[asyncio.Task[None]] = set()
+        self._failed: asyncio.Future[None] = asyncio.get_running_loop().create_future()
+        self.store = PostgresStore(config.conninfo(), boot)
+        queue = Queue(self.store.control, boot, config.key("environment"))
+        self.peers = Peers(self.store, name, boot, limits, config.longest_call_seconds)
+        self.fleet = Fleet(self._errand)
+        self._outcomes = Outcomes(self.store, queue, self.peers, self.fleet, lambda run: self.host.finishing(run))
+        quotas = {quota: tuple(size) for quota, size in config.quotas.items()}
+        self.host: Host = Host(queue, self.peers.hub, self.fleet, quotas, self._outcomes.wait, self._spawn)
+        self._followers = Followers(self.store, self.host.owned)
+        self._bundles = Bundles(self.store)
+        self.desk = Desk(self.store, queue, self.peers, self.fleet, self.host, self._followers)
+
+    async def serve(self, stop: asyncio.Event, mount: Mount | None = None) -> None:
+        """Serve until `stop` is set, then drain. Cancelling this is like a crash."""
+        async with contextlib.AsyncExitStack() as stack:
+            stack.push_async_callback(self._close)
+            if not await self._until(self._join(), stop):
+                return
+            beating = self._spawn(self.peers.run(self.host))
+            for duty in (self.host.run, self.fleet.watch, self._followers.poll, self._outcomes.unpark, self._expire):
+                self._spawn(duty())
+            self._spawn(self.store.primary.listen("lookahead", self._hear_notice))
+            await self._open_ports(stack, mount)
+            await self._until(stop.wait())
+            log.info("draining %d runs", len(self.host.owned))
+            await self._until(self.host.drain())
+            beating.cancel()
+            with contextlib.suppress(TimeoutError):
+                await asyncio.wait_for(self.peers.leave(self.host), _LEAVE_SECONDS)
+
+    async def _join(self) -> None:
+        await self.store.open()
+        self._spawn(self.peers.tick())
+        await self.peers.beat(self.host)
+
+    async def _open_ports(self, stack: contextlib.AsyncExitStack, mount: Mount | None) -> None:
+        node, tls = self._node, self._config.server_tls(self._node)
+        app = make_app(self.desk, self._config)
+        if mount is not None:
+            mount(app, self.desk)
+        api = web.AppRunner(app, access_log=None, handler_cancellation=True, shutdown_timeout=0.2)
+        await api.setup()
+        stack.push_async_callback(api.cleanup)
+        try:
+            server = await channel.listen(
+                node.listen, node.ports["channel"], self._config.secret, self.fleet.accept, tls
+            )
+            stack.callback(server.close)
+            await web.TCPSite(api, node.listen, node.ports["api"], ssl_context=tls, backlog=4096).start()
+        except OSError as error:
+            raise UsageError(
+                f"{node.name} cannot listen on {node.listen} ({error.strerror}): stop what uses its ports, "
+                f"or change its address in {self._config.path}"
+            ) from None
+        log.info("%s is serving at %s", node.name, self._config.api_url(node))
+
+    async def _until(self, work: Coroutine[Any, Any, Any], stop: asyncio.Event | None = None) -> bool:
+        """Whether `work` ended before `stop` was set. Raises what any of the gateway's duties raises meanwhile."""
+        tasks = [asyncio.create_task(work), *([asyncio.create_task(stop.wait())] if stop else [])]
+        try:
+            done, _ = await asyncio.wait([*tasks, self._failed], return_when=asyncio.FIRST_COMPLETED)
+        finally:
+            for task in tasks:
+                task.cancel()
+        for each in done:
+            each.result()
+        return tasks[0] in done
+
+    def _spawn(self, work: Coroutine[Any, Any, None]) -> asyncio.Task[None]:
+        task = asyncio.create_task(work)
+        self._tasks.add(task)
+        task.add_done_callback(self._reap)
+        return task
+
+    def _reap(self, task: asyncio.Task[None]) -> None:
+        # A gateway that lacks one of its duties is worse than a dead one, whose runs the others take over.
+        self._tasks.discard(task)
+        if not task.cancelled() and (error := task.exception()) and not self._failed.done():
+            self._failed.set_exception(error)
+
+    def _errand(self, runner: Runner, message: Any) -> None:
+        if type(message) is Ended:
+            if guest := runner.guests.get(message.run):
+                guest.lose(message.epoch, message.reason, message.blame)
+        elif type(message) is Fetch:
+            self._spawn(self._bundles.send(runner.channel, message.bundle))
+        elif type(message) is Outcome and message.parts:
+            self._spawn(self._outcomes.save(runner, message))
+
+    def _hear_notice(self, subject: str) -> None:
+        if subject == "runs":
+            self.host.check_soon()
+        else:
+            self.peers.hurry()
+
+    async def _expire(self) -> None:
+        keep = self._config.keep_runs_seconds
+        while True:
+            await asyncio.sleep(min(_EXPIRE_SECONDS, max(1.0, keep / 10)))
+            await self.store.expire(keep)
+
+    async def _close(self) -> None:
+        self.fleet.close()
+        while self._tasks:
+            for task in self._tasks:
+                task.cancel()
+            await asyncio.wait(self._tasks)
+        with contextlib.suppress(TimeoutError):
+            await asyncio.wait_for(self.peers.hub.close(), 0.5)
+        await self.store.close()
+
+
+async def _serve(config: Config, name: str, mount: Mount | None) -> None:
+    stop = asyncio.Event()
+
+    def on_signal(number: int) -> None:
+        if stop.is_set():
+            signal.signal(number, signal.SIG_DFL)
+            signal.raise_signal(number)
+        stop.set()
+
+    for number in (signal.SIGTERM, signal.SIGINT):
+        asyncio.get_running_loop().add_signal_handler(number, on_signal, number)
+    await Gateway(config, name).serve(stop, mount)
+
+
+def main(config: Config, name: str, mount: Mount | None = None) -> None:
+    """Run a gateway until a signal has drained it. A second signal ends it at once."""
+    logging.basicConfig(level=logging.INFO, format="%(asctime)s %(levelname)s %(message)s")
+    # A full collection walks every live run's calls, and holds up all of them meanwhile.
+    gc.freeze()
+    gc.set_threshold(50_000, 20, 100)
+    uvloop.run(_serve(config, name, mount))

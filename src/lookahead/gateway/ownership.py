@@ -1,0 +1,125 @@
+"""When a gateway may act, and when it gives up on another: state machines with no I/O.
+
+Gateways see each other only as rows in the store, each with a counter that its owner raises. All times are
+durations on the observer's own monotonic clock, so no two clocks need agree on anything but their rate.
+"""
+
+from __future__ import annotations
+
+from collections.abc import Collection, Iterable, Mapping
+from typing import NamedTuple
+
+from lookahead.gateway.shares import Pool
+from lookahead.store.members import Member
+
+BEAT_SECONDS = 0.5
+TAKEOVER_SECONDS = 5.0  # Silence, while the store works, after which a gateway loses its runs.
+STALL_SECONDS = 2.5  # A longer gap between two readings means that the store, or the observer, was stalled.
+RECONNECT_SECONDS = 5.0  # Extra time for everyone to find the store again after that.
+LEASE_SECONDS = 30.0  # Longer than a failover of the store, so that calls go on through one.
+DRIFT = 1.05  # How much faster one clock may run than another.
+HANG_UP_SECONDS = 0.5  # For a server to notice that a dead gateway's connections are closed.
+FORGET_SECONDS = 86_400.0
+
+
+class Lease:
+    """Whether this gateway may start a call."""
+
+    def __init__(self, now: float) -> None:
+        self._until = self._awake = self._woke = now
+
+    def tick(self, now: float) -> None:
+        """Call this often. After a long gap the runs have probably moved, so nothing goes out until that is known."""
+        if now - self._awake >= TAKEOVER_SECONDS:
+            self._until = self._woke = now
+        self._awake = now
+
+    def renew(self, asked: float, now: float) -> None:
+        """A beat that was begun at `asked` is committed."""
+        self.tick(now)
+        if asked >= self._woke:
+            self._until = asked + LEASE_SECONDS
+
+    def valid(self, now: float) -> bool:
+        return now < self._until and now - self._awake < TAKEOVER_SECONDS
+
+
+class Depose(NamedTuple):
+    """Queue this gateway's runs under a higher epoch, unless it has beaten again."""
+
+    boot: str
+    beat: int
+    dead: bool
+
+
+class Reclaim(NamedTuple):
+    """Free this gateway's share of a pool, unless it has beaten again."""
+
+    boot: str
+    beat: int
+    pool: str
+
+
+class Forget(NamedTuple):
+    boot: str
+    beat: int
+
+
+class _Seen:
+    def __init__(self, beat: int, now: float, silence: float) -> None:
+        self.beat, self.since, self.silence = beat, now, silence
+        self.dead_since: float | None = None
+
+
+class Watch:
+    """One gateway's view of the others. Readings go in, and instructions for the store come out."""
+
+    def __init__(self, pools: Mapping[str, Pool], longest_call: float) -> None:
+        self._pools, self._longest_call = pools, longest_call
+        self._seen: dict[str, _Seen] = {}
+        self._read = float("-inf")
+        self._grace = 0.0
+        self.longest: dict[str, float] = {}  # The longest call that any gateway has reported, by pool.
+
+    def observe(self, others: Iterable[Member], dead: Collection[str], now: float) -> list[Depose | Reclaim | Forget]:
+        """`others` came back with a committed beat. `dead` are those whose process has certainly ended."""
+        gap, self._read = now - self._read, now
+        if gap > STALL_SECONDS:
+            gap, self._grace = 0.0, RECONNECT_SECONDS
+            for each in self._seen.values():
+                each.silence = 0.0
+        excused = min(gap, self._grace)
+        self._grace -= excused
+        before, self._seen = self._seen, {}
+        orders: list[Depose | Reclaim | Forget] = []
+        for member in others:
+            seen = before.get(member.boot)
+            if seen is None or seen.beat != member.beat:
+                seen = _Seen(member.beat, now, 0.0)
+            else:
+                seen.silence += gap - excused
+            self._seen[member.boot] = seen
+            for pool, want in member.report.wants.items():
+                self.longest[pool] = max(self.longest.get(pool, 0.0), want.longest)
+            orders += self._judge(member, seen, member.boot in dead, now)
+        return orders
+
+    def _judge(self, member: Member, seen: _Seen, dead: bool, now: float) -> list[Depose | Reclaim | Forget]:
+        if member.state == "dead":
+            seen.dead_since = now if seen.dead_since is None else seen.dead_since
+        elif dead:
+            return [Depose(member.boot, member.beat, dead=True)]
+        elif member.state == "live":
+            return [Depose(member.boot, member.beat, dead=False)] if seen.silence >= TAKEOVER_SECONDS else []
+        held = [pool for pool, share in member.held.items() if share and pool in self._pools]
+        if not held and (member.state == "dead" or now - seen.since > FORGET_SECONDS):
+            return [Forget(member.boot, member.beat)]
+        return [Reclaim(member.boot, member.beat, pool) for pool in held if now >= self._calls_end(seen, pool)]
+
+    def _calls_end(self, seen: _Seen, name: str) -> float:
+        pool = self._pools[name]
+        call = max(self._longest_call, 1.5 * self.longest.get(name, 0.0))
+        silent = seen.since + (LEASE_SECONDS + call + pool.window) * DRIFT
+        if seen.dead_since is None:
+            return silent
+        return min(silent, seen.dead_since + ((HANG_UP_SECONDS if pool.cancellable else call) + pool.window) * DRIFT)

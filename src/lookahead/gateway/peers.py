@@ -1,0 +1,167 @@
+"""This gateway's beat: it renews the lease, moves the shares, and acts on what it sees of the other gateways."""
+
+from __future__ import annotations
+
+import asyncio
+import contextlib
+import logging
+import time
+from typing import Protocol
+
+from lookahead.core.machine import Process
+from lookahead.gateway.hub import Hub
+from lookahead.gateway.ownership import BEAT_SECONDS, Depose, Forget, Lease, Reclaim, Watch
+from lookahead.gateway.shares import Pool, Share, pools_of
+from lookahead.quota.limit import Limit
+from lookahead.quota.machine import Demand
+from lookahead.store.members import Bid, Member, Members, Report, Want
+from lookahead.store.postgres import WRITE_LANES, PostgresStore
+
+log = logging.getLogger(__name__)
+
+_GAP_SECONDS = 0.008  # Between hurried beats, for each gateway: the whole cluster makes at most 125 a second.
+_WAKE_SECONDS = 0.1
+_CLOCK = getattr(time, "CLOCK_BOOTTIME", time.CLOCK_MONOTONIC)  # Goes on while the machine sleeps.
+
+
+def now() -> float:
+    return time.clock_gettime(_CLOCK)
+
+
+class Tenant(Protocol):
+    """What the beat needs from the part of the gateway that hosts runs."""
+
+    draining: bool
+
+    def counts(self) -> tuple[int, tuple[str, ...]]: ...
+    def hear_queue(self, queued: int, gateways: int) -> None: ...
+    async def reconcile(self) -> None: ...
+
+
+def _want(pool: Pool, demand: Demand) -> Want:
+    needed = demand.needed + demand.waiting
+    waited = max(demand.oldest_wait, 1e-6) if demand.waiting or demand.runs_waiting else 0.0
+    scripts = demand.seats + demand.runs_waiting
+    if pool.kind == "slots":
+        seats = demand.needed + demand.empty_seats + demand.runs_waiting
+        guesses = seats + demand.guessing + demand.guesses_waiting
+        return Want(needed, seats, guesses, 0, waited, demand.longest_call, demand.busy, demand.guessing, scripts)
+    # Nobody knows what rate a waiting call will need, so ask for all of it.
+    spent: int = getattr(demand, pool.kind)
+    steady = spent + spent // 4 + pool.total // 10 if scripts else 0
+    first = pool.total if demand.waiting else steady if needed else 0
+    guesses = pool.total if demand.guesses_waiting else max(first, steady)
+    return Want(first, max(first, steady), guesses, pool.total, waited, demand.longest_call, spent, 0, scripts)
+
+
+class Peers:
+    def __init__(self, store: PostgresStore, name: str, boot: str, limits: dict[str, Limit], longest: float) -> None:
+        self._name, self._boot, self._limits = name, boot, limits
+        self._members = Members(store.primary, boot)
+        self._process = Process.current()
+        pools = pools_of(limits)
+        self._watch = Watch(pools, longest)
+        self._lease = Lease(now())
+        self._hurry = asyncio.Event()
+        self._term = 0
+        self._woke_others = 0.0
+        self.shares = [Share(name, pool, boot) for name, pool in pools.items()]
+        self.hub = Hub(store, limits, may_send=self.leased, on_wait=self._on_wait, lanes=WRITE_LANES)
+        self.members: list[Member] = []
+        self._others: list[Member] = []
+        self._plan()
+
+    def leased(self) -> bool:
+        return self._lease.valid(now())
+
+    async def until_leased(self) -> None:
+        while not self.leased():
+            await asyncio.sleep(BEAT_SECONDS / 10)
+
+    def hurry(self) -> None:
+        self._hurry.set()
+
+    def _on_wait(self, quota: str) -> None:
+        self._hurry.set()
+
+    async def tick(self) -> None:
+        while True:
+            self._lease.tick(now())
+            await asyncio.sleep(BEAT_SECONDS / 2)
+
+    async def run(self, tenant: Tenant) -> None:
+        while True:
+            self._hurry.clear()
+            began = now()
+            await self.beat(tenant)
+            if not any(share.short or share.owing for share in self.shares):
+                with contextlib.suppress(TimeoutError):
+                    async with asyncio.timeout(BEAT_SECONDS):
+                        await self._hurry.wait()
+            await asyncio.sleep(began + min(BEAT_SECONDS, _GAP_SECONDS * len(self.members)) - now())
+
+    async def beat(self, tenant: Tenant) -> None:
+        asked = now()
+        self._plan()
+        bids = {share.name: share.bid(self._busy(share)) for share in self.shares}
+        wake = asked - self._woke_others > _WAKE_SECONDS and any(share.short for share in self.shares)
+        self.members, queued = await self._members.beat(self._report(tenant), bids, wake)
+        self._others = [member for member in self.members if member.boot != self._boot]
+        [me] = [member for member in self.members if member.boot == self._boot]
+        for share in self.shares:
+            share.confirm(me.held.get(share.name, 0))
+        self._plan()
+        if wake and any(share.short for share in self.shares):
+            self._woke_others = asked
+        if me.term != self._term:
+            log.warning("the other gateways gave up on this one, and took over its runs")
+            await tenant.reconcile()
+            self._term = me.term
+        was_leased = self.leased()
+        self._lease.renew(asked, now())
+        if not was_leased:
+            self.hurry()
+            self.hub.reopen()
+        tenant.hear_queue(queued, sum(member.state == "live" for member in self.members))
+        dead = {other.boot for other in self._others if other.report.process.seen_dead_by(self._process)}
+        for order in self._watch.observe(self._others, dead, now()):
+            await self._carry_out(order)
+            self.hurry()
+
+    async def leave(self, tenant: Tenant) -> None:
+        """Give back all that is not in use. No call may start after this."""
+        self._lease = Lease(now())
+        bids = {share.name: Bid(min(share.held, self._busy(share)), 0, share.pool.total) for share in self.shares}
+        await self._members.beat(self._report(tenant), bids, wake=False)
+        await self._members.leave()
+
+    def _report(self, tenant: Tenant) -> Report:
+        running, finishing = tenant.counts()
+        wants = {share.name: share.want for share in self.shares}
+        return Report(self._name, self._process, wants, self._term, finishing, running, tenant.draining)
+
+    def _busy(self, share: Share) -> int:
+        return _want(share.pool, self.hub.gates[share.pool.quota].demand()).busy
+
+    def _plan(self) -> None:
+        for quota, limit in self._limits.items():
+            gate = self.hub.gates[quota]
+            demand = gate.demand()
+            shares = [share for share in self.shares if share.pool.quota == quota]
+            for share in shares:
+                share.plan(_want(share.pool, demand), self._others, now())
+            sizes = {share.pool.kind: share.size for share in shares}
+            gate.resize(
+                Limit(sizes.get("slots"), sizes.get("requests"), sizes.get("tokens"), limit.cancellable),
+                hold_guesses=any(share.hold_guesses for share in shares),
+            )
+
+    async def _carry_out(self, order: Depose | Reclaim | Forget) -> None:
+        if isinstance(order, Depose):
+            log.warning("%s is %s: queueing its runs", order.boot, "dead" if order.dead else "silent")
+            await self._members.depose(*order)
+        elif isinstance(order, Reclaim):
+            log.info("freeing the share of %s that %s held", order.pool, order.boot)
+            await self._members.reclaim(*order)
+        else:
+            await self._members.forget(*order)

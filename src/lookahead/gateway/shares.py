@@ -1,0 +1,147 @@
+"""How gateways divide a quota: a state machine with no I/O.
+
+Safety rests on one rule, which the store enforces: the shares held never add up to more than the pool. Each
+gateway uses no more than it holds, and gives up only what it is not using. Everything else here is policy. Each
+gateway works out the same fair division from the demand that all of them report, and moves towards its part.
+"""
+
+from __future__ import annotations
+
+from collections import deque
+from collections.abc import Mapping, Sequence
+from typing import NamedTuple
+
+from lookahead.quota.limit import Limit
+from lookahead.store.members import Bid, Member, Want
+
+MINUTE = 60.0
+RECENT_SECONDS = 5.0
+
+
+class Pool(NamedTuple):
+    """One limit of one quota."""
+
+    quota: str
+    kind: str  # The field of `Limit`: slots, requests or tokens.
+    total: int
+    cancellable: bool
+
+    @property
+    def window(self) -> float:
+        """How long the server remembers a call that has ended."""
+        return 0.0 if self.kind == "slots" else MINUTE
+
+
+def pools_of(limits: Mapping[str, Limit]) -> dict[str, Pool]:
+    return {
+        f"{kind}:{quota}": Pool(quota, kind, total, limit.cancellable)
+        for quota, limit in limits.items()
+        for kind in ("slots", "requests", "tokens")
+        if (total := getattr(limit, kind)) is not None
+    }
+
+
+def _fill(amount: int, room: Sequence[int], weights: Sequence[int]) -> list[int]:
+    """Divide `amount` by weight, giving none more than its room. What does not divide goes to the first ones."""
+    if sum(room) <= amount:
+        return list(room)
+    parts = [0] * len(room)
+    while amount:
+        open_ = [i for i in range(len(room)) if parts[i] < room[i]]
+        weight, before = sum(weights[i] for i in open_), amount
+        for i in open_:
+            step = min(room[i] - parts[i], before * weights[i] // weight)
+            parts[i] += step
+            amount -= step
+        if amount == before:
+            for i in open_[:amount]:
+                parts[i] += 1
+                amount -= 1
+    return parts
+
+
+def divide(total: int, wants: Mapping[str, Want]) -> tuple[dict[str, int], dict[str, int]]:
+    """Each gateway's part for its needed calls and seats, and its whole part.
+
+    Each kind of demand is met at every gateway before the next kind is met at any. What nobody wants is left
+    free, where it is quickest to get, and where no gateway's death can lock it up.
+    """
+    # The longest wait breaks ties, so a quota smaller than the number of gateways goes round them in turn.
+    names = sorted(wants, key=lambda name: (-wants[name].waited, name))
+    order = [wants[name] for name in names]
+    parts = [0] * len(names)
+
+    def meet(levels: list[int], weights: list[int]) -> dict[str, int]:
+        room = [max(0, level - part) for level, part in zip(levels, parts, strict=True)]
+        for i, more in enumerate(_fill(total - sum(parts), room, [max(1, weight) for weight in weights])):
+            parts[i] += more
+        return dict(zip(names, parts, strict=True))
+
+    scripts = [want.scripts for want in order]
+    meet([want.needed for want in order], [want.needed for want in order])
+    firm = meet([want.seats for want in order], scripts)
+    # A few empty seats let a new run start without waiting for another gateway's guesses to end.
+    spare = max(1, total // (100 * len(names))) if total >= 10 * len(names) else 0
+    meet([want.seats + spare for want in order], scripts)
+    meet([want.guesses for want in order], scripts)
+    return firm, meet([want.recent + want.recent // 4 + 2 for want in order], scripts)
+
+
+class Share:
+    """One gateway's share of one pool. Call `plan`, apply `size`, make the bid, then pass its answer to `confirm`."""
+
+    def __init__(self, name: str, pool: Pool, boot: str) -> None:
+        self.name, self.pool, self._boot = name, pool, boot
+        self.held = 0  # The store has at least this much down for this gateway.
+        self.target = 0
+        self.size = 0  # Start no call that would take more than this.
+        self.hold_guesses = False
+        self.want = Want()
+        self._peaks: deque[tuple[float, int]] = deque()
+
+    def plan(self, want: Want, others: Sequence[Member], now: float) -> None:
+        """`want.recent` is filled in here."""
+        self.want = want = want._replace(recent=max(want.recent, self._peak(want.guesses, now)))
+        live = {other.boot: other.report.wants.get(self.name, Want()) for other in others if other.state == "live"}
+        total = max(
+            0, self.pool.total - sum(other.held.get(self.name, 0) for other in others if other.boot not in live)
+        )
+        firm, whole = divide(total, {**live, self._boot: want})
+        self.target = size = whole[self._boot]
+        if self.pool.kind == "slots":
+            # Guesses in flight run on beside the seats. They are hung up on only for needed calls and seats elsewhere.
+            size = max(size, min(want.seats, size) + want.guessing)
+            if self.pool.cancellable:
+                size = min(size, max(self.target, total - sum(firm[boot] for boot in live)))
+        self.size = min(size, self.held)
+        if self.pool.kind == "tokens" and not want.busy and self.size < self.target // 2:
+            self.size = 0  # A call that is larger than the share goes out if it is alone, so wait for a real share.
+        waits = any(other.waited > 0 for other in live.values())
+        self.hold_guesses = waits or self.size > self.target
+
+    def bid(self, busy: int) -> Bid:
+        """`busy` is what is in use now that `size` applies. What the bid gives up is gone from this moment."""
+        self.held = min(self.held, max(self.size, self.target, busy))
+        return Bid(self.held, self.target, self.pool.total)
+
+    def confirm(self, held: int) -> None:
+        self.held = held
+        self.size = min(self.size, held)
+
+    @property
+    def short(self) -> bool:
+        """Whether calls are waiting for a part that is this gateway's due."""
+        due = min(self.target, self.want.guesses)
+        return self.held < min(due, self.want.seats) or self.held < due - due // 8
+
+    @property
+    def owing(self) -> bool:
+        return self.held > self.target + self.target // 8
+
+    def _peak(self, value: int, now: float) -> int:
+        while self._peaks and self._peaks[-1][1] <= value:
+            self._peaks.pop()
+        self._peaks.append((now, value))
+        while self._peaks[0][0] < now - RECENT_SECONDS:
+            self._peaks.popleft()
+        return self._peaks[0][1]

@@ -1,0 +1,93 @@
+"""The gateways' rows in the store: who is alive, and what share of each quota each one holds."""
+
+from __future__ import annotations
+
+from collections.abc import Mapping
+from typing import NamedTuple
+
+from psycopg.types.json import Jsonb
+
+from lookahead.core.machine import Process
+from lookahead.core.wire import pack, record, unpack
+from lookahead.store.primary import Lane, Primary
+
+_BEAT_SECONDS = 3.0  # A beat that takes longer starts a search for another primary.
+
+
+@record
+class Want(NamedTuple):
+    """How much of one pool a gateway could use. Each of the first four counts includes the one before."""
+
+    needed: int = 0  # Needed calls, in flight or waiting.
+    seats: int = 0  # With a seat for each live script that has no needed call.
+    guesses: int = 0  # With its guesses, in flight or waiting.
+    recent: int = 0  # The most that `guesses` has been lately.
+    waited: float = 0.0  # Seconds that its oldest needed call or new run has waited.
+    longest: float = 0.0  # Seconds that its longest call took.
+    busy: int = 0  # In use: calls in flight, or what was spent in the last minute.
+    guessing: int = 0  # Guesses in flight.
+    scripts: int = 0
+
+
+@record
+class Report(NamedTuple):
+    """What a gateway tells the others with each beat."""
+
+    name: str
+    process: Process
+    wants: dict[str, Want]  # By pool.
+    term: int = 0  # It has let go of every run that it lost up to this term.
+    finishing: tuple[str, ...] = ()  # Runs that it has let go of, but may still save an outcome for.
+    running: int = 0
+    draining: bool = False
+
+
+class Member(NamedTuple):
+    boot: str  # Names one life of a gateway's process.
+    state: str  # live; deposed, which its next beat undoes; or dead
+    beat: int
+    term: int  # How often it was deposed.
+    held: Mapping[str, int]  # By pool. The sum over all rows never passes the pool's size.
+    report: Report
+
+
+class Bid(NamedTuple):
+    """What a beat does to one share."""
+
+    keep: int  # Give up whatever is held beyond this.
+    ask: int  # Then take what is free, up to this.
+    total: int
+
+
+class Members:
+    def __init__(self, primary: Primary, boot: str) -> None:
+        self._lane = Lane(primary, seconds=_BEAT_SECONDS)
+        self._boot = boot
+        self._beats = 0
+
+    async def beat(self, report: Report, bids: Mapping[str, Bid], wake: bool) -> tuple[list[Member], int]:
+        """Returns every gateway, and how many runs are queued. With `wake`, a bid that falls short wakes the others."""
+        self._beats += 1
+        columns = [Jsonb({pool: bid[column] for pool, bid in bids.items()}) for column in range(len(Bid._fields))]
+        found = await self._lane.run(
+            "SELECT *, (SELECT count(*) FROM (SELECT FROM runs WHERE state = 'queued' LIMIT 2000) queued) "
+            "FROM beat(%s, %s::bigint, %b, %s, %s, %s, %s)",
+            [self._boot, self._beats, pack(report), *columns, wake],
+            barrier=False,
+        )
+        return [Member(*row[:5], unpack(row[5])) for row in found], found[0][6]  # type: ignore[call-arg]
+
+    async def depose(self, boot: str, beat: int, dead: bool) -> None:
+        await self._lane.run("SELECT depose(%s, %s::bigint, %s)", [boot, beat, dead])
+
+    async def reclaim(self, boot: str, beat: int, pool: str) -> None:
+        await self._lane.run(
+            "UPDATE gateways SET held = held - %s::text WHERE boot = %s AND beat = %s", [pool, boot, beat]
+        )
+
+    async def forget(self, boot: str, beat: int) -> None:
+        await self._lane.run("DELETE FROM gateways WHERE boot = %s AND beat = %s", [boot, beat])
+
+    async def leave(self) -> None:
+        """Queue this gateway's runs. The others free what it still holds once its calls must have ended."""
+        await self.depose(self._boot, self._beats, dead=True)

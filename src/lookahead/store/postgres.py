@@ -1,0 +1,199 @@
+"""The cluster's store: runs' records and scripts' folders, in PostgreSQL with quorum commit."""
+
+from __future__ import annotations
+
+import asyncio
+import contextlib
+from collections.abc import Callable, Collection, Sequence
+from importlib.resources import files
+from typing import Any
+
+import psycopg
+from psycopg.conninfo import conninfo_to_dict
+
+from lookahead.core.errors import UsageError
+from lookahead.core.messages import Output
+from lookahead.core.wire import pack, unpack
+from lookahead.store.base import UNFENCED, Batch, Kind, Row, Run
+from lookahead.store.primary import Lane, NoQuorum, Primary
+
+VERSION = 1
+WRITE_LANES = 2
+QUORUM_WAIT_SECONDS = 20.0  # Patroni may turn quorum commit on a little after it starts a server.
+_OUTPUT_PAGE = 64
+_EXPIRY_PAGE = 50
+
+_RUN = "id, title, state, epoch, extract(epoch FROM submitted)::float8, extract(epoch FROM ended)::float8, ending"
+_SAVE = """
+    SELECT save(%b::text[], %b::int[], %b::text[], %b::bytea[], %b::text[], %b::int[], %b::smallint[], %b::text[],
+                %b::bigint[], %b::bytea[], %b::int[], %b::text[], %b::smallint[], %b::smallint)
+"""
+_OUTPUT = f"""
+    SELECT {_RUN}, stream, number, data FROM runs LEFT JOIN LATERAL (
+        SELECT stream, number, data FROM unnest(%(offsets)b::bigint[]) WITH ORDINALITY s (start, stream), LATERAL (
+            SELECT number, data FROM records
+            WHERE run = id AND kind = {Kind.OUTPUT} AND key = stream::text AND number + length(data) > start
+                AND number >= (
+                    SELECT max(number) FROM records
+                    WHERE run = id AND kind = {Kind.OUTPUT} AND key = stream::text AND number <= start
+                )
+            ORDER BY number LIMIT {_OUTPUT_PAGE}
+        ) page
+    ) pages ON true WHERE id = %(run)s ORDER BY stream, number
+"""
+_LAST_OUTPUT = f"(SELECT max(number) FROM records WHERE run = id AND kind = {Kind.OUTPUT} AND key = '{{}}')"
+_EXPIRE = f"""
+    WITH gone AS (
+        DELETE FROM runs WHERE id = ANY (ARRAY(
+            SELECT id FROM runs
+            WHERE state IN ('finished', 'cancelled', 'failed') AND ended < now() - make_interval(secs => %s)
+            LIMIT {_EXPIRY_PAGE} FOR UPDATE SKIP LOCKED
+        )) RETURNING id
+    ), emptied AS (DELETE FROM records WHERE run = ANY (ARRAY(SELECT id FROM gone)))
+    SELECT count(*) FROM gone
+"""
+_EXPIRE_BUNDLES = f"""
+    DELETE FROM bundles WHERE hash IN (
+        SELECT hash FROM bundles
+        WHERE added < now() - make_interval(secs => %s) AND NOT EXISTS (SELECT FROM runs WHERE bundle = hash)
+        LIMIT {_EXPIRY_PAGE} FOR UPDATE SKIP LOCKED
+    )
+"""
+
+
+def _run(row: Sequence[Any]) -> Run:
+    run, title, state, epoch, submitted, ended, ending = row[:7]
+    script, args = unpack(title)
+    return Run(run, script, args, state, epoch, submitted, ended, ending and unpack(ending))
+
+
+def _primary(conninfo: str, name: str) -> Primary:
+    try:
+        login = conninfo_to_dict(conninfo)
+        hosts, ports = str(login.pop("host", "")).split(","), str(login.pop("port", 5432)).split(",")
+        numbers = [int(port or 5432) for port in (ports * len(hosts) if len(ports) == 1 else ports)]
+        return Primary(list(zip(hosts, numbers, strict=True)), login, name)
+    except (psycopg.ProgrammingError, ValueError):
+        # The driver's message may quote the password.
+        raise UsageError(
+            "postgres in cluster.toml is not a connection string: write it like "
+            "'host=a,b,c port=5432 user=lookahead dbname=lookahead password=...'"
+        ) from None
+
+
+class PostgresStore:
+    """Every method waits out a failure of the store, and returns only what a quorum has."""
+
+    def __init__(self, conninfo: str, name: str) -> None:
+        self.primary = _primary(conninfo, name)
+        self.control = Lane(self.primary, 3)
+        self._writes = Lane(self.primary, WRITE_LANES)
+        self._reads = Lane(self.primary, 3)
+        self.on_saved: Callable[[Batch], None] = lambda batch: None  # Not called for a fenced batch.
+
+    async def open(self) -> None:
+        """Wait for the primary, check it, and create the tables if they are missing."""
+        schema = files(__package__).joinpath("schema.sql").read_text()
+        creating = asyncio.ensure_future(
+            self.control.run(
+                "DO $do$ BEGIN PERFORM pg_advisory_xact_lock(hashtext('lookahead schema'));"
+                "IF NOT EXISTS (SELECT FROM pg_tables WHERE schemaname = 'lookahead' AND tablename = 'version') "
+                f"THEN EXECUTE $schema${schema}$schema$; END IF; END $do$",
+                None,
+            )
+        )
+        try:
+            while not (await asyncio.wait([creating], timeout=QUORUM_WAIT_SECONDS))[0]:
+                for trouble in self.primary.troubles.values():
+                    if isinstance(trouble, NoQuorum):
+                        raise UsageError(str(trouble))
+            creating.result()
+        except psycopg.errors.InsufficientPrivilege as error:
+            raise UsageError(f"the store refused: {error}. Grant this user CREATE on the database") from None
+        finally:
+            creating.cancel()
+        [(version, fsync, standbys)] = await self.control.run(
+            "SELECT version, current_setting('fsync'), current_setting('synchronous_standby_names') FROM version"
+        )
+        if version != VERSION:
+            raise UsageError(
+                f"the store's tables are version {version}, and this lookahead reads version {VERSION}: "
+                "install the cluster's release"
+            )
+        if fsync != "on":
+            raise UsageError(f"the store waits for {standbys}, but not for its disk: set fsync = on in PostgreSQL")
+
+    async def close(self) -> None:
+        await self.primary.close()
+
+    async def write(self, batches: Sequence[Batch]) -> Collection[tuple[str, int]]:
+        endings = [batch.ending for batch in batches]
+        rows = [row for batch in batches for row in batch.rows]
+        values = (
+            [batch.run for batch in batches],
+            [batch.epoch for batch in batches],
+            [ending and ("parked" if ending.park else "finished") for ending in endings],
+            [ending and pack(ending) for ending in endings],
+            [ending and ending.park and ending.park.key for ending in endings],
+            [place for place, batch in enumerate(batches, 1) for _ in batch.rows],
+            [int(row.kind) for row in rows],
+            [row.key for row in rows],
+            [row.number for row in rows],
+            [row.data for row in rows],
+            [place for place, batch in enumerate(batches, 1) for _ in batch.forget],
+            [key for batch in batches for key in batch.forget],
+            [int(kind) for kind in UNFENCED],
+            int(Kind.RESULT),
+        )
+        [(owned,)] = await self._writes.run(_SAVE, values, barrier=False)
+        fenced = set()
+        for batch, is_owned in zip(batches, owned, strict=True):
+            if is_owned:
+                self.on_saved(batch)
+            else:
+                fenced.add((batch.run, batch.epoch))
+        return fenced
+
+    async def rows(self, run: str, kinds: Collection[Kind] = tuple(Kind), key: str | None = None) -> Sequence[Row]:
+        found = await self._reads.run(
+            "SELECT kind, key, number, data FROM records WHERE run = %s AND kind = ANY (%s::smallint[])"
+            + ("" if key is None else " AND key = %s"),
+            [run, [int(kind) for kind in kinds], *([] if key is None else [key])],
+        )
+        return [Row(*row) for row in found]
+
+    async def run(self, run: str) -> Run | None:
+        found = await self._reads.run(f"SELECT {_RUN} FROM runs WHERE id = %s", [run])
+        return _run(found[0]) if found else None
+
+    async def runs(self, limit: int = 100, state: str | None = None) -> list[Run]:
+        """Newest first."""
+        where, values = ("", [limit]) if state is None else ("WHERE state = %s", [state, limit])
+        found = await self._reads.run(f"SELECT {_RUN} FROM runs {where} ORDER BY submitted DESC LIMIT %s", values)
+        return [_run(row) for row in found]
+
+    async def output(self, run: str, offsets: Sequence[int]) -> tuple[Run | None, list[Output], bool]:
+        """A run, its next pieces of output that reach past these offsets, and whether there may be more."""
+        found = await self._reads.run(_OUTPUT, {"run": run, "offsets": list(offsets)})
+        pieces = [Output(*row[7:]) for row in found if row[7] is not None]
+        return _run(found[0]) if found else None, pieces, len(pieces) >= _OUTPUT_PAGE
+
+    async def glance(self, runs: Collection[str]) -> dict[str, object]:
+        """For each run, a value that changes when its state or its output does."""
+        marks = f"state, epoch, {_LAST_OUTPUT.format(1)}, {_LAST_OUTPUT.format(2)}"
+        found = await self._reads.run(f"SELECT id, {marks} FROM runs WHERE id = ANY (%b)", [list(runs)], barrier=False)
+        return {row[0]: row[1:] for row in found}
+
+    async def put_bundle(self, hash_: str, data: bytes) -> None:
+        await self._reads.run("INSERT INTO bundles VALUES (%s, %b) ON CONFLICT DO NOTHING", [hash_, data])
+
+    async def bundle(self, hash_: str) -> bytes | None:
+        found = await self._reads.run("SELECT data FROM bundles WHERE hash = %s", [hash_])
+        return found[0][0] if found else None
+
+    async def expire(self, seconds: float) -> None:
+        """Delete the runs that ended this long ago, and folders that no run uses. Parked runs stay."""
+        while await self._reads.run(_EXPIRE, [seconds], barrier=False) == [(_EXPIRY_PAGE,)]:
+            pass
+        with contextlib.suppress(psycopg.IntegrityError):  # One was submitted again just now.
+            await self._reads.run(_EXPIRE_BUNDLES, [seconds], barrier=False)

@@ -1,0 +1,257 @@
+"""Statements on whichever PostgreSQL server is the primary, repeated until a quorum is known to have them.
+
+Success from PostgreSQL is not enough. A commit whose wait for replicas was cancelled succeeds with a warning, and
+is then readable though one disk has it. A retry that finds its rows there writes nothing, so it waits for nobody.
+A primary that is cut off goes on answering reads. One rule covers all three: nothing is believed until a
+*barrier*, a commit that writes to the log, has followed it on the same connection with no warning.
+
+Each transaction is a single statement, so a client that is paused holds no locks.
+"""
+
+from __future__ import annotations
+
+import asyncio
+import contextlib
+import logging
+import os
+import socket
+import time
+from collections.abc import Callable, Mapping, Sequence
+from typing import Any
+
+import psycopg
+from psycopg.errors import Diagnostic
+
+log = logging.getLogger(__name__)
+
+Address = tuple[str, int]
+Rows = list[tuple[Any, ...]]
+
+# Yields no row on a server that waits for no replica.
+BARRIER = """
+    SELECT pg_logical_emit_message(true, 'lookahead', ''::text) WHERE current_setting('synchronous_standby_names') <> ''
+"""
+_SETTINGS = {
+    "search_path": "lookahead",
+    "synchronous_commit": "on",
+    "client_min_messages": "warning",
+    "statement_timeout": "20s",
+    "lock_timeout": "2s",
+    "idle_in_transaction_session_timeout": "2s",
+    "default_transaction_isolation": r"read\ committed",
+    "jit": "off",
+}
+_CONNECTING = {
+    "connect_timeout": 3,
+    "tcp_user_timeout": 10_000,
+    "keepalives_idle": 5,
+    "keepalives_interval": 1,
+    "target_session_attrs": "read-write",
+    "options": " ".join(f"-c {name}={value}" for name, value in _SETTINGS.items()),
+}
+_PASSING = (psycopg.OperationalError, psycopg.InternalError, psycopg.InterfaceError)
+_PROBE_SECONDS = 3.0
+_RETRY_SECONDS = 0.2
+_COMPLAIN_SECONDS = 5.0
+
+
+class Unconfirmed(psycopg.OperationalError):
+    """The statement may or may not last."""
+
+
+class NoQuorum(Unconfirmed):
+    def __init__(self) -> None:
+        super().__init__(
+            "this PostgreSQL server commits without waiting for a replica, so a failover would lose saved results. "
+            "Set synchronous_standby_names, for example to 'ANY 1 (*)', or Patroni's synchronous_mode to quorum."
+        )
+
+
+class _Link:
+    """One connection, which can be cut without the server's help."""
+
+    def __init__(self, connection: psycopg.AsyncConnection[Any], address: Address) -> None:
+        self.connection, self.address = connection, address
+        self._warning: str | None = None
+        connection.add_notice_handler(self._note)
+
+    def _note(self, notice: Diagnostic) -> None:
+        # A warning's text depends on the server's language, and its source does not.
+        if notice.severity_nonlocalized == "WARNING" and notice.source_function == "SyncRepWaitForLSN":
+            self._warning = notice.message_primary
+
+    async def execute(self, statement: str, values: Any, seconds: float) -> Rows:
+        deadline = asyncio.get_running_loop().call_later(seconds, self.cut)
+        try:
+            cursor = await self.connection.execute(statement, values, binary=values is not None)
+            rows = await cursor.fetchall() if cursor.rownumber is not None else []
+        finally:
+            deadline.cancel()
+        if self._warning:
+            raise Unconfirmed(self._warning)
+        return rows
+
+    async def barrier(self, seconds: float) -> None:
+        if not await self.execute(BARRIER, (), seconds):
+            raise NoQuorum
+
+    def cut(self) -> None:
+        with contextlib.suppress(OSError, psycopg.Error), socket.socket(fileno=os.dup(self.connection.fileno())) as end:
+            end.shutdown(socket.SHUT_RDWR)
+
+
+class Primary:
+    """Finds the one server that can commit."""
+
+    def __init__(self, addresses: Sequence[Address], login: Mapping[str, Any], name: str) -> None:
+        """`login` has libpq's keywords, and `name` marks this process's sessions on the server."""
+        self._addresses, self._name = addresses, name
+        self._login = {**_CONNECTING, **login, "application_name": name}
+        self._links: set[_Link] = set()
+        self._tasks: set[asyncio.Task[Any]] = set()
+        self._search: asyncio.Task[Address] | None = None
+        self._complained = time.monotonic() - _COMPLAIN_SECONDS + 1
+        self.address: Address | None = None
+        self.troubles: dict[Address, Exception] = {}  # Why each server was last passed over.
+        self.retries = 0
+
+    async def connect(self) -> _Link:
+        if self.address is None:
+            if self._search is None or self._search.done():
+                self._search = self.spawn(self._find())
+            return await self._open(await asyncio.shield(self._search))
+        return await self._open(self.address)
+
+    async def give_up(self, link: _Link | None, error: Exception) -> None:
+        self.address = None
+        self.retries += 1
+        self._complain(f"trying the store again after: {_first_line(error)}")
+        if link is not None:
+            await self._close(link)
+
+    async def listen(self, channel: str, hear: Callable[[str], None]) -> None:
+        """Runs until cancelled. Notices can be lost, so they may only hasten what would happen anyway."""
+        while True:
+            link = None
+            try:
+                link = await self.connect()
+                await link.execute(f"LISTEN {channel}", None, _PROBE_SECONDS)
+                async for notice in link.connection.notifies():
+                    hear(notice.payload)
+            except _PASSING as error:
+                await self.give_up(link, error)
+                await asyncio.sleep(_RETRY_SECONDS)
+
+    def spawn(self, work: Any) -> asyncio.Task[Any]:
+        task = asyncio.create_task(work)
+        self._tasks.add(task)
+        task.add_done_callback(self._tasks.discard)
+        return task
+
+    async def close(self) -> None:
+        while self._tasks:
+            for link in self._links:
+                link.cut()
+            for task in self._tasks:
+                task.cancel()
+            await asyncio.wait(self._tasks, timeout=0.1)
+        for link in list(self._links):
+            await self._close(link)
+
+    async def _open(self, address: Address) -> _Link:
+        host, port = address
+        connection = await psycopg.AsyncConnection.connect(host=host, port=port, autocommit=True, **self._login)
+        link = _Link(connection, address)
+        self._links.add(link)
+        return link
+
+    async def _close(self, link: _Link) -> None:
+        self._links.discard(link)
+        await link.connection.close()
+
+    async def _find(self) -> Address:
+        found: asyncio.Future[Address] = asyncio.get_running_loop().create_future()
+        for address in self._addresses:
+            self.spawn(self._probe(address, found))
+        self.address = await found
+        for link in self._links:
+            if link.address != self.address:
+                link.cut()
+        return found.result()
+
+    async def _probe(self, address: Address, found: asyncio.Future[Address]) -> None:
+        # A commit that waits for replicas outlives its client. The lock keeps those from using up the connections.
+        probe = f"SELECT pg_advisory_xact_lock(hashtext(%s)), ({BARRIER}) IS NOT NULL"
+        while not found.done():
+            link = None
+            try:
+                link = await self._open(address)
+                [(_, quorum)] = await link.execute(probe, [self._name], _PROBE_SECONDS)
+                if not quorum:
+                    raise NoQuorum
+                if not found.done():
+                    found.set_result(address)
+                return
+            except _PASSING as error:
+                self.troubles[address] = error
+            finally:
+                if link is not None:
+                    await self._close(link)
+            if not found.done():
+                reasons = (f"{host}:{port}: {_first_line(why)}" for (host, port), why in self.troubles.items())
+                self._complain("waiting for the store's primary. " + "; ".join(reasons))
+                await asyncio.sleep(_RETRY_SECONDS)
+
+    def _complain(self, text: str) -> None:
+        if time.monotonic() - self._complained >= _COMPLAIN_SECONDS:
+            self._complained = time.monotonic()
+            log.warning("%s", text)
+
+
+class Lane:
+    """Connections for one kind of work, so that no kind waits behind another."""
+
+    def __init__(self, primary: Primary, width: int = 1, seconds: float = 30.0) -> None:
+        self._primary, self._seconds = primary, seconds
+        self._free: asyncio.LifoQueue[_Link | None] = asyncio.LifoQueue()
+        for _ in range(width):
+            self._free.put_nowait(None)
+
+    async def run(self, statement: str, values: Any = (), *, barrier: bool = True) -> Rows:
+        """Waits out any failure of the store. The statement may be run more than once.
+
+        Turn `barrier` off only if the statement calls the schema's `barrier()`, or nothing rests on the answer.
+        """
+        link = await self._free.get()
+        # The driver answers a cancellation by asking the server to stop, and waits for a server that may be gone.
+        rows: Rows = await asyncio.shield(self._primary.spawn(self._run(link, statement, values, barrier)))
+        return rows
+
+    async def _run(self, link: _Link | None, statement: str, values: Any, barrier: bool) -> Rows:
+        delay = 0.0
+        try:
+            while True:
+                try:
+                    link = link or await self._primary.connect()
+                    rows = await link.execute(statement, values, self._seconds)
+                    if barrier:
+                        await link.barrier(self._seconds)
+                    return rows
+                except _PASSING as error:
+                    if _cancelling():
+                        raise asyncio.CancelledError from error
+                    link, broken = None, link
+                    await self._primary.give_up(broken, error)
+                    await asyncio.sleep(delay)
+                    delay = _RETRY_SECONDS
+        finally:
+            self._free.put_nowait(link)
+
+
+def _cancelling() -> bool:
+    task = asyncio.current_task()
+    return task is not None and task.cancelling() > 0
+
+
+def _first_line(error: Exception) -> str:
+    return str(error).partition("\n")[0]

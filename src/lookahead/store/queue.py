@@ -1,0 +1,204 @@
+"""The life of a run in the store: submitted, claimed by one gateway at a time, and handed back.
+
+    queued ──claim──> running ──> finished | parked | failed | cancelled
+       ^─────────────────┘                     └─────────┴─────────┴──> queued
+
+Only `submit`, `claim` and `advance` make a gateway the owner, and each raises the epoch.
+"""
+
+from __future__ import annotations
+
+import os
+from collections.abc import Mapping, Sequence
+from typing import Any, NamedTuple
+
+import psycopg
+from cryptography.exceptions import InvalidTag
+from cryptography.hazmat.primitives.ciphers.aead import AESGCM
+
+from lookahead.core.api import Conflict, NoBundle
+from lookahead.core.job import Job
+from lookahead.core.wire import pack, record, unpack
+from lookahead.store.base import UNFENCED, Ending, Row
+from lookahead.store.primary import Lane
+
+_SEALED = b"\x01"  # AES-256-GCM, with the run's id as associated data.
+_NONCE = 12
+_LIVE = "EXISTS (SELECT FROM gateways WHERE boot = %(me)s AND state = 'live')"
+_TAKE = "state = 'running', epoch = epoch + 1, owners = owners || %(me)s::text"
+_REOPEN = "state = 'queued', crashes = NULL, ending = NULL, ended = NULL"
+_OUTCOME_KINDS = ", ".join(str(int(kind)) for kind in sorted(UNFENCED))
+
+
+@record
+class Crashes(NamedTuple):
+    """How a run's earlier attempts died."""
+
+    strikes: int = 0  # Against those since it last got further.
+    progress: int = 0  # How far it had got when the last one began.
+    total: int = 0
+    reason: str = ""
+
+
+class Claim(NamedTuple):
+    run: str
+    epoch: int
+    job: Job
+    env: dict[str, str] | None  # None if it was encrypted under another secret.
+    crashes: Crashes
+
+
+def _essence(job: Job) -> Job:
+    """A folder's other files often change between two tries at one submit, as when it holds a log."""
+    return job._replace(bundle="" if job.code else job.bundle, line_buffered=False)
+
+
+class Queue:
+    """One gateway's side. A statement may run twice, so a claim can be made and its answer lost: see `owned`."""
+
+    def __init__(self, lane: Lane, boot: str, key: bytes) -> None:
+        self._lane, self._boot, self._cipher = lane, boot, AESGCM(key)
+
+    async def submit(self, run: str, job: Job, env: Mapping[str, str], take: bool) -> tuple[bool, Claim | None]:
+        """Whether the run is new, and with `take`, perhaps its first claim."""
+        ticket, packed = os.urandom(16), pack(job)
+        values = {"run": run, "ticket": ticket, "job": packed, "me": self._boot, "take": take, "bundle": job.bundle}
+        values |= {"title": pack((job.script, job.args)), "env": self._seal(run, env)}
+        try:
+            [(made_by, other, state, epoch)] = await self._lane.run(
+                f"""
+                INSERT INTO runs (id, ticket, title, job, env, bundle, state, epoch, owners)
+                SELECT %(run)s, %(ticket)b, %(title)b, %(job)b, %(env)b, %(bundle)s,
+                    CASE WHEN take THEN 'running' ELSE 'queued' END, take::int,
+                    CASE WHEN take THEN ARRAY[%(me)s::text] ELSE '{{}}' END
+                FROM (SELECT %(take)s AND {_LIVE} AS take) choice, barrier()
+                ON CONFLICT (id) DO UPDATE SET ticket = runs.ticket
+                RETURNING ticket, nullif(job, %(job)b), state, CASE WHEN owners[1] = %(me)s THEN epoch END
+                """,
+                values,
+                barrier=False,
+            )
+        except psycopg.errors.ForeignKeyViolation:
+            raise NoBundle(f"the store has no folder with hash {job.bundle}: upload it, then submit again") from None
+        if other is not None and _essence(unpack(other)) != _essence(job):
+            raise Conflict(
+                f"run {run} was submitted before with other code, arguments or settings: "
+                "choose another --run-id, or submit exactly the same again to follow that run"
+            )
+        new = made_by == ticket
+        taken = new and take and (state, epoch) == ("running", 1)
+        return new, Claim(run, 1, job, dict(env), Crashes()) if taken else None
+
+    async def claim(self, most: int) -> list[Claim]:
+        found = await self._lane.run(
+            f"""
+            UPDATE runs SET {_TAKE} WHERE id = ANY (ARRAY(
+                SELECT id FROM runs WHERE state = 'queued' AND {_LIVE}
+                ORDER BY submitted LIMIT %(most)s FOR NO KEY UPDATE SKIP LOCKED
+            )) RETURNING submitted, id, epoch, job, env, crashes
+            """,
+            {"me": self._boot, "most": most},
+        )
+        return [
+            Claim(run, epoch, unpack(job), self._unseal(run, env), unpack(crashes) if crashes else Crashes())
+            for _, run, epoch, job, env, crashes in sorted(found)
+        ]
+
+    async def advance(self, claims: Sequence[Claim]) -> set[str]:
+        """Raise the epoch of runs that are still this gateway's, and note their crashes. Returns those runs."""
+        runs, epochs = [claim.run for claim in claims], [claim.epoch for claim in claims]
+        await self._lane.run(
+            f"""
+            UPDATE runs SET {_TAKE}, crashes = c.crashes
+            FROM unnest(%(runs)b::text[], %(epochs)b::int[], %(crashes)b::bytea[]) c (run, at, crashes)
+            WHERE id = c.run AND epoch = c.at AND state = 'running'
+            """,
+            {"me": self._boot, "runs": runs, "epochs": epochs, "crashes": [pack(claim.crashes) for claim in claims]},
+        )
+        now = await self.owned(runs)
+        return {claim.run for claim in claims if now.get(claim.run) == claim.epoch + 1}
+
+    async def release(self, attempts: Sequence[tuple[str, int]]) -> None:
+        await self._lane.run(
+            """
+            UPDATE runs SET state = 'queued' FROM unnest(%b::text[], %b::int[]) c (run, at)
+            WHERE id = c.run AND epoch = c.at AND state = 'running'
+            """,
+            [[run for run, _ in attempts], [epoch for _, epoch in attempts]],
+        )
+
+    async def fail(self, run: str, epoch: int, reason: str) -> None:
+        await self._lane.run(
+            "UPDATE runs SET state = 'failed', ending = %b, ended = now() "
+            "WHERE id = %s AND epoch = %s AND state = 'running'",
+            [pack(Ending(1, None, {"error": reason})), run, epoch],
+        )
+
+    async def owned(self, among: Sequence[str] | None = None) -> dict[str, int]:
+        """The epoch of each run that the store says is this gateway's."""
+        found = await self._lane.run(
+            "SELECT id, epoch FROM runs WHERE state = 'running' AND owners[epoch] = %(me)s"
+            + ("" if among is None else " AND id = ANY (%(among)b)"),
+            {"me": self._boot, "among": among},
+        )
+        return dict(found)
+
+    async def sweep(self) -> None:
+        """Queue any run whose owner was deposed while it claimed."""
+        await self._lane.run("SELECT sweep()", barrier=False)
+
+    async def owner(self, run: str, epoch: int) -> str | None:
+        found = await self._lane.run("SELECT owners[%s] FROM runs WHERE id = %s", [epoch, run], barrier=False)
+        return found[0][0] if found else None
+
+    async def job(self, run: str) -> Job | None:
+        found = await self._lane.run("SELECT job FROM runs WHERE id = %s", [run], barrier=False)
+        return unpack(found[0][0]) if found else None
+
+    async def cancel(self, run: str) -> None:
+        await self._lane.run(
+            "UPDATE runs SET state = 'cancelled', ending = NULL, ended = now() "
+            "WHERE id = %s AND state IN ('queued', 'running', 'parked') RETURNING pg_notify('lookahead', 'runs')",
+            [run],
+        )
+
+    async def reopen(self, run: str, epoch: int, row: Row | None = None) -> None:
+        """If the run is still at this epoch and stopped short of its end, queue it, and add `row` to its record."""
+        statement = f"UPDATE runs SET {_REOPEN} WHERE id = %s AND epoch = %s AND state = ANY (%s)"
+        values: list[Any] = [run, epoch, ["parked"] if row else ["parked", "cancelled", "failed"]]
+        if row is not None:
+            statement = f"""
+                WITH reopened AS ({statement} RETURNING id)
+                INSERT INTO records SELECT id, %s, %s, %s, %b FROM reopened ON CONFLICT DO NOTHING
+            """
+            values += [int(row.kind), *row[1:]]
+        await self._lane.run(statement, values)
+
+    async def doubts(self) -> list[tuple[str, int, str, int]]:
+        """The id, epoch, key and count of rows for each parked run whose side effect has rows not yet looked at."""
+        return await self._lane.run(
+            f"""
+            SELECT id, epoch, doubt, seen FROM runs, LATERAL (
+                SELECT count(*) AS seen FROM records WHERE run = id AND kind IN ({_OUTCOME_KINDS}) AND key = doubt
+            ) outcome WHERE state = 'parked' AND seen > doubt_rows
+            """,
+            barrier=False,
+        )
+
+    async def judge_doubt(self, run: str, epoch: int, rows: int, resolved: bool) -> None:
+        await self._lane.run(
+            f"UPDATE runs SET doubt_rows = %s{', ' + _REOPEN if resolved else ''} "
+            "WHERE id = %s AND epoch = %s AND state = 'parked'",
+            [rows, run, epoch],
+        )
+
+    def _seal(self, run: str, env: Mapping[str, str]) -> bytes:
+        nonce = os.urandom(_NONCE)
+        return _SEALED + nonce + self._cipher.encrypt(nonce, pack(dict(env)), run.encode())
+
+    def _unseal(self, run: str, sealed: bytes) -> dict[str, str] | None:
+        nonce, secret = sealed[1 : 1 + _NONCE], sealed[1 + _NONCE :]
+        try:
+            return dict(unpack(self._cipher.decrypt(nonce, secret, run.encode())))
+        except InvalidTag:
+            return None
