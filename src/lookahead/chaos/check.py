@@ -1,0 +1,199 @@
+"""Holds a record against the promises. It reads files only, and knows nothing of how the runtime works."""
+
+from __future__ import annotations
+
+import json
+import os
+import subprocess
+import sys
+import tempfile
+from collections import Counter
+from collections.abc import Iterator
+from concurrent.futures import ThreadPoolExecutor
+from itertools import pairwise, zip_longest
+from pathlib import Path
+from typing import Any, NamedTuple
+
+import msgspec
+
+from lookahead.chaos.record import Fault, Received, Record, Run, Served, read_traces
+from lookahead.core.errors import PARKED
+
+PROMISES = {
+    "sequential": "1. Output and exit code equal a sequential run's, each byte once",
+    "effects": "2. Side effects run in program order, once each",
+    "saved": "3. A consumed result is never lost, changed or asked for again",
+    "quota": "4. The server never sees more than its quota",
+    "recovery": "Every run ends, and parks only if a gateway was lost",
+}
+EFFECTS = ("write_file", "notify")
+STRAGGLING_SECONDS = 10.0
+"""How long after a fault a gateway that it hit may still send what it had queued."""
+
+
+class Violation(NamedTuple):
+    promise: str
+    run: str
+    detail: str
+
+
+Finding = tuple[str, str]
+
+
+def check(folder: Path) -> list[Violation]:
+    record, traces = Record.load(folder), read_traces(folder / "traces")
+
+    def judge(name: str) -> list[Violation]:
+        found = _check_run(folder / "script", record.runs[name], traces[name], record.faults)
+        return [Violation(promise, name, detail) for promise, detail in found]
+
+    with ThreadPoolExecutor(4) as pool:
+        violations = [violation for found in pool.map(judge, record.runs) for violation in found]
+    if record.refused or (record.quota is not None and record.peak > record.quota):
+        detail = f"it held {record.peak} calls at once and refused {record.refused}, with a quota of {record.quota}"
+        violations.append(Violation("quota", "", detail))
+    if not record.runs:
+        violations.append(Violation("recovery", "", "the record has no runs"))
+    return violations + [Violation("recovery", "", f"{node} did not come back") for node in record.unrecovered]
+
+
+def _check_run(
+    scripts: Path, run: Run, attempts: list[list[Received]], faults: list[Fault] | None
+) -> Iterator[Finding]:
+    last = run.answers[-1]
+    finished = last.code not in (None, PARKED)
+    whole = max(attempts, key=len, default=[])
+    calls = _calls(whole)
+    if not finished:
+        yield "recovery", f"it never finished: {last.stderr.strip()[-300:]}"
+    else:
+        yield from _plain_replay(scripts, run, whole)
+    yield from _parks(run, faults)
+    yield from _true_results(calls, run.served)
+    yield from _effects(calls, run.served, finished)
+    yield from _same_in_every_attempt(calls, attempts)
+    yield from _not_asked_again(calls, run.served, faults)
+
+
+def _calls(attempt: list[Received]) -> list[Received]:
+    """Local draws are left out: one that no call or output has used yet may be drawn afresh."""
+    return [entry for entry in attempt if entry.tool != "local"]
+
+
+def _plain_replay(scripts: Path, run: Run, whole: list[Received]) -> Iterator[Finding]:
+    with tempfile.NamedTemporaryFile() as trace:
+        trace.write(msgspec.json.Encoder().encode_lines(whole))
+        trace.flush()
+        plain = subprocess.run(
+            [sys.executable, "-B", str(scripts.resolve() / run.script), *run.args],
+            env={**os.environ, "WITNESS_REPLAY": trace.name},
+            capture_output=True,
+            text=True,
+        )
+    *earlier, last = run.answers
+    if (last.stdout, last.code) != (plain.stdout, plain.returncode):
+        yield (
+            "sequential",
+            f"{_difference(last.stdout, plain.stdout)}; exit code {last.code}, replay's {plain.returncode}; "
+            f"stderr {last.stderr[-300:]!r}, replay's {plain.stderr[-300:]!r}",
+        )
+    for answer in earlier:
+        if not last.stdout.startswith(answer.stdout):
+            yield "saved", f"output was shown and then changed: {_difference(answer.stdout, last.stdout)}"
+    if run.reread and (run.reread.stdout, run.reread.code) != (last.stdout, last.code):
+        yield "saved", f"asked again, it exits {run.reread.code}: {_difference(run.reread.stdout, last.stdout)}"
+
+
+def _difference(got: str, wanted: str) -> str:
+    for number, (one, other) in enumerate(zip_longest(got.split("\n"), wanted.split("\n")), 1):
+        if one != other:
+            return f"line {number} is {one!r}, not {other!r}"
+    return "the output is the same"
+
+
+def _gateway_faults(faults: list[Fault] | None) -> list[Fault]:
+    return [fault for fault in faults or () if "gateway" in fault.roles]
+
+
+def _parks(run: Run, faults: list[Fault] | None) -> Iterator[Finding]:
+    """The load's side effects are all HTTP requests, so only a lost gateway can leave one's outcome unknown."""
+    for answer in run.answers:
+        if answer.code != PARKED:
+            continue
+        began = run.answers[0].began - STRAGGLING_SECONDS
+        excused = faults is None or any(f.began < answer.ended and f.ended > began for f in _gateway_faults(faults))
+        if not excused:
+            yield "recovery", f"it parked though no gateway was hit: {answer.stderr.strip()[-300:]}"
+
+
+def _true_results(calls: list[Received], served: list[Served]) -> Iterator[Finding]:
+    """Each occurrence has an answer of its own from the server, and each read saw the last write."""
+    answers = Counter(_answer(call.args, call.result) for call in served if call.tool == "ask")
+    files: dict[str, str] = {}
+    first_contents = {(call.args["path"], call.result) for call in served if call.tool == "read_file"}
+    written = {call.args["text"] for call in served if call.tool == "write_file"}
+    for call in calls:
+        if call.tool == "ask":
+            answers[answer := _answer(call.args, call.result)] -= 1
+            if answers[answer] < 0:
+                yield "sequential", f"the script got {answer} more often than the server sent it"
+        elif call.tool in ("write_file", "publish"):
+            files[call.args["path"]] = call.args["text"]
+        elif call.tool == "read_file":
+            path = call.args["path"]
+            unwritten = (path, call.result) in first_contents and call.result not in written
+            if not (call.result == files[path] if path in files else unwritten):
+                yield "sequential", f"a read of {path} gave {call.result!r}; its last write was {files.get(path)!r}"
+
+
+def _answer(args: dict[str, Any], result: object) -> str:
+    return json.dumps([args["prompt"], result])
+
+
+def _requests(call: Received) -> list[tuple[str, str]]:
+    tools = EFFECTS if call.tool == "publish" else (call.tool,) if call.tool in EFFECTS else ()
+    return [(tool, call.args["text"]) for tool in tools]
+
+
+def _served_effects(served: list[Served]) -> list[Served]:
+    return sorted((call for call in served if call.tool in EFFECTS), key=lambda call: call.start)
+
+
+def _effects(calls: list[Received], served: list[Served], finished: bool) -> Iterator[Finding]:
+    effects = _served_effects(served)
+    wanted = [request for call in calls for request in _requests(call)]
+    seen = [(call.tool, call.args["text"]) for call in effects]
+    under_way = 0 if finished else len(EFFECTS)  # The script has not been given the result of its last one.
+    if seen[: len(wanted)] != wanted or len(seen) > len(wanted) + under_way:
+        place, (got, made) = next((n, p) for n, p in enumerate(zip_longest(seen, wanted), 1) if p[0] != p[1])
+        yield "effects", f"side effect {place} at the server is {got}, and in the script {made}"
+    for (tool, call_id), times in Counter((call.tool, call.args["id"]) for call in effects).items():
+        if times > 1 and call_id is not None:  # Plain Python gives none.
+            yield "effects", f"the server got {tool} with call id {call_id} {times} times"
+    for one, following in pairwise(effects):
+        if one.end is None or following.start < one.end:
+            yield "effects", f"{following.tool} {following.args} started before {one.tool} {one.args} had ended"
+
+
+def _same_in_every_attempt(calls: list[Received], attempts: list[list[Received]]) -> Iterator[Finding]:
+    for attempt in attempts:
+        for number, (one, other) in enumerate(zip(_calls(attempt), calls, strict=False), 1):
+            if one != other:
+                yield "saved", f"call {number} was {one} in one attempt and {other} in another"
+                break
+
+
+def _not_asked_again(calls: list[Received], served: list[Served], faults: list[Fault] | None) -> Iterator[Finding]:
+    """A side effect at the server proves that every call before it was consumed, so no clocks need to agree."""
+    effects, made = _served_effects(served), 0
+    consumed: dict[str, float] = {}
+    for call in calls:
+        if call.once and made < len(effects):
+            consumed[call.args["prompt"]] = effects[made].start
+        made += len(_requests(call))
+    stragglers = [(fault.began, fault.ended + STRAGGLING_SECONDS) for fault in _gateway_faults(faults)]
+    for request in served:
+        prompt = request.args.get("prompt", "")
+        late = request.start - consumed.get(prompt, float("inf"))
+        if late > 0 and not any(began <= request.start <= ended for began, ended in stragglers):
+            yield "saved", f"{prompt!r} was asked {late:.1f} s after it was consumed"

@@ -1,0 +1,235 @@
+"""The faults, and seeded schedules of them. Each fault is a context: it lasts until the context is left."""
+
+from __future__ import annotations
+
+import random
+import signal
+import time
+from collections.abc import Callable, Iterator, Sequence
+from contextlib import AbstractContextManager, ExitStack, contextmanager
+from fnmatch import fnmatch
+from itertools import product
+from typing import TYPE_CHECKING, NamedTuple
+
+from lookahead.core.errors import UsageError
+
+if TYPE_CHECKING:
+    from lookahead.chaos.lab import Lab
+
+Nodes = Sequence[str]
+WRITING_SECONDS = 6.0
+"""Long enough under load for results to be saved and consumed."""
+FAILOVER_SECONDS = 45.0
+"""Long enough for the store to choose another primary, and for runs to move."""
+
+
+@contextmanager
+def kill(lab: Lab, nodes: Nodes) -> Iterator[None]:
+    lab.signal(nodes, signal.SIGKILL)
+    yield
+    lab.start(nodes)
+
+
+@contextmanager
+def pause(lab: Lab, nodes: Nodes) -> Iterator[None]:
+    lab.signal(nodes, signal.SIGSTOP)
+    yield
+    lab.signal(nodes, signal.SIGCONT)
+
+
+@contextmanager
+def freeze(lab: Lab, nodes: Nodes) -> Iterator[None]:
+    for node in nodes:
+        lab.machines[node].signal(signal.SIGSTOP)
+    yield
+    for node in nodes:
+        lab.machines[node].signal(signal.SIGCONT)
+
+
+@contextmanager
+def _losing(lab: Lab, senders: Nodes, receivers: Nodes) -> Iterator[None]:
+    links = [(lab.machines[one], lab.machines[other]) for one, other in product(senders, receivers)]
+    for sender, receiver in links:
+        sender.lose_packets(receiver, True)
+    yield
+    for sender, receiver in links:
+        sender.lose_packets(receiver, False)
+
+
+def _others(lab: Lab, nodes: Nodes) -> Nodes:
+    return [node for node in lab.roles if node not in nodes]
+
+
+def mute(lab: Lab, nodes: Nodes) -> AbstractContextManager[None]:
+    return _losing(lab, nodes, _others(lab, nodes))
+
+
+def deafen(lab: Lab, nodes: Nodes) -> AbstractContextManager[None]:
+    return _losing(lab, _others(lab, nodes), nodes)
+
+
+@contextmanager
+def cut(lab: Lab, nodes: Nodes) -> Iterator[None]:
+    with mute(lab, nodes), deafen(lab, nodes):
+        yield
+
+
+@contextmanager
+def unstore(lab: Lab, nodes: Nodes) -> Iterator[None]:
+    stores = [node for node in lab.named("store") if node not in nodes]
+    with _losing(lab, nodes, stores), _losing(lab, stores, nodes):
+        yield
+
+
+@contextmanager
+def unplug(lab: Lab, nodes: Nodes) -> Iterator[None]:
+    with cut(lab, nodes):
+        lab.power_off(nodes)
+        yield
+    lab.start(nodes)
+
+
+@contextmanager
+def fill(lab: Lab, nodes: Nodes) -> Iterator[None]:
+    for node in nodes:
+        lab.disks[node].fill()
+    yield
+    for node in nodes:
+        lab.disks[node].make_room()
+    lab.start(nodes)
+
+
+@contextmanager
+def skew(lab: Lab, nodes: Nodes) -> Iterator[None]:
+    for node in nodes:
+        lab.machines[node].skew(3600)
+    time.sleep(WRITING_SECONDS)
+    for node in nodes:
+        lab.machines[node].skew(-3600)
+    yield
+    for node in nodes:
+        lab.machines[node].skew(0)
+
+
+@contextmanager
+def wipe(lab: Lab, nodes: Nodes) -> Iterator[None]:
+    with unplug(lab, nodes):
+        lab.disks[nodes[0]].replace(None)
+        yield
+
+
+@contextmanager
+def _backup(lab: Lab, node: str) -> Iterator[Callable[[], None]]:
+    """Copies the disk at one moment, and gives the means to put that copy back."""
+    copy = lab.folder / f"{node}.copy"
+    with freeze(lab, [node]):
+        lab.disks[node].copy_to(copy)
+    yield lambda: lab.disks[node].replace(copy)
+
+
+@contextmanager
+def rewind(lab: Lab, nodes: Nodes) -> Iterator[None]:
+    with _backup(lab, nodes[0]) as restore:
+        time.sleep(WRITING_SECONDS)
+        with unplug(lab, nodes):
+            restore()
+            yield
+
+
+@contextmanager
+def amnesia(lab: Lab, nodes: Nodes) -> Iterator[None]:
+    """Results are saved on the primary and one replica. Both die, and the replica returns first, without them."""
+    primary, forgetful, behind = nodes
+    with _backup(lab, forgetful) as restore, unstore(lab, [behind]):
+        time.sleep(WRITING_SECONDS)
+        lab.power_off([primary, forgetful])
+        restore()
+    lab.start([forgetful])
+    time.sleep(FAILOVER_SECONDS)
+    yield
+    lab.start([primary])
+
+
+def _replicas(lab: Lab, rng: random.Random) -> list[str]:
+    primary = lab.primary()
+    return [primary, *rng.sample([node for node in lab.named("store") if node != primary], 2)]
+
+
+TARGETS: dict[str, Callable[[Lab, random.Random], list[str]]] = {
+    "runner": lambda lab, rng: rng.sample(lab.named("runner"), 1),
+    "runners": lambda lab, rng: lab.named("runner"),
+    "gateway": lambda lab, rng: rng.sample(lab.named("gateway"), 1),
+    "gateways": lambda lab, rng: lab.named("gateway"),
+    "etcd": lambda lab, rng: rng.sample(lab.named("etcd"), 1),
+    "two-etcd": lambda lab, rng: rng.sample(lab.named("etcd"), 2),
+    "primary": lambda lab, rng: _replicas(lab, rng)[:1],
+    "replica": lambda lab, rng: _replicas(lab, rng)[1:2],
+    "two-replicas": lambda lab, rng: _replicas(lab, rng)[1:],
+    "primary-and-replica": lambda lab, rng: _replicas(lab, rng)[:2],
+    "store": _replicas,
+    "cluster": lambda lab, rng: list(lab.roles),
+}
+_SINGLE = ("runner", "gateway", "etcd", "primary", "replica")
+_SEVERAL = ("runners", "gateways", "two-etcd", "two-replicas", "primary-and-replica")
+_DISKS = ("etcd", "primary", "replica")
+
+
+class Kind(NamedTuple):
+    apply: Callable[[Lab, Nodes], AbstractContextManager[None]]
+    targets: tuple[str, ...]
+    meaning: str
+    loses_data: bool = False
+
+
+KINDS = {
+    "kill": Kind(kill, _SINGLE + _SEVERAL, "SIGKILL to the node's process group, then a restart"),
+    "pause": Kind(pause, _SINGLE, "SIGSTOP to its process group, then SIGCONT"),
+    "freeze": Kind(freeze, _SINGLE + _SEVERAL, "its whole machine stands still, then wakes"),
+    "unplug": Kind(unplug, (*_SINGLE, "store", "cluster"), "its machine goes dark, closing no connection"),
+    "cut": Kind(cut, _SINGLE + _SEVERAL, "no packets to or from other nodes; clients and tools still reach it"),
+    "mute": Kind(mute, _SINGLE, "one way: what it sends to other nodes is lost"),
+    "deafen": Kind(deafen, _SINGLE, "one way: what other nodes send to it is lost"),
+    "unstore": Kind(unstore, ("gateway", "primary", "replica"), "cut off from the store's replicas alone"),
+    "fill": Kind(fill, (*_SINGLE, "store"), "its disk is full"),
+    "skew": Kind(skew, ("runner", "gateway", "primary", "replica"), "its clock jumps an hour ahead, then two back"),
+    "wipe": Kind(wipe, _DISKS, "it returns with an empty disk", loses_data=True),
+    "rewind": Kind(rewind, _DISKS, "it returns with an old copy of its disk", loses_data=True),
+    "amnesia": Kind(amnesia, ("store",), "two replicas die, and one returns first with an old copy", loses_data=True),
+}
+NAMES = [f"{name}:{target}" for name, kind in KINDS.items() for target in kind.targets]
+
+
+def matching(pattern: str) -> list[str]:
+    if names := [name for name in NAMES if fnmatch(name, pattern)]:
+        return names
+    raise UsageError(f"no fault is called {pattern!r}: `lookahead chaos faults` lists them")
+
+
+def loses_data(name: str) -> bool:
+    return KINDS[name.partition(":")[0]].loses_data
+
+
+def schedule(patterns: Sequence[str], rng: random.Random, doubles: float) -> Iterator[list[str]]:
+    """Endless steps of one fault or two at once. Every fault has its turn before any comes again."""
+    names = list(dict.fromkeys(name for pattern in patterns for name in matching(pattern)))
+    harmless = [name for name in names if not loses_data(name)]
+    while True:
+        for name in rng.sample(names, len(names)):
+            yield [name, rng.choice(harmless)] if name in harmless and rng.random() < doubles else [name]
+
+
+def aim(lab: Lab, step: Sequence[str], rng: random.Random) -> list[tuple[str, list[str]]]:
+    """The nodes of each fault. One that would hit the same node as an earlier one is left out."""
+    aimed: list[tuple[str, list[str]]] = []
+    for name in step:
+        nodes = TARGETS[name.partition(":")[2]](lab, rng)
+        if not any(set(nodes) & set(taken) for _, taken in aimed):
+            aimed.append((name, nodes))
+    return aimed
+
+
+def inject(lab: Lab, aimed: Sequence[tuple[str, Nodes]], seconds: float) -> None:
+    with ExitStack() as stack:
+        for name, nodes in aimed:
+            stack.enter_context(KINDS[name.partition(":")[0]].apply(lab, nodes))
+        time.sleep(seconds)

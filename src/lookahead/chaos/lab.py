@@ -1,0 +1,38 @@
+"""A cluster with each node on a make-believe machine of its own."""
+
+from __future__ import annotations
+
+import signal
+import time
+from collections.abc import Iterable
+from pathlib import Path
+
+from lookahead.chaos.controls import Operator
+from lookahead.chaos.machine import Disk, Machine, prepare_router
+from lookahead.cluster.layout import create
+from lookahead.core.config import REPLICAS, Quota
+
+
+class Lab(Operator):
+    def __init__(self, folder: Path, runners: int, gateways: int, quota: Quota) -> None:
+        super().__init__(folder)
+        folder.mkdir()
+        prepare_router(folder)
+        counts = {"etcd": REPLICAS, "store": REPLICAS, "gateway": gateways, "runner": runners}
+        self.roles = {f"{role}{n}": role for role, count in counts.items() for n in range(1, count + 1)}
+        self.machines = {name: Machine(name, number, folder) for number, name in enumerate(self.roles, 1)}
+        hosts = {name: machine.address for name, machine in self.machines.items()}
+        config = create(str(folder), runners=runners, gateways=gateways, quotas={"model": quota}, hosts=hosts)
+        self.disks = {node.name: Disk(Path(node.data)) for node in config.nodes}
+
+    def _on(self, name: str, command: list[str]) -> list[str]:
+        return self.machines[name].command(command)
+
+    def power_off(self, names: Iterable[str]) -> None:
+        """Stop the machines at one moment, so that none sees another go."""
+        machines = [self.machines[name] for name in names]
+        for number in (signal.SIGSTOP, signal.SIGKILL):
+            for machine in machines:
+                machine.signal(number)
+        while any(machine.processes() for machine in machines):
+            time.sleep(0.05)

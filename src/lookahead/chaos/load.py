@@ -1,0 +1,130 @@
+"""Clients that keep submitting the errand to a cluster, and write down what each was told."""
+
+from __future__ import annotations
+
+import os
+import shutil
+import subprocess
+import threading
+import time
+from concurrent.futures import ThreadPoolExecutor
+from itertools import count
+from pathlib import Path
+
+import msgspec
+
+from lookahead.chaos.check import EFFECTS
+from lookahead.chaos.controls import LOOKAHEAD
+from lookahead.chaos.record import Answer, Record, Run, Served
+from lookahead.client import Client
+from lookahead.core.errors import PARKED, UsageError
+from lookahead.sim.client import SimClient
+
+WORKLOAD = Path(__file__).with_name("workload")
+SCRIPT, STEPS = "errand.py", 5
+UNREACHABLE = 2
+PATIENCE_SECONDS = 180.0
+"""How long a cluster with no fault in force has to get going again, and to finish its runs."""
+
+
+def witness_env(url: str, run: str, traces: Path) -> dict[str, str]:
+    return {"WITNESS_URL": url, "WITNESS_RUN": run, "WITNESS_TRACES": str(traces)}
+
+
+class Load:
+    """Starts at once. Each client waits for one run at a time. `traces` is a path on the runners' machines."""
+
+    def __init__(self, cluster: str, sim: SimClient, folder: Path, traces: Path, clients: int) -> None:
+        self._cluster, self._sim, self._traces = cluster, sim, traces
+        self._script = folder / "script" / SCRIPT
+        shutil.copytree(WORKLOAD, self._script.parent, ignore=shutil.ignore_patterns("__pycache__"))
+        self._names = (f"chaos-{batch}-{number}" for batch in [os.urandom(3).hex()] for number in count())
+        self._lock = threading.Lock()
+        self._runs: dict[str, Run] = {}
+        self._finished = threading.Event()
+        self._stopping = False
+        self._deadline = float("inf")
+        self._clients = [threading.Thread(target=self._keep_submitting, daemon=True) for _ in range(clients)]
+        for client in self._clients:
+            client.start()
+
+    def moving(self) -> bool:
+        """Wait for the next run to finish, and say whether one did."""
+        self._finished.clear()
+        return self._finished.wait(PATIENCE_SECONDS)
+
+    def finish(self) -> Record:
+        """Call this once no fault is in force: it lets the runs end, and settles those that parked."""
+        self._stopping, self._deadline = True, time.monotonic() + PATIENCE_SECONDS
+        for client in self._clients:
+            client.join()
+        self._deadline = time.monotonic() + PATIENCE_SECONDS
+        with ThreadPoolExecutor(len(self._clients)) as pool:
+            list(pool.map(self._settle, self._runs))
+            list(pool.map(self._reread, self._runs))
+        for entry in self._sim.log():
+            if entry["run"] in self._runs:
+                self._runs[entry["run"]].served.append(msgspec.convert(entry, Served))
+        stats = self._sim.stats()
+        return Record(self._runs, peak=stats["peak"], refused=stats["refused"])
+
+    def _keep_submitting(self) -> None:
+        while not self._stopping:
+            with self._lock:
+                name = next(self._names)
+                self._runs[name] = Run(SCRIPT, [name, str(STEPS)])
+            self._await(name)
+
+    def _await(self, name: str) -> None:
+        """A client that could not reach the cluster submits the same id again."""
+        run = self._runs[name]
+        options = [f"--env={key}={value}" for key, value in witness_env(self._sim.url, name, self._traces).items()]
+        command = ["submit", "--cluster", self._cluster, "--run-id", name, *options, "--wait", str(self._script)]
+        while True:
+            run.answers.append(answer := self._answer([*command, *run.args]))
+            if answer.code != UNREACHABLE or time.monotonic() > self._deadline:
+                break
+            time.sleep(1)
+        if answer.code not in (None, UNREACHABLE, PARKED):
+            self._finished.set()
+
+    def _answer(self, arguments: list[str]) -> Answer:
+        began = time.time()
+        pipe = subprocess.PIPE
+        with subprocess.Popen([*LOOKAHEAD, *arguments], stdin=subprocess.DEVNULL, stdout=pipe, stderr=pipe) as process:
+            while True:
+                try:
+                    stdout, stderr = process.communicate(timeout=1)
+                    break
+                except subprocess.TimeoutExpired:
+                    if time.monotonic() > self._deadline:
+                        process.kill()
+        code = process.returncode if process.returncode >= 0 else None
+        return Answer(code, stdout.decode(errors="replace"), stderr.decode(errors="replace"), began, time.time())
+
+    def _settle(self, name: str) -> None:
+        """Do as an operator would: look the side effect up at its server by its call id, and say what happened."""
+        run, client = self._runs[name], Client(self._cluster)
+        if run.answers[-1].code != PARKED:
+            return
+        ending = client.show(name).ending
+        if ending and ending.park:  # Otherwise the outcome has turned up since.
+            if not ending.park.key:
+                return
+            log = self._sim.log(name)
+            sent = [call for call in log if call["tool"] in EFFECTS and call["args"]["id"] == ending.park.call_id]
+            place = int(ending.park.key.split(".")[2])
+            done = place < len(sent)
+            client.settle(name, done, msgspec.json.encode(sent[place]["result"]).decode() if done else None)
+        self._await(name)
+
+    def _reread(self, name: str) -> None:
+        run, began = self._runs[name], time.time()
+        if run.answers[-1].code in (None, UNREACHABLE, PARKED):
+            return
+        try:
+            client = Client(self._cluster)
+            ending, (stdout, stderr) = client.show(name).ending, client.logs(name)
+            run.reread = Answer(ending and ending.code, stdout.decode(), stderr.decode(), began, time.time())
+        except UsageError as error:
+            run.reread = Answer(None, "", str(error), began, time.time())

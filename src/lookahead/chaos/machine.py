@@ -1,0 +1,142 @@
+"""Make-believe machines on this one: each has its own address, host name, small disk and wall clock.
+
+All of it happens inside namespaces that `isolated` makes, so no fault can reach anything else.
+"""
+
+from __future__ import annotations
+
+import errno
+import os
+import shutil
+import struct
+import subprocess
+from collections.abc import Sequence
+from contextlib import suppress
+from pathlib import Path
+
+import psutil
+
+from lookahead.core.errors import UsageError
+
+ROUTER = "10.77.0.1"
+"""Where the simulators listen. Every machine can always reach it."""
+DISK_MEGABYTES = 4096
+
+
+def isolated(command: Sequence[str]) -> list[str]:
+    """`command` with a network, mounts and processes of its own, which all end with it."""
+    for program in ("unshare", "nsenter", "ip", "cc"):
+        if not shutil.which(program):
+            raise UsageError(f"faults need `{program}`: apt-get install util-linux iproute2 gcc")
+    user = [] if os.geteuid() == 0 else ["--map-current-user", "--keep-caps"]
+    unshare = ["unshare", *user, "--net", "--mount", "--pid", "--kill-child", "--mount-proc"]
+    if refusal := subprocess.run([*unshare, "true"], capture_output=True, text=True).stderr:
+        raise UsageError(f"faults need namespaces, and this system says: {refusal.strip()}; try as root")
+    return [*unshare, "sh", "-c", '"$@"; exit $?', "sh", *command]  # The shell is init, and reaps orphans.
+
+
+def _ip(*commands: str, prefix: Sequence[str] = ()) -> None:
+    subprocess.run([*prefix, "ip", "-batch", "-"], input="\n".join(commands), text=True, check=True)
+
+
+def prepare_router(folder: Path) -> None:
+    if os.getppid() != 1 or [name for name, _ in psutil.net_if_stats().items() if name.startswith(("eth", "en"))]:
+        raise UsageError("machines are made only inside `isolated`; use `lookahead chaos`")
+    _ip("link set lo up", f"address add {ROUTER}/32 dev lo")
+    Path("/proc/sys/net/ipv4/ip_forward").write_text("1")
+    source = Path(__file__).with_name("skew.c")
+    subprocess.run(["cc", "-shared", "-fPIC", "-O2", "-o", folder / "skew.so", source, "-ldl"], check=True)
+
+
+class Machine:
+    def __init__(self, name: str, number: int, folder: Path) -> None:
+        self.name, self.address = name, f"10.77.{number}.2"
+        self._holder = subprocess.Popen(
+            ["unshare", "--net", "--uts", "sh", "-c", 'hostname "$0" && echo && exec sleep infinity', name],
+            stdout=subprocess.PIPE,
+        )
+        assert self._holder.stdout
+        self._holder.stdout.readline()
+        self._network = os.readlink(f"/proc/{self._holder.pid}/ns/net")
+        self._enter = ["nsenter", "--target", str(self._holder.pid), "--net", "--uts"]
+        link, router = f"link{number}", f"10.77.{number}.1"
+        _ip(
+            f"link add name {link} type veth peer name wire netns {self._holder.pid}",
+            f"address add {router}/24 dev {link}",
+            f"link set {link} up",
+        )
+        _ip(
+            "link set lo up",
+            f"address add {self.address}/24 dev wire",
+            "link set wire up",
+            f"route add default via {router}",
+            prefix=self._enter,
+        )
+        self._clock = folder / f"{name}.skew"
+        self._clock.write_bytes(bytes(8))
+        self._environment = [f"LD_PRELOAD={folder / 'skew.so'}", f"CHAOS_SKEW={self._clock}"]
+
+    def command(self, command: Sequence[str]) -> list[str]:
+        return [*self._enter, "env", *self._environment, *command]
+
+    def processes(self) -> list[int]:
+        found = []
+        for pid in psutil.pids():
+            with suppress(OSError):
+                if pid != self._holder.pid and os.readlink(f"/proc/{pid}/ns/net") == self._network:
+                    found.append(pid)
+        return found
+
+    def signal(self, number: int) -> None:
+        """Signal every process on the machine, also those forked meanwhile."""
+        reached: set[int] = set()
+        while others := set(self.processes()) - reached:
+            for pid in others:
+                with suppress(ProcessLookupError):
+                    os.kill(pid, number)
+            reached |= others
+
+    def lose_packets(self, to: Machine, lose: bool) -> None:
+        """Drop what this machine sends to the other, with no error to either."""
+        _ip(f"rule {'add' if lose else 'del'} from {self.address} to {to.address} priority 100 blackhole")
+
+    def skew(self, seconds: int) -> None:
+        with self._clock.open("r+b") as clock:
+            clock.write(struct.pack("q", seconds))
+
+
+class Disk:
+    """A small filesystem in memory."""
+
+    def __init__(self, path: Path) -> None:
+        self.path, self._ballast = path, path / "ballast"
+        path.mkdir(parents=True, exist_ok=True)
+        self._mount("-t", "tmpfs", "-o", f"size={DISK_MEGABYTES}m,mode=755", "disk")
+
+    def _mount(self, *arguments: str) -> None:
+        subprocess.run(["mount", *arguments, self.path], check=True)
+
+    def fill(self) -> None:
+        """Shrink the disk first, so that filling it takes little memory."""
+        self._mount("-o", f"remount,size={shutil.disk_usage(self.path).used + (64 << 20)}")
+        with self._ballast.open("wb", buffering=0) as ballast:
+            try:
+                while True:
+                    ballast.write(bytes(1 << 20))
+            except OSError as error:
+                if error.errno != errno.ENOSPC:
+                    raise
+
+    def make_room(self) -> None:
+        self._ballast.unlink(missing_ok=True)
+        self._mount("-o", f"remount,size={DISK_MEGABYTES}m")
+
+    def copy_to(self, copy: Path) -> None:
+        subprocess.run(["cp", "-a", self.path, copy], check=True)
+
+    def replace(self, copy: Path | None) -> None:
+        """Empty the disk, then move the copy's files onto it if there is one."""
+        subprocess.run(["find", self.path, "-mindepth", "1", "-delete"], check=True)
+        if copy:
+            subprocess.run(["cp", "-a", f"{copy}/.", self.path], check=True)
+            shutil.rmtree(copy)

@@ -1,0 +1,146 @@
+"""Tools for the simulators that write down every result at the moment the script receives it.
+
+Environment: WITNESS_URL (the simulators), WITNESS_RUN (the run's name in their log), WITNESS_TRACES (a folder that
+gets one file for each attempt), and WITNESS_REPLAY (a trace to answer from, in order, with no server).
+"""
+
+import json
+import os
+import random
+import time
+import urllib.error
+import urllib.request
+import uuid
+from collections.abc import Callable
+from typing import Any
+
+from lookahead import call_id, tool
+
+URL, RUN = os.environ.get("WITNESS_URL", ""), os.environ.get("WITNESS_RUN", "")
+
+if "WITNESS_REPLAY" in os.environ:
+    with open(os.environ["WITNESS_REPLAY"]) as _file:
+        _replay = [json.loads(line) for line in _file][::-1]
+    _trace = None
+else:
+    os.makedirs(os.environ["WITNESS_TRACES"], exist_ok=True)
+    _name = f"{RUN}@{os.uname().nodename}-{os.getpid()}.jsonl"
+    _trace = open(os.path.join(os.environ["WITNESS_TRACES"], _name), "a", buffering=1)  # noqa: SIM115
+    print(json.dumps({"attempt": RUN}), file=_trace)
+
+_opener = urllib.request.build_opener(urllib.request.ProxyHandler({}))
+
+
+class Rejected(Exception):
+    """Raised inside a tool, because of what the model said."""
+
+
+def send(path: str, body: dict[str, Any]) -> tuple[int, bytes]:
+    headers = {"Authorization": f"Bearer {RUN}", "Content-Type": "application/json"}
+    try:
+        with _opener.open(urllib.request.Request(URL + path, json.dumps(body).encode(), headers), timeout=600) as reply:
+            return reply.status, reply.read()
+    except urllib.error.HTTPError as error:
+        return error.code, error.read()
+
+
+def _post(path: str, body: dict[str, Any]) -> Any:
+    status, data = send(path, body)
+    while status in (429, 503):
+        time.sleep(0.05)
+        status, data = send(path, body)
+    return json.loads(data)
+
+
+def _chat(prompt: str, reply: str) -> Any:
+    messages = [{"role": "system", "content": f"Reply as: {reply}"}, {"role": "user", "content": prompt}]
+    answer = _post("/v1/chat/completions", {"model": "sim", "messages": messages, "temperature": 1})
+    return answer["choices"][0]["message"]["content"]
+
+
+@tool(prefetch=True, quota="model")
+def _ask(prompt: str, reply: str) -> Any:
+    return _chat(prompt, reply)
+
+
+@tool(prefetch=True, quota="model")
+def _insist(prompt: str, reply: str) -> Any:
+    answer = _chat(prompt, reply)
+    if answer.startswith("no"):
+        raise Rejected(answer)
+    return answer
+
+
+@tool(prefetch=True, reads=lambda path: f"workspace/{path}")
+def _read_file(path: str) -> Any:
+    return _post("/tools/read_file", {"path": path})
+
+
+@tool(writes=lambda path, text: f"workspace/{path}")
+def _write_file(path: str, text: str) -> Any:
+    return _post("/tools/write_file", {"path": path, "text": text, "id": call_id()})
+
+
+@tool(writes="outbox")
+def _notify(text: str) -> Any:
+    return _post("/tools/notify", {"text": text, "id": call_id()})
+
+
+@tool
+def _publish(path: str, text: str) -> Any:
+    written = _post("/tools/write_file", {"path": path, "text": text, "id": call_id()})
+    _post("/tools/notify", {"text": text, "id": call_id()})
+    return written
+
+
+def _local() -> str:
+    return f"{random.random()}/{uuid.uuid4()}/{time.time()}"
+
+
+def _witnessed(name: str, function: Callable[..., Any], once: bool = False, **args: Any) -> Any:
+    if _trace is None:
+        saved = _replay.pop()
+        if (saved["tool"], saved["args"]) != (name, args):
+            raise SystemExit(f"plain Python calls {name} {args} where the run called {saved['tool']} {saved['args']}")
+        result, raised = saved["result"], saved["raised"]
+    else:
+        try:
+            result, raised = function(**args), False
+        except Rejected as error:
+            result, raised = str(error), True
+        print(json.dumps({"tool": name, "args": args, "result": result, "raised": raised, "once": once}), file=_trace)
+    if raised:
+        raise Rejected(result)
+    return result
+
+
+def ask(prompt: str, reply: str = "<words 2>", once: bool = False) -> Any:
+    """A truly random model call. `once` states that no path through the script asks this prompt twice."""
+    return _witnessed("ask", _ask, once, prompt=prompt, reply=reply)
+
+
+def insist(prompt: str) -> Any:
+    """A model call whose body raises `Rejected` about one time in three."""
+    return _witnessed("ask", _insist, prompt=prompt, reply="<pick ok=2 no=1> <words 1>")
+
+
+def read_file(path: str) -> Any:
+    return _witnessed("read_file", _read_file, path=path)
+
+
+def write_file(path: str, text: str) -> Any:
+    return _witnessed("write_file", _write_file, path=path, text=text)
+
+
+def notify(text: str) -> Any:
+    return _witnessed("notify", _notify, text=text)
+
+
+def publish(path: str, text: str) -> Any:
+    """One side effect made of two requests."""
+    return _witnessed("publish", _publish, path=path, text=text)
+
+
+def local() -> Any:
+    """Not a tool: a text made from `random`, `uuid4` and the clock."""
+    return _witnessed("local", _local)

@@ -1,0 +1,90 @@
+"""`lookahead chaos` passes the product, and fails copies of it that have a bug planted in them."""
+
+import json
+import shutil
+from pathlib import Path
+
+import pytest
+
+import lookahead
+from lookahead.chaos.machine import isolated
+from lookahead.core.errors import UsageError
+
+pytestmark = pytest.mark.timeout(900)
+
+# For each bug: the file, the text to replace, its replacement, the faults that expose it, and what they then break.
+BUGS = {
+    "consume before save": (
+        "gateway/recorder.py",
+        "class Recorder:",
+        "def _at_once(save):\n"
+        "    def part(self, part, effect, whole, then):\n"
+        "        save(self, part, effect, whole, None)\n"
+        "        then and asyncio.get_running_loop().call_soon(then)\n"
+        "    return part\n\n"
+        "@lambda cls: setattr(cls, 'part', _at_once(cls.part)) or cls\n"
+        "class Recorder:",
+        "--fault unstore:gateway --steps 2 --hold 10 10 --gateways 2 --clients 16 --quota 100",
+        "saved",
+    ),
+    "no fencing": (
+        "store/schema.sql",
+        "epoch = b.epoch AND state IN ('running', 'finished', 'parked')",
+        "true",
+        "--fault unstore:gateway --steps 2 --hold 10 10 --gateways 2 --clients 16 --quota 100",
+        "effects",
+    ),
+    "no start gate": (
+        "cluster/store.py",
+        "self._trusted = False\n",
+        "self._trusted = True\n",
+        "--fault amnesia:store --hold 0 0",
+        "saved",
+    ),
+}
+
+
+@pytest.fixture
+def chaos(scripts, tmp_path):
+    try:
+        isolated([])
+    except UsageError as error:
+        pytest.skip(str(error))
+
+    def run(options, env=None):
+        command = ["chaos", "--json", "--out", tmp_path / "record", *options.split()]
+        outcome = scripts.cli(*command, env=env, timeout=850)
+        assert outcome.code in (0, 1), outcome.stderr
+        verdict = json.loads(outcome.stdout)
+        assert outcome.code == bool(verdict["violations"]) and verdict["runs"] >= 8 and verdict["faults"]
+        return verdict["violations"]
+
+    return run
+
+
+@pytest.mark.parametrize(
+    "options",
+    [
+        "--fault kill:runner --fault cut:runner --fault kill:gateway --fault kill:primary --hold 3 12",
+        "--fault unplug:cluster --fault rewind:replica --hold 1 3",
+        *dict.fromkeys(bug[3] for bug in BUGS.values()),
+    ],
+)
+def test_the_promises_hold(chaos, options):
+    assert chaos(options) == []
+
+
+@pytest.mark.parametrize("bug", BUGS)
+def test_a_planted_bug_is_caught(chaos, tmp_path, bug):
+    name, text, replacement, options, promise = BUGS[bug]
+    source = shutil.copytree(Path(lookahead.__file__).parent, tmp_path / "planted" / "lookahead")
+    original = (source / name).read_text()
+    assert text in original, f"{name} has changed: plant the bug anew"
+    (source / name).write_text(original.replace(text, replacement, 1))
+    violations = chaos(options, env={"PYTHONPATH": str(source.parent)})
+    assert promise in {violation["promise"] for violation in violations}, violations
+
+
+def test_a_misspelt_fault_is_named(scripts):
+    outcome = scripts.cli("chaos", "--fault", "kil:runner")
+    assert outcome.code == 2 and "'kil:runner'" in outcome.stderr and "chaos faults" in outcome.stderr

@@ -1,0 +1,125 @@
+"""The checker finds each kind of wrong record. The records are those of plain Python, each spoilt in one way."""
+
+import copy
+import json
+import shutil
+import subprocess
+import sys
+
+import msgspec
+import pytest
+
+from lookahead.chaos.check import EFFECTS, check
+from lookahead.chaos.load import SCRIPT, WORKLOAD, witness_env
+from lookahead.chaos.record import Answer, Fault, Record, Run, Served
+from lookahead.core.errors import PARKED
+
+
+@pytest.fixture(scope="module")
+def original(sim, tmp_path_factory):
+    folder = tmp_path_factory.mktemp("record")
+    shutil.copytree(WORKLOAD, folder / "script")
+    env = witness_env(sim.url, folder.name, folder / "traces")
+    done = subprocess.run([sys.executable, WORKLOAD / SCRIPT, "x", "2"], env=env, capture_output=True, text=True)
+    served = msgspec.convert(sim.log(folder.name), list[Served])
+    run = Run(SCRIPT, ["x", "2"], [Answer(done.returncode, done.stdout, "", 0, 1)], served=served)
+    Record({folder.name: run}, faults=[], quota=1, peak=1).save(folder)
+    return folder
+
+
+class Spoiler:
+    def __init__(self, folder):
+        self.folder, self.record = folder, Record.load(folder)
+        (self.run,) = self.record.runs.values()
+        self.answer, self.effects = self.run.answers[0], [call for call in self.run.served if call.tool in EFFECTS]
+        (self.trace,) = (folder / "traces").iterdir()
+
+    def nothing(self):
+        pass
+
+    def repeated_output(self):
+        self.answer.stdout += self.answer.stdout[-5:]
+
+    def other_exit_code(self):
+        self.answer.code = 9
+
+    def one_answer_for_two_votes(self):
+        first, second = self.run.served[:2]
+        self.trace.write_text(self.trace.read_text().replace(second.result, first.result))
+        self.answer.stdout = self.answer.stdout.replace(second.result, first.result)
+
+    def stale_read(self):
+        lines = [json.loads(line) for line in self.trace.read_text().splitlines()]
+        first, second = [line for line in lines if line.get("args") == {"path": "report"}]
+        self.answer.stdout = self.answer.stdout.replace(second["result"], first["result"])
+        second["result"] = first["result"]
+        self.trace.write_text("".join(json.dumps(line) + "\n" for line in lines))
+
+    def repeated_effect(self):
+        self.run.served.append(copy.copy(self.effects[-1]))
+
+    def lost_effect(self):
+        self.run.served.remove(self.effects[0])
+
+    def swapped_effects(self):
+        one, other = self.effects[:2]
+        one.start, one.end, other.start, other.end = other.start, other.end, one.start, one.end
+
+    def overlapping_effects(self):
+        self.effects[0].end = self.effects[1].end
+
+    def changed_result(self):
+        earlier = self.trace.read_text().splitlines(keepends=True)[:2]
+        self.trace.with_name("earlier.jsonl").write_text("".join(earlier).replace(self.run.served[0].result, "other"))
+
+    def asked_again(self):
+        self.run.served.append(msgspec.structs.replace(self.run.served[3], start=self.effects[-1].start))
+
+    def lost_output(self):
+        self.run.reread = Answer(self.answer.code, "", "", 2, 3)
+
+    def over_quota(self):
+        self.record.peak = 2
+
+    def refusal(self):
+        self.record.refused = 1
+
+    def never_ended(self):
+        self.answer.code = None
+
+    def parked_by_a_runner(self):
+        self.record.faults = [Fault("kill:runner", ["runner1"], ["runner"], 0, 1)]
+        self.run.answers.insert(0, Answer(PARKED, "", "", 0, 1))
+
+    def parked_by_a_gateway(self):
+        self.parked_by_a_runner()
+        self.record.faults[0].roles = ["gateway"]
+
+
+BROKEN = {
+    None: "nothing parked_by_a_gateway",
+    "sequential": "repeated_output other_exit_code one_answer_for_two_votes stale_read",
+    "effects": "repeated_effect lost_effect swapped_effects overlapping_effects",
+    "saved": "changed_result asked_again lost_output",
+    "quota": "over_quota refusal",
+    "recovery": "never_ended parked_by_a_runner",
+}
+
+
+@pytest.mark.parametrize(("way", "promise"), [(way, key) for key, ways in BROKEN.items() for way in ways.split()])
+def test_a_spoilt_record_breaks_its_promise(original, tmp_path, way, promise):
+    spoiler = Spoiler(shutil.copytree(original, tmp_path / "record"))
+    getattr(spoiler, way)()
+    spoiler.record.save(spoiler.folder)
+    broken = {violation.promise for violation in check(spoiler.folder)}
+    assert promise in broken if promise else not broken
+
+
+def test_the_command_gives_a_verdict_for_each_promise(original, scripts):
+    outcome = scripts.cli("chaos", "check", original)
+    assert outcome.code == 0 and outcome.stdout.count("\nkept") == 5
+
+
+def test_a_folder_with_no_record_is_named(scripts):
+    outcome = scripts.cli("chaos", "check", scripts.folder)
+    assert outcome.code == 2 and "holds no record" in outcome.stderr
