@@ -134,6 +134,7 @@ class Park(NamedTuple):
     reason: str
     line: str
     key: str | None = None  # The side effect whose outcome is unknown, if that is the reason.
+    call_id: str | None = None  # What `call_id()` gave in the tool call that made it.
 
 
 @record

@@ -22,6 +22,7 @@ class Settings(NamedTuple):
     volatile_headers: tuple[str, ...] = ()  # Left out of a request's identity.
     max_waste: float | None = None  # Most time in unused calls, as a share of the time in needed ones.
     loopback_is_remote: bool = False  # The gateway is on another machine, so it cannot reach this one's loopback.
+    rates: dict[str, tuple[int | None, int | None]] = {}  # noqa: RUF012  # Requests and tokens a minute, by quota.
 
 
 def state_folder() -> str:

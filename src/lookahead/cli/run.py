@@ -1,0 +1,29 @@
+"""`lookahead run`: its help and its errors. A well-formed command line is started by `__main__` without click."""
+
+from __future__ import annotations
+
+from typing import Any
+
+import click
+
+from lookahead.local.launch import launch
+from lookahead.script.options import settings_for
+
+
+@click.command(context_settings={"allow_interspersed_args": False})
+@click.option("--quota", multiple=True, metavar="NAME=N", help="Calls at once; add ,600rpm or ,90000tpm for rates.")
+@click.option("--cancellable", multiple=True, metavar="NAME", help="That quota's server frees a slot on a hang-up.")
+@click.option("--prefetch", multiple=True, metavar="ROUTE", help="Mark requests, as in 'POST */chat/completions'.")
+@click.option("--volatile-header", "volatile_headers", multiple=True, metavar="NAME", help="Not part of an identity.")
+@click.option("--max-waste", metavar="SHARE", help="Most time in unused calls, as a share of that in needed ones.")
+@click.option("--run-id", metavar="ID", help="Name the run. The same id again resumes it.")
+@click.option("--sequential", is_flag=True, help="Start no call early.")
+@click.argument("script")
+@click.argument("args", nargs=-1, type=click.UNPROCESSED)
+def run(script: str, args: tuple[str, ...], **options: Any) -> None:
+    """Run SCRIPT as python would, starting its slow calls early.
+
+    Defaults come from a lookahead.toml beside the script or in the working folder. State is kept in
+    $LOOKAHEAD_STATE, else in your state folder. A parked run exits with 75.
+    """
+    launch(script, args, settings_for(script, **options))

@@ -1,0 +1,92 @@
+"""`lookahead run`: this process becomes the script's, beside a sidecar that is no child of it."""
+
+from __future__ import annotations
+
+import _socket
+import fcntl
+import os
+import sys
+import time
+from collections.abc import Sequence
+from typing import NoReturn
+
+from lookahead.core import hashing, wire
+from lookahead.core.errors import UsageError
+from lookahead.core.settings import Settings, run_folder, state_folder
+
+_LAUNCH_VERSION = 1
+
+
+def launch(script: str, args: Sequence[str], settings: Settings) -> NoReturn:
+    """It may start the whole program again first, to fix string hashing, and it ends as `boot.execute` does."""
+    hashing.fix_seed()
+    if not os.access(script, os.R_OK):
+        cause = "permission denied" if os.path.exists(script) else "there is no such file"
+        raise UsageError(f"cannot open the script {script}: {cause}")
+    folder = run_folder(settings.run_id)
+    from lookahead.script import spool, trail
+
+    try:
+        for level in state_folder(), os.path.dirname(folder), folder:
+            os.makedirs(level, 0o700, exist_ok=True)
+        lock = _lock(folder, settings.run_id)
+        record = spool.Spool(settings.run_id)
+        if record.saved:
+            hashing.fix_seed(trail.decode(record.saved[0]).hash_seed)
+        with open(os.open(os.path.join(folder, "launch"), os.O_WRONLY | os.O_CREAT | os.O_TRUNC, 0o600), "wb") as file:
+            file.write(wire.pack((_LAUNCH_VERSION, os.path.abspath(script), tuple(args), os.getcwd(), settings)))
+    except OSError as error:
+        raise UsageError(f"cannot keep the run's state ({error}): set LOOKAHEAD_STATE to a writable folder") from None
+    fd = _start_sidecar(folder, lock, settings, os.path.abspath(script), tuple(args))
+    held = [lock]
+    os.register_at_fork(after_in_child=lambda: os.close(held.pop()) if held else None)
+
+    from lookahead.script import boot
+
+    boot.execute(fd, script, args, settings, record.saved, record, fresh=False)
+
+
+def _lock(folder: str, run_id: str) -> int:
+    """Held until both the script and its sidecar have ended. The file has the script's process id."""
+    lock = os.open(os.path.join(folder, "lock"), os.O_RDWR | os.O_CREAT, 0o600)
+    for tries in range(sys.maxsize):
+        try:
+            fcntl.flock(lock, fcntl.LOCK_EX | fcntl.LOCK_NB)
+            break
+        except BlockingIOError:
+            if tries == 200:
+                print(f"lookahead: waiting for run {run_id} to end in another process", file=sys.stderr, flush=True)
+            time.sleep(0.01)
+    os.ftruncate(lock, 0)
+    os.write(lock, b"%d\n" % os.getpid())
+    return lock
+
+
+def _start_sidecar(folder: str, lock: int, settings: Settings, script: str, args: tuple[str, ...]) -> int:
+    ours, theirs = (end.detach() for end in _socket.socketpair())
+    if child := os.fork():
+        os.close(theirs)
+        os.waitpid(child, 0)
+        return ours
+    try:
+        os.setsid()
+        if os.fork() == 0:
+            _isolate(os.path.join(folder, "sidecar.log"), sorted((lock, theirs)))
+            from lookahead.local import sidecar
+
+            sidecar.serve(theirs, settings, script, args)
+    except BaseException:
+        sys.excepthook(*sys.exc_info())
+        sys.stderr.flush()
+    finally:
+        os._exit(0)
+
+
+def _isolate(log: str, kept: list[int]) -> None:
+    """Whoever reads the script's output must see its end when the script ends."""
+    nothing = os.open(os.devnull, os.O_RDWR)
+    os.dup2(nothing, 0)
+    os.dup2(nothing, 1)
+    os.dup2(os.open(log, os.O_WRONLY | os.O_CREAT | os.O_APPEND, 0o600), 2)
+    for low, high in zip([2, *kept], [*kept, os.sysconf("SC_OPEN_MAX")], strict=True):
+        os.closerange(low + 1, high)

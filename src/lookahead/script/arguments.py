@@ -1,0 +1,96 @@
+"""A call's arguments as the trail has them: a digest to compare, and a summary to show. Neither has credentials."""
+
+from __future__ import annotations
+
+import os
+from functools import cache
+from types import CodeType
+from typing import Any
+
+import msgpack
+
+from lookahead.core.identity import digest
+from lookahead.core.marks import Tool
+from lookahead.core.messages import Request
+
+_SHOWN = 60
+_CREDENTIALS = ("api_key", "apikey", "secret", "password", "credential", "auth", "authorization", "headers", "cookies")
+_BY_TEXT = frozenset({"pathlib", "datetime", "decimal", "fractions", "uuid"})
+
+
+@cache
+def _is_credential(name: str) -> bool:
+    return name.lower().endswith((*_CREDENTIALS, "token", "credentials"))
+
+
+def _canonical(value: Any) -> object:
+    """Data is compared by value. Anything else, such as a client, counts only by its class."""
+    kind = type(value)
+    if isinstance(value, set | frozenset):
+        return "set", sorted(_pack(member) for member in value)
+    if isinstance(value, int):
+        return "int", hex(value)
+    if kind is complex or kind.__module__.partition(".")[0] in _BY_TEXT:
+        return kind.__name__, str(value)
+    if hasattr(kind, "_member_map_"):
+        return kind.__name__, value.name
+    fields = getattr(kind, "__dataclass_fields__", None) or getattr(kind, "__pydantic_fields__", ())
+    return kind.__name__, [getattr(value, name, None) for name in fields if not _is_credential(name)]
+
+
+def _pack(value: object) -> bytes:
+    try:
+        data: bytes = msgpack.Packer(default=_canonical, unicode_errors="surrogatepass", buf_size=1024).pack(value)
+    except Exception:  # It contains itself, or has a property that raises.
+        return type(value).__name__.encode()
+    return data
+
+
+def fingerprint(value: object) -> str:
+    return digest(_pack(value))
+
+
+class Describer:
+    def __init__(self) -> None:
+        """Values that are in the environment now are shown by their variable's name."""
+        secrets = [(value, f"${name}") for name, value in os.environ.items() if len(value) >= 6]
+        self._secrets = sorted(secrets, key=lambda secret: -len(secret[0]))
+        self._reach = _SHOWN + max((len(value) for value, _ in secrets), default=0)
+
+    def call(self, tool: Tool, args: tuple[Any, ...], kwargs: dict[str, Any]) -> tuple[str, str]:
+        """The digest and the summary."""
+        hidden = _hidden_places(getattr(tool.function, "__code__", None), hasattr(tool.function, "__self__"))
+        values = [value for place, value in enumerate(args) if place not in hidden] if hidden else args
+        shown = [self._show(value) for value in values]
+        named = {name: value for name, value in kwargs.items() if not _is_credential(name)}
+        shown += [f"{name}={self._show(value)}" for name, value in named.items()]
+        return fingerprint((values, named)), f"{tool.name}({', '.join(shown[:8])})"
+
+    def request(self, request: Request) -> str:
+        scheme, _, rest = request.url.partition("?")[0].partition("://")
+        host, slash, path = rest.partition("/")
+        address = self._without_secrets(f"{scheme}://{host.rpartition('@')[2]}{slash}{path}")
+        return f"{request.method} {address} ({len(request.body)} bytes)"
+
+    def _show(self, value: object) -> str:
+        kind = type(value)
+        if isinstance(value, str):
+            return repr(self._without_secrets(value))
+        if kind in (bool, float, type(None)) or (kind is int and value.bit_length() < 64):  # type: ignore[attr-defined]
+            return repr(value)
+        if kind in (list, tuple, dict, set, bytes):
+            return f"<{kind.__name__} of {len(value)}>"  # type: ignore[arg-type]
+        return f"<{kind.__name__}>"
+
+    def _without_secrets(self, text: str) -> str:
+        whole, text = len(text), text[: self._reach]
+        for secret, name in self._secrets:
+            if secret in text:
+                text = text.replace(secret, name)
+        return text[:_SHOWN] + ("..." if len(text) > _SHOWN or whole > self._reach else "")
+
+
+@cache
+def _hidden_places(code: CodeType | None, bound: bool) -> frozenset[int]:
+    names = code.co_varnames[bound : code.co_argcount] if code else ()
+    return frozenset(place for place, name in enumerate(names) if _is_credential(name))

@@ -1,0 +1,65 @@
+"""Notices, by Python's audit events, when the script acts on the world other than through an HTTP exchange."""
+
+from __future__ import annotations
+
+import os
+import sys
+from _thread import get_ident
+from collections.abc import Callable
+from typing import Any
+
+from lookahead.script.origin import is_chore
+
+PROCESS, SOCKET, DATABASE, WRITE, REPLACE = "subprocess", "socket", "database", "write", "replace"
+
+_WRITING = os.O_WRONLY | os.O_RDWR | os.O_CREAT
+_EVENTS: dict[str, tuple[str, tuple[int, ...]]] = {  # Each event's kind, and which of its arguments are paths.
+    **dict.fromkeys(("subprocess.Popen", "os.system", "os.posix_spawn", "os.exec", "os.spawn"), (PROCESS, ())),
+    **dict.fromkeys(("os.fork", "os.forkpty"), (PROCESS, ())),
+    **dict.fromkeys(("socket.connect", "socket.sendto"), (SOCKET, ())),
+    **dict.fromkeys(("open", "os.mkdir", "os.chmod"), (WRITE, (0,))),
+    **dict.fromkeys(("os.remove", "os.rmdir", "os.truncate", "shutil.rmtree"), (REPLACE, (0,))),
+    **dict.fromkeys(("os.symlink", "os.link"), (WRITE, (1,))),
+    "os.rename": (REPLACE, (0, 1)),
+    "sqlite3.connect": (DATABASE, ()),
+}
+
+
+class Audit:
+    """As a context manager, it overlooks what the runtime itself does on the calling thread."""
+
+    def __init__(self, on_action: Callable[[str, list[str]], None]) -> None:
+        self._on_action = on_action
+        self._events = events = dict(_EVENTS)
+        self._overlooked: list[int] = []
+
+        def hook(event: str, args: tuple[Any, ...]) -> None:  # It runs for every `id()`, so it does all but nothing.
+            if event in events:
+                self._notice(event, args)
+
+        sys.addaudithook(hook)
+
+    def __enter__(self) -> None:
+        self._overlooked.append(get_ident())
+
+    def __exit__(self, *_: object) -> None:
+        self._overlooked.remove(get_ident())
+
+    def stop(self) -> None:
+        self._events.clear()
+
+    def _notice(self, event: str, args: tuple[Any, ...]) -> None:
+        kind, places = _EVENTS[event]
+        if event == "open":
+            if not args[2] & _WRITING:
+                return
+            kind = REPLACE if args[2] & os.O_TRUNC else WRITE
+        if get_ident() in self._overlooked or (kind == DATABASE and args[0] == ":memory:"):
+            return
+        paths = [os.fsdecode(args[place]) for place in places if not isinstance(args[place], int)]
+        if places and (not paths or paths == [os.devnull]):
+            return
+        frame = sys._getframe(2)
+        if (event == "os.posix_spawn" and frame.f_globals.get("__name__") == "subprocess") or is_chore(frame):
+            return
+        self._on_action(kind, paths)

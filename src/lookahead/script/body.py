@@ -1,0 +1,377 @@
+"""One call of a tool: run and recorded, or skipped and restored."""
+
+from __future__ import annotations
+
+from _thread import get_ident
+from collections import deque
+from collections.abc import Iterator
+from time import monotonic
+from types import AsyncGeneratorType, CoroutineType, GeneratorType
+from typing import TYPE_CHECKING, Any
+
+from lookahead.core import closed
+from lookahead.core.marks import Tool
+from lookahead.core.messages import Began, Call, Leave, Need, Part, Put, Wrote
+from lookahead.script import audit, origin, outcome, trail
+from lookahead.script.arguments import fingerprint
+from lookahead.script.folder import Listing
+from lookahead.script.reach import Path, Reach
+from lookahead.script.scope import Diverged, Scope
+from lookahead.script.state import Unsaveable
+from lookahead.script.streams import Print
+from lookahead.script.trail import LOST, RERUN, SKIP, End, Leg, Spent, Step, Touch
+
+if TYPE_CHECKING:
+    from lookahead.script.runtime import Runtime
+
+RETURNED, YIELDED, RAISED = range(3)
+LAZY = (GeneratorType, CoroutineType, AsyncGeneratorType)
+
+_QUICK = 0.01  # The agent hears late of a tool that takes less than this: waking it would cost more than the call.
+_LARGEST_WROTE = 1 << 16
+
+
+class Habits:
+    """What has been seen of a tool so far."""
+
+    __slots__ = ("connections", "http", "quick", "reruns")
+
+    def __init__(self) -> None:
+        self.http = self.connections = False  # As in `Reach`.
+        self.reruns = False  # Its last call needed nothing saved but its exchanges.
+        self.quick = False
+
+
+class Body:
+    """A driver calls `begin`, then for each stretch that the body runs `restore`, or `enter` and `leave`."""
+
+    def __init__(self, runtime: Runtime, tool: Tool, args: tuple[Any, ...], kwargs: dict[str, Any]) -> None:
+        self._runtime, self.tool, self._args, self._kwargs = runtime, tool, args, kwargs
+        self.skipped: deque[Any] | None = None  # The legs left to restore, if the body is not to run.
+        self.exchanged = False  # It, or a tool inside it, has made an HTTP request.
+        self.broken = False  # An exception came from outside while it waited, so a rerun would go another way.
+        self.places = 0
+        self.prints: list[Print] = []
+        self.paths: set[str] = set()
+        self._actions: set[str] = set()
+        self._touched: set[bool] = set()
+        self._legs: list[Leg] = []
+        self._lost = ""
+        self._reach: Reach | None = None
+        self._before: dict[Path, Any] | None = None
+        self._listing: Listing | None = None
+        self._held: str | None = None  # The key under which it holds a slot of its quota.
+        self._closed_key: str | None = None
+
+    def begin(self, made: object = None) -> Iterator[None]:
+        """Yields while it has to wait for other threads or tasks. `made` is its generator or coroutine, if any."""
+        runtime, tool = self._runtime, self.tool
+        parent = runtime.scope.get()
+        self._async = type(made) in (CoroutineType, AsyncGeneratorType)
+        ordered = parent.thread == get_ident() and not self._async
+        self.resources = tool.resources(self._args, self._kwargs)
+        asked, shown = runtime.describer.call(tool, self._args, self._kwargs)
+        step = Step(0, parent.number, ordered, trail.TOOL, tool.name, asked, shown, origin.line(), "", not tool.prefetch)
+        quota = tool.quota or (parent.body.call.quota if parent.body else None)
+        self.call = Call(tool.name, quota, step.line)
+        self._habits = runtime.habits_of(tool)
+        self._main = ordered and get_ident() == runtime.main_thread
+        if parent.earlier:
+            yield from parent.await_others(step)
+        earlier = runtime.reach_step(parent, step)
+        self._step = step = earlier.step if earlier else self._record(step, whole=made is None)
+        self.scope = Scope(step.number, parent, earlier, self)
+        if self._async:
+            self.scope.thread = None
+        self._nth = runtime.effects.get(tool.name, 1) - 1
+        if earlier:
+            self.places, self._touched = len(earlier.left()), earlier.touched
+            self._choose_replay(earlier.end)
+        if self.skipped is None:
+            yield from self._start()
+
+    @property
+    def write(self) -> int:
+        """Its number among the run's side effects, or 0."""
+        return int(self._step.write)
+
+    @property
+    def key(self) -> str | None:
+        return self._closed_key
+
+    def enter(self) -> None:
+        runtime = self._runtime
+        runtime.turn(self.scope)
+        runtime.streams.refresh()
+        self._token = runtime.scope.set(self.scope)
+        self.prints, self.paths, self._before, self._listing = [], set(), None, None
+        if not (self._habits.reruns or self._closed_key or self._reruns(assume=False)):
+            self._look()
+        self._started = monotonic()
+
+    def leave(self, how: int, value: Any) -> None:
+        runtime = self._runtime
+        if runtime.detached:
+            return
+        self._habits.quick = monotonic() - self._started < _QUICK
+        runtime.turn(self.scope.parent)
+        runtime.scope.reset(self._token)
+        if self._closed_key and how == RETURNED:
+            self._put(value)
+        self.release()
+        earlier = self.scope.earlier
+        if earlier and earlier.end:
+            if how != YIELDED:
+                self._check_rerun(earlier.end, value)
+        else:
+            reruns = self._reruns(assume=self._before is None or type(value) in LAZY)
+            if not reruns:
+                self._save_leg(how, value)
+            if how != YIELDED:
+                self._end(reruns, value if how == RETURNED else None, value if how == RAISED else None)
+        if how != YIELDED:
+            self._tell_written(how, value)
+
+    def restore(self) -> tuple[int, Any]:
+        """Do what the next stretch of a skipped body did."""
+        runtime = self._runtime
+        if not self.skipped:
+            raise Diverged(None, self._step)
+        leg = Leg(*self.skipped.popleft())
+        with runtime.audit:
+            try:
+                shares, data = leg.outcome
+                reach = Reach(self.tool.function, self._args, self._kwargs) if shares else None
+                how, value, changes = outcome.loads(data, reach)
+                if reach:
+                    reach.apply(changes)
+                runtime.folder.restore(leg.files)
+            except Exception as error:
+                self._park_lost(f"left changes that do not fit the script's data now ({type(error).__name__})")
+        runtime.streams.repeat(leg.prints)
+        if how != YIELDED:
+            self._tell_written(how, value)
+        return how, value
+
+    def await_turn(self) -> Iterator[None]:
+        """Calls of other threads return in the recorded order."""
+        if self.scope.earlier and self.scope.parent:
+            yield from self.scope.parent.await_turn(self.scope.earlier)
+
+    def returned(self) -> None:
+        if self.scope.earlier and self.scope.parent:
+            self.scope.parent.returned(self.scope.earlier)
+
+    def act(self, kind: str, outside: bool) -> None:
+        """The body is about to start a process, open a socket or change a file."""
+        runtime, earlier = self._runtime, self.scope.earlier
+        self._actions.add(kind)
+        if earlier and earlier.end:
+            if self.write and outside and earlier.end.plan == RERUN:
+                raise Diverged(self._step, self._step._replace(shown=f"the same, but it now opens a {kind}"))
+            return
+        if outside not in self._touched:
+            self._touched.add(outside)
+            if self.write:
+                runtime.journal.add(Touch(self._step.number, outside))
+                runtime.journal.save()
+        if kind in (audit.PROCESS, audit.SOCKET):
+            self.waits()
+        self._look()
+
+    def waits(self) -> None:
+        """The body is about to wait in some way other than HTTP."""
+        if not self.exchanged:
+            if not self._closed_key:
+                self._look()
+            if self._ask_slot():
+                self._runtime.wait(self._granted, self.key)
+
+    def list_folder(self) -> None:
+        """What follows may change files unseen. That matters only if the next attempt gets a fresh folder."""
+        if self._listing is None and self._runtime.folder.fresh:
+            self._listing = self._runtime.folder.listing()
+
+    def release(self) -> None:
+        if self._held:
+            key, self._held = self._held, None
+            del self._runtime.link.inboxes[key]
+            self._runtime.link.send(Leave(key))
+
+    def _record(self, step: Any, whole: bool) -> Any:
+        runtime, tool, key, write = self._runtime, self.tool, "", 0
+        foreseen = whole and tool.prefetch and self._main and not runtime.settings.sequential
+        asked = closed.digest_of(tool, self._args, self._kwargs) if foreseen else None
+        with runtime.journal.lock:
+            if not tool.prefetch:
+                write = runtime.journal.write(self.resources)
+                key = f"effect.{write}.body"
+                runtime.effects[tool.name] = runtime.effects.get(tool.name, 0) + 1
+            elif asked:
+                key = self._closed_key = runtime.journal.next_key(asked, self.resources)
+            return runtime.add_step(step, key, write)
+
+    def _choose_replay(self, end: Any) -> None:
+        runtime, step = self._runtime, self._step
+        settled = runtime.settled.get(step.key) if self.write or end else None
+        if settled and settled.done:
+            import json
+
+            value = settled.value if isinstance(settled.value, bytes) else json.loads(settled.value)
+            self._answer(value)
+        elif settled:
+            runtime.journal.add(Spent(step.key))
+            runtime.journal.save()
+            self.scope.earlier.end = None  # type: ignore[union-attr]
+        elif end and end.plan == SKIP:
+            self.skipped = deque(end.legs)
+        elif end and end.plan == LOST and self.write:
+            self._park_lost(end.note)
+        elif not end and self.write:
+            self._survey()
+            only_http = self.places or self._habits.http or (runtime.folder.fresh and self._touched)
+            if not only_http or self._habits.connections or self._left_marks():
+                runtime.park_unknown(step, self.scope, "was cut short, so whether it took effect is unknown")
+
+    def _start(self) -> Iterator[None]:
+        runtime, habits, link = self._runtime, self._habits, self._runtime.link
+        runtime.check_quota(self.tool)
+        if self.scope.replaying:
+            return
+        if not (habits.reruns or self._closed_key):
+            self._survey()
+        if self.write and (habits.connections or not habits.http):
+            runtime.journal.save()
+        if self._main:
+            if self.scope.parent is runtime.root:
+                runtime.tell(Began(self.call, bool(self.write), self.key), late=habits.quick)
+            if not (habits.http or habits.quick):
+                link.poll()
+                runtime.serve_snapshot(self.key)
+        if self._closed_key in link.offered:
+            link.offered.remove(self._closed_key)
+            self._ask(self._closed_key)
+        elif (habits.http and not self._async) or not self._ask_slot():
+            return
+        try:
+            while self._async and not self._granted():
+                yield
+                link.poll()
+            runtime.wait(self._granted, self.key)
+        except BaseException:
+            self.release()
+            raise
+        if type(answer := link.inboxes[self._held][0]) is Part:  # type: ignore[index]
+            del link.inboxes[answer.key]
+            self._held = None
+            self._answer(outcome.loads(answer.data))
+            runtime.journal.add(End(self._step.number, SKIP, list(self.skipped or ()), "", "", False))
+            runtime.journal.flush()
+
+    def _answer(self, value: object) -> None:
+        self.skipped = deque([Leg((False, outcome.dumps((RETURNED, value, ()))), (), ())])
+
+    def _ask_slot(self) -> bool:
+        quota = self.call.quota
+        if not self._runtime.is_limited(quota) or self.scope.replaying:
+            return False
+        if any(body._held and body.call.quota == quota for body in self.scope.bodies()):
+            return False
+        self._ask(self._closed_key or f"slot.{self._step.number}")
+        return True
+
+    def _ask(self, key: str) -> None:
+        self._held = key
+        self._runtime.link.inboxes[key] = deque()
+        self._runtime.link.send(Need(key, self.call, None))
+
+    def _granted(self) -> bool:
+        return not self._held or bool(self._runtime.link.inboxes[self._held])
+
+    def _put(self, value: object) -> None:
+        try:
+            part = Part(self._closed_key, 0, outcome.dumps(value), True)  # type: ignore[arg-type]
+        except Unsaveable:
+            return
+        held, self._held = self._held, None
+        self._runtime.link.inboxes.pop(part.key, None)
+        self._runtime.tell(Put(part), late=self._habits.quick and not held)
+
+    def _survey(self) -> Reach:
+        if self._reach is None:
+            self._reach = Reach(self.tool.function, self._args, self._kwargs)
+            self._habits.http |= self._reach.http
+            self._habits.connections |= self._reach.connections
+        return self._reach
+
+    def _look(self) -> None:
+        if self._before is None and not (self.scope.earlier and self.scope.earlier.end):
+            reach = self._survey()
+            self._before = reach.look()
+            if reach.connections:
+                self.list_folder()
+
+    def _left_marks(self) -> bool:
+        """Whether it has changed something that the next attempt would find changed."""
+        return True in self._touched or bool(self._touched and not self._runtime.folder.fresh)
+
+    def _reruns(self, assume: bool) -> bool:
+        """Whether replay can run it again against its exchanges. `assume` says so for a body that made none."""
+        if self.broken or self._closed_key or not (self.exchanged or (assume and not self._legs)):
+            return False
+        if not self._actions.isdisjoint((audit.PROCESS, audit.SOCKET)):
+            return False
+        return not (self.write and (self._habits.connections or self._left_marks()))
+
+    def _save_leg(self, how: int, value: Any) -> None:
+        runtime, reach = self._runtime, self._reach
+        self._reach = None
+        try:
+            with runtime.audit:
+                changes = reach.changes(self._before) if reach and self._before is not None else []
+                files = runtime.folder.save(self.paths, self._listing) if self.paths or self._listing is not None else ()
+                self._legs.append(Leg(outcome.with_changes(how, value, changes, reach), self.prints, files))
+        except Unsaveable as error:
+            self._lost = str(error)
+        except Exception as error:  # Another thread changed the data meanwhile, or a class of the user's objected.
+            self._lost = f"left changes that could not be read ({type(error).__name__})"
+
+    def _end(self, reruns: bool, value: object, error: BaseException | None) -> None:
+        journal, number = self._runtime.journal, self._step.number
+        self._habits.reruns = reruns and self.exchanged
+        self.scope.check_end()
+        if self._async and type(error).__name__ == "CancelledError":
+            return  # Whatever cancelled it will have to do so again.
+        interrupted = isinstance(error, KeyboardInterrupt) or (self.broken and isinstance(error, SystemExit))
+        if reruns and not isinstance(error, KeyboardInterrupt):
+            journal.add(End(number, RERUN, (), "", "", False))
+            return
+        if reruns:
+            self._save_leg(RAISED, error)
+        if self._lost:
+            journal.add(End(number, LOST, (), self._lost, fingerprint(value), interrupted))
+        else:
+            journal.add(End(number, SKIP, self._legs, "", "", interrupted))
+        journal.flush() if interrupted else journal.save()
+
+    def _check_rerun(self, end: Any, value: object) -> None:
+        self.scope.check_end()
+        if end.plan == LOST and fingerprint(None if isinstance(value, BaseException) else value) != end.check:
+            self._runtime.park(
+                f"{self._step.shown} could not be skipped on replay, as it {end.note}; run again, it gave another "
+                "result. Start afresh under a new run id, and have the tool return plain data.",
+                self._step.line,
+            )
+
+    def _tell_written(self, how: int, value: object) -> None:
+        if self.write and not self._runtime.settings.sequential:
+            try:
+                data = outcome.dumps(value) if how == RETURNED else None
+            except Unsaveable:
+                data = None
+            small = data if data and len(data) <= _LARGEST_WROTE else None
+            self._runtime.tell(Wrote(self.write, self.tool.name, self._nth, small), late=self._habits.quick)
+
+    def _park_lost(self, what: str) -> None:
+        reason = f"has already run, and cannot be skipped on replay: it {what}"
+        self._runtime.park_unknown(self._step, self.scope, reason)

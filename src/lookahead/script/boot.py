@@ -1,0 +1,105 @@
+"""Turns this process into the script's, as `python SCRIPT` would be."""
+
+from __future__ import annotations
+
+import atexit
+import builtins
+import os
+import sys
+import time
+from collections.abc import Sequence
+from types import ModuleType, TracebackType
+from typing import Any, NoReturn
+
+from lookahead import transport
+from lookahead.core import hashing, marks
+from lookahead.core.settings import Settings
+from lookahead.script import inputs, trail
+from lookahead.script.past import Past
+from lookahead.script.runtime import Runtime, Sleep
+from lookahead.script.spool import Spool
+
+_INTERRUPTED = -2
+
+
+def preload() -> None:
+    """Import now what would be imported on demand, for an interpreter that will be forked for each script."""
+    for name in "ast", "json", "shutil", "lookahead.script.options", "lookahead.shadow.fork":
+        __import__(name)
+
+
+def execute(
+    fd: int,
+    script: str,
+    args: Sequence[str],
+    settings: Settings,
+    saved: Sequence[bytes],
+    spool: Spool | None = None,
+    fresh: bool = True,
+) -> NoReturn:
+    """Run the script, replaying `saved`, with its agent at the other end of the socket `fd`.
+
+    It ends by raising, and the exception has to reach the top of the interpreter: then threads, exit handlers
+    and open files finish as they do under plain Python.
+    """
+    os.set_inheritable(fd, False)
+    past = Past(saved)
+    new = past.start is None
+    if new:
+        seed = os.urandom(32)
+        past.start = trail.Start(trail.VERSION, seed, hashing.seed(), os.path.abspath(script), tuple(args), os.getcwd())
+    runtime = Runtime(fd, settings, saved, past, spool, fresh)
+    if new:
+        runtime.journal.add(past.start)
+    code = 0
+    atexit.register(lambda: runtime.finish(code))
+    os.register_at_fork(after_in_child=runtime.detach)
+    marks.runtime = runtime
+    transport.install(settings.volatile_headers)
+    inputs.install(runtime, past.start.seed)
+    time.sleep = Sleep().sleep  # type: ignore[assignment]
+    del past, saved
+    try:
+        run_as_main(script, args)
+    except SystemExit as error:
+        code = 0 if error.code is None else error.code & 0xFF if isinstance(error.code, int) else 1
+        raise
+    except BaseException as error:
+        code = _INTERRUPTED if isinstance(error, KeyboardInterrupt) else 1
+        _hide_runtime_frames_once()
+        raise
+    raise SystemExit
+
+
+def run_as_main(script: str, args: Sequence[str]) -> None:
+    path = os.path.join(os.getcwd(), script)
+    main = sys.modules["__main__"] = ModuleType("__main__")
+    sys.argv[:] = script, *args
+    if os.path.isdir(path):
+        sys.path[: not sys.flags.safe_path] = [path]
+        import runpy
+
+        runpy._run_module_as_main("__main__", alter_argv=False)  # type: ignore[attr-defined]
+        return
+    if not sys.flags.safe_path:
+        sys.path[0] = os.path.dirname(os.path.realpath(path))
+    loader = sys.modules["_frozen_importlib_external"].SourceFileLoader("__main__", path)
+    main.__dict__.update(__file__=path, __cached__=None, __loader__=loader, __builtins__=builtins)
+    if sys.version_info < (3, 14):
+        main.__annotations__ = {}
+    with open(path, "rb") as file:
+        source = file.read()
+    exec(compile(source, path, "exec", dont_inherit=True), main.__dict__)
+
+
+def _hide_runtime_frames_once() -> None:
+    hook = sys.excepthook
+    error = sys.exception()
+    assert error
+    traceback = marks.without_runtime_frames(error.__traceback__)
+
+    def report(kind: type[BaseException], error: BaseException, _: TracebackType | None) -> Any:
+        sys.excepthook = hook
+        return hook(kind, error.with_traceback(traceback), traceback)
+
+    sys.excepthook = report

@@ -1,0 +1,147 @@
+"""Takes a `Body` through its life, for each form that a tool can have: function, generator and their async twins."""
+
+from __future__ import annotations
+
+from collections.abc import Callable, Iterator
+from time import sleep
+from types import CoroutineType, GeneratorType
+from typing import Any, NoReturn
+
+from lookahead.core.marks import without_runtime_frames
+from lookahead.script.body import RAISED, RETURNED, YIELDED, Body
+from lookahead.script.scope import Diverged
+
+_TICK = 0.001
+OnDiverged = Callable[[Diverged], NoReturn]
+
+
+class _Guard:
+    """Keeps the runtime out of what the script sees: its frames, and its errors."""
+
+    def __init__(self, on_diverged: OnDiverged) -> None:
+        self._on_diverged = on_diverged
+
+    def __enter__(self) -> None:
+        pass
+
+    def __exit__(self, kind: object, error: BaseException | None, traceback: object) -> None:
+        if isinstance(error, Diverged):
+            self._on_diverged(error)
+        if error:
+            error.__traceback__ = without_runtime_frames(error.__traceback__)
+
+
+def sit_out(ticks: Iterator[None]) -> None:
+    for _ in ticks:
+        sleep(_TICK)
+
+
+async def _await_out(ticks: Iterator[None]) -> None:
+    try:
+        for _ in ticks:
+            import asyncio
+
+            await asyncio.sleep(_TICK)
+    finally:
+        ticks.close()  # type: ignore[attr-defined]
+
+
+def _run(body: Body, function: Callable[[], Any], success: int) -> tuple[int, Any]:
+    if body.skipped is not None:
+        sit_out(body.await_turn())
+        return _deliver(body, *body.restore())
+    body.enter()
+    try:
+        how, value = success, function()
+    except BaseException as error:
+        ended = success == YIELDED and isinstance(error, StopIteration)
+        how, value = (RETURNED, error.value) if ended else (RAISED, error)  # type: ignore[attr-defined]
+    body.leave(how, value)
+    sit_out(body.await_turn())
+    return _deliver(body, how, value)
+
+
+async def _run_async(body: Body, function: Callable[[], Any], success: int) -> tuple[int, Any]:
+    if body.skipped is not None:
+        await _await_out(body.await_turn())
+        return _deliver(body, *body.restore())
+    body.enter()
+    try:
+        how, value = success, await function()
+    except BaseException as error:
+        ended = success == YIELDED and isinstance(error, StopAsyncIteration)
+        how, value = (RETURNED, None) if ended else (RAISED, error)
+    body.leave(how, value)
+    await _await_out(body.await_turn())
+    return _deliver(body, how, value)
+
+
+def _deliver(body: Body, how: int, value: Any) -> tuple[int, Any]:
+    if how != YIELDED:
+        body.returned()
+    if how != RAISED:
+        return how, value
+    context = value.__context__
+    try:
+        raise value
+    finally:
+        value.__context__ = context
+        del value, context  # No cycle through this frame: the script's objects are freed when they would have been.
+
+
+def call(body: Body, function: Callable[[], Any]) -> Any:
+    sit_out(body.begin())
+    return _run(body, function, RETURNED)[1]
+
+
+def wrap(body: Body, made: Any, on_diverged: OnDiverged) -> Any:
+    """A stand-in for a tool's generator or coroutine, whose call begins when it is first advanced."""
+    driver = {GeneratorType: _generate, CoroutineType: _await}.get(type(made), _generate_async)
+    wrapped: Any = driver(body, made, _Guard(on_diverged))
+    wrapped.__name__, wrapped.__qualname__ = made.__name__, made.__qualname__
+    return wrapped
+
+
+def _generate(body: Body, made: Any, guard: _Guard) -> Any:
+    with guard:
+        sit_out(body.begin(made))
+        advance, sent = made.send, None
+        while True:
+            how, value = _run(body, lambda: advance(sent), YIELDED)  # noqa: B023
+            if how == RETURNED:
+                return value
+            try:
+                advance, sent = made.send, (yield value)
+            except GeneratorExit:
+                if body.skipped is None or body.skipped:
+                    _run(body, made.close, RETURNED)
+                raise
+            except BaseException as error:
+                advance, sent = made.throw, error
+
+
+async def _await(body: Body, made: Any, guard: _Guard) -> Any:
+    with guard:
+        try:
+            await _await_out(body.begin(made))
+            return (await _run_async(body, lambda: made, RETURNED))[1]
+        finally:
+            made.close()
+
+
+async def _generate_async(body: Body, made: Any, guard: _Guard) -> Any:
+    with guard:
+        await _await_out(body.begin(made))
+        advance, sent = made.asend, None
+        while True:
+            how, value = await _run_async(body, lambda: advance(sent), YIELDED)  # noqa: B023
+            if how == RETURNED:
+                return
+            try:
+                advance, sent = made.asend, (yield value)
+            except GeneratorExit:
+                if body.skipped is None or body.skipped:
+                    await _run_async(body, made.aclose, RETURNED)
+                raise
+            except BaseException as error:
+                advance, sent = made.athrow, error

@@ -1,0 +1,164 @@
+"""An HTTP exchange as the real thread has it: asked for by key, and read part by part once each is saved."""
+
+from __future__ import annotations
+
+from _thread import get_ident
+from collections import deque
+from collections.abc import Callable
+from typing import TYPE_CHECKING, Any
+
+from lookahead import transport
+from lookahead.core.identity import effect_key
+from lookahead.core.marks import ANYTHING
+from lookahead.core.messages import Call, Granted, Head, Leave, Need, Part, Put, Request, Wrote
+from lookahead.script import origin, trail
+from lookahead.script.drivers import sit_out
+from lookahead.script.scope import Scope
+from lookahead.script.trail import Step
+from lookahead.transport.routes import has_side_effects
+
+if TYPE_CHECKING:
+    from lookahead.core.marks import Exchange
+    from lookahead.script.runtime import Runtime
+
+_AMBIGUOUS = ("disconnected", "read_timeout")
+_SAFE_METHODS = ("GET", "HEAD", "OPTIONS")
+_AGAIN = 10**9  # Added to the end of a key, it gives one that no other call has, under which to send it anew.
+_LOOPBACK = ("localhost", "127.", "[::1]", "0.0.0.0")
+
+
+def begin(runtime: Runtime, request: Request, direct: Callable[[], Exchange]) -> Exchange:
+    scope: Scope = runtime.scope.get()
+    body, route = scope.body, runtime.routes.match(request)
+    marked = bool(body and body.tool.prefetch and not has_side_effects(request))
+    effect = not (marked or route)
+    ordered = scope.thread == get_ident()
+    asked, shown = transport.replay_digest_of(request), runtime.describer.request(request)
+    line = body.call.line if body else origin.line()
+    step = Step(0, scope.number, ordered, trail.HTTP, request.method, asked, shown, line, "", effect)
+    quota = (body.call.quota if body else None) or (route.quota if route else None)
+    call = Call(body.tool.name if body else route.pattern if route else shown.rpartition(" (")[0], quota, line)
+    for outer in scope.bodies():
+        outer.exchanged = True
+        if outer.call.quota == quota:
+            outer.release()
+
+    sit_out(scope.await_others(step))
+    if earlier := runtime.reach_step(scope, step):
+        step = earlier.step
+    elif not effect:
+        reads = (*(body.resources if body and marked else ()), *(route.reads if route else ()))
+        identity = transport.digest_of(request)
+        with runtime.journal.lock:
+            step = runtime.add_step(step, runtime.journal.next_key(identity, reads), 0)
+    elif body and body.write:
+        with runtime.journal.lock:
+            step = runtime.add_step(step, effect_key(body.write, body.places), body.write)
+            body.places += 1
+    else:
+        with runtime.journal.lock:
+            write = runtime.journal.write(ANYTHING)
+            step = runtime.add_step(step, effect_key(write, 0), write)
+
+    key = step.key
+    while settled := runtime.settled.get(key):
+        if settled.done:
+            return _Settled(key, settled)
+        front, _, last = key.rpartition(".")
+        key = f"{front}.{int(last) + _AGAIN}"
+    host = request.url.partition("://")[2].partition("/")[0].rpartition("@")[2]
+    relayed = request.portable and not (runtime.settings.loopback_is_remote and host.startswith(_LOOPBACK))
+    need = Need(key, call, request if relayed else None, bool(step.write))
+    once = need.effect and bool(body or request.method not in _SAFE_METHODS)
+    return _Needed(runtime, scope, step._replace(key=key), need, direct, once)
+
+
+class _Needed:
+    def __init__(
+        self, runtime: Runtime, scope: Scope, step: Any, need: Need, direct: Callable[[], Exchange], once: bool
+    ) -> None:
+        """`once`: if its outcome is in doubt, the script must not hear of it, or it might send it again."""
+        self._runtime, self._scope, self._step, self._once = runtime, scope, step, once
+        self._open_direct = direct
+        self._direct: Exchange | None = None
+        self._key, self._parts, self._ended = need.key, 0, False
+        self._inbox = runtime.link.inboxes[need.key] = deque()
+        runtime.in_flight[need.key] = step, scope
+        runtime.link_after_trail(need)
+        self._wait()
+
+    def __next__(self) -> Part:
+        if self._ended:
+            raise StopIteration
+        if self._direct is None:
+            self._wait()
+            part: Part = self._inbox.popleft()
+        if self._direct or type(part) is Granted:
+            part = self._send_directly()
+        if self._once and part.failure and part.failure.kind in _AMBIGUOUS:
+            reason = f"was sent, but no whole answer came ({part.failure.message}), so its outcome is unknown"
+            self._runtime.park_unknown(self._step, self._scope, reason)
+        if part.last:
+            self._end()
+        return part
+
+    def close(self) -> None:
+        if self._direct:
+            self._direct.close()
+        if not self._ended and not self._runtime.detached:
+            self._runtime.link.send(Leave(self._key))
+            self._end()
+
+    def _send_directly(self) -> Part:
+        try:
+            with self._runtime.audit:
+                self._direct = self._direct or self._open_direct()
+                part = next(self._direct)._replace(key=self._key, number=self._parts)
+        except BaseException:
+            self._break()
+            raise
+        self._parts += 1
+        self._runtime.link.send(Put(part))
+        while True:
+            self._wait()
+            if self._inbox.popleft().number >= part.number:
+                return part
+
+    def _wait(self) -> None:
+        try:
+            self._runtime.wait(self._inbox.__len__, self._key)
+        except BaseException:
+            self._break()
+            raise
+
+    def _break(self) -> None:
+        if self._scope.body:
+            self._scope.body.broken = True
+        self.close()
+
+    def _end(self) -> None:
+        self._ended = True
+        runtime, body = self._runtime, self._scope.body
+        del runtime.link.inboxes[self._key], runtime.in_flight[self._key]
+        if self._step.write and not (body and body.write):
+            runtime.tell(Wrote(self._step.write))
+
+
+class _Settled:
+    """The response that an operator gave for a request whose own was lost."""
+
+    def __init__(self, key: str, settled: Any) -> None:
+        import json
+
+        body = settled.value
+        if not isinstance(body, bytes):
+            text = json.loads(body)
+            body = (text if isinstance(text, str) else body).encode()
+        headers = ("Content-Type", "application/json"), ("Content-Length", str(len(body)))
+        self._parts = iter([Part(key, 0, body, True, Head(settled.status, "Settled", headers))])
+
+    def __next__(self) -> Part:
+        return next(self._parts)
+
+    def close(self) -> None:
+        pass

@@ -1,0 +1,83 @@
+"""Adds to a run's trail, and keeps the ledger in step with it."""
+
+from __future__ import annotations
+
+from _thread import RLock
+from collections.abc import Callable
+from typing import Any, NoReturn
+
+from lookahead.core.identity import Ledger
+from lookahead.core.messages import Trail
+from lookahead.script import trail
+from lookahead.script.link import Link
+from lookahead.script.spool import Spool
+
+_BATCH = 512
+
+
+class Journal:
+    """Entries go to the spool of a local run, else over the link.
+
+    Every change to the ledger is an entry too. So a resume rebuilds the ledger at once, whatever order its
+    threads took, and replay takes its keys from the record instead of counting again.
+    """
+
+    def __init__(
+        self, link: Link, spool: Spool | None, length: int, ledger: Ledger, fail: Callable[[str], NoReturn]
+    ) -> None:
+        self.ledger = ledger
+        self.lock = RLock()
+        self._link, self._spool, self._length, self._fail = link, spool, length, fail
+        self._pending: list[bytes] = []
+        self._paused = False
+
+    def add(self, entry: object) -> None:
+        with self.lock:
+            self._pending.append(trail.encode(entry))
+            if len(self._pending) >= _BATCH:
+                self.flush()
+
+    def flush(self) -> None:
+        """Put the entries ahead of whatever the script does next. It does not wait."""
+        with self.lock:
+            entries, self._pending = self._pending, []
+            if not entries:
+                return
+            first, self._length = self._length, self._length + len(entries)
+            if self._spool is None:
+                self._link.send(Trail(first, tuple(entries)))
+                return
+            try:
+                self._spool.write(entries)
+            except OSError as error:
+                self._fail(f"cannot save the run's record ({error}); make room in the state folder")
+
+    def save(self) -> None:
+        """Return once every entry is saved."""
+        self.flush()
+        if self._spool is None:
+            length = self._length
+            self._link.wait(lambda: self._link.trail_kept >= length)
+
+    def pause(self) -> None:
+        if not self._paused:
+            self._tally("pause")
+            self._paused = True
+
+    def write(self, resources: tuple[str, ...]) -> int:
+        number: int = self._tally("write", resources)
+        return number
+
+    def next_key(self, asked: str, reads: tuple[str, ...]) -> str:
+        self._paused = False
+        key: str = self._tally("next_key", asked, reads)
+        return key
+
+    def close(self) -> None:
+        if self._spool:
+            self._spool.close()
+
+    def _tally(self, method: str, *args: object) -> Any:
+        with self.lock:
+            self.add(trail.Tally(method, args))
+            return getattr(self.ledger, method)(*args)

@@ -1,0 +1,139 @@
+"""The script's end of the socket to its agent. It has no thread of its own: whoever waits, reads."""
+
+from __future__ import annotations
+
+import _socket
+import select
+from _thread import RLock, allocate_lock
+from collections import deque
+from collections.abc import Callable
+from contextlib import suppress
+from time import monotonic
+from typing import Any, NoReturn
+
+from lookahead.core import wire
+from lookahead.core.messages import Granted, Kept, Offered, Park, Part, Snapshot, TrailKept
+
+_AT_ONCE = _socket.MSG_DONTWAIT | getattr(_socket, "MSG_NOSIGNAL", 0)
+_LONGEST_POLL = 1.0  # A signal handler that calls a tool may read the message that its thread was waiting for.
+
+
+class Link:
+    def __init__(self, fd: int, on_park: Callable[[Park], NoReturn], on_lost: Callable[[], NoReturn]) -> None:
+        self._socket = _socket.socket(fileno=fd)
+        self._on_park, self._on_lost = on_park, on_lost
+        self._reader = wire.reader()
+        self._poller = select.poll()
+        self._poller.register(fd, select.POLLIN)
+        self._unsent = bytearray()
+        self._sending, self._reading = RLock(), RLock()
+        self._waiters: list[Any] = []
+        self.inboxes: dict[str, deque[Any]] = {}  # For each key asked for: its `Part`, `Granted` and `Kept` messages.
+        self.offered: set[str] = set()
+        self.snapshot: str | None = None  # The address at which the agent wants one.
+        self.trail_kept = 0
+
+    def queue(self, message: object) -> None:
+        """Have a message go with the next one that is sent."""
+        data = wire.pack(message)
+        with self._sending:
+            self._unsent += data
+
+    def send(self, message: object) -> None:
+        """Never blocks: what the socket cannot take now goes during the next wait."""
+        self.queue(message)
+        self.push()
+
+    def push(self) -> None:
+        with self._sending:
+            try:
+                while self._unsent:
+                    del self._unsent[: self._socket.send(self._unsent, _AT_ONCE)]
+            except BlockingIOError:
+                pass
+            except OSError:
+                self._unsent.clear()  # The agent is gone, which the next read reports.
+
+    def drain(self) -> None:
+        """Block until all that was queued is on the socket."""
+        self.push()
+        self.wait(lambda: not self._unsent)
+
+    def poll(self) -> None:
+        """Take in what has arrived, without waiting."""
+        if self._reading.acquire(blocking=False):
+            self._read(0)
+
+    def wait(self, ready: Callable[[], object], deadline: float | None = None) -> None:
+        while not ready():
+            seconds = _LONGEST_POLL if deadline is None else min(_LONGEST_POLL, deadline - monotonic())
+            if seconds <= 0:
+                return
+            if self._reading.acquire(blocking=False):
+                self.push()
+                self._read(0 if ready() else seconds)
+            else:
+                self._follow(ready, seconds)
+
+    def abandon(self) -> None:
+        """Get the last words out before the process ends, reading nothing more."""
+        with self._sending, suppress(OSError):
+            self._socket.setblocking(True)
+            self._socket.sendall(self._unsent)
+
+    def close(self) -> None:
+        self._socket.close()
+
+    def _follow(self, ready: Callable[[], object], seconds: float) -> None:
+        """Another thread is reading: sleep until it has read something."""
+        woken = allocate_lock()
+        woken.acquire()
+        self._waiters.append(woken)
+        if self._unsent:
+            self.push()
+            seconds = min(seconds, 0.002)
+        if self._reading.acquire(blocking=False):
+            self._read(0)
+        if not ready():
+            woken.acquire(timeout=seconds)
+
+    def _read(self, seconds: float) -> None:
+        """Called with the reading lock, which it releases."""
+        try:
+            poller = self._poller
+            if seconds:
+                poller = select.poll()  # One that is in use cannot be entered again from a signal handler.
+                poller.register(self._socket, select.POLLIN | (select.POLLOUT if self._unsent else 0))
+            if poller.poll(seconds * 1000):
+                self._receive()
+        finally:
+            self._reading.release()
+            while self._waiters:
+                try:
+                    self._waiters.pop().release()
+                except IndexError:
+                    break
+
+    def _receive(self) -> None:
+        try:
+            data = self._socket.recv(1 << 16, _socket.MSG_DONTWAIT)
+        except BlockingIOError:
+            return
+        except ConnectionError:
+            data = b""
+        if not data:
+            self._on_lost()
+        self._reader.feed(data)
+        for message in self._reader:
+            kind = type(message)
+            if kind in (Part, Granted, Kept):
+                if (inbox := self.inboxes.get(message.key)) is not None:
+                    inbox.append(message)
+            elif kind is TrailKept:
+                self.trail_kept = max(self.trail_kept, message.length)
+            elif kind is Offered:
+                self.offered.add(message.key)
+            elif kind is Snapshot:
+                self.snapshot = message.address
+            elif kind is Park:
+                self._on_park(message)

@@ -1,0 +1,115 @@
+"""A run's settings, from its command line and from `lookahead.toml`."""
+
+from __future__ import annotations
+
+import os
+from collections.abc import Iterable, Sequence
+from typing import Any
+
+from lookahead.core.errors import UsageError
+from lookahead.core.settings import Settings
+from lookahead.transport.routes import Routes
+
+FILE = "lookahead.toml"
+_LISTS = ("cancellable", "prefetch", "volatile_headers")
+_KEYS = (*_LISTS, "quota", "max_waste")
+
+
+def settings_for(
+    script: str,
+    run_id: str | None = None,
+    sequential: bool = False,
+    quota: Sequence[str] = (),
+    cancellable: Sequence[str] = (),
+    prefetch: Sequence[str] = (),
+    volatile_headers: Sequence[str] = (),
+    max_waste: float | str | None = None,
+) -> Settings:
+    """Flags add to the lists in the file, and override its other values."""
+    file = read_file(script)
+    slots: dict[str, int] = {}
+    rates: dict[str, tuple[int | None, int | None]] = {}
+    if quotas := [*file.get("quota", ()), *quota]:
+        from lookahead.quota.limit import parse_quotas
+
+        slots, rates = parse_quotas(quotas)
+    cancellable = (*file.get("cancellable", ()), *cancellable)
+    for name in cancellable:
+        if name not in slots and name not in rates and (meant := likeliest(name, {*slots, *rates} - {*cancellable})):
+            raise UsageError(f"--cancellable {name}: no quota has that name; did you mean {meant}?")
+    routes = (*file.get("prefetch", ()), *prefetch)
+    Routes(routes)
+    waste = file.get("max_waste") if max_waste is None else _share(max_waste, "--max-waste")
+    headers = (*file.get("volatile_headers", ()), *volatile_headers)
+    run_id = os.urandom(6).hex() if run_id is None else run_id
+    return Settings(run_id, sequential, slots, cancellable, routes, headers, waste, rates=rates)
+
+
+def likeliest(word: str, choices: Iterable[str]) -> str | None:
+    """The choice that `word` could be a misspelling of."""
+    from difflib import get_close_matches
+
+    by_lower = {choice.lower(): choice for choice in choices}
+    return next((by_lower[match] for match in get_close_matches(word.lower(), by_lower, 1, 0.75)), None)
+
+
+def read_file(script: str) -> dict[str, Any]:
+    """The checked contents of the `lookahead.toml` beside the script, or else in the working folder."""
+    for path in os.path.join(os.path.dirname(script), FILE), FILE:
+        if os.path.isfile(path):
+            import tomllib
+
+            try:
+                with open(path, encoding="utf-8-sig") as file:
+                    return _checked(tomllib.loads(file.read()))
+            except UnicodeError:
+                raise UsageError(f"{path} is not UTF-8 text: save it as UTF-8") from None
+            except (OSError, tomllib.TOMLDecodeError, UsageError) as error:
+                raise UsageError(f"{path}: {error}") from None
+    return {}
+
+
+def _checked(file: dict[str, Any]) -> dict[str, Any]:
+    checked: dict[str, Any] = {}
+    for written, value in file.items():
+        key = written.replace("-", "_")
+        if key in _LISTS:
+            checked[key] = [value] if isinstance(value, str) else value
+            if not isinstance(checked[key], list) or not all(isinstance(item, str) for item in checked[key]):
+                raise UsageError(f'{written} takes a list of strings, such as {written} = ["..."], not {value!r}')
+        elif key == "max_waste":
+            checked[key] = _share(value, written)
+        elif key == "quota":
+            checked[key] = _quotas(value)
+        else:
+            meant = likeliest(key, _KEYS)
+            hint = f"did you mean {meant}?" if meant else f"the settings are {', '.join(_KEYS)}"
+            raise UsageError(f"there is no setting {written!r}; {hint}")
+    return checked
+
+
+def _quotas(table: object) -> list[str]:
+    from lookahead.quota.limit import parse_quotas
+
+    if not isinstance(table, dict):
+        raise UsageError("quota is a table: write [quota] on a line, then lines such as model = 16")
+    for name, size in table.items():
+        if name.replace("-", "_") in _KEYS:
+            raise UsageError(f"{name} has slipped into the [quota] table: move it above the [quota] line")
+        try:
+            parse_quotas([f"{name}={size}"])
+        except UsageError:
+            raise UsageError(
+                f'quota {name} = {size!r}: write a whole number above 0, or text such as "16,600rpm,90000tpm"'
+            ) from None
+    return [f"{name}={size}" for name, size in table.items()]
+
+
+def _share(value: Any, name: str) -> float:
+    try:
+        share = float(value[:-1]) / 100 if isinstance(value, str) and value.endswith("%") else float(value)
+    except (TypeError, ValueError):
+        share = -1.0
+    if isinstance(value, bool) or not share >= 0:
+        raise UsageError(f"{name} takes a share of the needed call time, 0 or more, such as 0.2 or 20%, not {value!r}")
+    return share

@@ -1,0 +1,47 @@
+"""Whose code is running: the user's, a library's or the runtime's."""
+
+from __future__ import annotations
+
+import os
+import sys
+from functools import cache
+from types import FrameType
+
+_LIBRARIES = (os.path.dirname(os.__file__) + os.sep, os.path.dirname(os.path.dirname(__file__)) + os.sep, "<frozen ")
+_BUNDLED = os.path.join(_LIBRARIES[1], "bench", "workloads")
+
+# What these do on the way to an answer, such as running `uname` or caching bytecode, is safe to repeat.
+_CHORES = frozenset(
+    {"importlib._bootstrap", "importlib._bootstrap_external", "platform", "uuid", "ctypes.util", "logging.handlers"}
+    | {"multiprocessing.resource_tracker"}
+)
+
+
+@cache
+def is_users(filename: str) -> bool:
+    if filename.startswith(_BUNDLED):
+        return True
+    return not (filename.startswith(_LIBRARIES) or "/site-packages/" in filename or "/dist-packages/" in filename)
+
+
+def is_chore(frame: FrameType | None) -> bool:
+    """Whether this frame works for an import or a look at the machine, rather than for the script."""
+    while frame and not is_users(frame.f_code.co_filename):
+        if frame.f_globals.get("__name__") in _CHORES:
+            return True
+        frame = frame.f_back
+    return False
+
+
+def line() -> str:
+    """FILE:LINE of the innermost frame of the script's own file, or failing that of the user's code."""
+    main = getattr(sys.modules.get("__main__"), "__dict__", None)
+    frame: FrameType | None = sys._getframe(2)
+    outer = frame
+    while frame and frame.f_globals is not main:
+        frame = frame.f_back
+    if frame is None:
+        frame = outer
+        while frame and not is_users(frame.f_code.co_filename):
+            frame = frame.f_back
+    return f"{frame.f_code.co_filename.rpartition('/')[2]}:{frame.f_lineno}" if frame else ""

@@ -1,0 +1,95 @@
+"""What earlier attempts at a run did, arranged so that replay can follow it."""
+
+from __future__ import annotations
+
+from collections import deque
+from collections.abc import Iterable
+from typing import Any
+
+from lookahead.core.errors import UsageError
+from lookahead.core.identity import Ledger
+from lookahead.script import trail
+from lookahead.script.trail import Content, End, Finish, Input, Settled, Spent, Start, Step, Tally, Touch
+
+
+class Earlier:
+    """A recorded step, or the script itself, with what happened inside it that replay has not reached yet."""
+
+    __slots__ = ("end", "inputs", "loose", "ordered", "rank", "step", "touched")
+
+    def __init__(self, step: Any) -> None:
+        self.step = step
+        self.ordered: deque[Earlier] = deque()
+        self.loose: dict[tuple[str, str], deque[Earlier]] = {}  # Steps of other threads, by name and digest.
+        self.inputs: dict[tuple[int, str], deque[Any]] = {}
+        self.touched: set[bool] = set()  # The `outside` of each `Touch`.
+        self.end: Any = None
+        self.rank = 0  # Its place among all ends.
+
+    def left(self) -> list[Earlier]:
+        return [*self.ordered, *(step for steps in list(self.loose.values()) for step in list(steps))]
+
+    def wrote(self) -> bool:
+        return bool(self.step.write) or any(inner.wrote() for inner in self.left())
+
+
+class Past:
+    def __init__(self, entries: Iterable[bytes]) -> None:
+        self.start: Any = None
+        self.finish: Any = None
+        self.root = Earlier(None)
+        self.ledger = Ledger()
+        self.effects: dict[str, int] = {}  # Calls begun of each side-effecting tool.
+        self.settled: dict[str, Any] = {}
+        self.contents: dict[str, Any] = {}
+        self.versions: dict[str, set[str]] = {}  # For each file, the digest of every state that a tool left it in.
+        self.steps = {0: self.root}
+        for rank, data in enumerate(entries):
+            self._take(trail.decode(data), rank)
+        self._forget_last_interrupt()
+
+    def _take(self, entry: Any, rank: int) -> None:
+        kind = type(entry)
+        if kind is Step:
+            earlier = self.steps[entry.number] = Earlier(entry)
+            parent = self.steps[entry.parent]
+            queue = parent.ordered if entry.ordered else parent.loose.setdefault((entry.name, entry.asked), deque())
+            queue.append(earlier)
+            if entry.kind == trail.TOOL and entry.write:
+                self.effects[entry.name] = self.effects.get(entry.name, 0) + 1
+        elif kind is Tally:
+            getattr(self.ledger, entry.method)(*entry.args)
+        elif kind is End:
+            earlier = self.steps[entry.step]
+            earlier.end, earlier.rank = entry, rank
+            for leg in entry.legs:
+                for path, _, digest in trail.Leg(*leg).files:
+                    self.versions.setdefault(path, set()).add(digest)
+        elif kind is Input:
+            self.steps[entry.step].inputs.setdefault((entry.stretch, entry.kind), deque()).append(entry.value)
+        elif kind is Touch:
+            self.steps[entry.step].touched.add(entry.outside)
+        elif kind is Content:
+            self.contents.setdefault(entry.digest, entry)
+        elif kind is Settled:
+            self.settled[entry.key] = entry
+        elif kind is Spent:
+            self.settled.pop(entry.key, None)
+        elif kind is Finish:
+            self.finish = entry
+        elif kind is Start:
+            if entry.version != trail.VERSION:
+                raise UsageError(
+                    f"this run was recorded in format {entry.version}, and this version of lookahead reads format "
+                    f"{trail.VERSION}: resume it with the version that started it, or choose a new run id"
+                )
+            self.start = entry
+
+    def _forget_last_interrupt(self) -> None:
+        """Ctrl-C is replayed if the script went on to other calls. Otherwise it counts as a crash."""
+        earlier = self.root
+        while earlier.ordered:
+            earlier = earlier.ordered[-1]
+            if earlier.end and not earlier.end.interrupted:
+                return
+            earlier.end = None

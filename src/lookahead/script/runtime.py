@@ -1,0 +1,375 @@
+"""The runtime of the real thread: what marked tools, HTTP transports and recorded inputs call into."""
+
+from __future__ import annotations
+
+import os
+from _thread import get_ident
+from collections.abc import Callable, Sequence
+from contextlib import suppress
+from contextvars import ContextVar
+from functools import partial
+from time import monotonic, sleep
+from typing import TYPE_CHECKING, Any, NoReturn, TypeVar
+
+from lookahead.core import marks
+from lookahead.core.errors import PARKED
+from lookahead.core.identity import digest
+from lookahead.core.marks import ANYTHING, Tool
+from lookahead.core.messages import Exit, Need, Park, Request, Wrote
+from lookahead.core.settings import Settings, run_folder
+from lookahead.script import audit, drivers, exchanges, inputs, origin, trail
+from lookahead.script.arguments import Describer
+from lookahead.script.body import LAZY, Body, Habits
+from lookahead.script.folder import Folder
+from lookahead.script.journal import Journal
+from lookahead.script.link import Link
+from lookahead.script.past import Earlier, Past
+from lookahead.script.scope import Diverged, Scope
+from lookahead.script.spool import Spool
+from lookahead.script.streams import Print, Streams
+from lookahead.script.trail import Finish, Input, Spent, Step
+from lookahead.transport.routes import Routes
+
+if TYPE_CHECKING:
+    from lookahead.core.marks import Exchange
+
+T = TypeVar("T")
+
+_FAILED = 70
+_LAZY_CODE = 0x20 | 0x80 | 0x200  # The flags of a generator, a coroutine and an async generator.
+_LATE = 0.1  # The longest that news of quick tools waits for company.
+_SHORT_SLEEP = 0.01
+
+
+class Runtime:
+    def __init__(
+        self, fd: int, settings: Settings, saved: Sequence[bytes], past: Past, spool: Spool | None, fresh: bool
+    ) -> None:
+        """A local run has a `spool`. `fresh` says that the working folder has nothing from an earlier attempt."""
+        self.settings, self._local = settings, spool is not None
+        self.detached = self._finished = False
+        self.main_thread = get_ident()
+        self.link = Link(fd, self._parked_by_gateway, self._lost)
+        self.journal = Journal(self.link, spool, len(saved), past.ledger, self._fail)
+        self.folder = Folder(fresh, self.journal, past)
+        self.root = Scope(0, None, past.root if saved else None)
+        self.scope = ContextVar("lookahead.scope", default=self.root)
+        self.settled, self.effects = past.settled, past.effects
+        self.in_flight: dict[str, tuple[Any, Scope]] = {}
+        self.routes, self.describer = Routes(settings.routes), Describer()
+        self.audit = audit.Audit(self._act)
+        self.streams = Streams(self._printed, self._release, run_folder(settings.run_id) if spool else None)
+        self._id = digest(past.start.seed)[:20]
+        self._steps = len(past.steps) - 1
+        self._finished_before = past.finish is not None
+        self._habits: dict[object, Habits] = {}
+        self._quotas_seen: set[str | None] = {None}
+        self._unended = 0  # A write outside any tool, which counts as ended at the next step.
+        self._repeats: set[str] = set()
+        self._told = 0.0
+
+    # What `marks.Runtime` asks for.
+
+    def call(self, tool: Tool, args: tuple[Any, ...], kwargs: dict[str, Any]) -> Any:
+        function = partial(tool.function, *args, **kwargs)
+        if getattr(getattr(tool.function, "__code__", None), "co_flags", 0) & _LAZY_CODE:
+            made = function()
+        else:
+            try:
+                made = drivers.call(Body(self, tool, args, kwargs), function)
+            except Diverged as error:
+                self._diverged(error)
+            if type(made) not in LAZY or not hasattr(tool.function, "__wrapped__"):
+                return made
+        return drivers.wrap(Body(self, tool, args, kwargs), made, self._diverged)
+
+    def exchange(self, request: Request, direct: Callable[[], Exchange]) -> Exchange:
+        try:
+            return exchanges.begin(self, request, direct)
+        except Diverged as error:
+            self._diverged(error)
+
+    def sleep(self, seconds: float) -> None:
+        scope = self.scope.get()
+        body, ordered = scope.body, scope.thread == get_ident()
+        if not (isinstance(seconds, int | float) and 0 < seconds < 1e9):
+            return sleep(seconds)
+        if ordered and scope.replaying and not (self.root.earlier and self.root.earlier.loose):
+            return inputs.step(self._input_scope(scope)) if get_ident() == self.main_thread else None
+        if body:
+            body.waits()
+        if get_ident() != self.main_thread:
+            return sleep(seconds)
+        if not (body and body.tool.prefetch and not body.exchanged):
+            self.journal.pause()
+        try:
+            if seconds >= _SHORT_SLEEP:
+                deadline = monotonic() + seconds
+                self._release()
+                if body and not body.exchanged:
+                    self.wait(bool, body.key, deadline - 0.002)  # A poll's timeout is too coarse for the last bit.
+                seconds = max(0.0, deadline - monotonic())
+            sleep(seconds)
+        except BaseException:
+            if body:
+                body.broken = True
+            raise
+        return inputs.step(self._input_scope(scope))
+
+    def call_id(self) -> str | None:
+        return self._call_id(self.scope.get())
+
+    def recorded(self, kind: str, produce: Callable[[], T]) -> T:
+        """An input such as the time: saved when first read, and the same on replay."""
+        if self.detached:
+            return produce()
+        scope = self.scope.get()
+        stretch = scope.stretch if scope.thread == get_ident() else -1
+        if stretch < 0 and kind.startswith("clock") and not scope.body:
+            return produce()
+        if scope.earlier and (values := scope.earlier.inputs.get((stretch, kind))):
+            saved: T = values.popleft()
+            return saved
+        value = produce()
+        self.journal.add(Input(scope.number, stretch, kind, value))
+        if kind == "stdin":
+            self.journal.flush()
+        return value
+
+    # For bodies and exchanges.
+
+    def reach_step(self, scope: Scope, step: Any) -> Earlier | None:
+        """Move on to a step, and return its record if it has one."""
+        if step.ordered:
+            self.turn(scope)
+        if self._unended:
+            self.tell(Wrote(self._unended))
+            self._unended = 0
+        with self.journal.lock:
+            return scope.match(step)
+
+    def add_step(self, step: Any, key: str, write: int) -> Any:
+        with self.journal.lock:
+            self._steps += 1
+            step = Step(self._steps, *step[1:-2], key, write)
+            self.journal.add(step)
+        return step
+
+    def turn(self, scope: Scope | None) -> None:
+        """Inputs are about to be read in another stretch, of `scope`."""
+        if scope and get_ident() == self.main_thread:
+            inputs.step(self._input_scope(scope))
+
+    def habits_of(self, tool: Tool) -> Habits:
+        identity = tool.name, getattr(tool.function, "__code__", None)
+        return self._habits.get(identity) or self._habits.setdefault(identity, Habits())
+
+    def is_limited(self, quota: str | None) -> bool:
+        return quota in self.settings.quotas or quota in self.settings.rates
+
+    def check_quota(self, tool: Tool) -> None:
+        if tool.quota in self._quotas_seen:
+            return
+        self._quotas_seen.add(tool.quota)
+        unused = {*self.settings.quotas, *self.settings.rates} - self._quotas_seen
+        if tool.quota and unused and not self.is_limited(tool.quota) and not self._finished_before:
+            from lookahead.script.options import likeliest
+
+            if meant := likeliest(tool.quota, unused):
+                self._say(
+                    f"{tool.name} has quota={tool.quota!r}, which has no limit, while {meant!r} has one. "
+                    "If they are meant to be the same, correct the mark or the --quota flag."
+                )
+
+    def tell(self, message: object, late: bool = False) -> None:
+        """Send news for which no answer is awaited."""
+        if type(message) is Wrote and self.settings.sequential:
+            return
+        self.link.queue(message)
+        if not late or monotonic() > self._told + _LATE:
+            self._told = monotonic()
+            self.link.push()
+            if late:
+                self.link.poll()
+
+    def link_after_trail(self, need: Need) -> None:
+        inputs.flush()
+        self.journal.flush()
+        self.link.send(need)
+
+    def wait(self, ready: Callable[[], object], key: str | None, deadline: float | None = None) -> None:
+        """On the main thread, waiting is also the time to fork a snapshot."""
+        link = self.link
+        if get_ident() != self.main_thread or self._replaying():
+            return link.wait(ready, deadline)
+        while True:
+            link.wait(lambda: ready() or link.snapshot, deadline)
+            if ready() or not link.snapshot:
+                return None
+            self.serve_snapshot(key)
+
+    def serve_snapshot(self, key: str | None) -> None:
+        if self.link.snapshot and not self._replaying():
+            address, self.link.snapshot = self.link.snapshot, None
+            with self.audit:
+                from lookahead.shadow import fork
+
+                scene = fork.Scene(self.journal.ledger, self.effects, key, self.settings.routes, self._become_shadow)
+                fork.snapshot(address, scene)
+
+    # Ends.
+
+    def finish(self, code: int) -> None:
+        """The script has ended, and so have its threads and exit handlers."""
+        if self.detached:
+            return
+        try:
+            if code >= 0:
+                self.root.check_end()
+        except Diverged as error:
+            self._diverged(error)
+        self.streams.flush()
+        inputs.flush()
+        if code >= 0 and not self._finished_before:
+            self.journal.add(Finish(code, self.streams.checksum))
+        self.journal.flush()
+        if self._local:
+            self.link.send(Exit(code, {}))
+        self.link.drain()
+        self._finished = self.detached = True
+        marks.runtime = None
+        self.audit.stop()
+
+    def detach(self) -> None:
+        """In a forked child, tools are plain functions and requests go directly."""
+        if not self.detached:
+            self.detached = True
+            marks.runtime = None
+            self.audit.stop()
+            self.streams.unhook()
+            self.link.close()
+            self.journal.close()
+
+    def park(self, reason: str, line: str, key: str | None = None, call_id: str | None = None) -> NoReturn:
+        self.streams.flush()
+        self._leave_parked(Park(reason, line, key, call_id))
+
+    def park_unknown(self, step: Any, scope: Scope, what: str) -> NoReturn:
+        call_id = self._call_id(scope)
+        name = f"{step.shown} (call id {call_id})" if call_id else step.shown
+        self.park(f"{name} {what}.", step.line, step.key or None, call_id)
+
+    def _diverged(self, error: Diverged) -> NoReturn:
+        self._leave_parked(Park(str(error), error.line))  # What is still buffered may be off the record, so it is lost.
+
+    def _parked_by_gateway(self, park: Park) -> NoReturn:
+        step, scope = self.in_flight.get(park.key or "", (None, self.root))
+        self.streams.flush()
+        self._leave_parked(park._replace(call_id=park.call_id or self._call_id(scope), line=park.line or step.line))
+
+    def _leave_parked(self, park: Park) -> NoReturn:
+        self.audit.stop()
+        self.folder.put_back()
+        if self._local:
+            run = self.settings.run_id
+            call_id = f"\nIts call id is {park.call_id}." if park.call_id and park.call_id not in park.reason else ""
+            remedy = f"\nFind out, then tell `lookahead settle {run}`." if park.key else ""
+            self._say(f"run {run} is parked at {park.line}: {park.reason}{call_id}{remedy}")
+        self.journal.flush()
+        self.link.send(park)
+        self.link.abandon()
+        os._exit(PARKED)
+
+    def _lost(self) -> NoReturn:
+        while self._finished:
+            sleep(1)  # A daemon thread that is still in a call as the interpreter shuts down.
+        if not self._local:
+            os._exit(_FAILED)
+        log = os.path.join(run_folder(self.settings.run_id), "sidecar.log")
+        self._fail(f"the run's helper process has ended; {log} may say why")
+
+    def _fail(self, cause: str) -> NoReturn:
+        self._say(f"{cause}. To resume, run again with --run-id {self.settings.run_id}")
+        os._exit(_FAILED)
+
+    def _say(self, text: str) -> None:
+        with suppress(OSError):
+            os.write(2, f"lookahead: {text}\n".encode(errors="backslashreplace"))
+
+    # Hooks.
+
+    def _act(self, kind: str, paths: list[str]) -> None:
+        scope = self.scope.get()
+        inside = [path for path in map(self.folder.inside, paths) if path]
+        if kind == audit.REPLACE and not scope.body:
+            self.folder.rewritten.update(inside)
+        try:
+            if scope.body:
+                with self.audit:
+                    scope.body.act(kind, outside=not paths or len(inside) < len(paths))
+                    for body in scope.bodies():
+                        body.paths.update(inside)
+                        if kind != audit.WRITE:
+                            body.list_folder()
+            elif kind in (audit.PROCESS, audit.SOCKET):
+                self._act_outside(scope, kind)
+            elif not scope.replaying:
+                self._unended = self.journal.write(ANYTHING)
+        except Diverged as error:
+            self._diverged(error)
+
+    def _act_outside(self, scope: Scope, kind: str) -> None:
+        """A process or socket outside any tool has no result to save, so replay cannot get past it unaided."""
+        line = origin.line()
+        key = f"{kind}.{digest(line.encode(errors='replace'))}"
+        step = Step(0, 0, False, trail.OUTSIDE, kind, key, f"a {kind} opened outside any tool", line, key, 0)
+        if scope.earlier and scope.earlier.loose.get((kind, key)) and key not in self._repeats:
+            settled = self.settled.get(key)
+            if not settled or settled.done:
+                self.park(
+                    f"replay would open a {kind} that the script opened before, outside any tool. If that is harmless, "
+                    "settle it as not done. To have such work skipped on replay, move it into a @tool function.",
+                    line,
+                    key,
+                )
+            self.journal.add(Spent(key))
+        elif key not in self._repeats:
+            self.add_step(step, key, 0)
+        self._repeats.add(key)
+        self._unended = self.journal.write(ANYTHING)
+        self.journal.save()
+
+    def _printed(self, text: Print) -> None:
+        for body in self.scope.get().bodies():
+            body.prints.append(text)
+
+    def _release(self) -> None:
+        """Output may be shown only once what it came from is on its way to being saved."""
+        if not self.detached:
+            inputs.flush()
+            self.journal.flush()
+            self.link.push() if self._local else self.link.drain()
+
+    def _become_shadow(self) -> None:
+        self.detach()
+        inputs.detach()
+
+    def _replaying(self) -> bool:
+        return self.root.replaying or self.scope.get().replaying
+
+    def _input_scope(self, scope: Scope) -> str:
+        return next((f"effect.{body.write}" for body in scope.bodies() if body.write), "")
+
+    def _call_id(self, scope: Scope) -> str | None:
+        return f"{self._id}-{scope.number}" if scope.body else None
+
+
+class Sleep:
+    """Its method stands in for `time.sleep`: like a built-in, it does not bind when kept in a class."""
+
+    def sleep(self, seconds: float, /) -> None:
+        try:
+            marks.runtime.sleep(seconds) if marks.runtime else sleep(seconds)
+        except BaseException as error:
+            error.__traceback__ = marks.without_runtime_frames(error.__traceback__)
+            raise

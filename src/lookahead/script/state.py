@@ -1,0 +1,189 @@
+"""The kinds of script data whose changes can be noticed when a body runs, and made again when it is skipped.
+
+Each kind has `look(object)`, `change(object, what look gave)`, which is None if nothing changed, and
+`apply(object, change)`. Looks are shallow: what an object contains is watched separately.
+"""
+
+from __future__ import annotations
+
+import os
+import stat
+from collections.abc import Callable
+from itertools import islice
+from operator import is_
+from typing import Any
+
+_COPIED = 20_000  # Past this many items, only additions at the end are noticed.
+_GONE = object()
+
+
+class Unsaveable(Exception):
+    """A body did something that skipping it would lose. The message completes "its tool ..."."""
+
+
+class Kind:
+    def __init__(
+        self, look: Callable[[Any], Any], change: Callable[[Any, Any], Any], apply: Callable[[Any, Any], object]
+    ) -> None:
+        self.look, self.change, self.apply = look, change, apply
+
+
+def _sequence_change(items: Any, before: list[Any] | int) -> tuple[int, list[Any]] | None:
+    if isinstance(before, int):
+        kept, length = before if len(items) >= before else 0, before
+    elif len(items) >= len(before) and all(map(is_, items, before)):
+        kept = length = len(before)
+    else:
+        kept, length = 0, len(before)
+    return None if kept == length == len(items) else (kept, list(islice(items, kept, None)))
+
+
+def _sequence_apply(items: Any, change: tuple[int, list[Any]]) -> None:
+    kept, added = change
+    while len(items) > kept:
+        items.pop()
+    items.extend(added)
+
+
+def _mapping_change(items: Any, before: dict[Any, Any] | int) -> tuple[list[Any], list[Any]] | None:
+    if isinstance(before, int):
+        return None if len(items) == before else ([], list(islice(items.items(), before, None)))
+    if len(items) == len(before) and all(map(is_, items, before)) and all(map(is_, items.values(), before.values())):
+        return None
+    gone = [key for key in before if key not in items]
+    if not all(map(is_, items, (key for key in before if key in items))):  # Reordered, as an LRU cache is.
+        return list(before), list(items.items())
+    return gone, [(key, value) for key, value in list(items.items()) if before.get(key, _GONE) is not value]
+
+
+def _mapping_apply(items: Any, change: tuple[list[Any], list[Any]]) -> None:
+    for key in change[0]:
+        items.pop(key, None)
+    for key, value in change[1]:
+        items[key] = value
+
+
+def _set_apply(items: set[Any], change: tuple[set[Any], set[Any]]) -> None:
+    items -= change[0]
+    items |= change[1]
+
+
+def peek(slot: tuple[Any, str]) -> Any:
+    """The value in a slot: a name in a module's globals, or an attribute. It runs none of the user's code."""
+    owner, name = slot
+    if type(owner) is dict:
+        return owner.get(name, _GONE)
+    if isinstance(owner, type):
+        return owner.__dict__.get(name, _GONE)
+    try:
+        return object.__getattribute__(owner, name)
+    except (AttributeError, ValueError):
+        return _GONE
+
+
+def _slot_change(slot: tuple[Any, str], before: object) -> tuple[Any, ...] | None:
+    value = peek(slot)
+    return None if value is before else () if value is _GONE else (value,)
+
+
+def _slot_apply(slot: tuple[Any, str], change: tuple[Any, ...]) -> None:
+    owner, name = slot
+    if type(owner) is dict:
+        owner.update({name: change[0]}) if change else owner.pop(name, None)
+    else:
+        base: Any = type if isinstance(owner, type) else object
+        base.__setattr__(owner, name, *change) if change else base.__delattr__(owner, name)
+
+
+def _whole(look: Callable[[Any], Any], apply: Callable[[Any, Any], object]) -> Kind:
+    return Kind(look, lambda thing, before: None if (now := look(thing)) == before else now, apply)
+
+
+def _count_apply(counter: Any, shown: str) -> None:
+    for _ in range(1_000_000):
+        if repr(counter) == shown:
+            return
+        next(counter)
+
+
+def _memory_apply(file: Any, change: tuple[Any, int]) -> None:
+    file.seek(0)
+    file.truncate()
+    file.write(change[0])
+    file.seek(change[1])
+
+
+def _file_size(file: Any) -> int | None:
+    try:
+        file.flush()
+        status = os.fstat(file.fileno())
+    except (OSError, ValueError):
+        return None
+    return status.st_size if stat.S_ISREG(status.st_mode) else None
+
+
+def _file_change(file: Any, before: int | None) -> tuple[int, bytes] | None:
+    size = _file_size(file)
+    if before is None or size is None or size <= before:
+        return None
+    try:
+        with open(f"/proc/self/fd/{file.fileno()}", "rb") as reader:
+            reader.seek(before)
+            return before, reader.read(size - before)
+    except OSError as error:
+        raise Unsaveable("wrote to an open file that cannot be read back") from error
+
+
+def _file_apply(file: Any, change: tuple[int, bytes]) -> None:
+    if _file_size(file) == change[0]:  # Otherwise the file has outlived the crash, with these bytes in it.
+        os.write(file.fileno(), change[1])
+
+
+def _database_rows(connection: Any) -> int | None:
+    try:
+        return int(connection.total_changes)
+    except Exception:  # It is closed, or belongs to another thread.
+        return None
+
+
+def _database_change(connection: Any, before: int | None) -> None:
+    if _database_rows(connection) not in (before, None) and (
+        connection.in_transaction or not tuple(connection.execute("pragma database_list").fetchone())[2]
+    ):
+        raise Unsaveable("changed a SQLite database that is in memory or not committed")
+
+
+def _iterator_place(iterator: Any) -> object:
+    frame = getattr(iterator, "gi_frame", None)
+    if frame:
+        return frame.f_lasti, [id(value) for value in frame.f_locals.values()]
+    return iterator.__length_hint__() if hasattr(iterator, "__length_hint__") else None
+
+
+def _iterator_change(iterator: Any, before: object) -> int | None:
+    now = _iterator_place(iterator)
+    if now == before:
+        return None
+    if isinstance(now, int):
+        return now
+    raise Unsaveable("advanced a generator of the script's")
+
+
+def _iterator_apply(iterator: Any, left: int) -> None:
+    for _ in range(iterator.__length_hint__() - left):
+        next(iterator)
+
+
+SEQUENCE = Kind(lambda items: list(items) if len(items) <= _COPIED else len(items), _sequence_change, _sequence_apply)
+MAPPING = Kind(
+    lambda items: dict(items.items()) if len(items) <= _COPIED else len(items), _mapping_change, _mapping_apply
+)
+SET = Kind(set, lambda items, before: None if items == before else (before - items, items - before), _set_apply)
+SLOT = Kind(peek, _slot_change, _slot_apply)
+RANDOM = _whole(lambda generator: generator.getstate(), lambda generator, state: generator.setstate(state))
+COUNT = _whole(repr, _count_apply)
+BYTES = _whole(lambda data: bytes(data[:_COPIED]), lambda data, start: data.__setitem__(slice(_COPIED), start))
+MEMORY_FILE = _whole(lambda file: None if file.closed else (file.getvalue(), file.tell()), _memory_apply)
+FILE = Kind(_file_size, _file_change, _file_apply)
+DATABASE = Kind(_database_rows, _database_change, lambda connection, change: None)
+ITERATOR = Kind(_iterator_place, _iterator_change, _iterator_apply)

@@ -1,0 +1,84 @@
+"""Hooks on stdout and stderr. They are attributes of the streams, so the objects stay those that Python made."""
+
+from __future__ import annotations
+
+import os
+import sys
+from collections.abc import Callable, Iterable
+from contextlib import suppress
+from typing import Any
+from zlib import crc32
+
+_LOGGED = 64 << 20
+
+Print = tuple[int, str]  # Text, and an index into `_streams()`.
+
+
+def _streams() -> tuple[Any, ...]:
+    return sys.__stdout__, sys.__stderr__, sys.stdout, sys.stderr
+
+
+class Streams:
+    def __init__(self, on_text: Callable[[Print], None], before_release: Callable[[], None], logs: str | None) -> None:
+        """`logs` is a folder that gets a copy of each stream."""
+        self.checksum = 0  # Of all that Python has written to stdout.
+        self._on_text, self._before_release = on_text, before_release
+        self._hooked: list[Any] = []
+        self._current: tuple[Any, ...] = ()
+        for name in "stdout", "stderr":
+            if buffer := getattr(getattr(sys, name), "buffer", None):
+                log = os.open(os.path.join(logs, name), os.O_WRONLY | os.O_CREAT | os.O_TRUNC, 0o600) if logs else None
+                self._hook_bytes(getattr(buffer, "raw", buffer), name == "stdout", log)
+        self.refresh()
+
+    def refresh(self) -> None:
+        """Follow a script that has replaced `sys.stdout` or `sys.stderr` with another text file."""
+        if (streams := _streams()) != self._current:
+            self._current = streams
+            for stream in streams:
+                if type(stream).__module__ == "_io" and "write" not in stream.__dict__:
+                    self._hook_text(stream)
+
+    def repeat(self, prints: Iterable[Print]) -> None:
+        for index, text in prints:
+            _streams()[index].write(text)
+
+    def flush(self) -> None:
+        for stream in _streams():
+            with suppress(Exception):
+                stream.flush()
+
+    def unhook(self) -> None:
+        while self._hooked:
+            self._hooked.pop().__dict__.pop("write", None)
+
+    def _hook_text(self, stream: Any) -> None:
+        plain = stream.write
+
+        def write(text: str, /) -> Any:
+            count = plain(text)
+            if stream in self._current:
+                self._on_text((self._current.index(stream), text))
+            return count
+
+        stream.write = write
+        if stream in self._current[:2]:
+            self._hooked.append(stream)
+
+    def _hook_bytes(self, file: Any, counted: bool, log: int | None) -> None:
+        plain, room = file.write, _LOGGED if log else 0
+
+        def write(data: bytes, /) -> Any:
+            nonlocal room
+            self._before_release()
+            count = plain(data)
+            written = memoryview(data).cast("B")[: count or 0]
+            if counted:
+                self.checksum = crc32(written, self.checksum)
+            if log and room > 0:
+                with suppress(OSError):
+                    room -= os.write(log, written[:room])
+            return count
+
+        file.write = write
+        self._hooked.append(file)
