@@ -33,7 +33,7 @@ def test_a_folder_arrives_as_it_was(tmp_path):
     assert (copy / "données/a b.txt").read_bytes() == "é\r\n".encode()
     assert (copy / "out").is_dir() and os.access(copy / "run.sh", os.X_OK)
     assert copy.stat().st_mode & 0o077 == 0
-    assert pack(copy / "été 1.py") == shipment
+    assert pack(copy / "été 1.py").hash == shipment.hash
 
 
 def test_repositories_environments_and_ignored_files_stay_behind(tmp_path):

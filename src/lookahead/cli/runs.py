@@ -24,7 +24,7 @@ from lookahead.core.errors import UsageError
 from lookahead.core.messages import Output
 from lookahead.store.base import Run
 
-__all__ = ["cancel", "cluster_option", "list_runs", "logs", "resume", "settle", "show"]
+__all__ = ["cancel", "cluster_option", "list_runs", "logs", "print_table", "resume", "settle", "show"]
 
 run_argument = click.argument("run_id", metavar="RUN")
 wait_option = click.option("--wait", is_flag=True, help="Give the script's output and exit code.")
@@ -42,7 +42,7 @@ def list_runs(client: Client, state: str | None, limit: int, as_json: bool) -> N
         print_json([describe(run) for run in runs])
     elif runs:
         rows = [(run.id, run.state, _code(run), _date(run.submitted), _took(run), _command(run)) for run in runs]
-        _print_table(("RUN", "STATE", "EXIT", "SUBMITTED", "TIME", "COMMAND"), rows)
+        print_table(("RUN", "STATE", "EXIT", "SUBMITTED", "TIME", "COMMAND"), rows)
     else:
         click.echo(f"No {state + ' ' if state else ''}runs.")
 
@@ -66,7 +66,7 @@ def show(client: Client, run_id: str, as_json: bool) -> None:
         "Time": _took(run),
         "Calls": ", ".join(f"{count} {fate}" for fate, count in sorted(counts.items())) or "none",
     }
-    _print_table((), [row for row in rows.items() if row[1]])
+    print_table((), [row for row in rows.items() if row[1]])
     if text := trouble(run, cluster_flag(client)):
         click.echo("\n" + "\n".join(map(_printable, text.splitlines())))
 
@@ -139,7 +139,7 @@ def _report(client: Client, run: Run, wait: bool, as_json: bool) -> None:
         click.echo(f"{_printable(run.id)}: {run.state}")
 
 
-def _print_table(headings: tuple[str, ...], rows: Iterable[tuple[str, ...]]) -> None:
+def print_table(headings: tuple[str, ...], rows: Iterable[tuple[str, ...]]) -> None:
     from rich.console import Console
     from rich.table import Table
 

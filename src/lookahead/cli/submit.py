@@ -8,6 +8,7 @@ import shlex
 import stat
 import sys
 from collections.abc import Callable
+from contextlib import AbstractContextManager, nullcontext
 from typing import Any, NoReturn
 
 import click
@@ -52,7 +53,7 @@ def _size(_context: click.Context, _option: click.Parameter, text: str | None) -
 @click.option("--sequential", is_flag=True, help="Start no call early.")
 @click.option("--prefetch", multiple=True, metavar="ROUTE", help="Mark a route, such as 'POST */chat/completions'.")
 @click.option("--volatile-header", multiple=True, metavar="NAME", help="A header that differs between equal requests.")
-@click.option("--max-waste", type=float, metavar="SHARE", help="Most time in unused calls, over time in needed ones.")
+@click.option("--max-waste", metavar="SHARE", help="Most time in unused calls, over time in needed ones.")
 @click.option("--time-limit", type=float, metavar="SECONDS", help="Stop the script after this long.")
 @click.option("--memory-limit", callback=_size, metavar="SIZE", help="Stop the script at this size, such as 2G.")
 @click.option("--stdin/--no-stdin", default=None, help="Ship standard input.  [default: if the script reads it]")
@@ -105,12 +106,19 @@ def _standard_input(wanted: bool | None, shipment: Shipment) -> bytes:
 def attend(client: Client, run_id: str, as_json: bool) -> NoReturn:
     """Print a run's output until it ends, and exit as it did."""
     try:
-        run = print_output(client, run_id, as_json)
+        with _progress(client, run_id) if os.isatty(2) and not as_json else nullcontext():
+            run = print_output(client, run_id, as_json)
     except KeyboardInterrupt:
         target = f"{cluster_flag(client)} {shlex.quote(run_id)}".lstrip()
         click.echo(f"\nlookahead: the run goes on: `lookahead logs -f {target}`, `lookahead cancel {target}`", err=True)
         sys.exit(130)
     sys.exit(exit_code(run))
+
+
+def _progress(client: Client, run_id: str) -> AbstractContextManager[object]:
+    from lookahead.report.live import watching
+
+    return watching(lambda: client.timeline(run_id), run_id, cluster_flag(client))
 
 
 def print_output(client: Client, run_id: str, as_json: bool) -> Run:

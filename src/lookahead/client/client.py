@@ -15,6 +15,7 @@ from lookahead.core.api import Conflict
 from lookahead.core.errors import UsageError
 from lookahead.core.messages import Output
 from lookahead.core.settings import state_folder
+from lookahead.script.options import settings_for
 from lookahead.store.base import Kind, Run
 
 if TYPE_CHECKING:
@@ -66,27 +67,34 @@ class Client:
         sequential: bool = False,
         prefetch: Iterable[str] = (),
         volatile_headers: Iterable[str] = (),
-        max_waste: float | None = None,
+        max_waste: float | str | None = None,
         time_limit: float | None = None,
         memory_limit: int | None = None,
         line_buffered: bool = True,
     ) -> str:
         """Queue a run, and return its id. The same script and arguments under the same id again are the same run.
 
-        `time_limit` is in seconds, and `memory_limit` in bytes.
+        A `lookahead.toml` gives defaults, as for `lookahead run`. Limits are in seconds and in bytes.
         """
         if not isinstance(self._backend, Remote):
             raise UsageError("submitting needs a cluster: name its cluster.toml, or use `lookahead run` without one")
         shipment = script if isinstance(script, Shipment) else self.pack(script)
-        run_id, env = os.urandom(8).hex() if run_id is None else run_id, dict(env or {})
+        chosen = settings_for(
+            shipment.path,
+            run_id,
+            prefetch=_texts(prefetch),
+            volatile_headers=_texts(volatile_headers),
+            max_waste=max_waste,
+        )
+        run_id, env = chosen.run_id, dict(env or {})
         asked = job.Job(
             shipment.hash,
             shipment.script,
             _texts(args),
             sequential=sequential,
-            routes=_texts(prefetch),
-            volatile_headers=_texts(volatile_headers),
-            max_waste=max_waste,
+            routes=chosen.routes,
+            volatile_headers=chosen.volatile_headers,
+            max_waste=chosen.max_waste,
             time_limit=time_limit,
             memory_limit=memory_limit,
             stdin=stdin,

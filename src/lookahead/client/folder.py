@@ -29,10 +29,14 @@ _READS_STDIN = re.compile(rb"\bstdin\b|__stdin__|\b(input|fileinput|FileType)\b\
 class Shipment(NamedTuple):
     """A script and its folder, read once, so that it can be submitted many times."""
 
-    script: str
+    path: str
     hash: str
     code: str  # The hash of its Python files alone.
     entries: tuple[Entry, ...]
+
+    @property
+    def script(self) -> str:
+        return os.path.basename(self.path)
 
     def __repr__(self) -> str:
         return f"<Shipment of {self.script}, {len(self.entries)} files>"
@@ -71,7 +75,7 @@ def pack(script: str | os.PathLike[str], private: Collection[str] = ()) -> Shipm
             f"cannot ship {error.filename} ({error.strerror}): make it readable, or list it in {root}/.lookaheadignore"
         ) from None
     code = [entry for entry in entries if entry.path.endswith(b".py") or entry.path == os.fsencode(name)]
-    return Shipment(name, bundle.hash_of(bundle.serialise(entries)), bundle.hash_of(bundle.serialise(code)), entries)
+    return Shipment(script, bundle.hash_of(bundle.serialise(entries)), bundle.hash_of(bundle.serialise(code)), entries)
 
 
 class _Walk:

@@ -73,4 +73,6 @@ def check(run: str, job: Job, env: dict[str, str]) -> None:
         if limit is not None and not limit > 0:
             raise UsageError(f"a {name} limit must be more than 0: leave it out for no limit")
     if job.max_waste is not None and not job.max_waste >= 0:
-        raise UsageError("the limit on waste is a share of the time in needed calls, such as 0.2: it cannot be negative")
+        raise UsageError(
+            "the limit on waste is a share of the time in needed calls, such as 0.2: it cannot be negative"
+        )

@@ -9,13 +9,14 @@ import time
 import typing
 from collections.abc import AsyncGenerator, Awaitable, Callable
 from contextlib import aclosing, suppress
+from types import GenericAlias
 from typing import Any
 
 import msgspec
 from aiohttp import web
 
 from lookahead.core import bundle, job, wire
-from lookahead.core.api import ERRORS, PREFIX, PULSE_SECONDS, Answer, Conflict, Fault, Refused
+from lookahead.core.api import ERRORS, PREFIX, PULSE_SECONDS, Answer, Fault, Refused
 from lookahead.core.config import Config
 from lookahead.core.errors import UsageError
 from lookahead.core.job import MIB, Job
@@ -49,13 +50,7 @@ class Operations:
 
     async def submit(self, run: str, asked: Job, env: dict[str, str]) -> Values:
         job.check(run, asked, env)
-        try:
-            await self._desk.submit(run, asked, env)
-        except Conflict:
-            # A log or a result that has appeared beside the script does not make it another run.
-            pinned = await self._desk.job(run)
-            if asked._replace(bundle=pinned.bundle, line_buffered=pinned.line_buffered) != pinned:
-                raise
+        await self._desk.submit(run, asked, env)
         yield Answer(None)
 
     async def follow(self, run: str, offsets: tuple[int, int]) -> Values:
@@ -90,9 +85,14 @@ class Operations:
         yield Answer(None)
 
 
+def _argument_types(method: Callable[..., Any]) -> GenericAlias:
+    hints = typing.get_type_hints(method)
+    del hints["return"]
+    return GenericAlias(tuple, tuple(hints.values()))
+
+
 _ARGUMENTS = {
-    name: tuple[*(hint for argument, hint in typing.get_type_hints(method).items() if argument != "return")]  # type: ignore[misc]
-    for name, method in inspect.getmembers(Operations, inspect.isasyncgenfunction)
+    name: _argument_types(method) for name, method in inspect.getmembers(Operations, inspect.isasyncgenfunction)
 }
 
 

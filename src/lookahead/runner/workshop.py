@@ -8,13 +8,14 @@ import os
 import shutil
 import socket
 import time
+import zlib
 from collections.abc import Awaitable, Callable
 from contextlib import ExitStack, suppress
 from pathlib import Path
 from typing import NamedTuple
 
 from lookahead.core import bundle, wire
-from lookahead.core.config import Config
+from lookahead.core.config import Config, Quota
 from lookahead.core.job import MIB
 from lookahead.core.nodes import Assign
 from lookahead.runner import dependencies, imports
@@ -37,7 +38,6 @@ class Process(NamedTuple):
 
 class Workshop:
     def __init__(self, config: Config, data: Path) -> None:
-        self._config = config
         self._runs, self._bundles, self._packages = data / "runs", data / "bundles", data / "packages"
         self.branch_counts = data / "branches"
         shutil.rmtree(self._runs, ignore_errors=True)
@@ -56,7 +56,7 @@ class Workshop:
         """Raises `CannotStart`, `CannotInstall`, `BadBundle` or `OSError`."""
         job, env = assign.job, assign.env | {"PWD": str(folder)}
         if env.get("PYTHONHASHSEED") in ("", "random"):  # Every attempt must have the same.
-            env["PYTHONHASHSEED"] = str(int.from_bytes(assign.seed[:4]))
+            env["PYTHONHASHSEED"] = str(zlib.crc32(assign.run.encode()))
         script = str(folder / job.script)
         await self._unpack(job.bundle, folder, fetch)
         own_path = [str(folder / entry) for entry in (".", *search_path(self._base_env | env))]
@@ -67,7 +67,8 @@ class Workshop:
         own = {name for path in own_path if Path(path).is_relative_to(folder) for name in _modules_in(path)}
         interpreter = await self.interpreters.pick(imports.preloadable(script, own_path), env, own)
         shadowed = tuple(own.intersection(interpreter.warmed.modules))
-        settings = job.settings(assign.run, self._config.quotas)._replace(loopback_is_remote=not assign.local)
+        quotas = {name: Quota(*fields) for name, fields in assign.quotas.items()}
+        settings = job.settings(assign.run, quotas)._replace(loopback_is_remote=not assign.local)
         launch = Launch(str(folder), job._replace(stdin=b""), env, settings, assign.trail, shadowed)
         with ExitStack() as theirs, ExitStack() as ours:
             keeper, agent = socket.socketpair(), socket.socketpair()

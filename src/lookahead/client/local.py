@@ -1,0 +1,139 @@
+"""The runs of `lookahead run` on this machine."""
+
+from __future__ import annotations
+
+import os
+import signal
+import subprocess
+import sys
+import time
+from collections.abc import Callable, Collection, Iterator, Sequence
+from contextlib import suppress
+from pathlib import Path
+from typing import Any
+
+from lookahead.client.backend import Origin
+from lookahead.client.describe import ACTIVE
+from lookahead.core import wire
+from lookahead.core.api import Conflict, UnknownRun
+from lookahead.core.job import MIB
+from lookahead.core.messages import Output
+from lookahead.core.settings import run_folder, state_folder
+from lookahead.script import spool
+from lookahead.store import sqlite
+from lookahead.store.base import Kind, Run
+from lookahead.store.record import Record
+
+_POLL_SECONDS = 0.05
+_STOP_SECONDS = 5.0
+_STREAMS = {1: "stdout", 2: "stderr"}
+_AGAIN = (
+    "import sys; from lookahead.client.local import started_as; from lookahead.local.launch import launch;"
+    "launch(*started_as(sys.argv[1])[0])"
+)
+
+
+def started_as(run: str) -> tuple[Origin, str]:
+    """How the run was last started, and in which folder."""
+    version, *fields = wire.unpack(_file(run, "launch").read_bytes())
+    if version != 1:
+        raise Conflict(f"run {run} was started by a newer version of lookahead: upgrade")
+    script, args, folder, settings = fields
+    return Origin(script, args, settings), folder
+
+
+def _file(run: str, name: str) -> Path:
+    return Path(run_folder(run), name)
+
+
+def _with_cancellation(run: Run) -> Run:
+    with suppress(FileNotFoundError):
+        if run.state != "finished" and _file(run.id, "cancelled").read_text() == str(run.epoch):
+            return run._replace(state="cancelled", ending=None)
+    return run
+
+
+class Local:
+    def runs(self, limit: int, state: str | None) -> Sequence[Run]:
+        found = map(_with_cancellation, sqlite.list_runs(None if state else limit))
+        return [run for run in found if state in (None, run.state)][:limit]
+
+    def run(self, run: str) -> Run:
+        if found := sqlite.read_run(run):
+            return _with_cancellation(found)
+        raise UnknownRun(f"there is no run {run} in {state_folder()}: see `lookahead list`, or add --cluster")
+
+    def record(self, run: str, kinds: Collection[Kind]) -> Record:
+        self.run(run)
+        record = sqlite.read_record(run) if set(kinds) - {Kind.TRAIL, Kind.OUTPUT} else Record()
+        if Kind.TRAIL in kinds:
+            record.trail = spool.read(run)
+        if Kind.OUTPUT in kinds:
+            for output in _output_after(run, {1: 0, 2: 0}):
+                record.output[output.stream] += output.data
+        return record
+
+    def checkout(self, run: str, folder: str) -> Origin:
+        self.run(run)
+        return started_as(run)[0]
+
+    def follow(self, run: str) -> Iterator[Output | Run]:
+        seen = {1: 0, 2: 0}
+        while True:
+            now = self.run(run)
+            yield from _output_after(run, seen)
+            if now.state not in ACTIVE:
+                yield now
+                return
+            time.sleep(_POLL_SECONDS)
+
+    def cancel(self, run: str) -> None:
+        now = self.run(run)
+        with open(os.open(_file(run, "cancelled"), os.O_WRONLY | os.O_CREAT | os.O_TRUNC, 0o600), "w") as mark:
+            mark.write(str(now.epoch))
+        if now.state == "running" and (pid := sqlite.script_pid(run_folder(run))):
+            with suppress(ProcessLookupError):
+                os.kill(pid, signal.SIGKILL)  # As on a cluster. A handler could make the run count as finished.
+            _wait(lambda: getattr(sqlite.read_run(run), "state", None) != "running", _STOP_SECONDS)
+
+    def resume(self, run: Run, entry: bytes | None) -> None:
+        """The new process has this one's environment, since a run's own is never stored."""
+        if self.run(run.id).epoch != run.epoch:
+            return
+        origin, folder = started_as(run.id)
+        for path in (origin.script, folder):
+            if not os.path.exists(path):
+                raise Conflict(f"run {run.id} cannot start again without {path}: put it back")
+        if entry is not None:
+            spool.append(run.id, entry)
+        nothing = subprocess.DEVNULL
+        process = subprocess.Popen(
+            [sys.executable, "-c", _AGAIN, run.id],
+            env=os.environ | {"LOOKAHEAD_STATE": state_folder()},
+            cwd=folder,
+            stdin=nothing,
+            stdout=nothing,
+            stderr=nothing,
+            start_new_session=True,
+        )
+        _wait(lambda: self.run(run.id).epoch > run.epoch or process.poll(), float("inf"))
+        if process.returncode and not _wait(lambda: self.run(run.id).epoch > run.epoch, _STOP_SECONDS):
+            raise Conflict(f"run {run.id} did not start: see why with `lookahead run --run-id {run.id} SCRIPT`")
+
+
+def _output_after(run: str, seen: dict[int, int]) -> Iterator[Output]:
+    for number, name in _STREAMS.items():
+        with suppress(FileNotFoundError), _file(run, name).open("rb") as file:
+            file.seek(seen[number])
+            while data := file.read(MIB):
+                seen[number] += len(data)
+                yield Output(number, seen[number] - len(data), data)
+
+
+def _wait(condition: Callable[[], Any], seconds: float) -> bool:
+    deadline = time.monotonic() + seconds
+    while not condition():
+        if time.monotonic() > deadline:
+            return False
+        time.sleep(_POLL_SECONDS)
+    return True

@@ -1,0 +1,233 @@
+"""A real runner and its scripts, under a gateway that the test plays."""
+
+import asyncio
+import os
+import signal
+
+import psutil
+import pytest
+from support.stand_in_gateway import StandInGateway
+from support.waiting import wait_until
+
+from lookahead.core.job import MAX_OUTPUT
+from lookahead.core.messages import Exit, Granted, Need, Output, Park, Put, Trail
+from lookahead.core.nodes import Beat, Ended, Fetch, Hello, Outcome, OutcomeKept, Revoke
+
+FAMILY = """
+    import os, subprocess, time
+    child = subprocess.Popen(["sleep", "600"])
+    orphan = subprocess.check_output("setsid sleep 600 >/dev/null & echo $!", shell=True)
+    print(os.getpid(), child.pid, int(orphan))
+    time.sleep(600)
+"""
+LARGE = "import time; held = b'x' * (300 << 20); time.sleep(600)"
+WAITS_FOR_FILE = """
+    import os, time
+    print("started")
+    while not os.path.exists(os.environ["GO"]):
+        time.sleep(0.02)
+    print("done")
+"""
+
+
+async def eventually(condition):
+    return await asyncio.to_thread(wait_until, condition)
+
+
+def states(processes):
+    found = set()
+    for process in processes:
+        try:
+            found.add(process.status() if process.is_running() else "zombie")
+        except psutil.NoSuchProcess:
+            found.add("zombie")
+    return found
+
+
+async def family_of(attempt):
+    return [psutil.Process(int(pid)) for pid in (await attempt.line()).split()]
+
+
+async def all_gone(processes):
+    await eventually(lambda: states(processes) == {"zombie"})
+
+
+async def test_a_script_gets_its_arguments_input_environment_and_a_fresh_folder(gateway):
+    source = """
+        import os, sys
+        print(sys.argv[1:], sys.stdin.read(), os.environ["GIVEN"], os.environ["FROM_RUNNER"], sorted(os.listdir()))
+        open("left-over", "w").close()
+        print("to stderr", file=sys.stderr)
+        sys.exit(3)
+    """
+    for _ in range(2):
+        attempt = gateway.start(source, {"data.txt": ""}, args=("a b", "é"), stdin=b"typed", env={"GIVEN": "x=y"})
+        assert (await attempt.end()).code == 3
+        assert attempt.text() == "['a b', 'é'] typed x=y yes ['data.txt', 'script.py']\n"
+        assert attempt.text(2) == "to stderr\n"
+    assert len(gateway.messages[Fetch]) == 1
+    await eventually(lambda: not os.listdir(gateway.data / "runs"))
+
+
+async def test_a_script_sees_neither_the_secret_nor_another_runs_variables(gateway):
+    source = "import httpx, os; print(os.environ, open('/proc/self/environ').read())"
+    assert "first-key" in await gateway.start(source, env={"OPENAI_API_KEY": "first-key"}).output()
+    second = await gateway.start(source).output()
+    assert "first-key" not in second and "a-secret" not in second
+
+
+async def test_an_idle_runner_is_one_process(gateway):
+    assert psutil.Process(gateway.runner.pid).children() == []
+
+
+@pytest.mark.parametrize("how", ["runner killed", "group killed", "revoked", "reassigned", "connection lost"])
+async def test_no_process_outlives_its_attempt(gateway, how):
+    attempt = gateway.start(FAMILY)
+    processes = await family_of(attempt)
+    if how == "runner killed":
+        processes += psutil.Process(gateway.runner.pid).children(recursive=True)
+        gateway.runner.kill()
+    elif how == "group killed":
+        os.killpg(gateway.runner.pid, signal.SIGKILL)
+        processes.pop().kill()  # It left the group, and its keeper died with the group.
+    elif how == "revoked":
+        gateway.channel.send(Revoke(attempt.assign.run, 1))
+    elif how == "reassigned":
+        assert await gateway.start("print('again')", run=attempt.assign.run, epoch=2).output() == "again\n"
+    else:
+        gateway.channel.abort()
+    await all_gone(processes)
+    assert not attempt.of(Exit)
+
+
+async def test_what_a_script_leaves_running_ends_with_it(gateway):
+    output = await gateway.start("import subprocess; print(subprocess.Popen(['sleep', '600']).pid)").output()
+    await eventually(lambda: not psutil.pid_exists(int(output)))
+
+
+async def test_stopping_the_group_freezes_the_scripts(gateway):
+    script, child, _ = await family_of(gateway.start(FAMILY))
+    os.killpg(gateway.runner.pid, signal.SIGSTOP)
+    try:
+        await eventually(lambda: states([script, child]) == {"stopped"})
+    finally:
+        os.killpg(gateway.runner.pid, signal.SIGCONT)
+
+
+async def test_a_script_killed_from_outside_is_tried_again_and_other_signals_are_its_result(gateway):
+    attempt = gateway.start(FAMILY)
+    (await family_of(attempt))[0].kill()
+    assert (await attempt.first(Ended)).blame
+    assert (await gateway.start("import os; os.kill(os.getpid(), 15)").end()).code == -signal.SIGTERM
+
+
+async def test_a_signal_to_the_whole_group_is_not_the_scripts_result(gateway):
+    attempt = gateway.start(FAMILY)
+    processes = await family_of(attempt)
+    os.killpg(gateway.runner.pid, signal.SIGTERM)
+    end = await attempt.end()
+    assert type(end) is Ended and not end.blame
+    await all_gone(processes)
+
+
+async def test_a_draining_runner_finishes_its_scripts_and_takes_no_more(gateway, tmp_path):
+    attempt = gateway.start(WAITS_FOR_FILE, env={"GO": str(tmp_path / "go")})
+    await attempt.line()
+    gateway.runner.terminate()
+    await gateway.until(lambda: gateway.messages[Beat][-1].draining)
+    assert not (await gateway.start("pass").first(Ended)).blame
+    (tmp_path / "go").touch()
+    assert await attempt.output() == "started\ndone\n"
+    assert await gateway.runner.wait() == 0
+
+
+async def test_a_full_runner_turns_runs_away(tmp_path):
+    async with StandInGateway(tmp_path, capacity=1) as gateway:
+        gateway.start(FAMILY)
+        assert "no room" in (await gateway.start("pass").first(Ended)).reason
+
+
+async def test_scripts_outlive_the_interpreter_that_forked_them(gateway, tmp_path):
+    attempt = gateway.start(WAITS_FOR_FILE, env={"GO": str(tmp_path / "go")})
+    await attempt.line()
+    [zygote] = psutil.Process(gateway.runner.pid).children()
+    zygote.kill()
+    await eventually(lambda: not zygote.is_running())
+    (tmp_path / "go").touch()
+    assert await attempt.output() == "started\ndone\n"
+    assert await gateway.start("print('new')").output() == "new\n"
+
+
+@pytest.mark.parametrize(
+    ("source", "limits", "code", "message"),
+    [
+        ("import time; time.sleep(600)", {"time_limit": 0.2}, 124, "time limit of 0.2 s"),
+        (LARGE, {"memory_limit": 200 << 20}, 137, "200 MiB"),
+        (
+            f"import subprocess, sys; subprocess.run([sys.executable, '-c', {LARGE!r}])",
+            {"memory_limit": 200 << 20},
+            137,
+            "memory limit",
+        ),
+        ("while True: print('x' * 999_999)", {}, 137, "output reached the limit of 64 MiB"),
+    ],
+)
+async def test_a_script_past_a_limit_is_stopped_and_told_why(gateway, source, limits, code, message):
+    attempt = gateway.start(source, **limits)
+    assert (await attempt.end()).code == code
+    assert message in attempt.text(2)
+    assert len(attempt.text()) <= MAX_OUTPUT
+
+
+async def test_a_script_within_its_limits_is_left_alone(gateway):
+    source = "import time; held = b'x' * (20 << 20); time.sleep(0.3); print('fine')"
+    assert await gateway.start(source, time_limit=600, memory_limit=200 << 20).output() == "fine\n"
+
+
+async def test_output_that_is_saved_is_not_sent_again(gateway):
+    attempt = gateway.start("print('one'); print('two')", epoch=2, written=(b"one\nt", b""))
+    assert await attempt.output() == "wo\n"
+    assert attempt.of(Output)[0].offset == 5
+
+
+@pytest.mark.parametrize("source", ["print('uno'); print('two')", "print('on', end='')"])
+async def test_a_replay_that_prints_something_else_is_parked(gateway, source):
+    attempt = gateway.start(source, epoch=2, written=(b"one\n", b""))
+    assert type(await attempt.end()) is Park
+    assert not attempt.of(Output)
+
+
+async def test_output_follows_the_record_of_what_it_depends_on(gateway):
+    source = "import os, time\nfor _ in range(300):\n    print(time.time(), os.urandom(4))"
+    first = gateway.start(source)
+    await first.output()
+    for cut in first.of(Output)[:: 1 + len(first.of(Output)) // 3]:
+        before = first.messages[: first.messages.index(cut)]
+        trail = [entry for message in before if type(message) is Trail for entry in message.entries]
+        saved = first.text().encode()[: cut.offset + len(cut.data)]
+        await gateway.start(source, epoch=2, trail=trail, written=(saved, b"")).output()
+
+
+async def test_a_side_effect_in_flight_is_finished_and_handed_to_the_next_gateway(gateway, sim, tmp_path):
+    source = """
+        import httpx, os
+        print(os.getpid())
+        httpx.post(os.environ["AGENT_URL"] + "/tools/notify", json={"channel": "c", "text": "held"},
+                   headers={"Authorization": "Bearer cut-off"}, timeout=600, trust_env=False)
+        open(os.environ["AFTER"], "w").close()
+    """
+    sim.script(["hold"], run="cut-off")
+    attempt = gateway.start(source, env={"AGENT_URL": sim.url, "AFTER": str(tmp_path / "after")}, local=False)
+    script, need = await family_of(attempt), await attempt.first(Need)
+    assert need.effect and need.request is None  # The gateway's loopback is not this machine's.
+    attempt.send(Granted(need.key))
+    await asyncio.to_thread(sim.wait_for, len, run="cut-off")
+    gateway.channel.abort()
+    await gateway.until(lambda: len(gateway.messages[Hello]) == 2 and gateway.messages[Beat][-1].finishing)
+    sim.release()
+    outcome = (await gateway.until(lambda: gateway.messages[Outcome]))[0]
+    assert outcome.parts[0].head.status == 200 and outcome.parts[-1].last and not attempt.of(Put)
+    await all_gone(script)
+    assert not (tmp_path / "after").exists()
+    gateway.channel.send(OutcomeKept(outcome.run, need.key))
+    await gateway.until(lambda: not gateway.messages[Beat][-1].finishing)

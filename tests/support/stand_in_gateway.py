@@ -1,0 +1,128 @@
+"""A real runner process, and a gateway whose every message the test decides."""
+
+import asyncio
+import hashlib
+import os
+import socket
+import sys
+import textwrap
+import uuid
+from collections import defaultdict
+
+from lookahead.client.folder import pack
+from lookahead.core import channel
+from lookahead.core.job import Job
+from lookahead.core.messages import Exit, Output, Park, Trail, TrailKept
+from lookahead.core.nodes import Assign, Bundle, Ended, Envelope, Fetch, Hello
+
+SECRET = "a-secret-for-these-tests-only"
+_RUNNER = """
+import sys
+from lookahead.core.config import Config, Node
+from lookahead.runner.node import main
+gateway = Node("gateway1", "gateway", "127.0.0.1", "127.0.0.1", {"channel": int(sys.argv[1])}, "")
+runner = Node("runner1", "runner", "127.0.0.1", "127.0.0.1", {}, sys.argv[2], int(sys.argv[3]))
+main(Config("", sys.stdin.read(), (gateway, runner), {}), "runner1")
+"""
+
+
+class Attempt:
+    def __init__(self, gateway, assign):
+        self.gateway, self.assign, self.messages = gateway, assign, []
+
+    def of(self, *kinds):
+        return [message for message in self.messages if type(message) in kinds]
+
+    def text(self, stream=1):
+        return b"".join(output.data for output in self.of(Output) if output.stream == stream).decode()
+
+    def send(self, message):
+        self.gateway.channel.send(Envelope(self.assign.run, self.assign.epoch, message))
+
+    async def first(self, *kinds):
+        return (await self.gateway.until(lambda: self.of(*kinds)))[0]
+
+    async def line(self):
+        await self.gateway.until(lambda: "\n" in self.text() or self.of(Exit, Ended, Park))
+        assert "\n" in self.text(), self.messages
+        return self.text().splitlines()[0]
+
+    async def end(self):
+        return await self.first(Exit, Ended, Park)
+
+    async def output(self):
+        """That of a script that has to succeed."""
+        end = await self.end()
+        assert type(end) is Exit and end.code == 0, (end, self.text(2))
+        return self.text()
+
+
+class StandInGateway:
+    def __init__(self, root, capacity=8, env=None):
+        self.root, self.data, self._capacity, self._env = root, root / "data", capacity, env or {}
+        self.messages, self._attempts, self._bundles = defaultdict(list), {}, {}
+        self._news = asyncio.Event()
+
+    async def __aenter__(self):
+        self._server = await channel.listen("127.0.0.1", 0, SECRET, self._accept)
+        port = next(s.getsockname()[1] for s in self._server.sockets if s.family == socket.AF_INET)
+        self.runner = await asyncio.create_subprocess_exec(
+            *(sys.executable, "-c", _RUNNER, str(port), str(self.data), str(self._capacity)),
+            stdin=asyncio.subprocess.PIPE,
+            env=os.environ | self._env,
+            start_new_session=True,
+        )
+        self.runner.stdin.write(SECRET.encode())
+        self.runner.stdin.close()
+        await self.until(lambda: self.messages[Hello])
+        return self
+
+    async def __aexit__(self, *_):
+        if self.runner.returncode is None:
+            self.runner.kill()
+        await self.runner.wait()
+        self.channel.abort()
+        self._server.close()
+
+    def start(self, source, files=(), *, env=None, epoch=1, run=None, written=(b"", b""), trail=(), local=True, **job):
+        folder = self.root / uuid.uuid4().hex
+        for name, text in {"script.py": source, **dict(files)}.items():
+            (folder / name).parent.mkdir(parents=True, exist_ok=True)
+            (folder / name).write_text(textwrap.dedent(text))
+        shipment = pack(folder / "script.py")
+        self._bundles[shipment.hash] = shipment.bundle()
+        assign = Assign(
+            run=run or uuid.uuid4().hex,
+            epoch=epoch,
+            job=Job(shipment.hash, "script.py", **{"line_buffered": True, "sequential": True, **job}),
+            env=env or {},
+            quotas={},
+            trail=tuple(trail),
+            written=tuple((len(data), hashlib.sha256(data).hexdigest()) for data in written),
+            local=local,
+        )
+        attempt = self._attempts[assign.run, epoch] = Attempt(self, assign)
+        self.channel.send(assign)
+        return attempt
+
+    async def until(self, condition):
+        async with asyncio.timeout(120):
+            while not (value := condition()):
+                self._news.clear()
+                await self._news.wait()
+        return value
+
+    def _accept(self, connection):
+        self.channel = connection
+        connection.start(self._receive)
+
+    def _receive(self, message):
+        self._news.set()
+        self.messages[type(message)].append(message)
+        if type(message) is Fetch:
+            self.channel.send(Bundle(message.bundle, self._bundles.get(message.bundle)))
+        elif type(message) in (Envelope, Ended):
+            attempt = self._attempts[message.run, message.epoch]
+            attempt.messages.append(inner := getattr(message, "message", message))
+            if type(inner) is Trail:
+                attempt.send(TrailKept(inner.first + len(inner.entries)))
