@@ -9,7 +9,7 @@ import asyncio
 import os
 import socket
 import ssl
-from collections.abc import AsyncGenerator
+from collections.abc import AsyncGenerator, Awaitable, Callable
 from functools import lru_cache
 from typing import Any, NamedTuple, cast
 from urllib.parse import urlsplit
@@ -36,6 +36,7 @@ class Upstream:
     """A pool of connections. Use it from one event loop."""
 
     def __init__(self) -> None:
+        self.ready: Callable[[], Awaitable[None]] | None = None  # Awaited between connecting and sending.
         self._idle: dict[_Server, dict[_Connection, None]] = {}  # Oldest first.
         self._sweep: asyncio.TimerHandle | None = None
 
@@ -63,8 +64,10 @@ class Upstream:
                 except (OSError, ValueError) as error:
                     yield Part(key, 0, b"", True, None, _connect_failure(error))
                     return
-            response = connection.start(key, request, message)
             try:
+                if self.ready and not reused:
+                    await self.ready()
+                response = connection.start(key, request, message)
                 while not (part := await response.next_part()).last:
                     yield part
             except BaseException:

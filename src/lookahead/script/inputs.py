@@ -13,7 +13,7 @@ TYPE_CHECKING = False
 if TYPE_CHECKING:
     from lookahead.script.inputs_hooks import Recorder
 
-__all__ = ["Unforeseeable", "detach", "flush", "install", "step"]
+__all__ = ["Unforeseeable", "detach", "draws", "flush", "install", "step"]
 
 
 class _Inputs:
@@ -51,6 +51,11 @@ def step(scope: str = "") -> None:
     if _inputs:
         _inputs.clocks.step()
         _inputs.entropy.scope = scope
+
+
+def draws() -> dict[tuple[str, str], int]:
+    """The live counters of the seeded streams, to restore when a replay skips a body that has no scope of its own."""
+    return _inputs.entropy.counts if _inputs else {}
 
 
 def flush() -> None:

@@ -9,10 +9,14 @@ from __future__ import annotations
 import os
 import sys
 from _thread import get_ident
-from hashlib import shake_256
 
 from lookahead.script.inputs_hooks import RUNTIME, package_of, replace
 from lookahead.transport.imports import when_imported
+
+try:
+    from _sha3 import shake_256  # hashlib loads OpenSSL, which takes milliseconds at the start of every run.
+except ImportError:
+    from hashlib import shake_256
 
 TYPE_CHECKING = False
 if TYPE_CHECKING:
@@ -31,7 +35,7 @@ class Entropy:
         self.scope = ""
         self._recorder, self._seed, self._real = recorder, seed, os.urandom
         self._thread = get_ident()  # Other threads run in no fixed order, so they draw from the system.
-        self._counts: dict[tuple[str, str], int] = {}
+        self.counts: dict[tuple[str, str], int] = {}
         self._random: Any = None
         self._for_child: Any = None
         replace(os, "urandom", self._urandom)
@@ -63,8 +67,8 @@ class Entropy:
 
     def _draw(self, stream: str, size: int, scope: str | None = None) -> bytes:
         name = self.scope if scope is None else scope, stream
-        self._counts[name] = count = self._counts.get(name, 0) + 1
-        return shake_256(self._seed + f"\0{name[0]}\0{stream}\0{count}".encode()).digest(size)
+        self.counts[name] = count = self.counts.get(name, 0) + 1
+        return bytes(shake_256(self._seed + f"\0{name[0]}\0{stream}\0{count}".encode()).digest(size))
 
     def _urandom(self, size: int, /) -> bytes:
         if type(size) is not int or size < 0 or get_ident() != self._thread:

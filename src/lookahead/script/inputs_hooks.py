@@ -2,7 +2,7 @@
 
 from __future__ import annotations
 
-import sys
+from lookahead.script.origin import is_users
 
 TYPE_CHECKING = False
 if TYPE_CHECKING:
@@ -46,5 +46,4 @@ def package_of(frame: FrameType) -> str:
     name: str = frame.f_globals.get("__name__") or ""
     if name.startswith("lookahead."):
         return SCRIPT if name.startswith("lookahead.shadow.") else RUNTIME
-    package, file = name.partition(".")[0], frame.f_code.co_filename
-    return package if package in sys.stdlib_module_names or "-packages/" in file else SCRIPT
+    return SCRIPT if is_users(frame.f_globals.get("__file__") or frame.f_code.co_filename) else name.partition(".")[0]

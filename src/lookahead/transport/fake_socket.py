@@ -13,6 +13,7 @@ from lookahead.core.messages import Failure, Head, Request, Trust
 from lookahead.transport import framing
 from lookahead.transport.answer import Answer, Failed, Pieces
 
+_SOCKET_ERRORS = ("builtins", "socket", "ssl")
 _IN_MEMORY = (type(None), bytes, bytearray, memoryview, str)
 
 
@@ -128,7 +129,7 @@ class NotConnected(Exception):
 def classify(error: Exception) -> Failure:
     """The failure behind an error of `http.client`, urllib3 or aiohttp."""
     cause: BaseException = error
-    while not isinstance(cause, OSError) and (deeper := cause.__cause__ or cause.__context__):
+    while type(cause).__module__ not in _SOCKET_ERRORS and (deeper := cause.__cause__ or cause.__context__):
         cause = deeper
     unsent, tls = isinstance(error, NotConnected), "SSL" in type(cause).__name__
     if isinstance(cause, TimeoutError):

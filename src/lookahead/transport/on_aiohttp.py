@@ -52,6 +52,7 @@ class _Wire(asyncio.Transport):
         if self._real:
             self._real.write(data)
             return
+        self._protocol._read_timeout = None  # The exchange times out instead, so the record holds that it did.
         self._written += data
         end = self._written.find(b"\r\n\r\n")
         if self._task or end < 0:
@@ -148,8 +149,9 @@ class _Wire(asyncio.Transport):
             real.set_response_params(
                 skip_payload=self._req.method == "HEAD", read_until_eof=True, auto_decompress=False
             )
-            self._real = real.transport
+            self._real, real.read_timeout = real.transport, self._timeout.sock_read
             self._real.write(bytes(self._written))
+            real.start_timeout()
             while (found := await real.read())[0].code < 200:
                 pass
             message, payload = found

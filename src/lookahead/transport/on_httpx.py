@@ -148,8 +148,8 @@ def _leaves_http(request: Any) -> bool:
 def _is_bounded(request: Any) -> bool:
     if hasattr(request, "_content"):
         return True
-    length = request.headers.get("content-length", "")
-    return bool(length.isdecimal()) and int(length) <= framing.MAX_UPLOAD
+    length = request.headers.get("content-length", "0")
+    return "transfer-encoding" not in request.headers and length.isdecimal() and int(length) <= framing.MAX_UPLOAD
 
 
 def _attempts(pool: Any, request: Any, body: bytes | None) -> Iterator[Request]:

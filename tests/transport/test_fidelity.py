@@ -1,0 +1,57 @@
+"""Each library must give the script what it would have given with no runtime, whoever sends the request."""
+
+import re
+import subprocess
+import sys
+from pathlib import Path
+
+import pytest
+from transport.odd_server import closed_port
+
+from lookahead.core import wire
+
+HERE = Path(__file__).parent
+# How many of the probe's requests only the library itself can send.
+NOT_PORTABLE = {"httpx": 5, "httpx2": 5, "requests": 2, "urllib": 2, "asyncio": 0, "trio": 0, "aiohttp": 1}
+
+
+def python(*args):
+    done = subprocess.run([sys.executable, *map(str, args)], capture_output=True, text=True, timeout=120)
+    assert done.returncode == 0, done.stderr
+    return done.stdout.splitlines()
+
+
+@pytest.fixture
+def addresses(server, tls_server):
+    with closed_port() as closed:
+        yield server.url, closed, tls_server.url, tls_server.ca_file
+
+
+@pytest.mark.parametrize("library", NOT_PORTABLE)
+def test_same_as_plain_and_on_replay(library, addresses, server, tmp_path):
+    probe, record = (HERE / "probe.py", library, *addresses), tmp_path / "record"
+    plain = python(*probe)
+    asked = [request[:2] for request in server.seen]
+    assert len(plain) > 20
+    for way in "direct", "gateway":
+        server.seen.clear()
+        assert python(HERE / "harness.py", way, record, *probe) == plain, way
+        replayed = python(HERE / "harness.py", "replay", record, *probe)
+        # The record leaves out the refused header, which may be a key.
+        assert replayed == [re.sub("(Illegal header value).*", r"\1", line) for line in plain], way
+        assert [request[:2] for request in server.seen] == asked, way
+    assert sum(not portable for _, portable, _ in wire.unpack(record.read_bytes())) == NOT_PORTABLE[library]
+
+
+def test_install_imports_no_library_and_hooks_those_already_there():
+    source = """
+import sys, requests
+from lookahead import transport
+transport.install()
+print(sorted({"httpx", "httpx2", "aiohttp", "asyncio"} & set(sys.modules)))
+import httpx, urllib3
+hooks = httpx.HTTPTransport.handle_request, urllib3.HTTPConnectionPool._make_request
+print(*(hook.__wrapped__.__name__ for hook in hooks))
+print(type(httpx.__loader__).__name__, type(httpx.__spec__.loader).__name__)
+"""
+    assert python("-c", source) == ["[]", "handle_request _make_request", "SourceFileLoader SourceFileLoader"]

@@ -1,0 +1,153 @@
+"""Which requests are the same, and which may start early."""
+
+import json
+
+import httpx
+import pytest
+
+from lookahead.core.errors import UsageError
+from lookahead.core.messages import Head, Request, Trust
+from lookahead.transport import cookies, digest_of, digests, framing, replay_digest_of
+from lookahead.transport.routes import Routes, has_side_effects
+
+CHAT = "https://api.test/v1/chat/completions"
+
+
+def request(url=CHAT, body=b"{}", method="POST", **headers):
+    return Request(method, url, tuple((name.replace("_", "-"), value) for name, value in headers.items()), body)
+
+
+@pytest.mark.parametrize(
+    "name",
+    ["X-Stainless-Retry-Count", "X-Request-ID", "x-ms-client-request-id", "Idempotency-Key", "traceparent", "Date"],
+)
+def test_volatile_headers_do_not_count(name):
+    assert digest_of(request(**{name: "1"})) == digest_of(request(**{name: "2"})) == digest_of(request())
+
+
+def test_the_user_can_name_more():
+    named = request(X_Nonce_Test="1", Cookie="odd_test=1")
+    digests.ignore(["x-nonce-TEST", "Cookie:odd_test"])
+    assert digest_of(named) == digest_of(request())
+
+
+@pytest.mark.parametrize(
+    "other",
+    [
+        request(body=b"{ }"),
+        request(method="PUT"),
+        request(url=CHAT + "?a=1"),
+        request(Anthropic_Beta="x"),
+        request(Range="1"),
+    ],
+)
+def test_what_is_asked_counts_on_replay_too(other):
+    assert digest_of(other) != digest_of(request())
+    assert replay_digest_of(other) != replay_digest_of(request())
+
+
+@pytest.mark.parametrize(
+    "make",
+    [
+        lambda who: request(Authorization=who),
+        lambda who: request(X_Api_Key=who),
+        lambda who: request(Cookie=f"anything={who}"),
+        lambda who: request(User_Agent=who),
+        lambda who: request(url=f"{CHAT}?alt=sse&key={who}"),
+        lambda who: request()._replace(trust=Trust(verify=who == "a")),
+    ],
+)
+def test_who_asks_counts_for_a_guess_but_not_on_replay(make):
+    assert digest_of(make("a")) != digest_of(make("b"))
+    assert replay_digest_of(make("a")) == replay_digest_of(make("b"))
+
+
+def test_multipart_boundaries_do_not_count():
+    def upload(data):
+        made = httpx.Request("POST", CHAT, files={"file": data})
+        return digest_of(Request("POST", CHAT, framing.decoded(made.headers.raw), made.read()))
+
+    assert upload(b"same") == upload(b"same") != upload(b"other")
+
+
+@pytest.mark.parametrize(
+    ("cookie", "asked", "vary", "counts"),
+    [
+        ("AWSALB=1", request("http://site.test/page"), "", False),
+        ("balancer=2", request("http://site.test/page"), "", False),
+        ("visits=3", request("http://site.test/page", Authorization="k"), "", True),
+        ("edge=4", request(Authorization="k"), "", False),
+        ("edge=5", request(Authorization="k"), "Cookie", True),
+        ("edge=6", request(), "", True),
+        ("sessionid=7", request(Authorization="k"), "", True),
+    ],
+)
+def test_a_cookie_counts_unless_it_is_seen_to_steer(cookie, asked, vary, counts):
+    assert digest_of(request(Cookie=cookie)) != digest_of(request())  # The script's own cookies always count.
+    cookies.observe(asked, Head(200, "OK", (("Set-Cookie", f"{cookie}; Path=/"), ("Vary", vary))))
+    assert (digest_of(request(Cookie=cookie)) != digest_of(request())) == counts
+
+
+@pytest.mark.parametrize(
+    ("pattern", "url", "quota"),
+    [
+        ("POST */chat/completions", CHAT, "model"),
+        ("post */chat/completions", CHAT + "?api-version=1", "model"),
+        ("POST /v1/messages", "http://127.0.0.1:1/v1/messages?beta=true", "model"),
+        ("* api.test/* quota=small", CHAT, "small"),
+        ("POST https://*.test/search", "https://a.test/search", None),
+        ("POST */search?kind=web*", "https://a.test/search?kind=web&q=1", None),
+    ],
+)
+def test_patterns_match(pattern, url, quota):
+    assert Routes([pattern]).match(request(url)).quota == quota
+
+
+@pytest.mark.parametrize(
+    ("pattern", "url"),
+    [
+        ("GET */chat/completions", CHAT),
+        ("POST */chat/completions", CHAT + "/123/cancel"),
+        ("POST */chat/completions", "https://a.test/delete?then=/chat/completions"),
+        ("POST /messages", "https://a.test/channels/1/messages"),
+        ("POST http://api.test/*", CHAT),
+    ],
+)
+def test_patterns_do_not_match(pattern, url):
+    assert Routes([pattern]).match(request(url)) is None
+
+
+@pytest.mark.parametrize("pattern", ["*/chat/completions", "PSOT */a", "POST */a qouta=model", "POST */a quota=", ""])
+def test_a_wrong_pattern_is_refused(pattern):
+    with pytest.raises(UsageError, match="route mark"):
+        Routes([pattern])
+
+
+@pytest.mark.parametrize(
+    ("fields", "effect"),
+    [
+        ({"tools": [{"type": "function", "function": {"name": "f"}}]}, False),
+        ({"tools": [{"name": "f", "input_schema": {}}, {"type": "bash_20250124", "name": "bash"}]}, False),
+        ({"tools": [{"functionDeclarations": []}], "store": False, "conversation": None}, False),
+        ({"messages": [{"content": 'the "conversation": "so far"'}], "metadata": {"store": "x"}}, False),
+        ({"tools": [{"type": "function"}, {"type": "mcp"}]}, True),
+        ({"tools": [{"type": "code_execution_20260521", "name": "code_execution"}]}, True),
+        ({"tools": [{"type": "not_invented_yet"}]}, True),
+        ({"tools": [{"googleSearch": {}}]}, True),
+        ({"web_search_options": {}}, True),
+        ({"conversation": "conv_1"}, True),
+        ({"previous_response_id": "resp_1"}, True),
+        ({"thread": {"type": "create"}}, True),
+        ({"container": "c"}, True),
+        ({"background": True}, True),
+    ],
+)
+def test_hosted_tools_and_server_state_are_side_effects_on_any_route(fields, effect):
+    for url in CHAT, "https://proxy.test/anything":
+        asked = request(url, json.dumps({"model": "m", **fields}).encode())
+        assert has_side_effects(asked) == effect
+        assert (Routes(["POST *"]).match(asked) is None) == effect
+
+
+def test_a_search_with_such_a_field_is_no_model_request():
+    assert not has_side_effects(request("https://a.test/search", b'{"store": "Berlin"}'))
