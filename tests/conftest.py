@@ -7,6 +7,7 @@ from hypothesis import settings
 
 pytest.register_assert_rewrite("support")
 
+from support.clusters import running_cluster  # noqa: E402
 from support.scripts import Scripts  # noqa: E402
 
 from lookahead.sim.process import Simulator  # noqa: E402
@@ -40,3 +41,17 @@ def start_sim():
 def scripts(tmp_path, sim):
     with closing(Scripts(tmp_path, sim)) as running:
         yield running
+
+
+@pytest.fixture(scope="session")
+def cluster(tmp_path_factory):
+    """Two runners and two gateways with no quota, shared by a worker's tests. Do not harm it."""
+    with running_cluster(tmp_path_factory.mktemp("cluster"), "--runners=2", "--gateways=2") as running:
+        yield running
+
+
+@pytest.fixture
+def start_cluster(tmp_path_factory):
+    """Starts clusters of the test's own, given the flags of `cluster up`."""
+    with ExitStack() as stack:
+        yield lambda *flags: stack.enter_context(running_cluster(tmp_path_factory.mktemp("cluster"), *flags))

@@ -13,6 +13,11 @@ def used(span: Span) -> bool:
     return span.fate in ("needed", "early")
 
 
+def kind_of(span: Span) -> str:
+    """needed, early, wasted or effect."""
+    return "wasted" if not used(span) else "effect" if span.effect else span.fate
+
+
 def length(span: Span) -> float:
     return max(0.0, span.ended - span.started)
 
@@ -25,7 +30,12 @@ def blocked(span: Span) -> float:
 
 
 def plural(count: int, noun: str) -> str:
-    return f"{count} {noun}{'es' * noun.endswith('s') or 's'}" if count != 1 else f"1 {noun}"
+    return f"{count} {noun}" + ("" if count == 1 else "es" if noun.endswith("s") else "s")
+
+
+def printable(text: str) -> str:
+    """Text that comes from a script must not steer a terminal or break a document."""
+    return "".join(character if character.isprintable() else ascii(character)[1:-1] for character in text)
 
 
 class Summary(NamedTuple):

@@ -43,6 +43,12 @@ class SimClient:
     def stats(self) -> dict[str, Any]:
         return dict(self._ask("GET", "/stats"))
 
+    def clock_ahead(self) -> float:
+        """By how many seconds the simulator's clock is ahead of this machine's."""
+        trips = [(time.time(), self.stats()["time"], time.time()) for _ in range(5)]
+        sent, theirs, received = min(trips, key=lambda trip: trip[2] - trip[0])
+        return float(theirs - (sent + received) / 2)
+
     def script(self, steps: Sequence[object], match: str = "", tool: str | None = None, run: str | None = None) -> None:
         """Have the next calls whose arguments contain `match` take these steps, one each."""
         self._ask("POST", "/script", {"steps": steps, "match": match, "tool": tool, "run": run})
@@ -52,13 +58,17 @@ class SimClient:
         self._ask("POST", "/release")
 
     def wait_for(
-        self, condition: Callable[[list[Entry]], object], run: str | None = None, timeout: float = 60
+        self,
+        condition: Callable[[list[Entry]], object],
+        run: str | None = None,
+        timeout: float = 60,
+        pause: float = 0.02,
     ) -> list[Entry]:
         deadline = time.monotonic() + timeout
         while not condition(log := self.log(run)):
             if time.monotonic() > deadline:
                 raise TimeoutError(f"the simulator's log did not get there in {timeout} s; it ends with {log[-3:]}")
-            time.sleep(0.02)
+            time.sleep(pause)
         return log
 
     def _ask(self, method: str, path: str, body: object = None) -> Any:

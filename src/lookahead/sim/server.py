@@ -138,7 +138,8 @@ class _Routes:
         return web.json_response(sorted(entries, key=lambda entry: entry["start"]))
 
     async def stats(self, request: web.Request) -> web.Response:
-        return web.json_response({**self._state.stats, "cpu": time.process_time(), "scale": self._settings.scale})
+        own = {"cpu": time.process_time(), "time": time.time(), "scale": self._settings.scale}
+        return web.json_response(self._state.stats | own)
 
     async def script(self, request: web.Request) -> web.Response:
         self._state.scripts.append(msgspec.convert(await request.json(), Script))

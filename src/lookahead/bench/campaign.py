@@ -1,0 +1,142 @@
+"""A whole benchmark: its servers, the load with and without lookahead, and the report."""
+
+from __future__ import annotations
+
+import math
+import shutil
+import tempfile
+import time
+from collections.abc import Callable, Iterator, Sequence
+from contextlib import ExitStack, contextmanager
+from pathlib import Path
+from typing import Any, NamedTuple
+from urllib.parse import urlsplit
+
+import msgspec
+
+from lookahead.bench import TOOLS, figures, scripts_in
+from lookahead.bench.arrivals import Arrival, arrivals
+from lookahead.bench.load import Load, Outcome, drive
+from lookahead.bench.usage import Sampler
+from lookahead.cluster import control, layout
+from lookahead.core import config
+from lookahead.core.errors import UsageError
+from lookahead.sim.client import SimClient
+from lookahead.sim.process import Simulator
+
+VERSION = 1
+_SLOT_SECONDS = 450  # For each script at scale 1: 5,000 slots for 40,000 scripts an hour.
+
+
+class Options(NamedTuple):
+    """`lookahead bench --help` describes each field."""
+
+    cluster: str | None
+    sim: Sequence[str]
+    scripts: Path
+    rate: float
+    seconds: float
+    warm_up: float
+    cool_down: float
+    seed: int
+    work: float
+    baseline: str
+    workers: int
+    time_limit: float
+    runners: int
+    gateways: int
+    quota: int | None
+    cancellable: bool
+    simulators: int
+    scale: float
+
+
+@contextmanager
+def _own_cluster(options: Options, folder: Path) -> Iterator[config.Config]:
+    slots = options.quota or math.ceil(options.rate / 3600 * _SLOT_SECONDS * options.scale)
+    quotas = {"model": config.Quota(slots, options.cancellable)}
+    cluster = layout.create(str(folder), runners=options.runners, gateways=options.gateways, quotas=quotas)
+    try:
+        control.up(cluster)
+        yield cluster
+    finally:
+        control.down(cluster)
+
+
+def _own_simulator(options: Options) -> Simulator:
+    return Simulator(scale=options.scale, output="seeded", hang_up="at-once" if options.cancellable else "never")
+
+
+def _saved_baseline(path: str, schedule: Sequence[Arrival]) -> dict[str, Any]:
+    try:
+        saved = msgspec.json.decode(Path(path).read_bytes())
+        same = [(run["at"], run["script"], run["task"]) for run in saved["sequential"]["runs"]] == [
+            (arrival.at, arrival.script.stem, arrival.task) for arrival in schedule
+        ]
+    except (OSError, KeyError, TypeError, msgspec.DecodeError):
+        raise UsageError(f"--baseline takes run, estimate or a --json file with a sequential run, not {path}") from None
+    if saved.get("version") != VERSION or not same:
+        raise UsageError(f"{path} has other arrivals: use its --rate, --seconds, --warm-up, --cool-down and --seed")
+    return dict(saved["sequential"])
+
+
+def run(options: Options, say: Callable[[str], None]) -> dict[str, Any]:
+    """The report, as JSON values."""
+    start, end = options.warm_up, options.warm_up + options.seconds
+    with ExitStack() as stack:
+        scratch = Path(stack.enter_context(tempfile.TemporaryDirectory(prefix="lookahead-bench-")))
+        scratch.chmod(0o711)  # Under root, the store runs as another user.
+        folder = Path(shutil.copytree(options.scripts, scratch / "scripts"))
+        shutil.copy(TOOLS, folder)
+        if not (scripts := scripts_in(folder)):
+            raise UsageError(f"{options.scripts} holds no Python scripts")
+        schedule = arrivals(scripts, options.rate, end + options.cool_down, options.seed)
+        report: dict[str, Any] = {"version": VERSION, "options": options._asdict()}
+        if options.baseline not in ("run", "estimate"):
+            report["sequential"] = _saved_baseline(options.baseline, schedule)
+
+        sims = [SimClient(url) for url in options.sim]
+        sims = sims or [stack.enter_context(_own_simulator(options)) for _ in range(options.simulators)]
+        if not options.cluster:
+            say("starting a cluster")
+        cluster = (
+            config.load(options.cluster)
+            if options.cluster
+            else stack.enter_context(_own_cluster(options, scratch / "cluster"))
+        )
+        one_clock = all(urlsplit(sim.url).hostname in ("127.0.0.1", "localhost") for sim in sims)
+        load = Load(
+            cluster.path,
+            [sim.url for sim in sims],
+            options.work,
+            options.workers,
+            clock_error=0.001 if one_clock else 0.1,
+            time_limit=options.time_limit,
+        )
+        slots = cluster.quotas["model"].slots if "model" in cluster.quotas else None
+        for side in ("lookahead", "sequential")[: 1 + (options.baseline == "run")]:
+            say(f"{side}: {len(schedule)} runs arrive over {end + options.cool_down:.0f} s")
+            before, clock = [sim.stats()["cpu"] for sim in sims], time.monotonic()
+            with Sampler(cluster) as sampler:
+                began, outcomes = drive(load._replace(sequential=side == "sequential"), schedule)
+            busiest = max(sim.stats()["cpu"] - cpu for sim, cpu in zip(sims, before, strict=True))
+            found = figures.of_runs(outcomes, start, end, slots) | figures.of_roles(sampler.samples, began, outcomes)
+            found["busiest_simulator_cores"] = busiest / (time.monotonic() - clock)
+            for outcome in outcomes:
+                outcome.model_calls, outcome.saving = [], []
+            report[side] = {"figures": found, "began": began, "runs": outcomes, "usage": sampler.samples}
+
+    ahead = report["lookahead"]["runs"]
+    plain: list[float | None] = [outcome.latency for outcome in ahead]
+    if "sequential" in report:
+        plain = [None if o.faults else o.wait for o in msgspec.convert(report["sequential"]["runs"], list[Outcome])]
+    report["speedup"] = figures.of_speedups(ahead, plain, start, end)
+    return dict(msgspec.to_builtins(report, enc_hook=str))
+
+
+def watch(cluster: str, seconds: float) -> dict[str, Any]:
+    """Only what this machine's nodes use, for a load that is sent from another."""
+    with Sampler(config.load(cluster)) as sampler:
+        time.sleep(seconds)
+    nodes = {"figures": figures.of_roles(sampler.samples), "usage": sampler.samples}
+    return dict(msgspec.to_builtins({"version": VERSION, "nodes": nodes}))

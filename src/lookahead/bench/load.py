@@ -1,0 +1,136 @@
+"""Submitting runs on schedule, whether or not earlier ones have ended, and checking each one."""
+
+from __future__ import annotations
+
+import multiprocessing
+import os
+import resource
+import threading
+import time
+from collections.abc import Sequence
+from concurrent.futures import ProcessPoolExecutor, ThreadPoolExecutor
+from contextlib import suppress
+from typing import NamedTuple
+
+import msgspec
+
+from lookahead.bench.arrivals import Arrival
+from lookahead.bench.judge import judge, without_trace
+from lookahead.client import Client, Result
+from lookahead.core.errors import UsageError
+from lookahead.report.summary import used
+from lookahead.sim.client import SimClient
+
+_LEAD_SECONDS = 3.0  # For the worker processes to start.
+_DRAIN_SECONDS = 120.0  # For a finished run's unwanted calls to end.
+
+
+class Load(NamedTuple):
+    cluster: str
+    simulators: Sequence[str]
+    work: float
+    workers: int
+    clock_error: float
+    time_limit: float
+    sequential: bool = False
+
+
+class Outcome(msgspec.Struct):
+    """What became of one arrival. Times are seconds from the start of the load."""
+
+    at: float
+    script: str
+    task: str
+    run: str
+    faults: list[str] = []
+    late: float = 0.0  # How long after its time the generator submitted it. That counts in its wait.
+    wait: float = 0.0
+    attempts: int = 0
+    first_call: float = 0.0
+    calls: int = 0
+    latency: float = 0.0  # Of its consumed calls, in sum.
+    model_needed: float = 0.0
+    model_spent: float = 0.0
+    refused: int = 0
+    behind_guess: int = 0
+    quota_waits: list[float] = []
+    saving: list[float] = []
+    model_calls: list[tuple[float, float]] = []
+
+
+def drive(load: Load, arrivals: Sequence[Arrival]) -> tuple[float, list[Outcome]]:
+    """The Unix time at which the load started, and each arrival's outcome in order."""
+    began, name = time.time() + _LEAD_SECONDS, f"bench-{os.urandom(4).hex()}"
+    numbered = list(enumerate(arrivals))
+    with ProcessPoolExecutor(load.workers, multiprocessing.get_context("spawn")) as pool:
+        shares = [pool.submit(_work, load, name, began, numbered[n :: load.workers]) for n in range(load.workers)]
+        return began, sorted((outcome for share in shares for outcome in share.result()), key=lambda o: o.at)
+
+
+def _work(load: Load, name: str, began: float, share: list[tuple[int, Arrival]]) -> list[Outcome]:
+    with suppress(ValueError):
+        resource.setrlimit(resource.RLIMIT_NOFILE, (resource.getrlimit(resource.RLIMIT_NOFILE)[1],) * 2)
+    threading.stack_size(512 << 10)
+    worker = _Worker(load, began, [arrival for _, arrival in share])
+    with ThreadPoolExecutor(len(share) or 1) as threads:
+        pending = []
+        for number, arrival in share:
+            time.sleep(max(0.0, began + arrival.at - time.time()))
+            pending.append(threads.submit(worker.attend, f"{name}-{number}", number, arrival))
+        return [outcome.result() for outcome in pending]
+
+
+class _Worker:
+    def __init__(self, load: Load, began: float, arrivals: list[Arrival]) -> None:
+        self._load, self._began = load, began
+        self._client = Client(load.cluster)
+        self._shipments = {script: self._client.pack(script) for script in {arrival.script for arrival in arrivals}}
+        self._sims = [SimClient(url) for url in load.simulators]
+        self._scales = [sim.stats()["scale"] for sim in self._sims]
+        self._clocks_ahead = [sim.clock_ahead() for sim in self._sims]
+        self._replays = threading.Semaphore(2)
+
+    def attend(self, run: str, number: int, arrival: Arrival) -> Outcome:
+        shard = number % len(self._sims)
+        env = self._sims[shard].env(run)
+        env |= {"AGENT_SCALE": str(self._scales[shard]), "AGENT_WORK": str(self._load.work), "AGENT_TRACE": "-"}
+        due = self._began + arrival.at
+        outcome = Outcome(arrival.at, arrival.script.stem, arrival.task, run, late=time.time() - due)
+        try:
+            result = self._client.run(
+                self._shipments[arrival.script],
+                [arrival.task],
+                run_id=run,
+                env=env,
+                sequential=self._load.sequential,
+                time_limit=self._load.time_limit,
+                line_buffered=False,
+            )
+            outcome.wait, outcome.attempts = time.time() - due, result.run.epoch
+            self._check(outcome, arrival, result, shard)
+        except (UsageError, TimeoutError) as error:
+            outcome.faults.append(str(error))
+        return outcome
+
+    def _check(self, outcome: Outcome, arrival: Arrival, result: Result, shard: int) -> None:
+        sim, zero = self._sims[shard], self._began + self._clocks_ahead[shard]
+        sim.wait_for(lambda log: all("end" in entry for entry in log), outcome.run, _DRAIN_SECONDS, pause=2.0)
+        log = sim.log(outcome.run, forget=True)
+        asked = [entry for entry in log if entry["tool"] == "ask" and entry["status"] != "refused"]
+        outcome.model_calls = [(entry["start"] - zero, entry["end"] - zero) for entry in asked]
+        outcome.refused = sum(entry["status"] == "refused" for entry in log)
+        stdout, stderr = result.stdout.decode(errors="replace"), result.stderr.decode(errors="replace")
+        if result.code or not log:
+            park = result.run.ending and result.run.ending.park
+            reason = park.reason if park else without_trace(stderr)[-300:]
+            outcome.faults.append(f"{result.run.state} with code {result.code}: {reason}")
+            return
+        outcome.first_call = log[0]["start"] - zero - arrival.at
+        with self._replays:
+            verdict = judge(arrival.script, [arrival.task], stdout, stderr, log, clock_error=self._load.clock_error)
+        outcome.faults, outcome.calls, outcome.latency = verdict.faults, verdict.calls, verdict.plain
+        outcome.model_needed, outcome.model_spent = verdict.model_needed, verdict.model_spent
+        consumed = [span for span in self._client.timeline(outcome.run) if used(span)]
+        outcome.quota_waits = [span.waited for span in consumed if span.waited > 0]
+        outcome.behind_guess = sum(span.behind_guess for span in consumed)
+        outcome.saving = [span.saving for span in consumed]

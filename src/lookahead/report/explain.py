@@ -1,0 +1,129 @@
+"""Where a run lost time or quota, by source line, and what to change."""
+
+from __future__ import annotations
+
+import re
+from collections import defaultdict
+from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
+from typing import TYPE_CHECKING, Any, NamedTuple
+
+from lookahead.report.summary import blocked, length, plural, used
+
+if TYPE_CHECKING:
+    from lookahead.store.record import Span
+
+HEADINGS = {
+    "unmarked": "Slow calls that are not marked",
+    "stop": "Where lookahead stopped",
+    "wrong": "Wrong guesses",
+    "failed": "Early calls that failed",
+    "quota": "Waits for quota",
+    "effect": "Side effects, which always run in order",
+    "chain": "Calls that could not start earlier",
+}
+
+_ROUTE = re.compile(r"[A-Z]+ \S+")  # The tool name of a request made outside any marked function.
+_SLOW_SECONDS = 0.05
+
+
+class Finding(NamedTuple):
+    kind: str  # A key of HEADINGS.
+    line: str  # FILE:LINE
+    seconds: float  # Of waiting; or for wrong guesses and failures, of call time.
+    what: str
+    remedy: str = ""
+
+
+def findings(spans: Sequence[Span], notes: Mapping[str, Any]) -> list[Finding]:
+    """In the order of HEADINGS, and the dearest first under each."""
+    missed = [span for span in spans if span.fate == "needed" and not span.effect]
+    found = [*_stops_and_chains(missed, notes.get("stops", ())), *_effects(spans), *_waste(spans), *_quota(spans)]
+    return sorted(found, key=lambda finding: (list(HEADINGS).index(finding.kind), -finding.seconds))
+
+
+def _grouped(spans: Iterable[Span], key: Callable[[Span], Any] = lambda s: (s.line, s.tool)) -> Iterable[list[Span]]:
+    groups = defaultdict(list)
+    for span in spans:
+        groups[key(span)].append(span)
+    return groups.values()
+
+
+def _waits(group: Sequence[Span]) -> tuple[float, str]:
+    seconds = sum(map(blocked, group))
+    return seconds, f"the script waited {seconds:.1f} s for {plural(len(group), 'call')}"
+
+
+def place_of(line: str) -> tuple[str, int]:
+    """The file and number of FILE:LINE. The number is 0 if there is none."""
+    file, _, number = line.rpartition(":")
+    return (file, int(number)) if number.isdecimal() else (line, 0)
+
+
+def _stops_and_chains(missed: list[Span], stops: Sequence[Mapping[str, Any]]) -> Iterator[Finding]:
+    """A call that did not start early is charged to the nearest stop, since the stop that hid it is not recorded.
+
+    With no stop at all, it waited for what it needed.
+    """
+
+    def distance(stop: Mapping[str, Any], line: str) -> tuple[bool, int, int]:
+        (file, number), (stop_file, stop_number) = place_of(line), place_of(stop["line"])
+        return file != stop_file, abs(number - stop_number), -stop["count"]
+
+    charged: list[list[Span]] = [[] for _ in stops]
+    for group in _grouped(missed):
+        if stops:
+            charged[min(range(len(stops)), key=lambda index: distance(stops[index], group[0].line))] += group
+        else:
+            seconds, waited = _waits(group)
+            why = "each was the first, needed an earlier result, or lay behind an unlikely branch"
+            yield Finding("chain", group[0].line, seconds, f"{group[0].tool}: {waited}; {why}")
+    for stop, group in zip(stops, charged, strict=True):
+        seconds, waited = _waits(group)
+        cost = f"{waited} near it that did not start early" if group else "no call near it was held up"
+        what = f"{stop['reason'].rstrip('.')} ({plural(stop['count'], 'time')}); {cost}"
+        yield Finding("stop", stop["line"], seconds, what, stop["remedy"])
+
+
+def _effects(spans: Sequence[Span]) -> Iterator[Finding]:
+    for group in _grouped(span for span in spans if span.effect and used(span)):
+        (seconds, waited), first = _waits(group), group[0]
+        if seconds < _SLOW_SECONDS * len(group):
+            continue
+        if _ROUTE.fullmatch(first.tool):
+            remedy = (
+                f"If the request has no side effect, run with --prefetch '{first.tool}', "
+                "or put @tool(prefetch=True) on the function that makes it."
+            )
+            yield Finding("unmarked", first.line, seconds, f"{first.tool}: {waited}", remedy)
+        else:
+            remedy = f"If {first.tool} changes nothing, mark it @tool(prefetch=True)."
+            yield Finding("effect", first.line, seconds, f"{first.tool}: {waited}", remedy)
+
+
+def _waste(spans: Sequence[Span]) -> Iterator[Finding]:
+    for group in _grouped(span for span in spans if span.fate in ("unused", "dropped")):
+        seconds, odds = sum(map(length, group)), sum(span.odds for span in group) / len(group)
+        what = (
+            f"{group[0].tool}: {plural(len(group), 'early call')} went unused and cost {seconds:.1f} s of call time; "
+            f"lookahead had put their odds at {odds:.0%}"
+        )
+        remedy = "To spend less on guesses, lower --max-waste, or decide the branch above this call sooner."
+        yield Finding("wrong", group[0].line, seconds, what, remedy)
+    for group in _grouped(span for span in spans if span.fate == "failed"):
+        what = (
+            f"{group[0].tool}: the server refused or dropped {plural(len(group), 'early call')}, unseen by the script"
+        )
+        remedy = 'If the server has a limit, name it in the mark, as in quota="model", and run with --quota model=N.'
+        yield Finding("failed", group[0].line, sum(map(length, group)), what, remedy)
+
+
+def _quota(spans: Sequence[Span]) -> Iterator[Finding]:
+    held_up = (span for span in spans if span.waited >= _SLOW_SECONDS or span.fate == "preempted")
+    for group in _grouped(held_up, lambda span: (span.line, span.quota)):
+        seconds, preempted = sum(span.waited for span in group), sum(span.fate == "preempted" for span in group)
+        what = (
+            f"{group[0].tool}: {plural(len(group) - preempted, 'call')} waited {seconds:.1f} s for a slot, "
+            f"and {plural(preempted, 'guess')} gave way to needed calls"
+        )
+        remedy = f"Raise --quota {group[0].quota or 'NAME'}=N, if the server allows more."
+        yield Finding("quota", group[0].line, seconds, what, remedy)

@@ -1,0 +1,65 @@
+import json
+from collections import Counter
+
+import pytest
+
+from lookahead.bench import WORKLOADS, scripts_in
+from lookahead.bench.arrivals import arrivals
+from lookahead.bench.figures import of_runs, of_speedups, quantile
+from lookahead.bench.load import Outcome
+
+
+def test_arrivals_are_repeatable_uneven_and_at_the_asked_rate():
+    scripts = scripts_in(WORKLOADS)
+    hour = arrivals(scripts, 10_000, 3600, seed=1)
+    assert hour == arrivals(scripts, 10_000, 3600, seed=1) != arrivals(scripts, 10_000, 3600, seed=2)
+    assert len(hour) == pytest.approx(10_000, rel=0.03)
+    by_script, by_task = Counter(a.script for a in hour), Counter(a.task for a in hour)
+    assert len(by_script) == 12
+    assert sum(count for _, count in by_script.most_common(3)) == pytest.approx(5000, rel=0.05)
+    assert [count > 1 for _, count in by_task.most_common(4)] == [True, True, True, False]
+
+
+def test_quantiles():
+    assert [quantile(range(1, 201), share) for share in (0.01, 0.5, 0.99)] == [2, 100, 198]
+    assert quantile([], 0.5) is None
+
+
+def test_only_right_runs_in_the_window_are_timed():
+    runs = [
+        Outcome(0, "a", "", "warm-up", wait=15, model_calls=[(0, 12)]),
+        Outcome(10, "a", "", "timed", wait=4, model_needed=10, model_spent=12, model_calls=[(11, 13)], quota_waits=[2]),
+        Outcome(11, "a", "", "wrong", wait=1, faults=["output differs"]),
+    ]
+    assert {
+        "runs_wrong": 1,
+        "wait_p99_s": 4,
+        "finished_an_hour": 720,
+        "needed_share_of_quota": 0.5,
+        "extra_model_time": pytest.approx(0.2),
+        "most_model_calls_at_once": 2,
+        "needed_calls_that_waited": 1,
+    }.items() <= of_runs(runs, 10, 20, slots=2).items()
+    assert of_speedups(runs, [15, 20, 20], 10, 20)["median_by_script"] == {"a": 5}
+
+
+def test_a_small_load_with_its_baseline(scripts, cluster, start_sim, tmp_path):
+    scripts.write("import sys, agent_tools\nfor n in range(6): print(agent_tools.ask(f'{sys.argv[1]} {n}'))")
+    sims = [start_sim(output="seeded") for _ in range(2)]
+    load = ["bench", "--cluster", cluster.config, "--scripts", scripts.folder, "--rate=7200", "--seconds=3"]
+    load += ["--workers=1", *(f"--sim={sim.url}" for sim in sims)]
+    outcome = scripts.cli(*load, "--json", tmp_path / "report.json")
+    assert outcome.code == 0, outcome.stdout + outcome.stderr
+    report = json.loads((tmp_path / "report.json").read_text())
+    ahead, plain = report["lookahead"]["figures"], report["sequential"]["figures"]
+    assert ahead["runs"] == plain["runs"] > 2 and ahead["needed_calls"] == 6 * ahead["runs"]
+    assert plain["extra_model_time"] == 0 and report["speedup"]["median"] > 0
+    assert all(ahead[f"{role}_cpu_s"] > 0 and ahead[f"{role}_peak_mb"] > 0 for role in ("runner", "gateway", "store"))
+    assert all(sim.stats()["calls"] and not sim.log() for sim in sims)
+
+    other_arrivals = scripts.cli(*load, "--seed=1", "--baseline", tmp_path / "report.json")
+    assert other_arrivals.code == 2 and "other arrivals" in other_arrivals.stderr
+
+    scripts.write("import os, agent_tools\nprint(agent_tools.ask('Why?'), 'AGENT_REPLAY' in os.environ)")
+    wrong = scripts.cli(*load, "--baseline", tmp_path / "report.json")
+    assert wrong.code == 1 and "output differs from a plain replay" in wrong.stdout

@@ -1,0 +1,148 @@
+import json
+import os
+import pty
+import re
+import subprocess
+from contextlib import suppress
+from itertools import pairwise
+from xml.etree import ElementTree
+
+import pytest
+
+from lookahead.report import perfetto, picture
+from lookahead.report.explain import findings
+from lookahead.report.live import Live
+from lookahead.report.summary import summarise
+from lookahead.store.record import Span
+
+SVG = "{http://www.w3.org/2000/svg}"
+
+
+def span(fate, started, ended, needed=None, line="a.py:5", tool="ask", **more):
+    usual = Span("key", tool, line, "model", False, 0.5, started, ended, needed, fate, 0.0, False, 0.0)
+    return usual._replace(**more)
+
+
+SPANS = [
+    span("needed", 100, 104, 100),
+    span("early", 100, 103, 104),
+    span("early", 101, 106, 104),
+    span("unused", 101, 104, line="a.py:9"),
+    span("needed", 106, 108, 106, line="a.py:12", tool="POST http://host/send", quota=None, effect=True),
+]
+
+
+def test_the_summary():
+    assert str(summarise(SPANS, 8)) == (
+        "8.0 s, about 1.8x the speed of a plain run; 2 of 4 calls prefetched; 25% extra model time"
+    )
+
+
+def test_findings_name_the_line_the_cost_and_the_remedy():
+    stops = [{"line": f"a.py:{n}", "reason": "it opens a socket", "remedy": "Mark it.", "count": 2} for n in (4, 30)]
+    unmarked, near, far, wrong = findings(SPANS, {"stops": stops})
+    assert unmarked[:3] == ("unmarked", "a.py:12", 2) and "--prefetch 'POST http://host/send'" in unmarked.remedy
+    assert near[:3] == ("stop", "a.py:4", 4) and near.remedy == "Mark it." and "it opens a socket" in near.what
+    assert far[:3] == ("stop", "a.py:30", 0)
+    assert wrong[:3] == ("wrong", "a.py:9", 3) and "--max-waste" in wrong.remedy
+    assert [finding.kind for finding in findings(SPANS, {})] == ["unmarked", "wrong", "chain"]
+
+
+def test_quota_waits_and_failures_are_findings():
+    failed, quota = findings([span("failed", 0, 1), span("early", 2, 3, 0, waited=2.0), span("preempted", 0, 2)], {})
+    assert (failed.kind, failed.seconds, quota.kind, quota.seconds) == ("failed", 1, "quota", 2)
+
+
+@pytest.mark.parametrize("spans", [[], SPANS, SPANS * 300])
+def test_the_picture_has_a_bar_for_each_call_inside_its_frame(spans):
+    root = ElementTree.fromstring(picture.svg(spans, 100, "title", "subtitle"))
+    bars = [rect for rect in root.iter(f"{SVG}rect") if len(rect)]
+    _, _, width, height = map(float, root.get("viewBox").split())
+    assert len(bars) == len(spans)
+    assert all(float(bar.get("x")) + float(bar.get("width")) <= width and float(bar.get("y")) < height for bar in bars)
+
+
+def test_names_stay_text_in_the_picture():
+    hostile = "<script>alert(1)</script>\x1b\ud800&"
+    root = ElementTree.fromstring(picture.svg([span("early", 0, 1, 1, hostile, hostile)], 0, hostile, "").encode())
+    assert not list(root.iter(f"{SVG}script")) and "<script>" in root.find(f"{SVG}title").text
+
+
+def test_slices_of_a_perfetto_track_never_overlap():
+    slices = [event for event in perfetto.trace(SPANS, 100)["traceEvents"] if event["ph"] == "X"]
+    assert sum(event["cat"] != "waits" for event in slices) == len(SPANS)
+    assert sum(event["dur"] for event in slices if event["cat"] == "waits") == 8e6
+    for before, after in pairwise(sorted(slices, key=lambda event: (event["tid"], event["ts"]))):
+        assert before["tid"] != after["tid"] or before["ts"] + before["dur"] <= after["ts"]
+
+
+def test_progress_is_shown_only_when_there_is_some(tmp_path):
+    with open(tmp_path / "terminal", "w") as terminal:
+        live = Live("my run", terminal.fileno())
+        live.progress()
+        live.add(SPANS[0])
+        live.progress()
+        live.progress()
+        live.finish()
+    progress, summary = (tmp_path / "terminal").read_text().splitlines()
+    assert progress.startswith("lookahead: so far") and summary.endswith("(lookahead explain 'my run')")
+
+
+SCRIPT = """
+    import agent_tools, httpx
+
+    for number in range(6):
+        print(agent_tools.ask(f"Question {number}"))
+    httpx.post(agent_tools.URL + "/v1/chat/completions", json={"messages": []}, trust_env=False)
+"""
+
+
+def on_a_terminal(scripts, *command):
+    screen, terminal = pty.openpty()
+    process = scripts.start(*command, stdin=subprocess.DEVNULL, stderr=terminal)
+    os.close(terminal)
+    assert len(process.communicate(timeout=120)[0].splitlines()) == 6
+    os.set_blocking(screen, False)  # The line must be there by the time that the command has ended.
+    shown = b""
+    with suppress(OSError), open(screen, "rb", buffering=0) as file:
+        shown = file.read(4096) or b""
+    return shown.decode()
+
+
+def test_a_local_run_is_summed_up_on_a_terminal_and_nowhere_else(scripts):
+    script = scripts.write(SCRIPT)
+    assert scripts.ahead(script).stderr == ""
+    shown = on_a_terminal(scripts, "run", "--run-id=shown", script)
+    assert re.fullmatch(r"lookahead: .* s, about .* of 7 calls prefetched; .*\(lookahead explain shown\)\s+", shown)
+
+
+def test_explain_and_timeline_of_a_local_run(scripts, tmp_path):
+    assert "no run yet" in scripts.cli("explain").stderr
+    assert scripts.ahead(scripts.write(SCRIPT), options=["--run-id=one"]).code == 0
+    text = scripts.cli("explain", "one").stdout
+    assert "script.py:5  httpx.post(" in text and "--prefetch" in text
+    explained = json.loads(scripts.cli("explain", "--json").stdout)
+    assert (explained["id"], explained["calls"], explained["findings"][0]["kind"]) == ("one", 7, "unmarked")
+    assert ElementTree.fromstring(scripts.cli("timeline", "one").stdout).tag == f"{SVG}svg"
+    scripts.cli("timeline", "one", "-o", tmp_path / "trace.json")
+    assert json.loads((tmp_path / "trace.json").read_text())["traceEvents"]
+    unknown = scripts.cli("explain", "other")
+    assert unknown.code == 2 and unknown.stderr.count("\n") == 1
+
+
+def test_the_suggested_mark_works(scripts):
+    script = scripts.write(SCRIPT)
+    scripts.ahead(script)
+    remedy = json.loads(scripts.cli("explain", "--json").stdout)["findings"][0]["remedy"]
+    assert scripts.ahead(script, options=["--prefetch", remedy.split("'")[1]]).code == 0
+    assert "unmarked" not in {
+        found["kind"] for found in json.loads(scripts.cli("explain", "--json").stdout)["findings"]
+    }
+
+
+def test_a_cluster_run_is_summed_up_and_explained(scripts, cluster):
+    script = scripts.write(SCRIPT)
+    scripts.submit(cluster, script, options=["--run-id=explained"])
+    assert "script.py:5  httpx.post(" in scripts.cli("explain", "--cluster", cluster.config, "explained").stdout
+    shown = on_a_terminal(scripts, "submit", "--cluster", cluster.config, "--wait", "--env=AGENT_URL", script)
+    assert "of 7 calls prefetched" in shown and "lookahead explain --cluster" in shown
