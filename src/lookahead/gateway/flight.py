@@ -18,7 +18,6 @@ if TYPE_CHECKING:
 
 _log = logging.getLogger(__name__)
 _DRAIN_TIMEOUTS, _DRAIN_SECONDS = 10, 120.0  # A server that stays silent for the shorter of these has given up too.
-_SLACK = 0.02  # Lets a connect timeout of the same length come first.
 
 
 class Flight:
@@ -197,7 +196,9 @@ class Flight:
         assert self.timeout
         if self._watchdog:
             self._watchdog.cancel()
-        self._watchdog = self._loop.call_later(self.timeout + _SLACK, self._time_out)
+        # A part comes a little after its data, which is batched. This also lets an equal connect timeout come first.
+        slack = 0.02 + min(0.5, 0.05 * (time.time() - self.started + self.timeout))
+        self._watchdog = self._loop.call_later(self.timeout + slack, self._time_out)
 
     def _time_out(self) -> None:
         self._watchdog, self._overdue = None, True

@@ -21,8 +21,10 @@ class Holder(Hashable, Protocol):
 class Gate:
     """Give events to `quota`, then call `stir`."""
 
-    def __init__(self, limit: Limit, may_send: Callable[[], bool], on_wait: Callable[[], None] | None = None) -> None:
-        self.quota: Quota[Holder] = Quota(limit)
+    def __init__(
+        self, limit: Limit, may_send: Callable[[], bool], on_wait: Callable[[], None] | None = None, newcomers: int = 0
+    ) -> None:
+        self.quota: Quota[Holder] = Quota(limit, newcomers)
         self._may_send, self._on_wait = may_send, on_wait
         self._loop = asyncio.get_running_loop()
         self._seating: dict[str, asyncio.Future[None]] = {}

@@ -28,14 +28,17 @@ class Hub:
         may_send: Callable[[], bool] = lambda: True,
         on_wait: Callable[[str], None] | None = None,
         lanes: int = 1,
+        newcomers: int = 2,
     ) -> None:
         """Nothing starts while `may_send` is false: call `reopen` after it turns true.
 
         `on_wait` gets the name of a quota that something has to wait for. `lanes` writes go to the store at once.
+        `newcomers` is as in `Quota`.
         """
         self.store, self.may_send = store, may_send
         self.gates = {
-            name: Gate(limit, may_send, on_wait and functools.partial(on_wait, name)) for name, limit in limits.items()
+            name: Gate(limit, may_send, on_wait and functools.partial(on_wait, name), newcomers)
+            for name, limit in limits.items()
         }
         self.unlimited = Gate(Limit(), may_send)
         self.upstream = Upstream()

@@ -71,6 +71,7 @@ class Session:
         self._send, self._orphan = send, orphan
         self._calls: dict[str, Occurrence] = {}
         self._spent: set[str] = set()  # Keys whose whole result the attempt has.
+        self._foreseen: set[str] = set()  # Those that were replayed for a guess, and are not needed yet.
         self._record = Record()  # What is left to replay.
         self._resumed_at = self.recorder.mark
         self._wastes: defaultdict[str | None, Waste] = defaultdict(lambda: Waste(max_waste))
@@ -196,6 +197,8 @@ class Session:
             self._proposed[call.call.quota].discard(call)
             call.need(need.call, _sendable(need.request), need.effect)
             self._pump_soon()
+        elif key in self._foreseen:
+            self._foreseen.remove(key)
         elif self._replay(key):
             return
         elif key in self._record.intents or key in self._spent:
@@ -313,7 +316,9 @@ class Session:
         key = guess.key
         if key in self._calls:
             self._rank(key, guess.odds)
-        elif key not in self._spent and not self._replay(key) and key not in self._record.parts:
+        elif self._replay(key):
+            self._foreseen.add(key)
+        elif key not in self._spent and key not in self._record.parts:
             self._calls[key] = call = Occurrence(self, key, guess.call, _sendable(guess.request))
             call.odds = guess.odds
             self.propose(call)

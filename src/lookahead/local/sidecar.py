@@ -59,8 +59,11 @@ class _Link(asyncio.Protocol):
             self._transport.write(b"".join(outbox))
 
 
-def serve(fd: int, settings: Settings, script: str, args: tuple[str, ...]) -> None:
-    """Serve the script on this socket until it is gone, and any side effect in flight is saved."""
+def serve(fd: int, settings: Settings, script: str, args: tuple[str, ...], terminal: int | None = None) -> None:
+    """Serve the script on this socket until it is gone, and any side effect in flight is saved.
+
+    Progress and a summary are written to `terminal`.
+    """
     _, most = resource.getrlimit(resource.RLIMIT_NOFILE)
     with contextlib.suppress(ValueError, OSError):
         resource.setrlimit(resource.RLIMIT_NOFILE, (most, most))
@@ -75,7 +78,7 @@ def serve(fd: int, settings: Settings, script: str, args: tuple[str, ...]) -> No
         return
     gc.freeze()
     with contextlib.closing(store):
-        asyncio.run(_serve(sock, settings, store, epoch))
+        asyncio.run(_serve(sock, settings, store, epoch, terminal))
     with contextlib.suppress(OSError):
         sqlite.expire()
 
@@ -85,7 +88,9 @@ def _cannot_save(settings: Settings, error: Exception) -> Park:
     return Park(f"results cannot be saved in {folder} ({error}): free some space there, or set LOOKAHEAD_STATE", "")
 
 
-async def _serve(sock: socket.socket, settings: Settings, store: sqlite.SqliteStore, epoch: int) -> None:
+async def _serve(
+    sock: socket.socket, settings: Settings, store: sqlite.SqliteStore, epoch: int, terminal: int | None
+) -> None:
     gone = asyncio.Event()
     exits: list[Exit] = []
 
@@ -96,13 +101,14 @@ async def _serve(sock: socket.socket, settings: Settings, store: sqlite.SqliteSt
         else:
             agent.from_script(message)
 
-    hub = Hub(store, limits_of(settings.quotas, settings.rates, settings.cancellable))
+    hub = Hub(store, limits_of(settings.quotas, settings.rates, settings.cancellable), newcomers=0)
     link = _Link(from_script, gone)
     session = Session(hub, settings.run_id, epoch, lambda message: agent.from_gateway(message), settings.max_waste)
     agent = Agent(link.send, session.receive, sequential=settings.sequential, cache=Path(state_folder(), "odds"))
     await session.open(fresh=epoch == 1)
     loop = asyncio.get_running_loop()
-    await loop.create_unix_connection(lambda: link, sock=sock)
+    transport, _ = await loop.create_unix_connection(lambda: link, sock=sock)
+    sum_up = None if terminal is None else _show_progress(session, terminal)
     _watch_script(settings, sock)
 
     try:
@@ -115,9 +121,29 @@ async def _serve(sock: socket.socket, settings: Settings, store: sqlite.SqliteSt
         session.receive(exits[0]._replace(notes={**exits[0].notes, **notes}))
     session.detach()
     session.hang_up()
+    if sum_up and exits:
+        await _unless_stalled(hub, session, asyncio.create_task(session.flushed()), 0.3)
+        sum_up()
+    transport.abort()
     loop.call_later(_EFFECT_SECONDS, session.hang_up, True)
     await _unless_stalled(hub, session, asyncio.create_task(session.idle()), 0.3)
     await hub.close()
+
+
+def _show_progress(session: Session, terminal: int) -> Callable[[], None]:
+    """Returns the function that writes the summary."""
+    from lookahead.report.live import PERIOD, Live
+
+    live, loop = Live(session.run, terminal), asyncio.get_running_loop()
+    session.hub.on_span = lambda _, span: live.add(span)
+
+    def report() -> None:
+        if not session.detached:
+            live.progress()
+            loop.call_later(PERIOD, report)
+
+    loop.call_later(PERIOD, report)
+    return live.finish
 
 
 def _watch_script(settings: Settings, sock: socket.socket) -> None:

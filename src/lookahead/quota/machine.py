@@ -29,6 +29,7 @@ COOLING = 0.1
 """Seconds for which a slot stays taken after a hang-up, so that the server sees that before the next request."""
 
 _TICK = 0.05
+_MARGIN = 1.5  # On the rate at which the seated scripts could make needed calls.
 
 
 class State(Enum):
@@ -72,6 +73,8 @@ class Demand(NamedTuple):
     guessing: int  # Slots held by guesses, wanted or not.
     guesses_waiting: int
     runs_waiting: int
+    requests: int  # Sent in the last minute. This and `tokens` are counted only under a limit on either.
+    tokens: int
     longest_call: float
 
     @property
@@ -103,8 +106,9 @@ class _Seat:
 class Quota(Generic[H]):
     """A holder is any hashable name for one try at one call."""
 
-    def __init__(self, limit: Limit) -> None:
-        self.limit = limit
+    def __init__(self, limit: Limit, newcomers: int = 0) -> None:
+        """Under a limit by the minute, guesses leave room for this many more runs than are seated."""
+        self.limit, self._newcomers = limit, newcomers
         self.hold_guesses = False  # Set while a needed call or a new run waits for another share of this quota.
         self._claims: dict[H, _Claim] = {}
         self._asking: OrderedDict[H, _Claim] = OrderedDict()
@@ -198,6 +202,7 @@ class Quota(Generic[H]):
         while self._cooling and self._cooling[0][0] <= now:
             self._free(self._cooling.popleft()[1])
         self._rates.expire(now)
+        self._rates.note_seats(self._reserved, now)
         slots = math.inf if self.limit.slots is None else self.limit.slots
         todo: list[Start[H] | Preempt[H] | Seated] = []
         while self._asking and self._busy < slots:
@@ -209,7 +214,7 @@ class Quota(Generic[H]):
             self._start(claim, State.NEEDED, now)
             self._needed += 1
         self._note_blocked(slots)
-        while self._joining and (not self._speculative or self._committed() < slots):
+        while self._joining and self._has_seat(slots, now):
             run = next(iter(self._joining))
             self.leave(run)
             self._reserved -= self._reserved_for(run)
@@ -221,7 +226,8 @@ class Quota(Generic[H]):
         while self._may_guess() and self._committed() < slots:
             holder = self._hoping.best()
             claim = self._claims[holder]
-            if self._has_rates() and not self._rates.admits_guess(self.limit, claim.tokens, self._needed_calls(now)):
+            kept = self._needed_calls(max(1, self._rates.most_seats) * _MARGIN + self._newcomers, now)
+            if self._has_rates() and not self._rates.admits_guess(self.limit, claim.tokens, kept):
                 break
             self._hoping.discard(holder)
             self._start(claim, State.GUESSING, now)
@@ -233,9 +239,9 @@ class Quota(Generic[H]):
     def wake_at(self, now: float) -> float | None:
         """When the passing of time alone may next give `step` something to say."""
         times = [self._cooling[0][0] if self._cooling else None]
-        if self._has_rates() and (self._asking or self._hoping):
+        if self._has_rates() and self.is_short():
             times.append(self._rates.next_expiry())
-            if self._typical is None and self._busy and self._may_guess():
+            if self._typical is None and self._busy:
                 times.append(now + _TICK)
         return min((time for time in times if time is not None), default=None)
 
@@ -254,9 +260,11 @@ class Quota(Generic[H]):
         for claim in self._unblocked:
             if claim.state is State.ASKING:
                 claim.blocked = True
-                claim.behind_guess = self._busy - self._speculative < slots and self._rates.admits_needed(
-                    self.limit, claim.tokens, without_guesses=True
-                ) and (self._busy >= slots or not self._rates.admits_needed(self.limit, claim.tokens))  # fmt: skip
+                short_of_slots = self._busy >= slots and self._speculative > 0
+                short_of_rate = not self._rates.admits_needed(self.limit, claim.tokens)
+                claim.behind_guess = short_of_slots or (
+                    short_of_rate and self._rates.admits_needed(self.limit, claim.tokens, without_guesses=True)
+                )
         self._unblocked.clear()
 
     def _preempt(self, excess: float) -> list[Preempt[H]]:
@@ -269,16 +277,22 @@ class Quota(Generic[H]):
             self._leaving += 1
         return [Preempt(holder) for holder, _ in victims]
 
+    def _has_seat(self, slots: float, now: float) -> bool:
+        if self._speculative and self._committed() >= slots:
+            return False
+        seats = max(self._reserved + 1, self._rates.most_seats)
+        return self._rates.admits_run(self.limit, self._needed_calls(seats, now))
+
     def _may_guess(self) -> bool:
         return bool(self._hoping) and not (self._asking or self._joining or self.hold_guesses)
 
     def _has_rates(self) -> bool:
         return self.limit.requests is not None or self.limit.tokens is not None
 
-    def _needed_calls(self, now: float) -> float:
-        """Until a call has ended, the age of the first is the best known bound on how long one takes."""
+    def _needed_calls(self, seats: float, now: float) -> float:
+        """How many these seats can make in a minute. Until a call has ended, go by the age of the first."""
         seconds = now - self._first_start if self._typical is None else self._typical
-        return max(1, self._reserved) * (1 + WINDOW / max(seconds, 0.001))
+        return seats * (1 + WINDOW / max(seconds, 0.001))
 
     def _committed(self) -> int:
         """Slots that are in use or kept for needed calls."""
@@ -307,6 +321,8 @@ class Quota(Generic[H]):
         return {holder: claim.state for holder, claim in self._claims.items()}
 
     def demand(self, now: float) -> Demand:
+        self._rates.expire(now)
+        used = self._rates.used()
         return Demand(
             busy=self._busy,
             needed=self._needed,
@@ -317,5 +333,7 @@ class Quota(Generic[H]):
             guessing=self._speculative,
             guesses_waiting=len(self._hoping),
             runs_waiting=len(self._joining),
+            requests=used.requests,
+            tokens=used.tokens,
             longest_call=self._longest,
         )

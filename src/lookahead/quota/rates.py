@@ -2,13 +2,13 @@
 
 from __future__ import annotations
 
+import math
 from collections import deque
 from dataclasses import dataclass
 
 from lookahead.quota.limit import Limit
 
 WINDOW = 61.0  # The server counts a request a little later than we do.
-_MARGIN = 1.5  # On the rate at which the seated scripts could make needed calls.
 _LEAST_HEADROOM = 0.25  # For scripts that have not come yet.
 
 
@@ -20,7 +20,7 @@ class Charge:
 
 
 @dataclass(slots=True)
-class _Use:
+class Use:
     requests: int = 0
     tokens: int = 0
 
@@ -30,7 +30,21 @@ class Rates:
 
     def __init__(self) -> None:
         self._charges: deque[Charge] = deque()
-        self._needed, self._guessed = _Use(), _Use()
+        self._needed, self._guessed = Use(), Use()
+        self._seats: deque[tuple[float, int]] = deque([(math.inf, 0)])  # Falling counts, and until when each stood.
+
+    def note_seats(self, seats: int, now: float) -> None:
+        self._seats[-1] = (now, self._seats[-1][1])
+        while self._seats and self._seats[-1][1] <= seats:
+            self._seats.pop()
+        self._seats.append((math.inf, seats))
+        while self._seats[0][0] + WINDOW <= now:
+            self._seats.popleft()
+
+    @property
+    def most_seats(self) -> int:
+        """In the last minute. The calls of a run that has left still count."""
+        return self._seats[0][1]
 
     def _add(self, charge: Charge, requests: int, tokens: int) -> None:
         use = self._guessed if charge.guess else self._needed
@@ -68,17 +82,24 @@ class Rates:
         return limit.tokens is None or used + tokens <= limit.tokens or (not requests and limit.tokens > 0)
 
     def admits_guess(self, limit: Limit, tokens: int, needed_calls: float) -> bool:
-        """`needed_calls` is how many the seated scripts could make in a minute, one after another."""
-        needed, guessed = self._needed, self._guessed
-        calls = needed_calls * _MARGIN
-        if limit.requests is not None:
-            kept = max(calls, needed.requests, limit.requests * _LEAST_HEADROOM)
-            if guessed.requests + 1 + kept > limit.requests:
-                return False
-        if limit.tokens is None:
-            return True
-        size = max(
-            needed.tokens / max(1, needed.requests), (guessed.tokens + tokens) / (guessed.requests + 1)
-        )  # Needed calls may be larger than guesses, as when a chat history grows.
-        kept = max(calls * size, needed.tokens, limit.tokens * _LEAST_HEADROOM)
-        return guessed.tokens + tokens + kept <= limit.tokens
+        """`needed_calls` is how many of those to keep room for in any minute."""
+        guessed = Use(self._guessed.requests + 1, self._guessed.tokens + tokens)
+        return self._leaves_room(limit, guessed, needed_calls, _LEAST_HEADROOM)
+
+    def admits_run(self, limit: Limit, needed_calls: float) -> bool:
+        """Whether the last minute's guesses are out of the way of this many needed calls."""
+        return not self._guessed.requests or self._leaves_room(limit, self._guessed, needed_calls, 0.0)
+
+    def used(self) -> Use:
+        return Use(self._needed.requests + self._guessed.requests, self._needed.tokens + self._guessed.tokens)
+
+    def _leaves_room(self, limit: Limit, guessed: Use, calls: float, headroom: float) -> bool:
+        needed = self._needed
+        size = max(needed.tokens / max(1, needed.requests), guessed.tokens / guessed.requests)
+        return all(
+            most is None or early + max(expected, so_far, most * headroom) <= most
+            for most, early, expected, so_far in (
+                (limit.requests, guessed.requests, calls, needed.requests),
+                (limit.tokens, guessed.tokens, calls * size, needed.tokens),
+            )
+        )

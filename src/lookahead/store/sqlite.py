@@ -210,7 +210,8 @@ def _folders() -> list[tuple[float, str]]:
     with contextlib.suppress(FileNotFoundError), os.scandir(os.path.join(state_folder(), "runs")) as entries:
         for entry in entries:
             with contextlib.suppress(OSError):
-                found.append((entry.stat().st_mtime, entry.path))
+                record = os.path.join(entry.path, _FILE)  # A reader's passing files change the folder's own time.
+                found.append((os.stat(record if os.path.exists(record) else entry.path).st_mtime, entry.path))
     return sorted(found, reverse=True)
 
 

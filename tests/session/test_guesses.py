@@ -1,0 +1,223 @@
+"""Guesses and quotas, through a session to a real server."""
+
+import asyncio
+import socket
+
+import pytest
+from aiohttp import web
+from support.attempts import until
+
+from lookahead.core.messages import Call, Exit, Granted, Guess, Leave, Part, Plan, Put, Revoked
+from lookahead.quota.limit import Limit
+
+
+def prompts(sim, run):
+    return [entry["args"]["prompt"] for entry in sim.log(run)]
+
+
+async def test_a_prefetched_result_is_claimed_with_no_request_and_no_write(attempt, sim, store, run):
+    script = await attempt()
+    script.guess("a")
+    await script.result("a")
+    store.open.clear()
+    script.guess("a")
+    assert (await script.get("a"))[0].head.status == 200
+    store.open.set()
+    script.tell(Exit(0, {}))
+    await script.session.idle()
+    assert prompts(sim, run) == ["a"]
+    assert [span.fate for span in store.record(run).timeline] == ["early"]
+
+
+@pytest.mark.parametrize("step", [401, 403, 408, 409, 429, 500, 503, "cut"])
+async def test_a_failed_guess_is_tried_again_and_never_shown(attempt, sim, run, step):
+    sim.script([step], run=run)
+    script = await attempt()
+    script.guess("a")
+    parts = await script.result("a")
+    assert parts[0].head.status == 200 and not parts[-1].failure
+    assert prompts(sim, run) == ["a", "a"]
+
+
+async def test_a_guess_that_fails_after_it_is_needed_is_sent_afresh(attempt, sim, run):
+    sim.script([{"status": 500, "seconds": 0.5}, 502], run=run)
+    script = await attempt()
+    script.guess("a")
+    await until(lambda: sim.log(run))
+    assert (await script.get("a"))[0].head.status == 502
+
+
+async def test_a_needed_call_gets_its_own_failure_once(attempt, sim, run):
+    sim.script([429], run=run)
+    script = await attempt()
+    assert (await script.get("a"))[0].head.status == 429
+    assert prompts(sim, run) == ["a"]
+
+
+async def test_a_guess_that_outlasts_the_timeout_is_not_a_result(attempt, start_sim):
+    script = await attempt(url=start_sim(latency={"ask": 1.0}).url)
+    script.guess("a", timeout=0.2)
+    await asyncio.sleep(1.3)
+    assert (await script.get("a", timeout=0.2))[0].failure.kind == "read_timeout"
+
+
+async def test_a_healthy_host_takes_a_wide_plan_at_once(attempt, start_sim, run):
+    sim = start_sim()
+    sim.script(["hold"] * 200)
+    script = await attempt(url=sim.url)
+    script.guess(*map(str, range(200)))
+    await until(lambda: sim.stats()["in_flight"] == 200)
+    script.drop(*map(str, range(200)))
+    await until(lambda: sim.stats()["cancelled"] == 200)
+
+
+@pytest.fixture
+async def narrow_server():
+    """Works on two requests at a time, whether or not their clients are still there."""
+    slots = asyncio.Semaphore(2)
+
+    async def answer(request):
+        async with slots:
+            await asyncio.sleep(0.15)
+        return web.Response(text="fine")
+
+    app = web.Application()
+    app.router.add_post("/{path:.*}", answer)
+    runner = web.AppRunner(app, shutdown_timeout=0.1)
+    await runner.setup()
+    sock = socket.create_server(("127.0.0.1", 0))
+    await web.SockSite(runner, sock).start()
+    yield f"http://127.0.0.1:{sock.getsockname()[1]}"
+    await runner.cleanup()
+
+
+@pytest.mark.parametrize("wanted", [True, False])
+async def test_guesses_that_clog_a_host_never_time_out_a_needed_call(attempt, narrow_server, wanted):
+    script = await attempt(url=narrow_server)
+    keys = [str(n) for n in range(30)]
+    script.guess(*keys, timeout=1)
+    if not wanted:
+        await asyncio.sleep(0.1)
+        script.drop(*keys)
+    for key in keys if wanted else ["other"]:
+        assert (await script.get(key, timeout=1))[-1].failure is None
+
+
+async def test_guesses_never_get_a_needed_call_refused_by_an_undeclared_quota(attempt, start_sim):
+    script = await attempt(url=start_sim(quota=4).url)
+    script.guess(*map(str, range(30)))
+    for key in ["unforeseen", *map(str, range(30))]:
+        assert (await script.get(key))[0].head.status == 200
+
+
+@pytest.mark.parametrize("cancellable", [True, False])
+async def test_with_guesses_wanting_three_times_the_quota(attempt, new_hub, start_sim, store, cancellable):
+    sim = start_sim(quota=9, hang_up="at-once" if cancellable else "never", latency={"ask": (0.1, 0.5, 0.03, 0.3)})
+    hub = new_hub(Limit(9, cancellable=cancellable))
+
+    async def work(name, delay):
+        await asyncio.sleep(delay)
+        script = await attempt(hub, sim.url, name)
+        for step in range(12):
+            wrong = [f"wrong {step} {n}" for n in range(7)]
+            script.guess(*wrong, odds=0.3)
+            assert (await script.get(str(step)))[0].head.status == 200
+            script.drop(*wrong)
+        script.tell(Exit(0, {}))
+        await script.session.idle()
+
+    await asyncio.gather(*(work(f"run{n}", n * 0.2) for n in range(4)))
+    assert sim.stats()["refused"] == 0 and sim.stats()["peak"] > 4
+    assert hub.counters["calls_needed"] == 48 and hub.counters["needed_waited"] == 0
+    assert bool(sim.stats()["cancelled"]) == cancellable
+
+
+@pytest.mark.parametrize("cancellable", [True, False])
+@pytest.mark.parametrize("end", ["success", "error", "drop", "timeout", "leave", "death", "own", "own death"])
+async def test_with_a_quota_of_one_the_next_call_is_admitted(attempt, new_hub, start_sim, end, cancellable):
+    sim = start_sim(quota=1, hang_up="at-once" if cancellable else "never", latency={"ask": 0.4})
+    sim.script({"error": [500], "drop": ["drop"]}.get(end, []))
+    hub = new_hub(Limit(1, cancellable=cancellable))
+    first, second = await attempt(hub, sim.url, "first"), await attempt(hub, sim.url, "second")
+    first.need("a", own=end.startswith("own"), timeout=0.1 if end == "timeout" else None)
+    await (first.hears(Granted) if end.startswith("own") else until(sim.log))
+    second.need("b")
+    if end in ("leave", "own"):
+        first.tell(Leave("a"))
+    elif end.endswith("death"):
+        first.session.detach()
+    assert (await second.result("b"))[0].head.status == 200
+    if end == "timeout":
+        assert first.arrived["a"][0].failure.kind == "read_timeout"
+
+
+async def test_a_silent_runner_loses_its_guesses_until_it_is_heard_again(attempt, new_hub, start_sim):
+    sim = start_sim()
+    sim.script(["hold"] * 3)
+    script = await attempt(new_hub(Limit(8, cancellable=True)), sim.url)
+    script.need("needed")
+    script.guess("a", "b")
+    await until(lambda: sim.stats()["in_flight"] == 3)
+    script.session.mute(True)
+    await until(lambda: sim.stats()["in_flight"] == 1)
+    script.session.mute(False)
+    await script.result("b")
+
+
+async def test_a_granted_guess_is_revoked_for_a_new_run_and_granted_again_when_needed(attempt, new_hub):
+    hub = new_hub(Limit(2, cancellable=True))
+    script = await attempt(hub)
+    script.tell(Plan((Guess("a", Call("f", "model", "s.py:1"), None, 0.5),), {}, ()))
+    await script.hears(Granted)
+    other = asyncio.create_task(attempt(hub, name="other"))
+    await script.hears(Revoked)
+    script.heard.clear()
+    script.need("a", own=True)
+    assert not other.done()
+    script.tell(Leave("a"))
+    await other
+    await script.hears(Granted)
+    script.tell(Put(Part("a", 0, b"value", True)))
+    await until(lambda: "a" in script.kept)
+
+
+async def test_nothing_is_sent_without_a_lease(attempt, new_hub, sim, run):
+    leased = [True]
+    hub = new_hub(may_send=lambda: leased[0])
+    script = await attempt(hub)
+    leased[0] = False
+    script.guess("a")
+    script.need("effect.1.0", effect=True)
+    await asyncio.sleep(0.2)
+    assert not sim.log(run)
+    leased[0] = True
+    hub.reopen()
+    await script.result("a"), await script.result("effect.1.0")
+
+
+@pytest.mark.parametrize(("max_waste", "most"), [(None, 4.0), (0.5, 0.75), (0.0, 0.0)])
+async def test_wrong_guesses_that_claim_to_be_certain_are_cut_off(attempt, start_sim, max_waste, most):
+    sim = start_sim(latency={"ask": 0.1})
+    script = await attempt(url=sim.url, max_waste=max_waste)
+    for step in range(16):
+        wrong = [f"wrong {step} {n}" for n in range(12)]
+        script.guess(*wrong)
+        await script.get(str(step))
+        script.drop(*wrong)
+    await until(lambda: not sim.stats()["in_flight"])
+    seconds = {True: 0.0, False: 0.0}
+    for entry in sim.log():
+        seconds[entry["args"]["prompt"].startswith("wrong")] += entry["end"] - entry["start"]
+    assert seconds[True] <= most * seconds[False]  # With no limit it would be 12 times as much.
+
+
+async def test_right_guesses_are_never_cut_off(attempt, start_sim, store, run):
+    script = await attempt(url=start_sim(latency={"ask": 0.05}).url)
+    keys = [str(n) for n in range(700)]
+    script.guess(*keys)
+    await script.result(keys[-1])
+    for key in keys:
+        await script.get(key)
+    script.tell(Exit(0, {}))
+    await script.session.idle()
+    assert [span.fate for span in store.record(run).timeline] == ["early"] * 700

@@ -1,0 +1,138 @@
+"""Seeded schedules of plans, faults and crashes through whole sessions, on a virtual clock."""
+
+import asyncio
+import random
+import selectors
+import time
+from collections import Counter
+
+import pytest
+from support.attempts import Attempt, MemoryStore
+
+from lookahead.core.messages import Exit, Failure, Head, Leave, Park, Part
+from lookahead.gateway.hub import Hub
+from lookahead.quota.limit import Limit
+
+
+class VirtualLoop(asyncio.SelectorEventLoop):
+    """Jumps to the next timer rather than wait for it."""
+
+    def __init__(self):
+        self.now, loop = 1.0, self
+
+        class Jump(selectors.SelectSelector):
+            def select(self, timeout=None):
+                assert timeout is not None, "every task waits for another"
+                loop.now += timeout
+                return []
+
+        super().__init__(Jump())
+
+    def time(self):
+        return self.now
+
+
+class Server:
+    """Stands in for the gateway's connections. Every part names the try that it came from."""
+
+    def __init__(self, rng, limit):
+        self.rng, self.limit, self.busy, self.tries, self.sent = rng, limit, 0, 0, Counter()
+
+    async def send(self, key, request, *, effect=False):
+        rng = self.rng
+        self.sent[request.headers[0], key] += 1
+        self.tries += 1
+        name, roll, pieces = f"{key}#{self.tries}".encode(), rng.random(), rng.choice([1, 1, 4])
+        self.busy += not effect
+        if self.limit and self.busy > self.limit.slots:
+            raise SystemExit("the server is over its quota")  # The gateway would catch an Exception.
+        try:
+            for number in range(pieces):
+                seconds = 3.0 if roll > 0.95 else rng.uniform(0.05, 0.8)
+                await asyncio.sleep(min(seconds, request.read_timeout))
+                if seconds > request.read_timeout or (roll < 0.05 and number == pieces - 1):
+                    kind = "read_timeout" if roll > 0.5 else "disconnected"
+                    last = Part(key, number, b"", True, None, Failure(kind, ""))
+                    break
+                head = None if number else Head(rng.choice([429, 503]) if roll < 0.15 else 200, "", ())
+                last = Part(key, number, name, number == pieces - 1, head)
+                if not last.last:
+                    yield last
+        finally:
+            self.busy -= not effect
+        yield last
+
+    def close(self):
+        pass
+
+
+async def live(hub, run, rng):
+    """One script, which dies and resumes until it gets to its end."""
+    keys = [f"effect.{n}.0" if rng.random() < 0.2 else f"call{n}" for n in range(25)]
+    consumed = {}
+    while True:
+        script = Attempt(hub, run, "http://server", max_waste=rng.choice([None, 2.0]))
+        await script.session.open()
+        dies_at = time.monotonic() + rng.uniform(0.1, 25)
+        for at, key in enumerate(keys):
+            ahead = [later for later in keys[at + 1 : at + 6] if later.startswith("call")]
+            script.guess(*ahead, f"wrong{at}", odds=rng.random(), timeout=2)
+            script.drop(f"wrong{at - 1}", *rng.sample(ahead, min(len(ahead), rng.randint(0, 1))))
+            script.session.mute(rng.random() < 0.1)
+            script.need(key, effect=key.startswith("effect"), timeout=2)
+            leaves = at % 7 == 3 and key.startswith("call")
+            while not script.has(key) and time.monotonic() < dies_at and not (leaves and key in script.kept):
+                await asyncio.sleep(0.02)
+            seen = script.arrived[key][: script.kept.get(key, -1) + 1]
+            before = consumed.get(key, [])
+            assert seen[: len(before)] == before[: len(seen)]
+            assert len({part.data for part in seen} - {b""}) <= 1
+            assert hub.store.record(run).parts.get(key, [])[: len(seen)] == seen
+            assert not any(type(message) is Park for message in script.heard)
+            consumed[key] = max(seen, before, key=len)
+            if time.monotonic() >= dies_at:
+                break
+            if not script.has(key):
+                script.tell(Leave(key))
+        else:
+            script.tell(Exit(0, {}))
+            await script.session.idle()
+            return
+        script.session.detach()
+        await asyncio.sleep(rng.choice([0, 0.1, 5]))
+        await script.session.flushed()
+
+
+async def upset(store, rng):
+    while True:
+        await asyncio.sleep(rng.uniform(0, 8))
+        store.errors = rng.randint(0, 2)
+        store.open.clear()
+        await asyncio.sleep(rng.uniform(0, 1.5))
+        store.open.set()
+
+
+async def schedule(seed, limit):
+    rng = random.Random(seed)
+    hub = Hub(MemoryStore(), {"model": limit} if limit else {})
+    hub.upstream = server = Server(rng, limit)
+    faults = asyncio.create_task(upset(hub.store, rng))
+    async with asyncio.timeout(20_000):
+        await asyncio.gather(*(live(hub, f"run{n}", rng) for n in range(3)))
+    await asyncio.sleep(100)
+    faults.cancel()
+    assert all(count == 1 for (_, key), count in server.sent.items() if key.startswith("effect"))
+    assert not (hub.sessions or hub.tasks or server.busy)
+    for gate in (hub.unlimited, hub.host("http://server").gate, *hub.gates.values()):
+        assert not any(gate.demand()[:-1]) and not gate.quota.hold_guesses
+    assert hub.host("http://server").users == 0
+
+
+@pytest.mark.parametrize("limit", [None, Limit(1), Limit(6), Limit(6, cancellable=True)], ids=str)
+@pytest.mark.parametrize("seed", range(12))
+def test_results_hold_across_crashes_and_nothing_leaks(seed, limit, monkeypatch, caplog):
+    with asyncio.Runner(loop_factory=VirtualLoop) as runner, monkeypatch.context() as patch:
+        patch.setattr(time, "time", runner.get_loop().time)
+        patch.setattr(time, "monotonic", runner.get_loop().time)
+        runner.run(schedule(seed, limit))
+    assert not [record for record in caplog.records if record.levelname == "ERROR"]
