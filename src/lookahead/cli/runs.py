@@ -4,28 +4,28 @@ from __future__ import annotations
 
 import json
 import shlex
+import sys
 import time
 from collections.abc import Iterable
 
 import click
 
-from lookahead.cli.submit import (
-    attend,
-    cluster_flag,
-    cluster_option,
-    json_option,
-    output_printer,
-    print_json,
-    print_output,
-)
 from lookahead.client import Client
-from lookahead.client.describe import STATES, calls, describe, exit_code, trouble
+from lookahead.client.command import attend, output_printer, print_json, print_output
+from lookahead.client.describe import STATES, calls, describe, exit_code, flags_for, printable, trouble
 from lookahead.core.errors import UsageError
 from lookahead.core.messages import Output
 from lookahead.store.base import Run
 
-__all__ = ["cancel", "cluster_option", "list_runs", "logs", "print_table", "resume", "settle", "show"]
-
+cluster_option = click.option(
+    "--cluster",
+    "client",
+    metavar="FILE",
+    envvar="LOOKAHEAD_CLUSTER",
+    callback=lambda _context, _option, path: Client(path),
+    help="The cluster's cluster.toml.  [default: $LOOKAHEAD_CLUSTER, else this machine's runs]",
+)
+json_option = click.option("--json", "as_json", is_flag=True, help="Print JSON.")
 run_argument = click.argument("run_id", metavar="RUN")
 wait_option = click.option("--wait", is_flag=True, help="Give the script's output and exit code.")
 
@@ -67,8 +67,8 @@ def show(client: Client, run_id: str, as_json: bool) -> None:
         "Calls": ", ".join(f"{count} {fate}" for fate, count in sorted(counts.items())) or "none",
     }
     print_table((), [row for row in rows.items() if row[1]])
-    if text := trouble(run, cluster_flag(client)):
-        click.echo("\n" + "\n".join(map(_printable, text.splitlines())))
+    if text := trouble(run, flags_for(client.config)):
+        click.echo(f"\n{text}")
 
 
 @click.command()
@@ -132,11 +132,11 @@ def settle(
 
 def _report(client: Client, run: Run, wait: bool, as_json: bool) -> None:
     if wait:
-        attend(client, run.id, as_json)
+        sys.exit(attend(client, run.id, as_json))
     elif as_json:
         print_json(describe(run))
     else:
-        click.echo(f"{_printable(run.id)}: {run.state}")
+        click.echo(f"{printable(run.id)}: {run.state}")
 
 
 def print_table(headings: tuple[str, ...], rows: Iterable[tuple[str, ...]]) -> None:
@@ -145,7 +145,7 @@ def print_table(headings: tuple[str, ...], rows: Iterable[tuple[str, ...]]) -> N
 
     table = Table(*headings, box=None, show_header=bool(headings), pad_edge=False)
     for row in rows:
-        table.add_row(*map(_printable, row))
+        table.add_row(*map(printable, row))
     for column in table.columns:
         column.overflow = "fold"
     console = Console(markup=False, highlight=False, emoji=False)
@@ -154,11 +154,6 @@ def print_table(headings: tuple[str, ...], rows: Iterable[tuple[str, ...]]) -> N
     with console.capture() as drawn:
         console.print(table)
     click.echo("\n".join(line.rstrip() for line in drawn.get().splitlines()))
-
-
-def _printable(text: str) -> str:
-    """Arguments and reasons come from scripts, and must not steer the terminal."""
-    return "".join(character if character.isprintable() else ascii(character)[1:-1] for character in text)
 
 
 def _command(run: Run) -> str:

@@ -10,6 +10,7 @@ from typing import TYPE_CHECKING, Any
 from lookahead.core.errors import PARKED
 
 if TYPE_CHECKING:
+    from lookahead.core.config import Config
     from lookahead.store.base import Run
     from lookahead.store.record import Span
 
@@ -25,25 +26,38 @@ def exit_code(run: Run) -> int | None:
     return None if run.state in ACTIVE else {"parked": PARKED, "failed": FAILED}.get(run.state, CANCELLED)
 
 
-def trouble(run: Run, flags: str = "") -> str | None:
-    """Why a run stopped short, and what to do. `flags` are those that commands need to find the run."""
-    target = f"{flags} {shlex.quote(run.id)}".lstrip()
-    park = run.ending.park if run.ending else None
-    if run.state == "parked" and park and park.key:
-        return (
-            f"run {run.id} is parked at {park.line}: {park.reason}\n"
-            f"Find out whether that call took effect, then run `lookahead settle {target}` with --done or --not-done."
-        )
-    if run.state == "parked" and park:
-        return (
-            f"run {run.id} is parked at {park.line}: {park.reason}\n"
-            f"Remove the cause and run `lookahead resume {target}`, or start again under a new run id."
-        )
+def flags_for(cluster: Config | None) -> str:
+    """What commands need in order to find this cluster's runs."""
+    return f"--cluster {shlex.quote(cluster.path)}" if cluster else ""
+
+
+def target(flags: str, run_id: str) -> str:
+    return f"{flags} {shlex.quote(run_id)}".lstrip()
+
+
+def printable(text: str) -> str:
+    """Arguments and reasons come from scripts, and must not steer the terminal."""
+    return "".join(character if character.isprintable() else ascii(character)[1:-1] for character in text)
+
+
+def trouble(run: Run, flags: str) -> str | None:
+    """Why a run stopped short, and what to do."""
     if run.state in (*ACTIVE, "finished"):
         return None
-    what = "failed" if run.state == "failed" else f"was {run.state}"
-    why = f": {reason}" if (reason := _reason(run)) else ""
-    return f"run {run.id} {what}{why}\n`lookahead resume {target}` starts it again."
+    park, words = run.ending and run.ending.park, target(flags, run.id)
+    if not park:
+        what = "failed" if run.state == "failed" else f"was {run.state}"
+        remedy = f"`lookahead resume {words}` starts it again."
+    elif park.key:
+        what = f"is parked at {park.line}"
+        remedy = (
+            f"Find out whether that call took effect, then run `lookahead settle {words}` with --done or --not-done."
+        )
+    else:
+        what = f"is parked at {park.line}"
+        remedy = f"Remove the cause and run `lookahead resume {words}`, or start again under a new run id."
+    lines = ": ".join(filter(None, [f"run {run.id} {what}", _reason(run)])).splitlines()
+    return "\n".join(map(printable, [*lines, remedy]))
 
 
 def describe(run: Run) -> dict[str, Any]:
@@ -60,6 +74,7 @@ def describe(run: Run) -> dict[str, Any]:
         "reason": _reason(run),
         "line": park and park.line,
         "unknown_call": park and park.key,
+        "call_id": park and park.call_id,
     }
 
 

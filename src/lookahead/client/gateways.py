@@ -2,8 +2,9 @@
 
 from __future__ import annotations
 
-import http.client
-import random
+import hashlib
+import os
+import socket
 import time
 from collections.abc import Callable, Iterator
 from typing import Any
@@ -34,46 +35,54 @@ class Gateways:
         failing_since, pause = None, 0.05
         while True:
             reasons = []
-            for node in self._in_order():
+            for node in self._in_order(args()[0]):
                 try:
                     for value in self._exchange(node, operation, wire.pack(args())):
                         failing_since, pause = None, 0.05
                         if value is not None:
                             yield value
                     return
-                except (OSError, http.client.HTTPException) as error:
+                except OSError as error:
                     self._failed[node.name] = time.monotonic()
-                    reasons.append(f"{node.name} at {node.address('api')}: {error or type(error).__name__}")
+                    reasons.append(f"{node.name} at {node.address('api')}: {str(error) or 'it hung up'}")
             failing_since = failing_since or time.monotonic()
             if time.monotonic() - failing_since > (OUTAGE_SECONDS if self._answered else DOWN_SECONDS):
                 raise Unreachable(
                     f"no gateway of {self._config.path} can answer ({'; '.join(sorted(reasons))}): "
                     "see `lookahead cluster ps`, or start the cluster with `lookahead cluster up`"
                 )
-            time.sleep(random.uniform(pause / 2, pause))
+            time.sleep(pause * (0.5 + os.urandom(1)[0] / 512))
             pause = min(2 * pause, 1.0)
 
-    def _in_order(self) -> list[Node]:
-        """At random, to spread the load, but those that failed in the last minute come last."""
+    def _in_order(self, subject: object) -> list[Node]:
+        """Those that failed in the last minute come last.
+
+        Otherwise it depends on the run, which spreads the load, and has a run followed at the gateway that took it.
+        """
         recent = time.monotonic() - 60
-        return sorted(self._nodes, key=lambda node: (max(self._failed.get(node.name, recent), recent), random.random()))
+
+        def rank(node: Node) -> tuple[float, bytes]:
+            failed = max(self._failed.get(node.name, recent), recent)
+            return failed, hashlib.sha256(ascii((subject, node.name)).encode()).digest()
+
+        return sorted(self._nodes, key=rank)
 
     def _exchange(self, node: Node, operation: str, body: bytes) -> Iterator[Any]:
-        address = node.host, node.ports["api"]
-        connection = (
-            http.client.HTTPSConnection(*address, timeout=SILENCE_SECONDS, context=self._tls)
-            if self._tls
-            else http.client.HTTPConnection(*address, timeout=SILENCE_SECONDS)
+        """In HTTP/1.0, which takes a few lines. Importing `http.client` was a quarter of the start-up of `submit`."""
+        head = (
+            f"POST {PREFIX}{operation} HTTP/1.0\r\nHost: {node.address('api')}\r\n"
+            f"Authorization: Bearer {self._config.secret}\r\nContent-Length: {len(body)}\r\n\r\n"
         )
-        try:
-            headers = {"Authorization": f"Bearer {self._config.secret}", "Content-Length": str(len(body))}
-            # In blocks, because the timeout covers the whole of each.
-            blocks = (body[start : start + _BLOCK] for start in range(0, len(body), _BLOCK))
-            connection.request("POST", PREFIX + operation, blocks, headers)
-            response = connection.getresponse()
-            if response.status != 200:
+        with self._connect(node) as connection, connection.makefile("rb") as response:
+            request = memoryview(head.encode() + body)
+            while request:  # Not `sendall`, whose timeout covers the whole upload.
+                request = request[connection.send(request[:_BLOCK]) :]
+            status = response.readline(_BLOCK).partition(b" ")[2][:3]
+            while response.readline(_BLOCK).strip():
+                pass
+            if status != b"200":
                 reason = response.read(2000).decode(errors="replace")
-                raise ConnectionError(reason) if response.status >= 500 else Refused(f"{node.name} refused: {reason}")
+                raise Refused(f"{node.name} refused: {reason}") if status[:1] == b"4" else ConnectionError(reason)
             self._answered, reader = True, wire.reader()
             while data := response.read1(_BLOCK):
                 reader.feed(data)
@@ -84,5 +93,9 @@ class Gateways:
                     if type(value) is Answer:
                         return
             raise ConnectionError("it is stopping, or cannot reach the store")
-        finally:
-            connection.close()
+
+    def _connect(self, node: Node) -> socket.socket:
+        # As bytes, a name needs no import of the IDNA codec. `core.config` allows only ASCII in it.
+        connection = socket.create_connection((node.host.encode(), node.ports["api"]), SILENCE_SECONDS)  # type: ignore[arg-type]
+        connection.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
+        return self._tls.wrap_socket(connection, server_hostname=node.host) if self._tls else connection

@@ -100,7 +100,7 @@ class Runner:
                 channel = await connect(gateway.host, gateway.ports["channel"], self._config.secret, tls)
             except OSError as error:
                 if not reported:
-                    log.warning("cannot reach %s, and will keep trying: %s", gateway.name, error or "timed out")
+                    log.warning("cannot reach %s, and will keep trying: %s", gateway.name, str(error) or "timed out")
                 reported = True
             else:
                 log.info("connected to %s", gateway.name)

@@ -1,0 +1,133 @@
+"""What `lookahead submit` does, and the printing that other commands share.
+
+Start-up counts in every run's wait, so this does not import click, and a well-formed `submit` comes straight here.
+"""
+
+from __future__ import annotations
+
+import codecs
+import os
+import re
+import stat
+import sys
+from collections.abc import Callable, Sequence
+from typing import Any
+
+from lookahead.client.client import Client
+from lookahead.client.describe import CANCELLED, describe, exit_code, flags_for, target, trouble
+from lookahead.client.folder import Shipment
+from lookahead.core.errors import UsageError
+from lookahead.core.job import MAX_STDIN
+from lookahead.core.messages import Output
+from lookahead.store.base import Run
+
+
+def submit(
+    script: str,
+    args: Sequence[str],
+    cluster: str | None = None,
+    env: Sequence[str] = (),
+    wait: bool = False,
+    stdin: bool | None = None,
+    time_limit: str | None = None,
+    memory_limit: str | None = None,
+    as_json: bool = False,
+    **options: Any,
+) -> int:
+    """Takes the options as they were typed, and returns the exit code."""
+    if not (cluster := cluster or os.environ.get("LOOKAHEAD_CLUSTER")):
+        raise UsageError("submit needs --cluster DIR/cluster.toml: use `lookahead run` to run a script without one")
+    client = Client(cluster)
+    shipment = client.pack(script)
+    run_id = client.submit(
+        shipment,
+        args,
+        env=_environment(env),
+        time_limit=None if time_limit is None else _seconds(time_limit),
+        memory_limit=None if memory_limit is None else _size(memory_limit),
+        stdin=_standard_input(stdin, shipment),
+        line_buffered=not wait or os.isatty(1),
+        **options,
+    )
+    if wait:
+        return attend(client, run_id, as_json)
+    if as_json:
+        print_json(describe(client.show(run_id)))
+    else:
+        print(run_id, flush=True)
+    return 0
+
+
+def _environment(settings: Sequence[str]) -> dict[str, str]:
+    """A name with no value here is left out, so one command line serves scripts with optional variables."""
+    pairs = (setting.partition("=") for setting in settings)
+    return {name: value if given else os.environ[name] for name, given, value in pairs if given or name in os.environ}
+
+
+def _seconds(text: str) -> float:
+    if not (match := re.fullmatch(r"(\d*\.?\d+) ?([smh]?)", text)):
+        raise UsageError(f"--time-limit takes seconds, or a time such as 90s, 10m or 2h, not {text!r}")
+    return float(match[1]) * {"m": 60, "h": 3600}.get(match[2], 1)
+
+
+def _size(text: str) -> int:
+    if not (match := re.fullmatch(r"(\d*\.?\d+) ?([KMG])(?:i?B)?", text, re.IGNORECASE)):
+        raise UsageError(f"--memory-limit takes a size with its unit, such as 512M or 2G, not {text!r}")
+    return int(float(match[1]) * 1024 ** " KMG".index(match[2].upper()))
+
+
+def _standard_input(wanted: bool | None, shipment: Shipment) -> bytes:
+    """By default it is read only for a script that would read it: a pipe may never close, or feed a shell's loop."""
+    if wanted is None and sys.stdin is not None:
+        wanted = not stat.S_ISCHR(os.fstat(0).st_mode) and shipment.reads_stdin()
+    return sys.stdin.buffer.read(MAX_STDIN + 1) if wanted and sys.stdin else b""
+
+
+def attend(client: Client, run_id: str, as_json: bool) -> int:
+    """Print a run's output until it ends, and return its exit code."""
+    try:
+        if as_json or not os.isatty(2):
+            return exit_code(print_output(client, run_id, as_json)) or 0
+        from lookahead.report.live import watching
+
+        with watching(lambda: client.timeline(run_id), run_id, flags_for(client.config)):
+            return exit_code(print_output(client, run_id, as_json)) or 0
+    except KeyboardInterrupt:
+        run = target(flags_for(client.config), run_id)
+        print(f"\nlookahead: the run goes on: `lookahead logs -f {run}`, `lookahead cancel {run}`", file=sys.stderr)
+        return CANCELLED
+
+
+def print_output(client: Client, run_id: str, as_json: bool) -> Run:
+    show = output_printer(as_json)
+    for item in client.follow(run_id):
+        if isinstance(item, Output):
+            show(item)
+    assert isinstance(item, Run)
+    if as_json:
+        print_json(describe(item))
+    elif text := trouble(item, flags_for(client.config)):
+        print(f"lookahead: {text}", file=sys.stderr)
+    return item
+
+
+def output_printer(as_json: bool) -> Callable[[Output], None]:
+    """Bytes as they are, or one JSON object a line."""
+    decoders = {number: codecs.getincrementaldecoder("utf-8")("replace") for number in (1, 2)}
+
+    def show(output: Output) -> None:
+        if as_json:
+            name = "stdout" if output.stream == 1 else "stderr"
+            print_json({"stream": name, "offset": output.offset, "text": decoders[output.stream].decode(output.data)})
+            return
+        data = memoryview(output.data)
+        while data:
+            data = data[os.write(output.stream, data) :]
+
+    return show
+
+
+def print_json(value: object) -> None:
+    import json
+
+    print(json.dumps(value), flush=True)
