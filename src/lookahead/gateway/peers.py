@@ -11,10 +11,9 @@ from typing import Protocol
 from lookahead.core.machine import Process
 from lookahead.gateway.hub import Hub
 from lookahead.gateway.ownership import BEAT_SECONDS, Depose, Forget, Lease, Reclaim, Watch
-from lookahead.gateway.shares import Pool, Share, pools_of
+from lookahead.gateway.shares import Share, pools_of, want_of
 from lookahead.quota.limit import Limit
-from lookahead.quota.machine import Demand
-from lookahead.store.members import Bid, Member, Members, Report, Want
+from lookahead.store.members import Bid, Member, Members, Report
 from lookahead.store.postgres import WRITE_LANES, PostgresStore
 
 log = logging.getLogger(__name__)
@@ -38,22 +37,6 @@ class Tenant(Protocol):
     async def reconcile(self) -> None: ...
 
 
-def _want(pool: Pool, demand: Demand) -> Want:
-    needed = demand.needed + demand.waiting
-    waited = max(demand.oldest_wait, 1e-6) if demand.waiting or demand.runs_waiting else 0.0
-    scripts = demand.seats + demand.runs_waiting
-    if pool.kind == "slots":
-        seats = demand.needed + demand.empty_seats + demand.runs_waiting
-        guesses = seats + demand.guessing + demand.guesses_waiting
-        return Want(needed, seats, guesses, 0, waited, demand.longest_call, demand.busy, demand.guessing, scripts)
-    # Nobody knows what rate a waiting call will need, so ask for all of it.
-    spent: int = getattr(demand, pool.kind)
-    steady = spent + spent // 4 + pool.total // 10 if scripts else 0
-    first = pool.total if demand.waiting else steady if needed else 0
-    guesses = pool.total if demand.guesses_waiting else max(first, steady)
-    return Want(first, max(first, steady), guesses, pool.total, waited, demand.longest_call, spent, 0, scripts)
-
-
 class Peers:
     def __init__(self, store: PostgresStore, name: str, boot: str, limits: dict[str, Limit], longest: float) -> None:
         self._name, self._boot, self._limits = name, boot, limits
@@ -67,6 +50,7 @@ class Peers:
         self._woke_others = 0.0
         self.shares = [Share(name, pool, boot) for name, pool in pools.items()]
         self.hub = Hub(store, limits, may_send=self.leased, on_wait=self._on_wait, lanes=WRITE_LANES)
+        self.hub.upstream.ready = self._until_leased
         self.members: list[Member] = []
         self._others: list[Member] = []
         self._plan()
@@ -74,7 +58,7 @@ class Peers:
     def leased(self) -> bool:
         return self._lease.valid(now())
 
-    async def until_leased(self) -> None:
+    async def _until_leased(self) -> None:
         while not self.leased():
             await asyncio.sleep(BEAT_SECONDS / 10)
 
@@ -141,7 +125,7 @@ class Peers:
         return Report(self._name, self._process, wants, self._term, finishing, running, tenant.draining)
 
     def _busy(self, share: Share) -> int:
-        return _want(share.pool, self.hub.gates[share.pool.quota].demand()).busy
+        return want_of(share.pool, self.hub.gates[share.pool.quota].demand()).busy
 
     def _plan(self) -> None:
         for quota, limit in self._limits.items():
@@ -149,7 +133,7 @@ class Peers:
             demand = gate.demand()
             shares = [share for share in self.shares if share.pool.quota == quota]
             for share in shares:
-                share.plan(_want(share.pool, demand), self._others, now())
+                share.plan(want_of(share.pool, demand), self._others, now())
             sizes = {share.pool.kind: share.size for share in shares}
             gate.resize(
                 Limit(sizes.get("slots"), sizes.get("requests"), sizes.get("tokens"), limit.cancellable),

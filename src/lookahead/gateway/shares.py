@@ -12,6 +12,7 @@ from collections.abc import Mapping, Sequence
 from typing import NamedTuple
 
 from lookahead.quota.limit import Limit
+from lookahead.quota.machine import Demand
 from lookahead.store.members import Bid, Member, Want
 
 MINUTE = 60.0
@@ -39,6 +40,22 @@ def pools_of(limits: Mapping[str, Limit]) -> dict[str, Pool]:
         for kind in ("slots", "requests", "tokens")
         if (total := getattr(limit, kind)) is not None
     }
+
+
+def want_of(pool: Pool, demand: Demand) -> Want:
+    needed = demand.needed + demand.waiting
+    waited = max(demand.oldest_wait, 1e-6) if demand.waiting or demand.runs_waiting else 0.0
+    scripts = demand.seats + demand.runs_waiting
+    if pool.kind == "slots":
+        seats = demand.needed + demand.empty_seats + demand.runs_waiting
+        guesses = seats + demand.guessing + demand.guesses_waiting
+        return Want(needed, seats, guesses, 0, waited, demand.longest_call, demand.busy, demand.guessing, scripts)
+    # Nobody knows what rate a waiting call will need, so ask for all of it.
+    spent: int = getattr(demand, pool.kind)
+    steady = spent + spent // 4 + pool.total // 10 if scripts else 0
+    first = pool.total if demand.waiting else steady if needed else 0
+    guesses = pool.total if demand.guesses_waiting else max(first, steady)
+    return Want(first, max(first, steady), guesses, pool.total, waited, demand.longest_call, spent, 0, scripts)
 
 
 def _fill(amount: int, room: Sequence[int], weights: Sequence[int]) -> list[int]:

@@ -1,0 +1,74 @@
+import asyncio
+from contextlib import asynccontextmanager
+
+import pytest
+
+from lookahead.core import wire
+from lookahead.core.channel import GREETING, Refused, connect, listen
+from lookahead.core.config import Config, Node
+from lookahead.core.nodes import Bundle, Fetch
+
+SECRET = "the cluster's secret"
+
+
+@asynccontextmanager
+async def echoing(tls=None):
+    accepted = []
+
+    def accept(channel):
+        accepted.append(channel)
+        channel.start(channel.send)
+
+    server = await listen("127.0.0.1", 0, SECRET, accept, tls)
+    yield server.sockets[0].getsockname()[1], accepted
+    server.close()
+    for channel in accepted:
+        channel.abort()
+
+
+@pytest.mark.parametrize("tls", [False, True])
+async def test_messages_arrive_whole_and_in_order(tls):
+    node = Node("gateway1", "gateway", "127.0.0.1", "127.0.0.1", {}, "")
+    config = Config("", SECRET, (node,), {}, tls=tls)
+    sent = [Fetch(str(number)) for number in range(1000)] + [Bundle("large", b"x" * (5 << 20)), None]
+    async with echoing(config.server_tls(node)) as (port, _):
+        channel, heard = await connect("127.0.0.1", port, SECRET, config.client_tls()), asyncio.Queue()
+        for message in sent:
+            channel.send(message)
+        channel.start(heard.put_nowait)
+        assert [await heard.get() for _ in sent] == sent
+        channel.close()
+        await channel.closed
+
+
+async def test_a_caller_with_another_secret_is_refused():
+    async with echoing() as (port, accepted):
+        with pytest.raises(Refused, match="same secret"):
+            await connect("127.0.0.1", port, "another secret")
+        assert not accepted
+
+
+@pytest.mark.parametrize("data", [b"GET / HTTP/1.1\r\n\r\n", GREETING + wire.pack(Fetch("x" * 100))])
+async def test_a_caller_that_skips_the_proof_learns_only_the_challenge(data):
+    async with echoing() as (port, accepted):
+        reader, writer = await asyncio.open_connection("127.0.0.1", port)
+        writer.write(data)
+        assert len(await reader.read()) == len(GREETING) + 32
+        assert not accepted
+        writer.close()
+
+
+async def test_a_listener_that_echoes_is_refused_and_never_sees_the_secret():
+    seen = bytearray()
+
+    async def mirror(reader, writer):
+        while data := await reader.read(1000):
+            seen.extend(data)
+            writer.write(data)
+        writer.close()
+
+    async with await asyncio.start_server(mirror, "127.0.0.1", 0) as server:
+        with pytest.raises(Refused):
+            await connect("127.0.0.1", server.sockets[0].getsockname()[1], SECRET)
+    assert seen
+    assert SECRET.encode() not in seen

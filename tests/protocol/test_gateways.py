@@ -1,0 +1,259 @@
+"""Gateway processes that are killed, paused and drained, seen from a runner, a client and the tool server."""
+
+import asyncio
+import signal
+from hashlib import sha256
+
+import pytest
+from support.stand_in_runner import JOB, until
+
+from lookahead.core.api import Conflict, UnknownRun
+from lookahead.core.messages import Call, Head, Need, Output, Park, Part, Trail
+from lookahead.core.nodes import Ended, Outcome, OutcomeKept
+
+IMPATIENT = "outcomes.PATIENCE_SECONDS = 0"
+
+
+def running(sim):
+    return sum(call["status"] == "running" for call in sim.log())
+
+
+async def held_effect(rig, sim):
+    sim.script(["hold"], tool="notify")
+    attempt = await rig.begin("run")
+    attempt.notify(sim.url)
+    await until(sim.log)
+    return attempt
+
+
+async def test_a_run_submitted_everywhere_runs_once_and_is_followed_anywhere(start_rig, start_sim):
+    rig, sim = await start_rig(2), start_sim()
+    await asyncio.gather(*(rig.submit("run", at, env={"KEY": "value"}) for at in rig.names * 3))
+    followers = asyncio.gather(*(rig.result("run", at) for at in rig.names))
+    attempt = await rig.next_attempt()
+    assert attempt.assign.env == {"KEY": "value"}
+    attempt.send(Output(1, 0, b"one "))
+    assert b"choices" in await attempt.ask(sim.url, "key")
+    attempt.send(Output(1, 4, b"two"))
+    attempt.finish()
+    assert [(run.state, run.epoch, text) for run, text in await followers] == [("finished", 1, b"one two")] * 2
+    assert rig.attempts.empty()
+    with pytest.raises(Conflict):
+        await rig.submit("run", job=JOB._replace(code="two"))
+    with pytest.raises(UnknownRun):
+        await rig.result("other")
+
+
+async def test_runs_wait_in_the_queue_for_room(start_rig):
+    rig = await start_rig(capacity=2)
+    for number in range(5):
+        await rig.submit(f"run{number}")
+    first = [await rig.next_attempt() for _ in range(2)]
+    assert len(await rig.ask("runs", 10, "queued")) == 3
+    for attempt in first:
+        attempt.finish()
+    assert {(await rig.next_attempt()).assign.run for _ in range(2)} == {"run2", "run3"}
+
+
+@pytest.mark.parametrize("how", ["dead", "silent"])
+async def test_a_lost_runners_guesses_drop_and_its_run_goes_on_elsewhere(start_rig, start_sim, how):
+    rig = await start_rig(quotas={"model": {"slots": 10, "cancellable": True}})
+    sim = start_sim(hang_up="at-once")
+    first = await rig.begin("run")
+    first.send(Trail(0, (b"entry",)))
+    first.send(Output(1, 0, b"one "))
+    answer = await first.ask(sim.url, "key")
+    sim.script(["hold"] * 4)
+    first.notify(sim.url)
+    first.guess(sim.url, "abc")
+    await until(lambda: running(sim) == 4)
+    spare = await rig.add_runner()
+    if how == "dead":
+        first.runner.die()
+    first.runner.silent = True
+    await until(lambda: running(sim) == 1)
+    assert how == "dead" or rig.attempts.empty()
+    second = await rig.next_attempt()
+    assert (second.runner, second.assign.epoch, second.assign.trail) == (spare, 2, (b"entry",))
+    assert second.assign.written[0] == (4, sha256(b"one ").hexdigest())
+    assert await second.ask(sim.url, "key") == answer
+    effect = second.notify(sim.url)
+    sim.release()
+    assert type(await effect) is bytes
+    second.finish(b"two")
+    assert (await rig.result("run"))[1] == b"one two"
+    assert len(sim.log()) == 5
+
+
+async def test_a_run_that_always_crashes_fails_but_one_that_gets_further_does_not(start_rig):
+    rig = await start_rig()
+    attempt = await rig.begin("run")
+    for number in range(5):
+        attempt.send(Trail(number, (b"entry",)))
+        attempt.channel.send(Ended("run", attempt.assign.epoch, "it was killed", blame=True))
+        attempt = await rig.next_attempt()
+    for crash in range(3):
+        attempt = await rig.next_attempt() if crash else attempt
+        attempt.channel.send(Ended("run", attempt.assign.epoch, "it was killed", blame=True))
+    run, _ = await rig.result("run")
+    assert run.state == "failed"
+    assert "it was killed" in run.ending.notes["error"]
+    await rig.ask("resume", "run", run.epoch, None)
+    (await rig.next_attempt()).finish()
+    assert (await rig.result("run"))[0].state == "finished"
+
+
+async def test_a_cancel_at_any_gateway_ends_the_script_and_frees_its_slot(start_rig, start_sim):
+    rig = await start_rig(2, quotas={"model": {"slots": 1, "cancellable": True}})
+    sim = start_sim(hang_up="at-once", quota=1)
+    sim.script(["hold"])
+    attempt = await rig.begin("run")
+    attempt.ask(sim.url, "key")
+    await until(sim.log)
+    await rig.ask("cancel", "run", at="gateway2")
+    assert (await rig.result("run"))[0].state == "cancelled"
+    await until(lambda: attempt.revoked)
+    assert b"choices" in await (await rig.begin("next", "gateway2")).ask(sim.url, "key")
+
+
+async def test_a_killed_gateways_side_effect_parks_until_it_is_settled(start_rig, start_sim):
+    rig, sim = await start_rig(2), start_sim()
+    await held_effect(rig, sim)
+    rig.processes["gateway1"].kill()
+    assert type(await (await rig.next_attempt()).notify(sim.url)) is Park
+    run, _ = await rig.result("run", "gateway2")
+    assert (run.state, run.ending.code, len(sim.log())) == ("parked", 75, 1)
+    for _ in range(2):
+        await rig.ask("resume", "run", run.epoch, b"settled", at="gateway2")
+    assert (await rig.next_attempt()).assign.trail == (b"settled",)
+
+
+async def test_a_paused_gateways_side_effect_is_waited_for_and_its_late_writes_are_fenced(start_rig, start_sim):
+    rig, sim = await start_rig(2), start_sim()
+    first = await held_effect(rig, sim)
+    rig.processes["gateway1"].send_signal(signal.SIGSTOP)
+    first.notify(sim.url, "effect.2.0")
+    first.ask(sim.url, "key")
+    first.finish(b"stale")
+    second = await rig.next_attempt()
+    effect = second.notify(sim.url)
+    assert not (await asyncio.wait([effect], timeout=4))[0]
+    rig.processes["gateway1"].send_signal(signal.SIGCONT)
+    assert not (await asyncio.wait([effect], timeout=4))[0]
+    sim.release()
+    assert type(await effect) is bytes
+    second.finish(b"fresh")
+    assert (await rig.result("run"))[1] == b"fresh"
+    assert len(sim.log()) == 1
+    assert (await rig.begin("next")).gateway == "gateway1"
+
+
+async def test_a_parked_run_goes_on_when_its_outcome_turns_up(start_rig, start_sim):
+    rig, sim = await start_rig(2, patch=IMPATIENT), start_sim()
+    await held_effect(rig, sim)
+    rig.processes["gateway1"].send_signal(signal.SIGSTOP)
+    assert type(await (await rig.next_attempt()).notify(sim.url)) is Park
+    assert (await rig.result("run", "gateway2"))[0].state == "parked"
+    sim.release()
+    rig.processes["gateway1"].send_signal(signal.SIGCONT)
+    assert type(await (await rig.next_attempt()).notify(sim.url)) is bytes
+    assert len(sim.log()) == 1
+
+
+async def test_an_outcome_from_a_runner_is_taken_by_any_gateway(start_rig, start_sim, replicas, database):
+    rig = await start_rig(2)
+    first = await rig.begin("run")
+    first.send(Need("effect.1.0", Call("tool", None, "script.py:1"), None, effect=True))
+    await until(lambda: replicas.sql("SELECT 1 FROM records WHERE kind = 3", database))
+    rig.processes["gateway1"].kill()
+    second = await rig.next_attempt()
+    effect = second.notify(start_sim().url)
+    second.channel.send(Outcome("run", (Part("effect.1.0", 0, b"done", True, Head(200, "OK", ())),)))
+    assert await effect == b"done"
+    await until(lambda: OutcomeKept("run", "effect.1.0") in second.runner.messages)
+
+
+async def test_a_draining_gateway_hands_over_with_nothing_asked_twice(start_rig, start_sim):
+    rig, sim = await start_rig(2, quotas={"model": {"slots": 1}}), start_sim(quota=1)
+    sim.script(["hold"], tool="ask")
+    first = await rig.begin("run")
+    first.ask(sim.url, "key")
+    await until(sim.log)
+    rig.processes["gateway1"].terminate()
+    await until(lambda: first.revoked)
+    sim.release()
+    second = await rig.next_attempt()
+    assert second.gateway == "gateway2"
+    await second.ask(sim.url, "key")
+    assert await asyncio.to_thread(rig.processes["gateway1"].wait) == 0
+    await asyncio.wait_for(second.ask(sim.url, "next"), 20)  # Sooner than a crashed gateway's share is freed.
+    assert [call["status"] for call in sim.log()] == ["done", "done"]
+
+
+@pytest.mark.parametrize("slots", [1, 2, 10])
+async def test_three_gateways_stay_within_the_quota_and_fill_it(start_rig, start_sim, slots):
+    rig, sim = await start_rig(3, quotas={"model": {"slots": slots}}), start_sim({"ask": 0.1}, quota=slots)
+
+    async def script(attempt):
+        keys = [f"key{number}" for number in range(2 * slots + 2)]
+        attempt.guess(sim.url, keys)
+        for key in keys:
+            assert b"choices" in await attempt.ask(sim.url, key)
+        attempt.finish()
+
+    attempts = [await rig.begin(f"run{number}", at) for number, at in enumerate(rig.names * 2)]
+    await asyncio.gather(*map(script, attempts))
+    assert (sim.stats()["peak"], sim.stats()["refused"]) == (slots, 0)
+
+
+async def test_one_script_gets_most_of_an_idle_quota_and_gives_way_to_needed_calls(start_rig, start_sim):
+    rig = await start_rig(3, quotas={"model": {"slots": 10, "cancellable": True}})
+    sim = start_sim(hang_up="at-once", quota=10)
+    sim.script(["hold"] * 100, run="greedy")
+    (await rig.begin("greedy")).guess(sim.url, [f"key{number}" for number in range(30)])
+    await until(lambda: running(sim) == 9)
+    others = [await rig.begin(f"run{number}", "gateway2") for number in range(5)]
+    assert all(b"choices" in body for body in await asyncio.gather(*(each.ask(sim.url, "key") for each in others)))
+    assert sim.stats()["refused"] == 0
+
+
+@pytest.mark.parametrize("cancellable", [True, False])
+async def test_a_killed_gateways_share_is_reused_once_its_calls_have_ended(start_rig, start_sim, cancellable):
+    quotas = {"model": {"slots": 1, "cancellable": cancellable}}
+    rig = await start_rig(2, quotas=quotas, longest_call_seconds=600 if cancellable else 4)
+    sim = start_sim(hang_up="at-once" if cancellable else "never", quota=1)
+    sim.script([{"seconds": 4.0}])
+    (await rig.begin("run")).ask(sim.url, "key")
+    await until(sim.log)
+    rig.processes["gateway1"].kill()
+    assert b"choices" in await asyncio.wait_for((await rig.next_attempt()).ask(sim.url, "key"), 60)
+    assert sim.stats()["refused"] == 0
+
+
+async def test_a_rate_moves_to_the_gateway_that_needs_it_but_not_what_is_spent(start_rig, start_sim):
+    rig, sim = await start_rig(2, quotas={"model": {"requests_per_minute": 10}}), start_sim({"ask": 0.01})
+    first, second = await rig.begin("first"), await rig.begin("second", "gateway2")
+    for number in range(7):
+        await first.ask(sim.url, f"key{number}")
+    first.finish()
+    for number in range(3):
+        await second.ask(sim.url, f"key{number}")
+    assert not (await asyncio.wait([second.ask(sim.url, "eleventh")], timeout=2))[0]
+
+
+async def test_a_store_stall_ends_no_run_and_stops_no_call(start_rig, start_sim, replicas):
+    rig, sim = await start_rig(2, quotas={"model": {"slots": 10}}), start_sim()
+    attempts = [await rig.begin(at, at) for at in rig.names]
+    await asyncio.gather(*(attempt.ask(sim.url, "before") for attempt in attempts))
+    replicas.stop("standby")
+    try:
+        await asyncio.sleep(8)
+        answers = asyncio.gather(*(attempt.ask(sim.url, "during") for attempt in attempts))
+        await until(lambda: [call["status"] for call in sim.log()] == ["done"] * 4)
+        assert not answers.done()
+    finally:
+        replicas.start("standby")
+    await answers
+    for attempt in attempts:
+        attempt.finish()
+        assert (await rig.result(attempt.assign.run))[0].epoch == 1

@@ -1,0 +1,214 @@
+"""The store against a real primary and standby, with each trap of quorum commit sprung on purpose."""
+
+import asyncio
+from contextlib import asynccontextmanager
+
+import pytest
+from support.stand_in_runner import JOB, until
+
+from lookahead.core.api import Conflict, NoBundle
+from lookahead.core.errors import UsageError
+from lookahead.core.machine import Process
+from lookahead.core.messages import Output, Park
+from lookahead.store import postgres
+from lookahead.store.base import Batch, Ending, Kind, Row
+from lookahead.store.members import Bid, Members, Report
+from lookahead.store.postgres import PostgresStore
+from lookahead.store.queue import Queue
+
+REPORT = Report("gateway", Process.current(), {})
+RESULT = Row(Kind.RESULT, "key", 0, b"answer")
+WAITING = "FROM pg_stat_activity WHERE wait_event = 'SyncRep'"
+
+
+@asynccontextmanager
+async def joined(conninfo, boot="a", key=b"k" * 32):
+    store = PostgresStore(conninfo, boot)
+    try:
+        await store.open()
+        store.queue, store.members = Queue(store.control, boot, key), Members(store.primary, boot)
+        await store.members.beat(REPORT, {}, False)
+        await store.put_bundle(JOB.bundle, b"folder")
+        yield store
+    finally:
+        await store.close()
+
+
+@pytest.fixture
+async def a(replicas, database):
+    async with joined(replicas.conninfo(database)) as store:
+        yield store
+
+
+@pytest.fixture
+async def b(replicas, database):
+    async with joined(replicas.conninfo(database), "b") as store:
+        yield store
+
+
+async def pending(*tasks, seconds=1.5):
+    done, _ = await asyncio.wait(tasks, timeout=seconds)
+    return not done
+
+
+async def test_a_takeover_fences_all_but_outcomes(a, b):
+    await a.queue.submit("run", JOB, {}, take=True)
+    assert not await a.write([Batch("run", 1, [RESULT])])
+    await b.members.depose("a", 1, dead=False)
+    late = [Row(Kind.INTENT, "effect", 1, b""), Row(Kind.OUTCOME, "earlier", 0, b"sent")]
+    assert await a.write([Batch("run", 1, late)]) == {("run", 1)}
+    [claim] = await b.queue.claim(10)
+    assert claim.epoch == 2
+    assert await a.write([Batch("run", 1, late, ["key"], Ending(0, None, {})), Batch("gone", 1, late)]) == {
+        ("run", 1),
+        ("gone", 1),
+    }
+    assert set(await b.rows("run")) == {RESULT, late[1]}
+    assert (await b.run("run")).state == "running"
+    assert not await b.rows("gone")
+
+
+async def test_a_gateway_that_beat_again_is_not_deposed_and_a_deposed_one_claims_nothing(a, b):
+    await a.queue.submit("run", JOB, {}, take=True)
+    await a.members.beat(REPORT, {}, False)
+    await b.members.depose("a", 1, dead=False)
+    assert await a.queue.owned() == {"run": 1}
+    await b.members.depose("a", 2, dead=False)
+    assert await a.queue.claim(10) == []
+    assert await a.queue.submit("other", JOB, {}, take=True) == (True, None)
+
+
+async def test_writing_twice_changes_nothing(a):
+    await a.queue.submit("run", JOB, {}, take=True)
+    batch = Batch("run", 1, [RESULT], ending=Ending(3, None, {}))
+    assert not await a.write([batch])
+    assert not await a.write([batch._replace(rows=[RESULT._replace(data=b"another")])])
+    assert await a.rows("run") == [RESULT]
+    assert (await a.run("run")).ending.code == 3
+
+
+async def test_one_id_submitted_at_once_makes_one_run(a, b):
+    answers = await asyncio.gather(*(each.queue.submit("run", JOB, {}, take=True) for each in (a, b) * 5))
+    assert sum(new for new, _ in answers) == sum(claim is not None for _, claim in answers) == 1
+    with pytest.raises(Conflict, match="another --run-id"):
+        await a.queue.submit("run", JOB._replace(code="two"), {}, take=True)
+    with pytest.raises(NoBundle):
+        await a.queue.submit("other", JOB._replace(bundle="unknown"), {}, take=True)
+
+
+async def test_each_queued_run_is_claimed_once(a, b):
+    for number in range(40):
+        await a.queue.submit(f"run{number}", JOB, {}, take=False)
+    pages = await asyncio.gather(*(each.queue.claim(10) for each in (a, b) * 3))
+    assert sorted(claim.run for page in pages for claim in page) == sorted(f"run{number}" for number in range(40))
+
+
+async def test_the_environment_is_stored_only_encrypted(a, replicas, database):
+    for run in ("one", "two"):
+        await a.queue.submit(run, JOB, {"KEY": "sk-very-secret"}, take=False)
+    assert b"very-secret" not in b"".join(replicas.sql("SELECT job, env, title FROM runs", database)[0])
+    assert (await a.queue.claim(1))[0].env == {"KEY": "sk-very-secret"}
+    async with joined(replicas.conninfo(database), "c", key=b"x" * 32) as stranger:
+        assert (await stranger.queue.claim(1))[0].env is None
+
+
+async def test_shares_never_add_up_to_more_than_the_pool(a, b):
+    async def bid(store, keep, ask):
+        members, _ = await store.members.beat(REPORT, {"pool": Bid(keep, ask, 10)}, True)
+        return sum(member.held.get("pool", 0) for member in members)
+
+    for _ in range(30):
+        assert max(await asyncio.gather(bid(a, 0, 7), bid(b, 0, 7))) == 10
+        await asyncio.gather(bid(a, 0, 0), bid(b, 0, 0))
+    assert await bid(a, 0, 7) == 7
+    a.members._beats -= 2  # A beat that was held up in the network arrives after a later one.
+    assert await bid(a, 0, 0) == 7
+
+
+async def test_output_is_read_from_any_offset(a):
+    await a.queue.submit("run", JOB, {}, take=True)
+    await a.write([Batch("run", 1, [Row(Kind.OUTPUT, "1", 3 * n, b"abc") for n in range(70)])])
+    _, pieces, more = await a.output("run", (4, 0))
+    assert (pieces[0], more) == (Output(1, 3, b"abc"), True)
+    assert (await a.output("run", (207, 0)))[1:] == ([Output(1, 207, b"abc")], False)
+    assert (await a.output("run", (210, 0)))[1:] == ([], False)
+
+
+async def test_ended_runs_expire_with_their_records_and_folders(a, replicas, database):
+    for number in range(120):
+        await a.queue.submit(f"run{number}", JOB, {}, take=True)
+    endings = [Ending(75, Park("why", "script.py:1"), {}), None] + [Ending(0, None, {})] * 118
+    await a.write([Batch(f"run{number}", 1, [RESULT], ending=ending) for number, ending in enumerate(endings)])
+    await a.expire(3600)
+    assert len(await a.runs(1000)) == 120
+    await a.expire(0)
+    assert {run.state for run in await a.runs()} == {"parked", "running"}
+    assert replicas.sql("SELECT count(*) FROM records", database) == [(2,)]
+    for run in ("run0", "run1"):
+        await a.queue.cancel(run)
+    await a.expire(0)
+    assert await a.bundle(JOB.bundle) is None
+
+
+async def test_tables_of_another_version_are_refused(a, replicas, database):
+    replicas.sql("UPDATE version SET version = 2", database)
+    with pytest.raises(UsageError, match="version 2"):
+        await a.open()
+
+
+async def test_a_commit_whose_wait_was_cancelled_is_not_believed_nor_read(own_replicas):
+    async with joined(own_replicas.conninfo("postgres")) as store:
+        await store.queue.submit("run", JOB, {}, take=True)
+        own_replicas.stop("standby")
+        write = asyncio.create_task(store.write([Batch("run", 1, [RESULT])]))
+        await until(lambda: own_replicas.sql(f"SELECT pg_cancel_backend(pid) {WAITING}"))
+        await until(lambda: own_replicas.sql("SELECT data FROM records"))  # One disk has it, and it can be read.
+        read = asyncio.create_task(store.rows("run"))
+        assert await pending(write, read)
+        own_replicas.start("standby")
+        assert not await write
+        assert await read == [RESULT]
+
+
+async def test_a_cut_off_primary_is_left_for_the_new_one(own_replicas):
+    async with joined(own_replicas.conninfo("postgres")) as store:
+        await store.queue.submit("run", JOB, {}, take=True)
+        await store.rows("run")
+        await asyncio.to_thread(own_replicas.promote)
+        own_replicas.sql("UPDATE runs SET epoch = 2", server="standby")
+        write = asyncio.create_task(store.write([Batch("run", 1, [RESULT])]))
+        read = asyncio.create_task(store.run("run"))
+        await store.members.beat(REPORT, {}, False)
+        assert await write == {("run", 1)}
+        assert (await read).epoch == 2
+
+
+async def test_a_server_without_quorum_commit_is_refused_at_start_and_later(own_replicas, monkeypatch):
+    monkeypatch.setattr(postgres, "QUORUM_WAIT_SECONDS", 0.5)
+    async with joined(own_replicas.conninfo("postgres")) as store:
+        await store.queue.submit("run", JOB, {}, take=True)
+        own_replicas.sql("ALTER SYSTEM SET synchronous_standby_names = ''")
+        own_replicas.sql("SELECT pg_reload_conf()")
+        await until(lambda: own_replicas.sql("SHOW synchronous_standby_names") == [("",)])
+        with pytest.raises(UsageError, match="Set synchronous_standby_names"):
+            async with joined(own_replicas.conninfo("postgres"), "b"):
+                pass
+        write = asyncio.create_task(store.write([Batch("run", 1, [RESULT])]))
+        assert await pending(write)
+        own_replicas.sql("ALTER SYSTEM RESET synchronous_standby_names")
+        own_replicas.sql("SELECT pg_reload_conf()")
+        assert not await write
+
+
+async def test_a_full_disk_costs_only_time(a, replicas, database):
+    await a.queue.submit("run", JOB, {}, take=True)
+    replicas.sql(
+        "CREATE FUNCTION no_room() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN RAISE disk_full; END';"
+        "CREATE TRIGGER no_room BEFORE INSERT ON records EXECUTE FUNCTION no_room()",
+        database,
+    )
+    write = asyncio.create_task(a.write([Batch("run", 1, [RESULT])]))
+    assert await pending(write)
+    replicas.sql("DROP TRIGGER no_room ON records", database)
+    assert not await write
+    assert await a.rows("run") == [RESULT]

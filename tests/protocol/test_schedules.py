@@ -1,0 +1,253 @@
+"""Ownership and shares under seeded schedules of faults, on a virtual clock.
+
+Each gateway has the real state machines and a clock of its own, with an offset and a drift. The store is a model
+of the rules in schema.sql, and the server counts calls whatever becomes of their gateway.
+"""
+
+import random
+
+import pytest
+from hypothesis import given
+from hypothesis import strategies as st
+
+from lookahead.core.machine import Process
+from lookahead.gateway import ownership
+from lookahead.gateway.ownership import BEAT_SECONDS, Depose, Lease, Reclaim, Watch
+from lookahead.gateway.shares import Share, divide, pools_of, want_of
+from lookahead.quota.limit import Limit
+from lookahead.quota.machine import Preempt, Quota, Start
+from lookahead.store.members import Member, Report, Want
+
+STEP = 0.1
+LONGEST_CALL = 20.0
+POOL = "slots:model"
+
+
+class Store:
+    def __init__(self):
+        self.rows = {}
+        self.deposed = []
+
+    def beat(self, boot, number, report, bid):
+        row = self.rows.setdefault(boot, Member(boot, "live", 0, 0, {}, report))
+        if row.beat < number and row.state != "dead":
+            share = min(row.held.get(POOL, 0), bid.keep)
+            free = bid.total - sum(other.held.get(POOL, 0) for other in self.rows.values() if other is not row)
+            held = {POOL: max(share, min(free, bid.ask))}
+            self.rows[boot] = row._replace(state="live", beat=number, held=held, report=report)
+        return list(self.rows.values())
+
+    def carry_out(self, order):
+        row = self.rows.get(order.boot)
+        if row is None or (row.beat != order.beat and not (isinstance(order, Depose) and order.dead)):
+            return
+        if isinstance(order, Depose):
+            self.deposed.append(order.boot)
+            self.rows[order.boot] = row._replace(state="dead" if order.dead else "deposed", term=row.term + 1)
+        elif isinstance(order, Reclaim):
+            self.rows[order.boot] = row._replace(held={})
+        else:
+            del self.rows[order.boot]
+
+
+class Gateway:
+    def __init__(self, world, boot):
+        self.world, self.boot = world, boot
+        self._offset, self._rate = world.random.uniform(-1e6, 1e6), world.random.uniform(0.98, 1.02)
+        pools = pools_of({"model": world.limit})
+        self.share, self.watch = Share(POOL, pools[POOL], boot), Watch(pools, LONGEST_CALL)
+        self.lease, self.quota = Lease(self.now()), Quota(world.limit._replace(slots=0))
+        self.paused_until = self.cut_until = self._next_beat = 0.0
+        self._beats, self._beat, self._others = 0, None, []
+        self.scripts = {}  # Each one's needed call, if it has one.
+        self.served = 0
+
+    def now(self):
+        return self._offset + self.world.time * self._rate
+
+    def step(self):
+        world = self.world
+        self.lease.tick(self.now())
+        for call, (gateway, end) in list(world.calls.items()):
+            if gateway is self and end <= world.time:
+                self._release(call, hung_up=False)
+        self._work()
+        self._talk()
+        for todo in self.quota.step(self.now()) if self.lease.valid(self.now()) else ():
+            if isinstance(todo, Start):
+                seconds = world.random.choice([0.3, 1.0, 2.0, world.random.uniform(0, LONGEST_CALL)])
+                world.calls[todo.holder] = self, world.time + seconds
+                world.waits_behind_guesses += todo.behind_guess
+            elif isinstance(todo, Preempt):
+                self._release(todo.holder, hung_up=True)
+
+    def _release(self, call, hung_up):
+        del self.world.calls[call]
+        self.quota.release(call, self.now(), hung_up=hung_up)
+        for script in [script for script, needed in self.scripts.items() if needed is call]:
+            self.scripts[script] = None
+            self.served += 1
+
+    def _work(self):
+        chance = self.world.random.random
+        if len(self.scripts) < self.world.scripts and chance() < 0.05:
+            self.scripts[script := str(chance())] = None
+            self.quota.join(script)
+        for script, needed in list(self.scripts.items()):
+            if chance() < 0.05 and self.quota.demand(self.now()).guesses_waiting < 20:
+                self.quota.guess(object(), script, self.now(), chance())
+            if needed is None and script not in self.quota._joining and chance() < 0.3:
+                self.scripts[script] = call = object()
+                self.quota.need(call, script, self.now())
+
+    def _plan(self):
+        self.share.plan(want_of(self.share.pool, self.quota.demand(self.now())), self._others, self.now())
+        self.quota.limit = self.quota.limit._replace(slots=self.share.size)
+        self.quota.hold_guesses = self.share.hold_guesses
+
+    def _talk(self):
+        world = self.world
+        if self._beat is None and (world.time >= self._next_beat or self.share.short or self.share.owing):
+            self._plan()
+            self._beats += 1
+            report = Report(self.boot, Process("", 0, ""), {POOL: self.share.want})
+            bid = self.share.bid(self.quota.demand(self.now()).busy)
+            self._beat = self.now(), (self.boot, self._beats, report, bid), None
+        elif self._beat and world.time >= max(self.cut_until, world.stalled_until):
+            asked, statement, answer = self._beat
+            if answer is not None:
+                self._beat, self._next_beat = None, world.time + BEAT_SECONDS
+                self._hear(asked, answer)
+            elif world.random.random() < 0.1:  # The try is held up, and runs some time after the next.
+                world.later(lambda: world.store.beat(*statement))
+            else:
+                self._beat = asked, statement, world.store.beat(*statement)
+
+    def _hear(self, asked, members):
+        world = self.world
+        self._others = [member for member in members if member.boot != self.boot]
+        self.share.confirm(next(member.held.get(POOL, 0) for member in members if member.boot == self.boot))
+        self._plan()
+        self.lease.renew(asked, self.now())
+        for order in self.watch.observe(self._others, world.known_dead, self.now()):
+            world.later(lambda order=order: world.store.carry_out(order))
+
+
+class World:
+    def __init__(self, seed, slots, gateways, scripts):
+        self.random = random.Random(seed)
+        self.limit, self.scripts = Limit(slots, cancellable=seed % 2 == 1), scripts
+        self.time = self.stalled_until = 0.0
+        self.store, self.calls, self.known_dead, self._later = Store(), {}, set(), []
+        self.gateways = [Gateway(self, f"first{number}") for number in range(gateways)]
+        self.peak = self.waits_behind_guesses = 0
+
+    def later(self, action):
+        self._later.append((self.time + self.random.choice([0, 0, 0, 3.0]), action))
+
+    def run(self, seconds, faults=()):
+        for _ in range(round(seconds / STEP)):
+            self.time += STEP
+            if faults and self.random.random() < STEP / 25:
+                self.fault(self.random.choice(faults))
+            due = [each for each in self._later if max(each[0], self.stalled_until) <= self.time]
+            for each in due:
+                self._later.remove(each)
+                each[1]()
+            for gateway in self.gateways:
+                if self.time >= gateway.paused_until:
+                    gateway.step()
+            self.peak = max(self.peak, sum(end > self.time for _, end in self.calls.values()))
+
+    def fault(self, kind):
+        victim = self.random.choice(self.gateways)
+        until = self.time + self.random.choice([1, 4, 8, 20, 35, 70, 120])
+        if kind == "pause":
+            victim.paused_until = until
+        elif kind == "cut":
+            victim.cut_until = until
+        elif kind == "stall":
+            self.stalled_until = until
+            for gateway in self.gateways:  # They find the store again at different times.
+                gateway.cut_until = max(gateway.cut_until, until + self.random.uniform(0, 4))
+        else:
+            self.gateways[self.gateways.index(victim)] = Gateway(self, f"{self.time}")
+            if kind == "kill":  # As against a machine that vanishes, and whose connections nobody closes.
+                self.known_dead.add(victim.boot)
+                if self.limit.cancellable:
+                    self.calls = {call: each for call, each in self.calls.items() if each[0] is not victim}
+
+
+FAULTS = ["pause", "cut", "stall", "kill", "vanish"]
+
+
+def faulty_world(seed):
+    world = World(seed, slots=[1, 2, 3, 10, 40][seed % 5], gateways=3, scripts=1 + seed % 4)
+    world.run(400, FAULTS)
+    return world
+
+
+@pytest.mark.parametrize("seed", range(20))
+def test_the_quota_holds_through_faults_and_every_gateway_is_served_after_them(seed):
+    world = faulty_world(seed)
+    world.run(200)
+    before = [gateway.served for gateway in world.gateways]
+    world.run(200)
+    assert world.peak <= world.limit.slots
+    assert all(gateway.served > served for gateway, served in zip(world.gateways, before, strict=True))
+    assert {row.boot for row in world.store.rows.values() if row.held} == {each.boot for each in world.gateways}
+
+
+@pytest.mark.parametrize(
+    ("owner", "name", "bug"),
+    [(Lease, "valid", lambda *_: True), (Watch, "_calls_end", lambda *_: float("-inf")), (ownership, "DRIFT", 0.5)],
+)
+def test_the_schedules_catch_planted_bugs(monkeypatch, owner, name, bug):
+    monkeypatch.setattr(owner, name, bug)
+    assert any((world := faulty_world(seed)).peak > world.limit.slots for seed in range(20))
+
+
+@pytest.mark.parametrize("seed", range(6))
+def test_store_stalls_alone_depose_nobody(seed):
+    world = World(seed, slots=10, gateways=4, scripts=1)
+    world.run(600, ["stall"])
+    assert world.store.deposed == []
+
+
+@pytest.mark.parametrize("seed", range(6))
+def test_with_a_seat_for_each_script_no_needed_call_waits_behind_a_guess(seed):
+    world = World(seed, slots=40, gateways=3, scripts=4)
+    world.run(300)
+    assert (world.waits_behind_guesses, world.peak > 30) == (0, True)
+
+
+def test_a_silent_gateway_is_deposed_within_seconds():
+    world = World(0, slots=10, gateways=2, scripts=1)
+    world.run(20)
+    world.gateways[0].paused_until = float("inf")
+    world.run(10)
+    assert world.store.rows["first0"].state == "deposed"
+
+
+def test_a_lease_outlasts_a_failover_but_not_a_pause():
+    lease = Lease(0.0)
+    lease.renew(0.0, 0.0)
+    for second in range(26):
+        lease.tick(second)
+    assert lease.valid(25.0)
+    lease.renew(25.0, 25.0)
+    assert not lease.valid(31.0)
+    lease.renew(25.0, 31.0)  # The answer to a beat from before the pause.
+    assert not lease.valid(31.0)
+    lease.renew(31.0, 31.1)
+    assert lease.valid(31.1)
+
+
+@given(st.integers(0, 200), st.lists(st.lists(st.integers(0, 100), min_size=3, max_size=3), min_size=1, max_size=6))
+def test_no_guess_gets_a_slot_while_a_needed_call_or_seat_lacks_one(total, levels):
+    wants = {str(n): Want(*sorted(three), scripts=three[0]) for n, three in enumerate(levels)}
+    _, parts = divide(total, wants)
+    assert min(total, sum(want.guesses for want in wants.values())) <= sum(parts.values()) <= total
+    for level in ("needed", "seats"):
+        if any(parts[name] < getattr(want, level) for name, want in wants.items()):
+            assert all(parts[name] <= getattr(want, level) for name, want in wants.items())
