@@ -16,7 +16,7 @@ from psycopg.conninfo import conninfo_to_dict, make_conninfo
 
 from lookahead.cluster import programs, settings
 from lookahead.cluster.leader_key import SCOPE
-from lookahead.cluster.peers import SILENCE, write_if_changed
+from lookahead.cluster.peers import SILENCE, log, write_if_changed
 from lookahead.cluster.rules import Position, Replica
 from lookahead.core.config import Config, Node
 
@@ -26,7 +26,7 @@ select not pg_is_in_recovery(),
        pg_last_wal_replay_lsn()::text,
        (select wait_event from pg_stat_activity where backend_type = 'startup'),
        current_setting('primary_conninfo'),
-       (select coalesce(conninfo, '') from pg_stat_wal_receiver),
+       (select format('host=%L port=%L', sender_host, sender_port) from pg_stat_wal_receiver),
        (select status from pg_stat_wal_receiver)
 """
 UNKNOWN_SOURCE = -1
@@ -43,7 +43,8 @@ class Postgres:
         self._connection: psycopg.AsyncConnection[Any] | None = None
         self._one_query = asyncio.Lock()
         self._password = str(conninfo_to_dict(config.conninfo(node))["password"])
-        self.promised = int(self._promise.read_text() or 0) if self._promise.exists() else 0
+        saved = self._promise.read_bytes() if self._promise.exists() else b""
+        self.promised = int(saved) if saved.isdigit() else 0  # The gate makes up for a disk that forgot.
         os.environ["PGPASSWORD"] = self._password  # A command line is public.
 
     @property
@@ -192,7 +193,9 @@ class Postgres:
         async with self._one_query:
             try:
                 return await self._read()
-            except (psycopg.Error, OSError):
+            except (psycopg.Error, OSError) as error:
+                if not isinstance(error, psycopg.OperationalError):
+                    log.warning("cannot read the replica's position: %s", error)
                 if self._connection is not None:
                     await self._connection.close()
                 return Replica(self._node.name)

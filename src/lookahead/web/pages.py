@@ -43,7 +43,9 @@ class Pages:
             raise web.HTTPNotFound(text=f"a run's state is one of {', '.join(STATES)}")
         runs = await _from_store(self._desk.store.runs(_MOST_RUNS, state))
         states = [name for name in STATES if name != "interrupted"]  # Only local runs are left interrupted.
-        return page("runs", runs=runs, state=state, states=states, most=_MOST_RUNS, exit_code=exit_code, now=time.time())
+        return page(
+            "runs", runs=runs, state=state, states=states, most=_MOST_RUNS, exit_code=exit_code, now=time.time()
+        )
 
     async def run(self, request: web.Request) -> web.Response:
         name = request.query.get("id", "")
