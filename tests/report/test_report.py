@@ -130,6 +130,11 @@ def test_explain_and_timeline_of_a_local_run(scripts, tmp_path):
     assert unknown.code == 2 and unknown.stderr.count("\n") == 1
 
 
+def test_a_sequential_run_is_explained_as_one(scripts):
+    scripts.ahead(scripts.write(SCRIPT), options=["--sequential"])
+    assert "it ran with --sequential; the script waited" in scripts.cli("explain").stdout
+
+
 def test_the_suggested_mark_works(scripts):
     script = scripts.write(SCRIPT)
     scripts.ahead(script)

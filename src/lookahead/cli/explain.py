@@ -17,11 +17,12 @@ from typing import IO
 
 import click
 
-from lookahead.cli.submit import cluster_option, json_option, print_json
+from lookahead.cli.runs import cluster_option, json_option
 from lookahead.client import Client
+from lookahead.client.command import print_json
 from lookahead.core.errors import UsageError
 from lookahead.report import perfetto, picture
-from lookahead.report.explain import HEADINGS, Finding, findings, place_of
+from lookahead.report.explain import HEADINGS, SEQUENTIAL, Finding, findings, place_of
 from lookahead.report.summary import Summary, printable, summarise
 from lookahead.store.base import Run
 from lookahead.store.record import Span
@@ -42,15 +43,17 @@ def _title(run: Run) -> str:
     return shlex.join((Path(run.script).name, *run.args))
 
 
-def _sources(client: Client, run: Run, found: Sequence[Finding]) -> dict[str, str]:
-    """The code at each line, where its file can still be found."""
-    sources = {}
+def _findings(client: Client, run: Run, spans: Sequence[Span]) -> tuple[list[Finding], dict[str, str]]:
+    """With the code at each line, where its file can still be found."""
+    found, sources = findings(spans, run.ending.notes if run.ending else {}), {}
     with tempfile.TemporaryDirectory() as scratch, suppress(OSError, UsageError):
-        folder = Path(client.checkout(run.id, Path(scratch, "code")).script).parent
+        origin = client.checkout(run.id, Path(scratch, "code"))
+        if origin.settings.sequential:
+            found = findings(spans, SEQUENTIAL)
         for finding in found:
             file, number = place_of(finding.line)
-            sources[finding.line] = linecache.getline(str(folder / file), number).strip()
-    return sources
+            sources[finding.line] = linecache.getline(str(Path(origin.script).parent / file), number).strip()
+    return found, sources
 
 
 @click.command()
@@ -63,8 +66,7 @@ def explain(client: Client, run_id: str | None, as_json: bool) -> None:
     RUN is the latest run, unless it is named.
     """
     run, spans, summary = _read(client, run_id)
-    found = findings(spans, run.ending.notes if run.ending else {})
-    sources = _sources(client, run, found)
+    found, sources = _findings(client, run, spans)
     if as_json:
         listed = [finding._asdict() | {"source": sources.get(finding.line, "")} for finding in found]
         return print_json({"id": run.id, **summary._asdict(), "speedup": summary.speedup, "findings": listed})

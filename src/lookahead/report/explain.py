@@ -3,6 +3,7 @@
 from __future__ import annotations
 
 import re
+import shlex
 from collections import defaultdict
 from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
 from typing import TYPE_CHECKING, Any, NamedTuple
@@ -22,7 +23,11 @@ HEADINGS = {
     "chain": "Calls that could not start earlier",
 }
 
+SEQUENTIAL = {"stops": [{"line": "", "reason": "it ran with --sequential", "remedy": "Leave that out.", "count": 1}]}
+"""The notes of a run that had no shadow."""
+
 _ROUTE = re.compile(r"[A-Z]+ \S+")  # The tool name of a request made outside any marked function.
+_HIDDEN = re.compile(r"\$\w+|\.\.\.$")  # In such a name: the value of a variable, or the end of a long URL.
 _SLOW_SECONDS = 0.05
 
 
@@ -79,8 +84,8 @@ def _stops_and_chains(missed: list[Span], stops: Sequence[Mapping[str, Any]]) ->
             yield Finding("chain", group[0].line, seconds, f"{group[0].tool}: {waited}; {why}")
     for stop, group in zip(stops, charged, strict=True):
         seconds, waited = _waits(group)
-        cost = f"{waited} near it that did not start early" if group else "no call near it was held up"
-        what = f"{stop['reason'].rstrip('.')} ({plural(stop['count'], 'time')}); {cost}"
+        cost = f"{waited} that did not start early" if group else "no call near it was held up"
+        what = stop["reason"].rstrip(".") + f" ({stop['count']} times)" * (stop["count"] > 1) + f"; {cost}"
         yield Finding("stop", stop["line"], seconds, what, stop["remedy"])
 
 
@@ -91,7 +96,7 @@ def _effects(spans: Sequence[Span]) -> Iterator[Finding]:
             continue
         if _ROUTE.fullmatch(first.tool):
             remedy = (
-                f"If the request has no side effect, run with --prefetch '{first.tool}', "
+                f"If the request has no side effect, run with --prefetch {shlex.quote(_HIDDEN.sub('*', first.tool))}, "
                 "or put @tool(prefetch=True) on the function that makes it."
             )
             yield Finding("unmarked", first.line, seconds, f"{first.tool}: {waited}", remedy)
