@@ -30,6 +30,10 @@ def run(script: str, args: list[str], options: dict[str, Any]) -> None:
     from lookahead.core import hashing
 
     hashing.fix_seed()
+    if sys.dont_write_bytecode:
+        from lookahead.core import bytecode
+
+        bytecode.keep_for_this_package()
     from lookahead.core.errors import UsageError
     from lookahead.local.launch import launch
     from lookahead.script.options import settings_for

@@ -71,10 +71,11 @@ def _start_sidecar(folder: str, lock: int, settings: Settings, script: str, args
     try:
         os.setsid()
         if os.fork() == 0:
-            _isolate(os.path.join(folder, "sidecar.log"), sorted((lock, theirs)))
+            terminal = os.dup(2) if os.isatty(2) else None
+            _isolate(os.path.join(folder, "sidecar.log"), sorted({lock, theirs, terminal or lock}))
             from lookahead.local import sidecar
 
-            sidecar.serve(theirs, settings, script, args)
+            sidecar.serve(theirs, settings, script, args, terminal)
     except BaseException:
         sys.excepthook(*sys.exc_info())
         sys.stderr.flush()

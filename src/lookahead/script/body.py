@@ -45,6 +45,8 @@ class Habits:
 class Body:
     """A driver calls `begin`, then for each stretch that the body runs `restore`, or `enter` and `leave`."""
 
+    call: Call
+
     def __init__(self, runtime: Runtime, tool: Tool, args: tuple[Any, ...], kwargs: dict[str, Any]) -> None:
         self._runtime, self.tool, self._args, self._kwargs = runtime, tool, args, kwargs
         self.skipped: deque[Any] | None = None  # The legs left to restore, if the body is not to run.
@@ -71,7 +73,9 @@ class Body:
         ordered = parent.thread == get_ident() and not self._async
         self.resources = tool.resources(self._args, self._kwargs)
         asked, shown = runtime.describer.call(tool, self._args, self._kwargs)
-        step = Step(0, parent.number, ordered, trail.TOOL, tool.name, asked, shown, origin.line(), "", not tool.prefetch)
+        step = Step(
+            0, parent.number, ordered, trail.TOOL, tool.name, asked, shown, origin.line(), "", not tool.prefetch
+        )
         quota = tool.quota or (parent.body.call.quota if parent.body else None)
         self.call = Call(tool.name, quota, step.line)
         self._habits = runtime.habits_of(tool)
@@ -329,7 +333,9 @@ class Body:
         try:
             with runtime.audit:
                 changes = reach.changes(self._before) if reach and self._before is not None else []
-                files = runtime.folder.save(self.paths, self._listing) if self.paths or self._listing is not None else ()
+                files = (
+                    runtime.folder.save(self.paths, self._listing) if self.paths or self._listing is not None else ()
+                )
                 self._legs.append(Leg(outcome.with_changes(how, value, changes, reach), self.prints, files))
         except Unsaveable as error:
             self._lost = str(error)

@@ -58,7 +58,10 @@ def _run(body: Body, function: Callable[[], Any], success: int) -> tuple[int, An
         how, value = (RETURNED, error.value) if ended else (RAISED, error)  # type: ignore[attr-defined]
     body.leave(how, value)
     sit_out(body.await_turn())
-    return _deliver(body, how, value)
+    try:
+        return _deliver(body, how, value)
+    finally:
+        del value
 
 
 async def _run_async(body: Body, function: Callable[[], Any], success: int) -> tuple[int, Any]:
@@ -73,7 +76,10 @@ async def _run_async(body: Body, function: Callable[[], Any], success: int) -> t
         how, value = (RETURNED, None) if ended else (RAISED, error)
     body.leave(how, value)
     await _await_out(body.await_turn())
-    return _deliver(body, how, value)
+    try:
+        return _deliver(body, how, value)
+    finally:
+        del value
 
 
 def _deliver(body: Body, how: int, value: Any) -> tuple[int, Any]:

@@ -29,9 +29,9 @@ _LOOPBACK = ("localhost", "127.", "[::1]", "0.0.0.0")
 
 def begin(runtime: Runtime, request: Request, direct: Callable[[], Exchange]) -> Exchange:
     scope: Scope = runtime.scope.get()
-    body, route = scope.body, runtime.routes.match(request)
-    marked = bool(body and body.tool.prefetch and not has_side_effects(request))
-    effect = not (marked or route)
+    body, route = scope.body, runtime.routes.find(request)
+    marked = bool(body and body.tool.prefetch)
+    effect = not (marked or route) or has_side_effects(request)
     ordered = scope.thread == get_ident()
     asked, shown = transport.replay_digest_of(request), runtime.describer.request(request)
     line = body.call.line if body else origin.line()
@@ -92,7 +92,7 @@ class _Needed:
             raise StopIteration
         if self._direct is None:
             self._wait()
-            part: Part = self._inbox.popleft()
+            part: Any = self._inbox.popleft()
         if self._direct or type(part) is Granted:
             part = self._send_directly()
         if self._once and part.failure and part.failure.kind in _AMBIGUOUS:
@@ -100,7 +100,7 @@ class _Needed:
             self._runtime.park_unknown(self._step, self._scope, reason)
         if part.last:
             self._end()
-        return part
+        return part  # type: ignore[no-any-return]
 
     def close(self) -> None:
         if self._direct:

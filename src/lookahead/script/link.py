@@ -81,6 +81,12 @@ class Link:
             self._socket.setblocking(True)
             self._socket.sendall(self._unsent)
 
+    def await_end(self, seconds: float) -> None:
+        with suppress(OSError):
+            self._socket.settimeout(seconds)
+            while self._socket.recv(1 << 16):
+                pass
+
     def close(self) -> None:
         self._socket.close()
 

@@ -9,7 +9,7 @@ from typing import Any
 from lookahead.core.errors import UsageError
 from lookahead.core.identity import Ledger
 from lookahead.script import trail
-from lookahead.script.trail import Content, End, Finish, Input, Settled, Spent, Start, Step, Tally, Touch
+from lookahead.script.trail import Content, End, Input, Settled, Spent, Start, Step, Tally, Touch
 
 
 class Earlier:
@@ -36,7 +36,6 @@ class Earlier:
 class Past:
     def __init__(self, entries: Iterable[bytes]) -> None:
         self.start: Any = None
-        self.finish: Any = None
         self.root = Earlier(None)
         self.ledger = Ledger()
         self.effects: dict[str, int] = {}  # Calls begun of each side-effecting tool.
@@ -75,8 +74,6 @@ class Past:
             self.settled[entry.key] = entry
         elif kind is Spent:
             self.settled.pop(entry.key, None)
-        elif kind is Finish:
-            self.finish = entry
         elif kind is Start:
             if entry.version != trail.VERSION:
                 raise UsageError(

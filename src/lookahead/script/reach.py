@@ -13,7 +13,7 @@ from itertools import count, islice
 from types import BuiltinMethodType, CodeType, FunctionType, GeneratorType, MemberDescriptorType, MethodType, ModuleType
 from typing import Any
 
-from lookahead.script import state
+from lookahead.script import inputs, state
 from lookahead.script.origin import is_users
 
 Path = tuple[Any, ...]
@@ -114,6 +114,8 @@ class Reach:
             self._attribute(function, name, (*path, "."))
 
     def _note_names(self, names: tuple[str, ...]) -> None:
+        if "random" in names or "uuid" in names:  # It may be imported in the body.
+            self._draws()
         self.http |= not _HTTP.isdisjoint(names)
         self.connections |= not _DRIVERS.isdisjoint(names)
         if self._unnamed or self._modules:
@@ -126,11 +128,9 @@ class Reach:
 
     def _module(self, module: ModuleType, path: Path) -> None:
         name = module.__name__
-        if name == "random":
-            self._follow([("_inst", module._inst)], path)
-        elif name in sys.builtin_module_names:
-            pass
-        elif _is_users_module(name):
+        if name in sys.builtin_module_names:
+            return
+        if _is_users_module(name):
             self._modules.append((module.__dict__, path))
             for known in self._names:
                 self._slot(module.__dict__, known, path)
@@ -138,10 +138,16 @@ class Reach:
             self._library(name)
 
     def _library(self, module: object) -> None:
+        """Any library may draw random numbers, and the script's own draws go on from there."""
         if isinstance(module, str):
+            self._draws()
             package = module.partition(".")[0]
             self.http |= package in _HTTP or module in _HTTP or package.startswith("langchain")
             self.connections |= package in _DRIVERS
+
+    def _draws(self) -> None:
+        self.watched["draws",] = state.MAPPING, inputs.draws()
+        self.watched["random",] = state.SHARED_RANDOM, None
 
     def _class(self, cls: type, path: Path, constructed: bool) -> None:
         for base in cls.__mro__[:-1]:
@@ -171,7 +177,7 @@ class Reach:
         if _is_users_module(kind.__module__) or kind.__name__ == "SimpleNamespace":
             self._fields(thing, kind, path)
             return
-        self._library(kind.__module__)
+        self._library(kind.__module__ if kind.__module__ != "builtins" else None)
         if watcher := _watcher_of(thing, kind):
             self.watched[path] = watcher, thing
         self.connections |= watcher is state.FILE or any(hasattr(kind, name) for name in _CONNECTION_METHODS)

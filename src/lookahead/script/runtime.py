@@ -27,7 +27,7 @@ from lookahead.script.past import Earlier, Past
 from lookahead.script.scope import Diverged, Scope
 from lookahead.script.spool import Spool
 from lookahead.script.streams import Print, Streams
-from lookahead.script.trail import Finish, Input, Spent, Step
+from lookahead.script.trail import Input, Spent, Step
 from lookahead.transport.routes import Routes
 
 if TYPE_CHECKING:
@@ -57,16 +57,15 @@ class Runtime:
         self.settled, self.effects = past.settled, past.effects
         self.in_flight: dict[str, tuple[Any, Scope]] = {}
         self.routes, self.describer = Routes(settings.routes), Describer()
-        self.audit = audit.Audit(self._act)
         self.streams = Streams(self._printed, self._release, run_folder(settings.run_id) if spool else None)
         self._id = digest(past.start.seed)[:20]
         self._steps = len(past.steps) - 1
-        self._finished_before = past.finish is not None
         self._habits: dict[object, Habits] = {}
         self._quotas_seen: set[str | None] = {None}
         self._unended = 0  # A write outside any tool, which counts as ended at the next step.
         self._repeats: set[str] = set()
         self._told = 0.0
+        self.audit = audit.Audit(self._act)
 
     # What `marks.Runtime` asks for.
 
@@ -151,7 +150,7 @@ class Runtime:
     def add_step(self, step: Any, key: str, write: int) -> Any:
         with self.journal.lock:
             self._steps += 1
-            step = Step(self._steps, *step[1:-2], key, write)
+            step = Step._make((self._steps, *step[1:-2], key, write))
             self.journal.add(step)
         return step
 
@@ -172,7 +171,7 @@ class Runtime:
             return
         self._quotas_seen.add(tool.quota)
         unused = {*self.settings.quotas, *self.settings.rates} - self._quotas_seen
-        if tool.quota and unused and not self.is_limited(tool.quota) and not self._finished_before:
+        if tool.quota and unused and not self.is_limited(tool.quota):
             from lookahead.script.options import likeliest
 
             if meant := likeliest(tool.quota, unused):
@@ -230,8 +229,6 @@ class Runtime:
             self._diverged(error)
         self.streams.flush()
         inputs.flush()
-        if code >= 0 and not self._finished_before:
-            self.journal.add(Finish(code, self.streams.checksum))
         self.journal.flush()
         if self._local:
             self.link.send(Exit(code, {}))
@@ -239,6 +236,8 @@ class Runtime:
         self._finished = self.detached = True
         marks.runtime = None
         self.audit.stop()
+        if self._local and os.isatty(2):
+            self.link.await_end(0.5)  # The sidecar's summary belongs before the shell's prompt.
 
     def detach(self) -> None:
         """In a forked child, tools are plain functions and requests go directly."""

@@ -8,6 +8,7 @@ from __future__ import annotations
 
 import os
 import stat
+import sys
 from collections.abc import Callable
 from itertools import islice
 from operator import is_
@@ -99,6 +100,11 @@ def _whole(look: Callable[[Any], Any], apply: Callable[[Any, Any], object]) -> K
     return Kind(look, lambda thing, before: None if (now := look(thing)) == before else now, apply)
 
 
+def _shared_random(_: None) -> object:
+    getstate = getattr(sys.modules.get("random"), "getstate", None)
+    return getstate and getstate()
+
+
 def _count_apply(counter: Any, shown: str) -> None:
     for _ in range(1_000_000):
         if repr(counter) == shown:
@@ -181,6 +187,7 @@ MAPPING = Kind(
 SET = Kind(set, lambda items, before: None if items == before else (before - items, items - before), _set_apply)
 SLOT = Kind(peek, _slot_change, _slot_apply)
 RANDOM = _whole(lambda generator: generator.getstate(), lambda generator, state: generator.setstate(state))
+SHARED_RANDOM = _whole(_shared_random, lambda _, state: __import__("random").setstate(state))
 COUNT = _whole(repr, _count_apply)
 BYTES = _whole(lambda data: bytes(data[:_COPIED]), lambda data, start: data.__setitem__(slice(_COPIED), start))
 MEMORY_FILE = _whole(lambda file: None if file.closed else (file.getvalue(), file.tell()), _memory_apply)

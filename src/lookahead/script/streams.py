@@ -7,7 +7,6 @@ import sys
 from collections.abc import Callable, Iterable
 from contextlib import suppress
 from typing import Any
-from zlib import crc32
 
 _LOGGED = 64 << 20
 
@@ -21,14 +20,13 @@ def _streams() -> tuple[Any, ...]:
 class Streams:
     def __init__(self, on_text: Callable[[Print], None], before_release: Callable[[], None], logs: str | None) -> None:
         """`logs` is a folder that gets a copy of each stream."""
-        self.checksum = 0  # Of all that Python has written to stdout.
         self._on_text, self._before_release = on_text, before_release
         self._hooked: list[Any] = []
         self._current: tuple[Any, ...] = ()
         for name in "stdout", "stderr":
             if buffer := getattr(getattr(sys, name), "buffer", None):
                 log = os.open(os.path.join(logs, name), os.O_WRONLY | os.O_CREAT | os.O_TRUNC, 0o600) if logs else None
-                self._hook_bytes(getattr(buffer, "raw", buffer), name == "stdout", log)
+                self._hook_bytes(getattr(buffer, "raw", buffer), log)
         self.refresh()
 
     def refresh(self) -> None:
@@ -65,19 +63,16 @@ class Streams:
         if stream in self._current[:2]:
             self._hooked.append(stream)
 
-    def _hook_bytes(self, file: Any, counted: bool, log: int | None) -> None:
+    def _hook_bytes(self, file: Any, log: int | None) -> None:
         plain, room = file.write, _LOGGED if log else 0
 
         def write(data: bytes, /) -> Any:
             nonlocal room
             self._before_release()
             count = plain(data)
-            written = memoryview(data).cast("B")[: count or 0]
-            if counted:
-                self.checksum = crc32(written, self.checksum)
-            if log and room > 0:
+            if log and count and room > 0:
                 with suppress(OSError):
-                    room -= os.write(log, written[:room])
+                    room -= os.write(log, memoryview(data).cast("B")[: min(count, room)])
             return count
 
         file.write = write

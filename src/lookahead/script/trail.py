@@ -38,9 +38,8 @@ Tally = namedtuple("Tally", "method args")
 Settled = namedtuple("Settled", "key done value status")
 Spent = namedtuple("Spent", "key")
 """The settlement of `key` has been acted on, so it does not cover another crash."""
-Finish = namedtuple("Finish", "code output")
 
-_KINDS: tuple[Any, ...] = (Start, Step, Touch, End, Content, Input, Tally, Settled, Spent, Finish)
+_KINDS: tuple[Any, ...] = (Start, Step, Touch, End, Content, Input, Tally, Settled, Spent)
 _TAGS = {kind: tag for tag, kind in enumerate(_KINDS)}
 _pack = msgpack.Packer(unicode_errors="surrogatepass").pack
 

@@ -1,0 +1,41 @@
+"""`lookahead verify`."""
+
+from __future__ import annotations
+
+import json
+import sys
+import tempfile
+
+import click
+
+from lookahead.cli.runs import cluster_option
+from lookahead.client import Client
+from lookahead.core.errors import UsageError
+from lookahead.local import verify as replay
+
+
+@click.command()
+@click.argument("run_id", metavar="RUN")
+@cluster_option
+@click.option("--json", "as_json", is_flag=True, help="Print the verdict as JSON.")
+def verify(client: Client, run_id: str, as_json: bool) -> None:
+    """Replay a finished run in plain order against its record, sending no call.
+
+    Exits with 0 if the script makes the same calls and gives the same output and exit code, else with 1. The
+    replay runs on this machine, in this environment: set the variables that the script reads.
+    """
+    run = client.show(run_id)
+    if run.state != "finished" or run.ending is None or run.ending.code is None:
+        raise UsageError(f"run {run_id} is {run.state}, and only a finished run can be verified: resume it first")
+    with tempfile.TemporaryDirectory(prefix="lookahead-verify-") as folder:
+        script, args, settings = client.checkout(run_id, folder)
+        pinned = folder if script.startswith(folder) else None
+        stdout, _ = client.logs(run_id)
+        verdict = replay.verify(script, args, settings, client.record(run_id), run.ending.code, stdout, pinned)
+    if as_json:
+        click.echo(json.dumps({"run": run_id, "verified": not verdict.faults, **verdict._asdict()}))
+    elif verdict.faults:
+        click.echo("\n".join([f"{run_id} does not match its replay:", *verdict.faults]))
+    else:
+        click.echo(f"{run_id} is verified: its {verdict.calls} calls, output and exit code equal a plain replay's")
+    sys.exit(bool(verdict.faults))

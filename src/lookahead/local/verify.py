@@ -1,0 +1,111 @@
+"""Replays a finished run in plain order against its record. No call is sent, and the record is not changed."""
+
+from __future__ import annotations
+
+import os
+import socket
+import subprocess
+import sys
+import tempfile
+from collections.abc import Iterator, Sequence
+from contextlib import suppress
+from itertools import zip_longest
+from typing import Any, NamedTuple
+
+from lookahead.core import wire
+from lookahead.core.messages import Failure, Need, Park, Part, Trail, TrailKept
+from lookahead.core.settings import Settings
+from lookahead.script import trail
+from lookahead.store.record import Record
+
+_REPLAYER = """
+import sys
+from lookahead.core import wire
+from lookahead.script import boot
+with open(int(sys.argv[2]), "rb") as file:
+    script, args, settings, saved, fresh = wire.unpack(file.read())
+boot.execute(int(sys.argv[1]), script, args, settings, saved, fresh=fresh)
+"""
+
+
+class Verdict(NamedTuple):
+    calls: int
+    faults: list[str]
+
+
+def verify(
+    script: str, args: Sequence[str], settings: Settings, record: Record, code: int, stdout: bytes, folder: str | None
+) -> Verdict:
+    """`code` and `stdout` are what the run gave. `folder` is a fresh copy of its own, or None for where it ran."""
+    entries = [trail.decode(entry) for entry in record.trail]
+    if not entries:
+        return Verdict(0, ["it ended before it had recorded anything"])
+    start, steps = entries[0], [entry for entry in entries if type(entry) is trail.Step]
+    settings = settings._replace(sequential=True, quotas={}, rates={})
+    ours, theirs = socket.socketpair()
+    with ours, tempfile.TemporaryFile() as job, tempfile.TemporaryFile() as out, tempfile.TemporaryFile() as err:
+        job.write(wire.pack((script, tuple(args), settings, tuple(record.trail), folder is not None)))
+        job.seek(0)
+        fds = theirs.fileno(), job.fileno()
+        with theirs:
+            process = subprocess.Popen(
+                [sys.executable, "-c", _REPLAYER, *map(str, fds)],
+                cwd=folder or start.folder,
+                env={**os.environ, "PYTHONHASHSEED": start.hash_seed or "0"},
+                stdin=subprocess.DEVNULL,
+                stdout=out,
+                stderr=err,
+                pass_fds=fds,
+            )
+        with process:
+            try:
+                fault = next(_answer(ours, record), None)
+            except BaseException:
+                process.kill()
+                raise
+            if fault:
+                process.kill()
+        out.seek(0)
+        err.seek(0)
+        faults = [fault] if fault else list(_differences(code, stdout, process.returncode, out.read(), err.read()))
+    return Verdict(sum(step.parent == 0 for step in steps), faults)
+
+
+def _answer(link: socket.socket, record: Record) -> Iterator[str]:
+    """Stand in for the gateway until the script ends. Yields each way in which it leaves the record."""
+    reader = wire.reader()
+
+    def send(message: Any) -> None:
+        with suppress(ConnectionError):
+            link.sendall(wire.pack(message))
+
+    with suppress(ConnectionError):
+        while data := link.recv(1 << 16):
+            reader.feed(data)
+            for message in reader:
+                if type(message) is Park:
+                    yield f"at {message.line}: {message.reason}"
+                elif type(message) is Trail:
+                    for entry in map(trail.decode, message.entries):
+                        if type(entry) is trail.Step:
+                            yield f"at {entry.line}: the replay makes a call that the run did not: {entry.shown}"
+                    send(TrailKept(message.first + len(message.entries)))
+                elif type(message) is Need:
+                    parts = record.parts.get(message.key)
+                    if not parts:
+                        yield f"at {message.call.line}: the record has no result for {message.call.tool}"
+                        continue
+                    for part in parts:
+                        send(part)
+                    if not parts[-1].last:  # The script hung up, so it should do so again before it gets this far.
+                        send(Part(message.key, len(parts), b"", True, None, Failure("disconnected", "not recorded")))
+
+
+def _differences(code: int, stdout: bytes, new_code: int, new_stdout: bytes, stderr: bytes) -> Iterator[str]:
+    if new_code != code:
+        last_words = "".join(stderr.decode(errors="replace").strip().splitlines()[-1:])
+        yield f"the run exited with {code}, and its replay with {new_code}. {last_words}".strip()
+    for number, (was, now) in enumerate(zip_longest(stdout.splitlines(True), new_stdout.splitlines(True)), 1):
+        if was != now:
+            yield f"line {number} of stdout was {was!r:.200}, and on replay is {now!r:.200}"
+            return
