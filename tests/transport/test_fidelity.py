@@ -16,7 +16,7 @@ NOT_PORTABLE = {"httpx": 5, "httpx2": 5, "requests": 2, "urllib": 2, "asyncio": 
 
 
 def python(*args):
-    done = subprocess.run([sys.executable, *map(str, args)], capture_output=True, text=True, timeout=120)
+    done = subprocess.run([sys.executable, *map(str, args)], capture_output=True, text=True, timeout=100)
     assert done.returncode == 0, done.stderr
     return done.stdout.splitlines()
 

@@ -35,12 +35,12 @@ _TICK_NS = 10  # Readings in a run go up by this, which is less than a reading t
 class _Series:
     """One caller's readings of one clock."""
 
-    __slots__ = ("first", "kind", "last", "left", "readings", "until")
+    __slots__ = ("first", "kind", "last", "left", "readings", "since", "until")
 
     def __init__(self, kind: str) -> None:
         self.kind = kind
         self.readings = self.first = self.last = 0
-        self.until = 0  # When the live run in progress ends, by the machine's clock.
+        self.since = self.until = 0  # When the live run in progress began and ends, by the machine's clock.
         self.left = 0  # Readings left in the run being replayed.
 
 
@@ -53,22 +53,36 @@ class _Clock:
         self._series: dict[str, _Series] = {}
         self._used: list[_Series] = []
         self._lock = RLock()
-        self._latest: tuple[CodeType | None, _Series] = None, _Series("")
+        self._script = self._series[f"clock.{name}"] = _Series(f"clock.{name}")
 
-    def read(self, frame: FrameType) -> int:
-        """Nanoseconds, for the code of `frame`."""
-        now = self._real()
-        code, series = self._latest
-        if code is not frame.f_code:
-            code = frame.f_code
-            if code not in self._callers:
-                self._callers[code] = self._series_of(frame)
-            if (found := self._callers[code]) is None:
+    def reader(self, depth: int, *, for_waiters: bool = False) -> Callable[[], int]:
+        """A function that gives nanoseconds to the code `depth` frames above it."""
+        real, script = self._real, self._script
+
+        def read() -> int:
+            now = real()
+            # Finding the caller is most of a reading's cost, so a run of the script's serves whoever asks.
+            if script.since <= now < script.until and not for_waiters and get_ident() == self.thread:
+                script.last += _TICK_NS
+                return script.last
+            return self._read(now, depth + 1, for_waiters)
+
+        return read
+
+    def _read(self, now: int, depth: int, for_waiters: bool) -> int:
+        series, ours = self._script, get_ident() == self.thread
+        if for_waiters or not (ours and series.left):
+            frame = _caller(depth)
+            try:
+                found = self._callers[code := frame.f_code]
+            except KeyError:
+                found = self._callers[code] = self._series_of(frame)
+            if found is None:
                 return now
-            self._latest = code, (series := found)
-        if get_ident() != self.thread:
+            series = found
+        if not ours:
             return now + (self._offset or 0)
-        if series.until - _HOLD_NS <= now < series.until:
+        if series.since <= now < series.until:
             series.last += _TICK_NS
         elif series.left:
             series.left -= 1
@@ -107,7 +121,7 @@ class _Clock:
         series.last, live = self._saved(series.kind, now)
         if series.readings > _EXACT_READINGS:
             if live:
-                series.first, series.until = series.last, now + _HOLD_NS
+                series.first, series.since, series.until = series.last, now, now + _HOLD_NS
             else:
                 series.left = self._recorder.recorded(f"{series.kind}+", int)
 
@@ -141,7 +155,7 @@ class Clocks:
         self._all = tuple(dict.fromkeys(named.values()))
         self._monotonic.stamp()
         for name, clock in named.items():
-            _replace_readings(name, clock.read)
+            _replace_readings(name, clock)
         self._replace_calendar()
         when_imported("datetime", self._replace_now)
 
@@ -160,32 +174,29 @@ class Clocks:
         for clock in self._all:
             clock.thread = None
 
-    def _seconds(self) -> float:
-        """The time, for the caller of the stand-in that asks."""
-        return self._wall.read(_caller(2)) / 1e9
-
     def _replace_calendar(self) -> None:
         localtime, strftime, asctime = time.localtime, time.strftime, time.asctime
+        read = self._wall.reader(2)
 
         def from_seconds(convert: Callable[[float], Any]) -> Callable[..., Any]:
-            return lambda seconds=None, /: convert(self._seconds() if seconds is None else seconds)
+            return lambda seconds=None, /: convert(read() / 1e9 if seconds is None else seconds)
 
         for name in ("localtime", "gmtime", "ctime"):
             replace(time, name, from_seconds(getattr(time, name)))
-        replace(time, "strftime", lambda format, /, *when: strftime(format, *when or [localtime(self._seconds())]))
-        replace(time, "asctime", lambda *when: asctime(*when or [localtime(self._seconds())]))
+        replace(time, "strftime", lambda format, /, *when: strftime(format, *when or [localtime(read() / 1e9)]))
+        replace(time, "asctime", lambda *when: asctime(*when or [localtime(read() / 1e9)]))
 
     def _replace_now(self, module: Any) -> None:
         """The classes stay the same ones, so `isinstance`, pickles and C extensions see no change."""
         import gc
 
-        utcnow = vars(module.datetime)["utcnow"]
+        utcnow, read = vars(module.datetime)["utcnow"], self._wall.reader(2)
 
         def now(cls: Any, /, tz: Any = None) -> Any:
-            return cls.fromtimestamp(self._wall.read(_caller(1)) // 1000 / 1e6, tz)
+            return cls.fromtimestamp(read() // 1000 / 1e6, tz)
 
         def today(cls: Any, /) -> Any:
-            return cls.fromtimestamp(self._seconds())
+            return cls.fromtimestamp(read() / 1e9)
 
         def in_utc(cls: Any, /) -> Any:
             if sys.version_info >= (3, 12):
@@ -195,7 +206,7 @@ class Clocks:
                     utcnow(cls)
                 for deprecation in deprecations:
                     warnings.warn(deprecation.message, stacklevel=2)
-            return cls.fromtimestamp(self._seconds(), module.UTC).replace(tzinfo=None)
+            return cls.fromtimestamp(read() / 1e9, module.UTC).replace(tzinfo=None)
 
         for owner, name, function in (
             (module.datetime, "now", now),
@@ -208,21 +219,15 @@ class Clocks:
 
 
 def _caller(depth: int) -> FrameType:
-    """The frame `depth` above the one that asks, or the outermost there is."""
-    frame = sys._getframe(1)
-    for _ in range(depth):
-        frame = frame.f_back or frame
-    return frame
+    """The frame `depth` above the one that asks. C code, such as an exit handler, has none."""
+    try:
+        return sys._getframe(depth + 1)
+    except ValueError:
+        return sys._getframe()
 
 
-def _replace_readings(name: str, read: Callable[[FrameType], int]) -> None:
-    frame = sys._getframe
-
-    def seconds() -> float:
-        return read(frame().f_back or frame()) / 1e9
-
-    def nanoseconds() -> int:
-        return read(frame().f_back or frame())
-
-    replace(time, name, seconds)
-    replace(time, f"{name}_ns", nanoseconds)
+def _replace_readings(name: str, clock: _Clock) -> None:
+    for_waiters = name == "monotonic"
+    read = clock.reader(2, for_waiters=for_waiters)
+    replace(time, name, lambda: read() / 1e9)
+    replace(time, f"{name}_ns", clock.reader(1, for_waiters=for_waiters))

@@ -8,6 +8,7 @@ from __future__ import annotations
 
 import _thread
 import asyncio
+import concurrent.futures
 import contextlib
 import contextvars
 import sys
@@ -30,12 +31,25 @@ class _Loop:
         self.run: Callable[[Callable[[], Any]], Any]
         if loop := asyncio._get_running_loop():
             self.event, self.call_soon = asyncio.Event, loop.call_soon_threadsafe
-            self.run = lambda function: asyncio.run_coroutine_threadsafe(function(), loop).result()
+            self.run = lambda function: _run_on(loop, function())
         else:
             trio = sys.modules["trio"]
             token = trio.lowlevel.current_trio_token()
             self.event, self.call_soon = trio.Event, token.run_sync_soon
             self.run = lambda function: trio.from_thread.run(function, trio_token=token)
+
+
+def _run_on(loop: asyncio.AbstractEventLoop, coroutine: Any) -> Any:
+    """If the loop ends first, that is the script hanging up, and no failure of the request."""
+    try:
+        future = asyncio.run_coroutine_threadsafe(coroutine, loop)
+    except RuntimeError:
+        coroutine.close()
+        raise asyncio.CancelledError from None
+    try:
+        return future.result()
+    except concurrent.futures.CancelledError:
+        raise asyncio.CancelledError from None
 
 
 class AsyncAnswer:
@@ -106,5 +120,5 @@ def _blocking(loop: _Loop, pieces: AsyncPieces) -> Pieces:
         while (piece := loop.run(advance)) is not None:
             yield piece
     finally:
-        with contextlib.suppress(Exception):  # The loop has ended, and closed it.
+        with contextlib.suppress(Exception, asyncio.CancelledError):  # The loop has ended, and closed it.
             loop.run(close)

@@ -9,7 +9,7 @@ from typing import Any
 from lookahead.core import marks
 from lookahead.core.messages import UNSENT, Head, Request
 from lookahead.transport import framing
-from lookahead.transport.answer import Failed, ResultTooLarge
+from lookahead.transport.answer import Failed
 from lookahead.transport.bridge import AsyncAnswer, AsyncPieces
 from lookahead.transport.fake_socket import NotConnected, classify, original_of, os_error
 from lookahead.transport.trust import trust_of
@@ -53,6 +53,7 @@ class _Wire(asyncio.Transport):
             self._real.write(data)
             return
         self._protocol._read_timeout = None  # The exchange times out instead, so the record holds that it did.
+        self._protocol._drop_timeout()
         self._written += data
         end = self._written.find(b"\r\n\r\n")
         if self._task or end < 0:
@@ -114,10 +115,10 @@ class _Wire(asyncio.Transport):
                 self._protocol.data_received(framing.chunk(piece) if chunked else piece)
             if chunked:
                 self._protocol.data_received(framing.chunk(b""))
-        except ResultTooLarge as too_large:
-            error = too_large
         except Failed as failed:
             error = self._error(failed)
+        except Exception as other:
+            error = other
         finally:
             answer.close()
         if error:

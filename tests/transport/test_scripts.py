@@ -1,0 +1,219 @@
+"""Whole scripts under `lookahead run`: every library, the real SDKs with no edit, cookies and keys."""
+
+import itertools
+import json
+import time
+from pathlib import Path
+
+import pytest
+from support.scripts import overlap
+from transport.odd_server import reply
+
+CHAT = ["--prefetch", "POST */chat/completions", "--prefetch", "POST /v1/messages"]
+SLOW = {"latency": {"ask": 1.0}}
+
+ASKS = {
+    "openai": """
+        import openai
+        client = openai.OpenAI()
+        def ask(text):
+            return client.chat.completions.create(model="sim", messages=[user(text)]).choices[0].message.content
+    """,
+    "openai stream": """
+        import openai
+        client = openai.OpenAI()
+        def ask(text):
+            stream = client.chat.completions.create(model="sim", messages=[user(text)], stream=True)
+            return "".join(chunk.choices[0].delta.content or "" for chunk in stream if chunk.choices)
+    """,
+    "anthropic": """
+        import anthropic
+        client = anthropic.Anthropic()
+        def ask(text):
+            return client.messages.create(model="sim", max_tokens=99, messages=[user(text)]).content[0].text
+    """,
+    "anthropic stream": """
+        import anthropic
+        client = anthropic.Anthropic()
+        def ask(text):
+            with client.messages.stream(model="sim", max_tokens=99, messages=[user(text)]) as stream:
+                return "".join(stream.text_stream)
+    """,
+    "langchain": """
+        from langchain_core.output_parsers import StrOutputParser
+        from langchain_core.prompts import ChatPromptTemplate
+        from langchain_openai import ChatOpenAI
+        chain = ChatPromptTemplate.from_template("{text}") | ChatOpenAI(model="sim") | StrOutputParser()
+        def ask(text):
+            return chain.invoke({"text": text})
+    """,
+    "requests": """
+        import requests
+        def ask(text):
+            response = requests.post(URL, json={"model": "sim", "messages": [user(text)]}, headers=KEY)
+            return response.json()["choices"][0]["message"]["content"]
+    """,
+    "urllib": """
+        import urllib.request
+        def ask(text):
+            data = json.dumps({"model": "sim", "messages": [user(text)]}).encode()
+            with urllib.request.urlopen(urllib.request.Request(URL, data, KEY)) as response:
+                return json.load(response)["choices"][0]["message"]["content"]
+    """,
+}
+
+
+def script_with(scripts, client, rest):
+    return scripts.write(f"""
+        import json, os, random, uuid
+        URL = os.environ["OPENAI_BASE_URL"] + "/chat/completions"
+        KEY = {{"Authorization": "Bearer " + os.environ["OPENAI_API_KEY"]}}
+        def user(text):
+            return {{"role": "user", "content": text}}
+        {ASKS[client]}
+        {rest}
+    """)
+
+
+@pytest.mark.parametrize("client", ASKS)
+def test_a_route_mark_overlaps_an_unedited_script(scripts, start_sim, client):
+    scripts.sim = start_sim(**SLOW)
+    path = script_with(scripts, client, "for n in range(6): print(ask(f'question {n}'))")
+    calls = scripts.calls(scripts.same(path, options=CHAT))
+    assert len(calls) == 6
+    assert overlap(calls) >= 3
+
+
+def test_seeded_draws_in_a_prompt_are_foreseen(scripts, start_sim):
+    scripts.sim = start_sim(**SLOW)
+    path = script_with(scripts, "openai", "for n in range(6): print(ask(f'{uuid.uuid4()} {random.random()}'))")
+    calls = scripts.calls(scripts.ahead(path, options=CHAT))
+    assert len(calls) == 6
+    assert overlap(calls) >= 3
+
+
+@pytest.mark.parametrize("state", ["web_search_options={}", "extra_body={'conversation': 'c'}"])
+def test_hosted_tools_and_server_state_stay_in_order(scripts, state):
+    rest = f"for n in range(4): client.chat.completions.create(model='sim', messages=[user(str(n))], {state})"
+    calls = scripts.calls(scripts.ahead(script_with(scripts, "openai", rest), options=CHAT))
+    assert (len(calls), overlap(calls)) == (4, 1)
+
+
+@pytest.mark.parametrize("client", ["openai", "anthropic"])
+def test_a_resume_with_a_rotated_key_replays_retries_and_all(scripts, client):
+    path = script_with(scripts, client, "for n in range(3): print(ask(f'{random.random()}'))")
+    scripts.sim.script([500], run="old-key")
+    first = scripts.ahead(path, options=[*CHAT, "--run-id", "r", "--sequential"], run="old-key")
+    again = scripts.ahead(path, options=[*CHAT, "--run-id", "r"], run="new-key")
+    assert (again.code, again.stdout, scripts.calls(again)) == (0, first.stdout, [])
+
+
+@pytest.mark.parametrize("client", ["openai", "anthropic", "requests"])
+def test_a_result_past_the_limit_fails_once_and_clearly(scripts, server, client):
+    base = {"OPENAI_BASE_URL": server.url, "ANTHROPIC_BASE_URL": server.url}
+    server.answers["completions"] = server.answers["messages"] = lambda *_: reply()[:-5] + b"999999999\r\n\r\n"
+    outcome = scripts.ahead(script_with(scripts, client, "ask('x')"), options=CHAT, env=base)
+    assert (outcome.code, len(server.seen)) == (1, 1)
+    assert "limit of 64 MiB" in outcome.stderr
+
+
+def slowly(body, *headers):
+    time.sleep(0.5)
+    return reply(body.encode(), "200 OK", *headers)
+
+
+FETCH = """
+        import sys, uuid, httpx
+        from lookahead import tool
+        client = httpx.Client(base_url=sys.argv[1], trust_env=False)
+        @tool(prefetch=True)
+        def fetch(n, **headers):
+            return client.get("/page", params={"n": n}, headers=headers).text
+"""
+
+
+def test_a_balancers_changing_cookie_and_a_request_id_cause_no_miss(scripts, server):
+    counter = itertools.count()
+    server.answers["page"] = lambda target, _: slowly(target, f"Set-Cookie: AWSALB={next(counter)}; Path=/")
+    path = scripts.write(FETCH + "        for n in range(8): print(fetch(n, **{'X-Request-Id': uuid.uuid1().hex}))")
+    assert scripts.ahead(path, server.url).stdout.split() == [f"/page?n={n}" for n in range(8)]
+    assert len(server.seen) == 8
+    assert len({port for *_, port in server.seen}) >= 4  # They overlapped.
+
+
+def test_no_guess_answers_another_user(scripts, server):
+    server.answers["page"] = lambda _, headers: slowly(f"{headers.get('cookie')} {headers.get('authorization')}")
+    server.answers["login"] = lambda target, _: slowly("", f"Set-Cookie: who={target[-1]}; Path=/")
+    path = scripts.write(
+        FETCH
+        + """
+        for user in "ab":
+            client.post("/login", params={"as": user})
+            print(fetch(0))
+        print(fetch(1, Authorization="x") if "who=c" in fetch(2) else fetch(1, Authorization="y"))
+    """
+    )
+    assert scripts.ahead(path, server.url).stdout.splitlines() == ["who=a None", "who=b None", "who=b y"]
+
+
+def test_https_with_the_scripts_own_roots_is_prefetched(scripts, tls_server):
+    tls_server.answers["page"] = lambda target, _: slowly(target)
+    path = scripts.write(FETCH.replace(", trust_env=False", "") + "        for n in range(6): print(fetch(n))")
+    outcome = scripts.ahead(path, tls_server.url, env={"SSL_CERT_FILE": str(tls_server.ca_file), "NO_PROXY": "*"})
+    assert outcome.stdout.split() == [f"/page?n={n}" for n in range(6)]
+    assert len({port for *_, port in tls_server.seen}) >= 3
+
+
+ASYNC = {
+    "openai": """
+        client = openai.AsyncOpenAI()
+        async def ask(text):
+            return (await client.chat.completions.create(model="sim", messages=[user(text)])).choices[0].message.content
+    """,
+    "aiohttp": """
+        async def ask(text):
+            async with aiohttp.request("POST", URL, json={"messages": [user(text)]}, headers=KEY) as response:
+                return (await response.json())["choices"][0]["message"]["content"]
+    """,
+}
+
+
+@pytest.mark.parametrize("client", ASYNC)
+def test_async_clients_overlap_under_the_quota_and_replay(scripts, start_sim, client):
+    scripts.sim = start_sim(**SLOW, output="random")
+    rest = f"""import aiohttp, asyncio, threading
+        {ASYNC[client]}
+        async def main():
+            print(await asyncio.gather(*(ask(str(n)) for n in range(6))))
+        asyncio.run(main())
+        print(threading.active_count())
+    """
+    path, options = script_with(scripts, "openai", rest), [*CHAT, "--quota", "model=3", "--run-id", "r"]
+    first, again = scripts.ahead(path, options=options), scripts.ahead(path, options=options)
+    assert (first.code, first.stderr, first.stdout[-2:]) == (0, "", "1\n")
+    assert (len(scripts.calls(first)), overlap(scripts.calls(first))) == (6, 3)
+    assert (again.stdout, scripts.calls(again)) == (first.stdout, [])
+
+
+def test_an_async_clients_connection_limit_holds(scripts):
+    rest = """import asyncio, httpx
+        async def main():
+            async with httpx.AsyncClient(limits=httpx.Limits(max_connections=2), headers=KEY, timeout=60) as client:
+                await asyncio.gather(*(client.post(URL, json={"messages": [user(str(n))]}) for n in range(6)))
+        asyncio.run(main())
+    """
+    calls = scripts.calls(scripts.ahead(script_with(scripts, "urllib", rest)))
+    assert len(calls) == 6
+    assert overlap(calls) <= 2
+
+
+@pytest.mark.parametrize("library", ["httpx2", "requests"])
+def test_every_odd_response_through_the_whole_product(scripts, server, tls_server, library):
+    probe = Path(__file__).with_name("probe.py")
+    arguments = library, server.url, tls_server.url.replace("https", "gopher"), tls_server.url, str(tls_server.ca_file)
+    options = ["--prefetch", "* *", "--run-id", "r"]
+    first = scripts.same(probe, *arguments, options=options)
+    server.seen.clear()
+    again = scripts.ahead(probe, *arguments, options=options)
+    assert (again.code, server.seen) == (0, []), again.stderr
+    assert json.dumps(again.stdout).count("\\n") == first.stdout.count("\n")
