@@ -221,3 +221,14 @@ async def test_right_guesses_are_never_cut_off(attempt, start_sim, store, run):
     script.tell(Exit(0, {}))
     await script.session.idle()
     assert [span.fate for span in store.record(run).timeline] == ["early"] * 700
+
+
+async def test_a_few_failures_do_not_throttle_a_host(attempt, start_sim):
+    sim = start_sim()
+    sim.script([503, 503, 429], match="unlucky")
+    sim.script(["hold"] * 101, match="held")
+    script = await attempt(url=sim.url)
+    script.guess("held", "unlucky")
+    await script.result("unlucky")
+    script.guess(*(f"held {n}" for n in range(100)))
+    await until(lambda: sim.stats()["in_flight"] == 101)

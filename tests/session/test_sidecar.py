@@ -48,7 +48,7 @@ def test_it_stays_to_save_a_side_effect_without_holding_the_pipes(scripts, start
     assert not is_gone(scripts, "r")
     sim.release()
     resumed = scripts.ahead(path, options=["--run-id", "r"])
-    assert (resumed.code, resumed.stdout, len(sim.log())) == (0, "b'4'\n", 1)
+    assert (resumed.code, resumed.stdout, len(sim.log())) == (0, "b'4'\n", 1), resumed.stderr
 
 
 def test_many_runs_share_one_state_folder(scripts):
@@ -65,4 +65,4 @@ def test_many_runs_share_one_state_folder(scripts):
 def test_a_record_that_cannot_be_opened_parks_the_run_and_says_why(scripts):
     (scripts.state / "runs" / "r" / "record.db").mkdir(parents=True)
     outcome = scripts.ahead(scripts.write("from agent_tools import ask; ask('one')"), options=["--run-id", "r"])
-    assert outcome.code == 75 and "LOOKAHEAD_STATE" in outcome.stderr
+    assert outcome.code == 75 and "LOOKAHEAD_STATE" in outcome.stderr, outcome.stderr

@@ -17,6 +17,7 @@ from lookahead.gateway.gate import Gate
 from lookahead.quota.limit import Limit
 
 _MEMORY = 60.0  # Seconds for which strain, and a call that was hung up on, are remembered.
+_REFUSALS = 4
 _GROWTH = 0.25  # Of a slot, for each call that ends in good time.
 
 
@@ -37,6 +38,7 @@ class Host:
         self._ghosts = 0  # Guesses that were hung up on, which the server may still be working through.
         self._haunted_at = self._strained_at = -math.inf
         self._limit = math.inf
+        self._refusals = 0.0  # Halved by each answer.
         self._progress = asyncio.Event()
 
     def is_forgettable(self) -> bool:
@@ -62,15 +64,23 @@ class Host:
     def answered(self, stamp: Stamp, timeout: float | None) -> None:
         now = time.monotonic()
         self._answered += 1
+        self._refusals /= 2
         if stamp.at > self._haunted_at:
             self._ghosts = 0
         if self._limit < math.inf and now - stamp.at < (timeout or math.inf) / 2:
             self._resize(math.inf if now - self._strained_at > _MEMORY else self._limit + _GROWTH)
 
-    def strained(self, stamp: Stamp, timed_out: bool) -> None:
-        """A call timed out or was refused, with guesses beside it."""
-        # The server got through this many calls in one timeout, so half as many leave it well inside that.
-        fits = (self._answered - stamp.answered) // 2 if timed_out else len(self._guesses) - 1
+    def timed_out(self, stamp: Stamp) -> None:
+        """With guesses beside it. Half of what the server answered meanwhile would leave it well inside the timeout."""
+        self._cut((self._answered - stamp.answered) // 2)
+
+    def refused(self, too_many: bool) -> None:
+        """With guesses beside it. A refusal now and then is no strain, unless it says so and a limit is being tried."""
+        self._refusals += 1
+        if self._refusals >= _REFUSALS or (too_many and self._limit < math.inf):
+            self._cut(len(self._guesses) - 1)
+
+    def _cut(self, fits: int) -> None:
         self._strained_at = time.monotonic()
         self._resize(max(1, min(self._limit, fits)))
 

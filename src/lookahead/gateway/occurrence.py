@@ -204,8 +204,10 @@ class Occurrence:
             return False
         host = flight.host
         crowded = bool(host and _shows_strain(part) and host.was_crowded(flight.stamp, flight.began_early))
-        if host and crowded and (self._failures or _is_timeout(part) or (part.head and part.head.status == 429)):
-            host.strained(flight.stamp, _is_timeout(part))
+        if host and crowded and _is_timeout(part):
+            host.timed_out(flight.stamp)
+        elif host and crowded:
+            host.refused(part.head is not None and part.head.status == 429)
         if flight.began_early:
             return True
         if host is None or self._resends >= _RESENDS:

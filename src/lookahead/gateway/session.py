@@ -52,11 +52,11 @@ class Session:
         hub: Hub,
         run: str,
         epoch: int,
-        send: Callable[[Any], None],
+        send: Callable[[Any], object],
         max_waste: float | None = None,
         orphan: Orphan | None = None,
     ) -> None:
-        """`send` reaches the attempt's agent.
+        """`send` reaches the attempt's agent, and must not call back into the session.
 
         `orphan` is given the key and epoch of an earlier intent that has no outcome. It returns once the store
         says what became of it, or never will.
@@ -259,7 +259,8 @@ class Session:
         self._finish(Ending(PARKED, park, {}))
 
     def _on_exit(self, exit: Exit) -> None:
-        self._finish(Ending(exit.code, None, exit.notes))
+        limited = tuple(quota for quota, waste in self._wastes.items() if waste.was_reached)
+        self._finish(Ending(exit.code, None, {**exit.notes, "waste_limited": limited} if limited else exit.notes))
 
     def _on_put(self, put: Put) -> None:
         part = put.part

@@ -18,6 +18,7 @@ class Waste:
     def __init__(self, share: float | None) -> None:
         self._share = share
         self.open = 0
+        self.was_reached = False
         self._used = self._wasted = self._unclaimed = 0.0
         self._calls, self._seconds, self._misses = 0, 0.0, 0
         self._fresh: OrderedDict[Hashable, tuple[float, int]] = OrderedDict()  # Seconds, and the misses by then.
@@ -26,6 +27,11 @@ class Waste:
     def allows(self, odds: float) -> bool:
         if self.open >= MOST_OPEN or len(self._fresh) >= _MOST_UNCLAIMED:
             return False
+        affordable = self._is_affordable(odds)
+        self.was_reached |= not affordable
+        return affordable
+
+    def _is_affordable(self, odds: float) -> bool:
         typical = self._seconds / self._calls if self._calls else 0.0
         if self._share is None:
             # Doubtful guesses stop first, which leaves the rest of the allowance to certain calls.

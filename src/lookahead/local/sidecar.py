@@ -4,6 +4,7 @@ from __future__ import annotations
 
 import asyncio
 import contextlib
+import functools
 import gc
 import os
 import resource
@@ -93,6 +94,7 @@ async def _serve(
 ) -> None:
     gone = asyncio.Event()
     exits: list[Exit] = []
+    loop = asyncio.get_running_loop()
 
     def from_script(message: Any) -> None:
         if type(message) is Exit:
@@ -101,12 +103,17 @@ async def _serve(
         else:
             agent.from_script(message)
 
+    def from_gateway(message: Any) -> None:
+        if not gone.is_set():
+            agent.from_gateway(message)
+
+    # Not a direct call: the agent may answer at once, or fail, and the session is in the middle of a change.
+    to_agent = functools.partial(loop.call_soon, from_gateway)
     hub = Hub(store, limits_of(settings.quotas, settings.rates, settings.cancellable), newcomers=0)
     link = _Link(from_script, gone)
-    session = Session(hub, settings.run_id, epoch, lambda message: agent.from_gateway(message), settings.max_waste)
+    session = Session(hub, settings.run_id, epoch, to_agent, settings.max_waste)
     agent = Agent(link.send, session.receive, sequential=settings.sequential, cache=Path(state_folder(), "odds"))
     await session.open(fresh=epoch == 1)
-    loop = asyncio.get_running_loop()
     transport, _ = await loop.create_unix_connection(lambda: link, sock=sock)
     sum_up = None if terminal is None else _show_progress(session, terminal)
     _watch_script(settings, sock)
