@@ -12,9 +12,10 @@ import click
 
 from lookahead.client import Client
 from lookahead.client.command import attend, output_printer, print_json, print_output
-from lookahead.client.describe import STATES, calls, describe, exit_code, flags_for, printable, trouble
+from lookahead.client.describe import STATES, calls, describe, exit_code, flags_for, trouble
 from lookahead.core.errors import UsageError
 from lookahead.core.messages import Output
+from lookahead.report.summary import printable
 from lookahead.store.base import Run
 
 cluster_option = click.option(

@@ -7,11 +7,7 @@ from typing import Any
 
 import click
 
-from lookahead.cli.runs import cluster_option, json_option
 from lookahead.client import command
-from lookahead.client.command import print_json
-
-__all__ = ["cluster_option", "json_option", "print_json", "submit"]
 
 
 @click.command(context_settings={"allow_interspersed_args": False})

@@ -35,15 +35,12 @@ def target(flags: str, run_id: str) -> str:
     return f"{flags} {shlex.quote(run_id)}".lstrip()
 
 
-def printable(text: str) -> str:
-    """Arguments and reasons come from scripts, and must not steer the terminal."""
-    return "".join(character if character.isprintable() else ascii(character)[1:-1] for character in text)
-
-
 def trouble(run: Run, flags: str) -> str | None:
     """Why a run stopped short, and what to do."""
     if run.state in (*ACTIVE, "finished"):
         return None
+    from lookahead.report.summary import printable
+
     park, words = run.ending and run.ending.park, target(flags, run.id)
     if not park:
         what = "failed" if run.state == "failed" else f"was {run.state}"

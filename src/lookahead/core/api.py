@@ -3,8 +3,8 @@
 A request is `POST /api/v1/OPERATION` with `Authorization: Bearer SECRET`, and its body is the packed tuple of the
 operation's arguments. A status other than 200 refuses it, with the reason as text. Otherwise the body is a stream of
 packed values. `None` comes every `PULSE_SECONDS` while there is nothing to say, so that a client can tell a waiting
-gateway from a frozen one. The last value is an `Answer` or a `Fault`. A stream that ends without one means "ask
-another gateway", and every operation may be asked twice.
+gateway from one that is frozen or cut off from the store. The last value is an `Answer` or a `Fault`. Silence, or a
+stream that ends without one, means "ask another gateway": every operation may be asked twice.
 """
 
 from __future__ import annotations

@@ -5,9 +5,10 @@ from __future__ import annotations
 import asyncio
 import hmac
 import inspect
+import logging
 import time
 import typing
-from collections.abc import AsyncGenerator, Awaitable, Callable
+from collections.abc import AsyncGenerator, Callable
 from contextlib import aclosing, suppress
 from types import GenericAlias
 from typing import Any
@@ -24,11 +25,12 @@ from lookahead.core.messages import Output
 from lookahead.gateway.desk import Desk
 from lookahead.store.base import Kind
 
+log = logging.getLogger(__name__)
+
 REQUESTS_PER_SECOND = 2_000  # To one gateway, in bursts of up to `BURST`.
 BURST = 20_000
 MOST_LISTED = 10_000
 UPLOADS_AT_ONCE = 4  # Each is unpacked in memory to be checked.
-PATIENCE_SECONDS = 30.0  # Then the client is sent to ask again, in case only this gateway is cut off from the store.
 _LARGEST_BODY = {"upload": bundle.MAX_BUNDLE, "submit": job.MAX_STDIN + 5 * job.MAX_ARGUMENTS}
 _LARGEST_OTHER_BODY = 8 * MIB
 
@@ -50,7 +52,7 @@ class Operations:
 
     async def submit(self, run: str, asked: Job, env: dict[str, str]) -> Values:
         job.check(run, asked, env)
-        await self._desk.submit(run, asked, env)
+        await asyncio.shield(self._desk.submit(run, asked, env))
         yield Answer(None)
 
     async def follow(self, run: str, offsets: tuple[int, int]) -> Values:
@@ -98,7 +100,7 @@ _ARGUMENTS = {
 
 class Api:
     def __init__(self, desk: Desk, secret: str) -> None:
-        self._operations = Operations(desk)
+        self._desk, self._operations = desk, Operations(desk)
         self._authorization = f"Bearer {secret}".encode()
         self._allowance, self._counted_at = float(BURST), time.monotonic()
 
@@ -109,12 +111,19 @@ class Api:
         name = request.path.removeprefix(PREFIX)
         if request.method != "POST" or name not in _ARGUMENTS:
             raise web.HTTPNotFound(text="there is no such operation: use the cluster's version of lookahead")
-        self._count()
+        if name != "follow":  # Refusing that would abandon a run that was accepted.
+            self._count()
         args = await _arguments(request, name)
         response = web.StreamResponse(headers={"Content-Type": "application/vnd.msgpack"})
         await response.prepare(request)
-        with suppress(ConnectionError):
-            await _pulsing(response.write, getattr(self._operations, name)(*args))
+        relaying = asyncio.create_task(_relay(getattr(self._operations, name)(*args), response))
+        try:
+            with suppress(ConnectionError):
+                while not (await asyncio.wait([relaying], timeout=PULSE_SECONDS))[0] and request.transport:
+                    if self._desk.ready:  # Otherwise silence sends the client to a gateway that may be.
+                        await response.write(wire.pack(None))
+        finally:
+            relaying.cancel()
         return response
 
     def _count(self) -> None:
@@ -136,7 +145,9 @@ async def _arguments(request: web.Request, name: str) -> tuple[Any, ...]:
         raise web.HTTPRequestEntityTooLarge(largest, request.content_length, text=text)
     body = await request.clone(client_max_size=largest + 1).read()
     try:
-        args: tuple[Any, ...] = msgspec.convert(wire.unpack(body), _ARGUMENTS[name], builtin_types=[bytes])
+        # A record that is already of the right class would not be looked into.
+        fields = [tuple(value) if type(value) is Job else value for value in wire.unpack(body)]
+        args: tuple[Any, ...] = msgspec.convert(fields, _ARGUMENTS[name], builtin_types=[bytes])
     except (ValueError, TypeError, LookupError, msgspec.ValidationError):
         raise web.HTTPBadRequest(text=f"these are not the arguments of {name}: see lookahead.core.api") from None
     if args and isinstance(args[0], str) and not args[0].isprintable():
@@ -144,30 +155,20 @@ async def _arguments(request: web.Request, name: str) -> tuple[Any, ...]:
     return args
 
 
-async def _pulsing(write: Callable[[bytes], Awaitable[None]], values: Values) -> None:
-    """Write the values, and a pulse whenever there has been nothing to write for a while."""
-    spoke_at = time.monotonic()
-
-    async def relay() -> None:
-        nonlocal spoke_at
+async def _relay(values: Values, response: web.StreamResponse) -> None:
+    with suppress(ConnectionError):
         try:
             async with aclosing(values):
                 async for value in values:
-                    await write(wire.pack(value))
-                    spoke_at = time.monotonic()
+                    await response.write(wire.pack(value))
         except UsageError as error:
             kind = type(error).__name__
-            await write(wire.pack(Fault(kind if kind in ERRORS else "Refused", str(error))))
-
-    relaying = asyncio.create_task(relay())
-    try:
-        while not (await asyncio.wait([relaying], timeout=PULSE_SECONDS))[0]:
-            if time.monotonic() - spoke_at > PATIENCE_SECONDS:
-                return
-            await write(wire.pack(None))
-        relaying.result()
-    finally:
-        relaying.cancel()
+            await response.write(wire.pack(Fault(kind if kind in ERRORS else "Refused", str(error))))
+        except ConnectionError:
+            raise
+        except Exception as error:
+            log.exception("a client's request failed")
+            await response.write(wire.pack(Fault("Refused", f"the gateway met a {type(error).__name__}: see its log")))
 
 
 def make_app(desk: Desk, config: Config) -> web.Application:

@@ -21,7 +21,14 @@ _READ_AT_START = (
     *("PYTHON", "LD_", "LC_", "LANG", "LOCPATH", "TZ", "HOME", "MALLOC_", "GLIBC_", "OPENSSL_"),
     *("OMP_", "GOTO_", "OPENBLAS_", "MKL_", "NPY_", "NUMPY_", "ARROW_"),
 )
-_ENTRY = "import sys; before = set(sys.modules); from lookahead.runner.zygote import main; main(before)"
+_ENTRY = """
+import sys
+at_start = set(sys.modules)
+from lookahead.core import bytecode
+bytecode.keep_for_this_package()
+from lookahead.runner import zygote
+zygote.main(at_start)
+"""
 
 
 class CannotStart(Exception):

@@ -1,0 +1,214 @@
+"""The commands that manage runs, on this machine and on a cluster alike."""
+
+import json
+import os
+import signal
+import uuid
+
+import psutil
+import pytest
+from support.waiting import wait_until
+
+from lookahead import Client
+
+GATED = """
+    import os, sys, time
+    print("started é", flush=True)
+    open(os.environ["PID"], "w").write(str(os.getpid()))
+    while not os.path.exists(os.environ["GO"]):
+        time.sleep(0.02)
+    print("ended")
+    print("a remark", file=sys.stderr)
+    sys.exit(4)
+"""
+DIES_IN_A_SIDE_EFFECT = """
+    import os
+    from lookahead import tool
+
+    @tool
+    def pay():
+        with open(os.environ["LEDGER"], "a") as ledger:
+            ledger.write("paid\\n")
+        if not os.path.exists(os.environ["GO"]):
+            os.kill(os.getpid(), 9)
+        return "receipt 2"
+
+    print("paying", flush=True)
+    print(pay())
+"""
+
+
+class Place:
+    def __init__(self, scripts, cluster, folder):
+        self.scripts, self.run = scripts, uuid.uuid4().hex
+        self.flags = ["--cluster", cluster.config] if cluster else []
+        self.go, self.pid, self.ledger = folder / "go", folder / "pid", folder / "ledger"
+        self.env = {"GO": str(self.go), "PID": str(self.pid), "LEDGER": str(self.ledger)}
+
+    def start(self, source, *args):
+        command = ["submit", *self.flags, "--wait", *(f"--env={name}" for name in self.env)] if self.flags else ["run"]
+        return self.scripts.start(*command, "--run-id", self.run, self.scripts.write(source), *args, env=self.env)
+
+    def park(self):
+        if self.flags:
+            assert self.start(DIES_IN_A_SIDE_EFFECT).wait() == 75
+        else:
+            assert [self.start(DIES_IN_A_SIDE_EFFECT).wait() for _ in range(2)] == [-signal.SIGKILL, 75]
+
+    def ask(self, command, *words):
+        return self.scripts.cli(command, *self.flags, *words, env=self.env)
+
+    def json(self, command, *words):
+        outcome = self.ask(command, "--json", *words)
+        assert outcome.code == 0, outcome.stderr
+        return json.loads(outcome.stdout)
+
+    def script(self):
+        return psutil.Process(int(wait_until(lambda: self.pid.exists() and self.pid.read_text())))
+
+
+@pytest.fixture(params=["local", "cluster"])
+def place(request, scripts, tmp_path):
+    place = Place(scripts, request.getfixturevalue("cluster") if request.param == "cluster" else None, tmp_path)
+    yield place
+    place.go.touch()
+
+
+def test_a_run_is_listed_shown_and_followed(place):
+    place.start(GATED, "[bold]\x1b[2J")
+    place.script()
+    wait_until(lambda: place.run in [run["id"] for run in place.json("list", "--state", "running")])
+    following = place.scripts.start("logs", *place.flags, "-f", place.run)
+    assert following.stdout.readline() == "started é\n"
+    assert place.ask("logs", place.run).stdout == "started é\n"
+    place.go.touch()
+    assert (following.communicate(), following.returncode) == (("ended\n", "a remark\n"), 0)
+
+    shown = place.json("show", place.run)
+    assert (shown["state"], shown["exit_code"], shown["attempts"]) == ("finished", 4, 1)
+    assert shown["args"] == ["[bold]\x1b[2J"] and shown["script"].endswith("script.py")
+    for text in (place.ask("list").stdout, place.ask("show", place.run).stdout):
+        assert place.run in text and "finished" in text and r"[bold]\x1b[2J" in text
+    lines = [json.loads(line) for line in place.ask("logs", "-f", "--json", place.run).stdout.splitlines()]
+    assert "".join(line["text"] for line in lines[:-1] if line["stream"] == "stdout") == "started é\nended\n"
+    assert lines[-1]["exit_code"] == 4
+    for command in ("cancel", "resume"):
+        refused = place.ask(command, place.run)
+        assert refused.code == 2 and "finished" in refused.stderr
+
+
+def test_a_cancelled_run_stops_and_can_be_resumed(place):
+    waiting = place.start(GATED)
+    script = place.script()
+    wait_until(lambda: place.ask("logs", place.run).stdout)
+    assert place.json("cancel", place.run)["state"] == "cancelled"
+    assert waiting.wait() == (130 if place.flags else -signal.SIGKILL)
+    wait_until(lambda: not script.is_running())
+    place.go.touch()
+    resumed = place.ask("resume", "--wait", place.run)
+    assert (resumed.code, resumed.stdout) == (4, "started é\nended\n"), resumed.stderr
+    assert place.json("show", place.run)["attempts"] == 2
+
+
+@pytest.mark.parametrize(
+    ("words", "printed", "payments"),
+    [(["--done", "--value", '"receipt 1"'], "receipt 1", 1), (["--not-done"], "receipt 2", 2)],
+)
+def test_a_parked_run_goes_on_as_it_is_settled(place, words, printed, payments):
+    place.park()
+    shown = place.json("show", place.run)
+    assert shown["state"] == "parked" and shown["unknown_call"] and "script.py:" in shown["line"]
+    assert "lookahead settle" in place.ask("show", place.run).stdout
+    assert "lookahead settle" in place.ask("resume", place.run).stderr
+    assert "--done" in place.ask("settle", place.run).stderr
+    place.go.touch()
+    settled = place.ask("settle", "--wait", *words, place.run)
+    assert (settled.code, settled.stdout) == (0, f"paying\n{printed}\n"), settled.stderr
+    assert place.ledger.read_text() == "paid\n" * payments
+    assert "not parked" in place.ask("settle", "--done", place.run).stderr
+
+
+@pytest.mark.parametrize("command", ["show", "logs", "cancel", "resume"])
+def test_an_unknown_run_is_named(place, command):
+    outcome = place.ask(command, "../no such'run")
+    assert outcome.code == 2 and "there is no run ../no such'run" in outcome.stderr
+
+
+def test_submit_gives_the_bytes_and_the_code_that_python_would(scripts, cluster):
+    source = """
+        import os, sys, helper
+        print(sys.argv, sys.stdin.read(), helper.TEXT, os.environ["A"], os.environ["B"], "C" in os.environ, flush=True)
+        sys.stdout.buffer.write(bytes(range(256)) * 20_000)
+        raise KeyError("lost")
+    """
+    script = scripts.write(source, "mes scénarios/été 1.py")
+    scripts.write("TEXT = 'helped'", "mes scénarios/helper.py")
+    options = ["--cluster", cluster.config, "--wait", "--env", "A", "--env", "B=x=y", "--env", "C"]
+    how = {"cwd": script.parent, "text": False, "stdin": b"typed"}
+    plain = scripts.plain(script.name, "--wait", "a b", env={"A": "1", "B": "x=y"}, **how)
+    submitted = scripts.cli("submit", *options, script.name, "--wait", "a b", env={"A": "1"}, **how)
+    assert (submitted.code, submitted.stdout) == (1, plain.stdout)
+    assert submitted.stderr.endswith(b"KeyError: 'lost'\n") and submitted.stderr.count(b"File") == 1
+
+
+def test_submit_leaves_alone_input_that_the_script_does_not_read(scripts, cluster):
+    process = scripts.start("submit", "--cluster", cluster.config, "--wait", scripts.write("print('hi')"))
+    assert process.wait(120) == 0  # Its standard input is still open.
+
+
+def test_the_same_id_is_the_same_run_and_other_code_is_refused(scripts, cluster, tmp_path):
+    script, run = scripts.write(f"open({str(tmp_path / 'count')!r}, 'a').write('x'); print('hi')"), uuid.uuid4().hex
+    command = ["submit", "--cluster", cluster.config, "--run-id", run]
+    assert scripts.cli(*command, script).stdout == f"{run}\n"
+    scripts.write("notes", "new.txt")
+    assert scripts.cli(*command, "--wait", script).stdout == "hi\n"
+    assert (tmp_path / "count").read_text() == "x"
+    refused = scripts.cli(*command, scripts.write("print('changed')"))
+    assert refused.code == 2 and "--run-id" in refused.stderr
+
+
+def test_ctrl_c_leaves_the_run_going(scripts, cluster, tmp_path):
+    place = Place(scripts, cluster, tmp_path)
+    waiting = place.start(GATED)
+    assert waiting.stdout.readline() == "started é\n"
+    os.kill(waiting.pid, signal.SIGINT)
+    assert "the run goes on" in waiting.communicate()[1] and waiting.returncode == 130
+    place.go.touch()
+    assert Client(cluster.config).wait(place.run)[1:] == (4, "started é\nended\n".encode(), b"a remark\n")
+
+
+def test_a_run_that_cannot_start_fails_with_the_reason(scripts, cluster):
+    outcome = scripts.submit(cluster, scripts.write('# /// script\n# requires-python = "<3"\n# ///\n'))
+    assert outcome.code == 70 and "requires Python <3" in outcome.stderr
+
+
+def test_options_and_the_settings_file_reach_the_run(scripts, cluster, tmp_path):
+    scripts.write('prefetch = ["POST */a"]\nmax_waste = 0.5', "lookahead.toml")
+    run, script = uuid.uuid4().hex, scripts.write("import time; time.sleep(600)")
+    options = ["--run-id", run, "--sequential", "--prefetch", "GET */b", "--time-limit", "0.3s", "--memory-limit", "1G"]
+    outcome = scripts.submit(cluster, script, "arg", options=options)
+    assert outcome.code == 124 and "time limit of 0.3 s" in outcome.stderr
+    path, args, settings = Client(cluster.config).checkout(run, tmp_path / "pinned")
+    assert (tmp_path / "pinned/script.py").samefile(path) and args == ("arg",)
+    assert (settings.sequential, settings.routes, settings.max_waste) == (True, ("POST */a", "GET */b"), 0.5)
+
+
+@pytest.mark.parametrize(
+    ("options", "message"),
+    [
+        (["--memory-limit", "512"], "such as 512M"),
+        (["--time-limit", "0"], "more than 0"),
+        (["--max-waste", "lots"], "--max-waste takes a share"),
+        (["--env", "=x"], "cannot be empty"),
+        (["--run-id", "a\nb"], "printable"),
+    ],
+)
+def test_a_wrong_option_names_the_remedy(scripts, cluster, options, message):
+    outcome = scripts.submit(cluster, scripts.write(""), options=options)
+    assert outcome.code == 2 and message in outcome.stderr
+
+
+def test_the_clusters_own_files_are_not_shipped(cluster, scripts):
+    (scripts.folder / "cluster").symlink_to(cluster.dir)
+    client = Client(cluster.config)
+    assert client.run(scripts.write("import os; print(os.listdir())")).stdout == b"['script.py']\n"
