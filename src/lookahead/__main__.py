@@ -1,4 +1,4 @@
-"""The `lookahead` command. A well-formed `run` is started from here, as loading click would double its start-up."""
+"""The `lookahead` command. A well-formed `run` or `submit` starts from here, as loading click would slow it."""
 
 from __future__ import annotations
 
@@ -9,59 +9,79 @@ TYPE_CHECKING = False
 if TYPE_CHECKING:
     from typing import Any
 
-_ONCE = {"--run-id": "run_id", "--max-waste": "max_waste"}
-_MANY = {f"--{name}": name for name in ("quota", "cancellable", "prefetch")} | {"--volatile-header": "volatile_headers"}
+_SWITCH, _ONCE, _MANY = range(3)
+_SHARED = {"--sequential": _SWITCH, "--run-id": _ONCE, "--max-waste": _ONCE}
+_SHARED |= {"--prefetch": _MANY, "--volatile-header": _MANY}
+_FLAGS = {
+    "run": _SHARED | {"--quota": _MANY, "--cancellable": _MANY},
+    "submit": _SHARED
+    | {"--wait": _SWITCH, "--cluster": _ONCE, "--time-limit": _ONCE, "--memory-limit": _ONCE, "--env": _MANY},
+}
 
 
 def main() -> None:
-    if sys.argv[1:2] == ["run"] and (parsed := _parse_run(sys.argv[2:])):
-        run(*parsed)
-    from lookahead.cli import cli
+    command = "".join(sys.argv[1:2])
+    parsed = _parse(sys.argv[2:], _FLAGS[command]) if command in _FLAGS else None
+    if parsed and command == "run" and hasattr(os, "fork"):
+        from lookahead.core import hashing
 
-    cli(prog_name="lookahead")
+        hashing.fix_seed()
+    if sys.dont_write_bytecode:
+        from lookahead.core import bytecode
+
+        bytecode.keep_for_this_package()
+    if not parsed:
+        from lookahead.cli import cli
+
+        cli(prog_name="lookahead")
+        return
+    from lookahead.core.errors import UsageError
+
+    try:
+        (_run if command == "run" else _submit)(*parsed)
+    except UsageError as error:
+        print(f"lookahead: {error}", file=sys.stderr)
+        sys.exit(getattr(error, "exit_code", 2))
 
 
-def run(script: str, args: list[str], options: dict[str, Any]) -> None:
+def _run(script: str, args: list[str], options: dict[str, Any]) -> None:
     if not hasattr(os, "fork"):
         import subprocess
 
         print(f"lookahead: {sys.platform} cannot fork, so the script runs in order, unrecorded", file=sys.stderr)
         sys.exit(subprocess.call([sys.executable, script, *args]))
-    from lookahead.core import hashing
-
-    hashing.fix_seed()
-    if sys.dont_write_bytecode:
-        from lookahead.core import bytecode
-
-        bytecode.keep_for_this_package()
-    from lookahead.core.errors import UsageError
     from lookahead.local.launch import launch
     from lookahead.script.options import settings_for
 
+    launch(script, args, settings_for(script, **options))
+
+
+def _submit(script: str, args: list[str], options: dict[str, Any]) -> None:
+    from lookahead.client.command import submit
+
     try:
-        launch(script, args, settings_for(script, **options))
-    except UsageError as error:
-        print(f"lookahead: {error}", file=sys.stderr)
-        sys.exit(2)
+        code = submit(script, args, **options)
+    except BrokenPipeError:
+        code = 141
+    os._exit(code)
 
 
-def _parse_run(words: list[str]) -> tuple[str, list[str], dict[str, Any]] | None:
+def _parse(words: list[str], flags: dict[str, int]) -> tuple[str, list[str], dict[str, Any]] | None:
     """None leaves it to click, which explains what is wrong."""
     options: dict[str, Any] = {}
     while words and words[0].startswith("-"):
         flag, equals, value = words.pop(0).partition("=")
         if flag == "--" and not equals:
             break
-        if flag == "--sequential" and not equals:
-            options["sequential"] = True
-        elif not (equals or words):
+        kind, name = flags.get(flag), flag[2:].replace("-", "_").replace("header", "headers")
+        if kind is None or (equals if kind == _SWITCH else not (equals or words)):
             return None
-        elif flag in _ONCE:
-            options[_ONCE[flag]] = value if equals else words.pop(0)
-        elif flag in _MANY:
-            options.setdefault(_MANY[flag], []).append(value if equals else words.pop(0))
+        if kind == _SWITCH:
+            options[name] = True
+        elif kind == _ONCE:
+            options[name] = value if equals else words.pop(0)
         else:
-            return None
+            options.setdefault(name, []).append(value if equals else words.pop(0))
     return (words[0], words[1:], options) if words else None
 
 

@@ -133,6 +133,7 @@ class Body:
                 self._save_leg(how, value)
             if how != YIELDED:
                 self._end(reruns, value if how == RETURNED else None, value if how == RAISED else None)
+        self._before = self._reach = None
         if how != YIELDED:
             self._tell_written(how, value)
 
@@ -163,6 +164,11 @@ class Body:
             yield from self.scope.parent.await_turn(self.scope.earlier)
 
     def returned(self) -> None:
+        self._args, self._kwargs, self._reach = (
+            (),
+            {},
+            None,
+        )  # The script's objects are freed when they would have been.
         if self.scope.earlier and self.scope.parent:
             self.scope.parent.returned(self.scope.earlier)
 
@@ -329,7 +335,6 @@ class Body:
 
     def _save_leg(self, how: int, value: Any) -> None:
         runtime, reach = self._runtime, self._reach
-        self._reach = None
         try:
             with runtime.audit:
                 changes = reach.changes(self._before) if reach and self._before is not None else []

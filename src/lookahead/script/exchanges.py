@@ -83,7 +83,7 @@ class _Needed:
         self._direct: Exchange | None = None
         self._key, self._parts, self._ended = need.key, 0, False
         self._inbox = runtime.link.inboxes[need.key] = deque()
-        runtime.in_flight[need.key] = step, scope
+        runtime.in_flight[need.key] = scope
         runtime.link_after_trail(need)
         self._wait()
 

@@ -55,7 +55,7 @@ class Runtime:
         self.root = Scope(0, None, past.root if saved else None)
         self.scope = ContextVar("lookahead.scope", default=self.root)
         self.settled, self.effects = past.settled, past.effects
-        self.in_flight: dict[str, tuple[Any, Scope]] = {}
+        self.in_flight: dict[str, Scope] = {}
         self.routes, self.describer = Routes(settings.routes), Describer()
         self.streams = Streams(self._printed, self._release, run_folder(settings.run_id) if spool else None)
         self._id = digest(past.start.seed)[:20]
@@ -262,9 +262,7 @@ class Runtime:
         self._leave_parked(Park(str(error), error.line))  # What is still buffered may be off the record, so it is lost.
 
     def _parked_by_gateway(self, park: Park) -> NoReturn:
-        step, scope = self.in_flight.get(park.key or "", (None, self.root))
-        self.streams.flush()
-        self._leave_parked(park._replace(call_id=park.call_id or self._call_id(scope), line=park.line or step.line))
+        self.park(park.reason, park.line, park.key, self._call_id(self.in_flight.get(park.key or "", self.root)))
 
     def _leave_parked(self, park: Park) -> NoReturn:
         self.audit.stop()
@@ -272,8 +270,8 @@ class Runtime:
         if self._local:
             run = self.settings.run_id
             call_id = f"\nIts call id is {park.call_id}." if park.call_id and park.call_id not in park.reason else ""
-            remedy = f"\nFind out, then tell `lookahead settle {run}`." if park.key else ""
-            self._say(f"run {run} is parked at {park.line}: {park.reason}{call_id}{remedy}")
+            remedy = f"\nFind out, then run `lookahead settle {run}` with --done or --not-done." if park.key else ""
+            self._say(f"run {run} is parked{park.line and ' at '}{park.line}: {park.reason}{call_id}{remedy}")
         self.journal.flush()
         self.link.send(park)
         self.link.abandon()

@@ -1,0 +1,158 @@
+"""`lookahead run SCRIPT` is `python SCRIPT`, as far as the script and its user can tell."""
+
+import os
+import signal
+
+import pytest
+
+TOOLS = """
+import sys, time
+from lookahead import tool
+
+@tool(prefetch=True)
+def double(n):
+    time.sleep(0.02)
+    return 2 // n
+
+"""
+
+SOURCES = {
+    "identity": """
+print(__name__, __file__, sys.argv, sys.path[0], __spec__, __package__, type(__loader__).__name__, sorted(globals()))
+import __main__
+print(__main__.double is double, sys.stdout is sys.__stdout__, type(sys.stdout))
+""",
+    "exit with a number": "sys.exit(double(1))",
+    "exit with a message": "sys.exit('no luck')",
+    "uncaught error in a tool": "print(double(1))\ndouble(0)",
+    "chained errors": "try:\n    double(0)\nexcept ArithmeticError as error:\n    raise KeyError('x') from error",
+    "error while handling one": "try:\n    {}[1]\nexcept KeyError:\n    double(0)",
+    "syntax error": "def (:",
+    "own exception hook": "import traceback\nsys.excepthook = lambda *e: traceback.print_exception(*e)\ndouble(0)",
+    "bad sleep": "time.sleep(-1)",
+    "sleep kept in a class": "class Waiter:\n    sleep = time.sleep\nWaiter().sleep(0.001)",
+    "exit handlers and threads": """
+import atexit, threading
+atexit.register(lambda: print('last', double(2)))
+threading.Thread(target=lambda: (time.sleep(0.1), print('thread', double(1)))).start()
+print('main')
+""",
+    "no threads, children or variables": """
+import os, threading
+double(1), double(2)
+print(threading.active_count(), len(os.listdir('/proc/self/task')))
+print(sorted(name for name in os.environ if 'HASHSEED' in name))
+os.wait()
+""",
+    "stdin": "print(input('name? '), double(1), sys.stdin.read())",
+    "generator": """
+@tool
+def count(n):
+    try:
+        for i in range(n):
+            got = yield i
+            print('got', got)
+    finally:
+        print('closed')
+    return 'done'
+def outer():
+    print((yield from count(2)))
+print(list(outer()))
+g = count(5)
+print(g.__name__, next(g), g.send('x'))
+g.close()
+g = count(5)
+next(g)
+g.throw(ValueError('thrown'))
+""",
+    "async": """
+import asyncio
+@tool(prefetch=True, quota='model')
+async def ask(n):
+    await asyncio.sleep(0.01)
+    return 6 // n
+@tool
+async def count(n):
+    for i in range(n):
+        yield await ask(i + 1)
+async def main():
+    print(await asyncio.gather(*map(ask, [1, 2, 3])), [n async for n in count(3)])
+    try:
+        await asyncio.wait_for(ask(1), 0.001)
+    except TimeoutError:
+        print('timed out')
+    await ask(0)
+asyncio.run(main())
+""",
+    "objects are freed at once": """
+class Noisy:
+    def __del__(self):
+        print('freed')
+@tool
+def use(thing, fail):
+    return 1 // (not fail)
+use(Noisy(), False)
+print('after a result')
+try:
+    use(Noisy(), True)
+except ArithmeticError:
+    pass
+print('after an error')
+""",
+    "odd arguments and values": """
+@tool
+def same(value):
+    return value
+loop = []
+loop.append(loop)
+for value in loop, 10**5000, '\\ud800', {1, 'a'}, {(1, 2): float('nan')}, lambda: 0, sys, sys.stdout, iter('ab'):
+    print(same(value) is value)
+""",
+    "spawned pool": """
+import multiprocessing
+if __name__ == '__main__':
+    with multiprocessing.get_context('spawn').Pool(1) as pool:
+        print(pool.map(double, [1, 2]))
+""",
+}
+
+
+@pytest.mark.parametrize("name", SOURCES)
+def test_same_streams_and_exit_code(scripts, name):
+    path = scripts.write(TOOLS + SOURCES[name], name="mön dossier/the script.py")
+    arguments, stdin = ("--quota", "é"), "Ada\nthe rest\n"
+    plain = scripts.plain(path, *arguments, stdin=stdin)
+    ahead = scripts.ahead(path, *arguments, stdin=stdin, options=["--quota", "model=1"])
+    assert ahead[:3] == plain[:3]
+
+
+def test_a_file_left_open_is_flushed(scripts):
+    outcome = scripts.ahead(scripts.write("file = open('out', 'w')\nfile.write('kept')"))
+    assert (outcome.cwd / "out").read_text() == "kept"
+
+
+def test_a_script_saved_on_windows_runs(scripts):
+    path = scripts.folder / "script.py"
+    path.write_bytes(b"\xef\xbb\xbfif True:\r\n    print('caf\xc3\xa9')\r\n")
+    assert scripts.same(path).stdout == "café\n"
+
+
+def test_a_folder_with_a_main_module_runs(scripts):
+    scripts.write("import sys\nprint(__name__, sys.path[0], sys.argv)", name="app/__main__.py")
+    scripts.same(scripts.folder / "app", "x")
+
+
+def test_uncaught_ctrl_c_ends_by_the_signal(scripts):
+    path = scripts.write(
+        """
+        from agent_tools import ask
+        ask("never answered")
+        """
+    )
+    process = scripts.start("run", path, preexec_fn=lambda: signal.signal(signal.SIGINT, signal.SIG_DFL))
+    scripts.sim.script(["hold"], run=process.run)
+    scripts.sim.wait_for(bool, run=process.run)
+    os.killpg(process.pid, signal.SIGINT)
+    _, stderr = process.communicate()
+    assert process.returncode == -signal.SIGINT
+    assert stderr.endswith("KeyboardInterrupt\n") and "/lookahead/" not in stderr

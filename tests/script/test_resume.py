@@ -1,0 +1,372 @@
+"""A script is killed, and run again under the same id."""
+
+import os
+import signal
+
+import pytest
+from support.waiting import wait_until
+
+
+@pytest.mark.parametrize("place", [0, 3, 6])
+def test_each_occurrence_of_a_random_call_keeps_its_result(attempts, place):
+    attempts.write(
+        """
+        from agent_tools import ask
+        for n in range(7):
+            print(ask("vote", temperature=1), flush=True)
+            crash(n)
+        """
+    )
+    before = attempts.crash(place).stdout.splitlines()
+    after = attempts.finish().splitlines()
+    assert len(before) == place + 1 and after[: place + 1] == before and len(set(after)) == 7
+    asked = len(attempts.calls("ask"))
+    assert attempts.finish().splitlines() == after and len(attempts.calls("ask")) == asked
+
+
+def test_prompts_from_the_clock_chance_sets_and_stdin_come_out_the_same(attempts):
+    attempts.write(
+        """
+        import datetime, random, uuid
+        from agent_tools import ask
+
+        @tool(prefetch=True)
+        def draw():
+            note("drew")
+            return random.random(), str(uuid.uuid4()), time.time()
+
+        for _ in range(2):
+            parts = draw(), set("abcdefgh"), random.random(), datetime.datetime.now(), uuid.uuid4(), input()
+            print(parts, os.urandom(4), ask(str(parts), temperature=1), flush=True)
+        crash()
+        """
+    )
+    assert attempts.crash(stdin="one\ntwo\n").stdout == attempts.finish()
+    assert attempts.notes() == ["drew", "drew"]
+
+
+def test_a_skipped_body_still_has_its_prints_and_its_changes_to_data(attempts):
+    attempts.write(
+        """
+        import collections, dataclasses, io, itertools, logging, random
+        logging.basicConfig(stream=sys.stdout, level=logging.INFO, format="%(message)s")
+        random.seed(1)
+        total, seen, ids, text = 0, collections.Counter(), itertools.count(), io.StringIO()
+
+        @dataclasses.dataclass(slots=True)
+        class Usage:
+            tokens: int = 0
+
+        def counter():
+            calls = 0
+            def bump():
+                nonlocal calls
+                calls += 1
+                return calls
+            return bump
+        bump = counter()
+
+        class Agent:
+            made = 0
+            def __init__(self):
+                self.usage, self.tags = Usage(), set()
+
+            @tool
+            def act(self, history, word):
+                global total
+                note(word)
+                print("acting on", word, bump())
+                logging.info("logged %s", next(ids))
+                total += random.randrange(100)
+                seen[word] += 1
+                text.write(word)
+                self.usage.tokens += 10
+                self.tags.add(word)
+                self.last = {"word": word}
+                Agent.made += 1
+                history.append(self.last)
+                return self, self.last
+
+        agent, history = Agent(), []
+        for n, word in enumerate("abab"):
+            me, last = agent.act(history, word)
+            print(me is agent, last is history[-1] is agent.last)
+            crash(n)
+        print(total, seen, next(ids), text.getvalue(), agent.usage, sorted(agent.tags), Agent.made, history)
+        print(bump(), random.random())
+        """
+    )
+    attempts.crash(2)
+    resumed = attempts.finish()
+    assert attempts.notes() == list("abab")
+    assert resumed == attempts.scripts.plain(attempts.path, **attempts.how()).stdout
+
+
+def test_a_skipped_body_raises_the_same_error_with_the_same_traceback(attempts):
+    attempts.write(
+        """
+        import traceback
+
+        class Refused(OSError):
+            def __init__(self, code, *, why):
+                super().__init__(code, why)
+                self.why = why
+
+        @tool
+        def act():
+            note("acted")
+            try:
+                {}["key"]
+            except KeyError as error:
+                raise Refused(13, why="no") from error
+
+        try:
+            act()
+        except Refused as error:
+            print(error.errno, error.why, traceback.format_exc(), flush=True)
+        crash()
+        """
+    )
+    assert attempts.crash().stdout == attempts.finish()
+    assert attempts.notes() == ["acted"]
+
+
+def test_an_sdk_error_has_its_headers_after_a_resume_and_a_new_api_key(attempts):
+    attempts.write(
+        """
+        import openai
+        client = openai.OpenAI(max_retries=0)
+
+        @tool(prefetch=True)
+        def ask(api_key):
+            return client.chat.completions.create(model="sim", messages=[{"role": "user", "content": "hi"}])
+
+        try:
+            ask(client.api_key)
+        except openai.RateLimitError as error:
+            print(error.response.headers["retry-after"], flush=True)
+        crash()
+        """
+    )
+    attempts.scripts.sim.script([{"status": 429, "headers": {"retry-after": "17"}}], run=attempts.name)
+    assert attempts.crash().stdout == attempts.finish(env={"OPENAI_API_KEY": "rotated"}) == "17\n"
+
+
+@pytest.mark.parametrize("wiped", [False, True])
+def test_files_read_as_they_did_at_each_point(attempts, wiped):
+    attempts.write(
+        """
+        from pathlib import Path
+        log = open("log", "w")
+
+        @tool
+        def save(n):
+            note(n)
+            Path("out").mkdir(exist_ok=True)
+            Path("out/draft").write_text(f"draft {n}")
+            with open("history", "a") as file:
+                print(n, file=file)
+            print("saved", n, file=log)
+
+        for n in range(4):
+            save(n)
+            print(Path("out/draft").read_text(), Path("history").read_text().split())
+            crash(n)
+        log.close()
+        print(Path("log").read_text())
+        """
+    )
+    attempts.crash(2)
+    for name in ("out/draft", "history", "log") if wiped else ():
+        (attempts.cwd / name).unlink()
+    resumed = attempts.finish()
+    assert attempts.notes() == list("0123")
+    assert resumed == attempts.scripts.plain(attempts.path, env=attempts.how()["env"]).stdout
+
+
+def test_generators_nested_tools_and_coroutines_are_not_repeated(attempts):
+    attempts.write(
+        """
+        import asyncio
+        from agent_tools import ask
+
+        @tool
+        def audit(line):
+            note(line)
+
+        @tool(prefetch=True)
+        def checked(prompt):
+            audit(prompt)
+            return ask(prompt, temperature=1)
+
+        @tool
+        def pieces():
+            for n in range(2):
+                note(f"piece {n}")
+                print("making", n)
+                yield os.getpid()
+
+        @tool
+        async def send(n):
+            await asyncio.sleep(0.05 * (2 - n))
+            note(f"sent {n}")
+            return n, os.getpid()
+
+        async def both():
+            return [await done for done in asyncio.as_completed([asyncio.ensure_future(send(n)) for n in range(2)])]
+
+        print(checked("a"))
+        for piece in pieces():
+            print(piece)
+        print(asyncio.run(both()), flush=True)
+        crash()
+        """
+    )
+    assert attempts.crash().stdout == attempts.finish()
+    assert sorted(attempts.notes()) == ["a", "piece 0", "piece 1", "sent 0", "sent 1"]
+
+
+def test_calls_of_threads_return_in_their_recorded_order(attempts):
+    attempts.write(
+        """
+        from concurrent.futures import ThreadPoolExecutor, as_completed
+        from agent_tools import ask
+
+        @tool
+        def work(n):
+            time.sleep(0.1 * (3 - n))
+            note(n)
+            return n, ask(f"part {n}", "<words 2>", temperature=1)
+
+        with ThreadPoolExecutor(4) as pool:
+            print([done.result() for done in as_completed([pool.submit(work, n) for n in range(4)])], flush=True)
+        crash()
+        """
+    )
+    assert attempts.crash().stdout == attempts.finish()
+    assert len(attempts.notes()) == len(attempts.calls("ask")) == 4
+
+
+def test_a_side_effect_in_flight_is_finished_and_not_sent_again(attempts):
+    attempts.write(
+        """
+        from agent_tools import notify
+        notify("a", "first"), notify("a", "second")
+        print("done")
+        """
+    )
+    sim = attempts.scripts.sim
+    sim.script([{"seconds": 1.0}], run=attempts.name)
+    process = attempts.scripts.start("run", "--run-id", "r", attempts.path, **attempts.how())
+    sim.wait_for(bool, run=attempts.name)
+    process.kill()
+    assert attempts.finish() == "done\n"
+    assert [call["args"]["text"] for call in attempts.calls("notify")] == ["first", "second"]
+
+
+def test_an_http_tool_killed_before_its_request_goes_on_with_the_same_call_id(attempts):
+    attempts.write(
+        """
+        import httpx
+
+        @tool
+        def send():
+            print(call_id(), flush=True)
+            crash()
+            httpx.post(os.environ["AGENT_URL"] + "/tools/notify", json={"channel": "a", "text": "b"})
+
+        send(), send()
+        """
+    )
+    (first,) = attempts.crash().stdout.split()
+    again, second = attempts.finish().split()
+    assert first == again != second
+
+
+def test_ctrl_c_is_resumed_like_a_crash(attempts):
+    attempts.write(
+        """
+        @tool(prefetch=True)
+        def slow():
+            note("began")
+            time.sleep(float(os.environ["SECONDS"]))
+            return "finished"
+
+        print(slow())
+        """
+    )
+    default = {"preexec_fn": lambda: signal.signal(signal.SIGINT, signal.SIG_DFL)}
+    process = attempts.scripts.start(
+        "run", "--run-id", "r", attempts.path, **attempts.how({"SECONDS": "99"}), **default
+    )
+    wait_until(attempts.notes)
+    os.killpg(process.pid, signal.SIGINT)
+    assert process.wait() == -signal.SIGINT
+    assert attempts.finish(env={"SECONDS": "0"}) == "finished\n"
+
+
+def test_a_timeout_by_alarm_is_replayed(attempts):
+    attempts.write(
+        """
+        from agent_tools import ask
+
+        def too_slow(*_):
+            raise LookupError("too slow")
+
+        signal.signal(signal.SIGALRM, too_slow)
+        try:
+            signal.alarm(2)
+            print(ask("slow"))
+        except LookupError as error:
+            print(error)
+        signal.alarm(0)
+        print(ask("quick", temperature=1), flush=True)
+        crash()
+        """
+    )
+    attempts.scripts.sim.script(["hold"], match="slow", run=attempts.name)
+    before = attempts.crash().stdout
+    assert before.startswith("too slow") and attempts.finish() == before
+
+
+def test_one_run_id_started_twice_at_once_runs_once(attempts):
+    attempts.write(
+        """
+        from agent_tools import ask, notify
+        for n in range(3):
+            print(notify("a", ask(str(n), temperature=1)), time.time())
+        """
+    )
+    both = [attempts.scripts.start("run", "--run-id", "r", attempts.path, **attempts.how()) for _ in range(2)]
+    first, second = (process.communicate()[0] for process in both)
+    assert first == second and [process.returncode for process in both] == [0, 0]
+    assert len(attempts.calls("notify")) == 3
+
+
+def test_a_trail_cut_short_mid_entry_still_resumes(attempts):
+    attempts.write("print(tool(os.getpid)(), flush=True)\ncrash()\nprint(tool(os.getpid)())")
+    before = attempts.crash().stdout
+    with (attempts.scripts.state / "runs/r/trail").open("ab") as file:
+        file.write(b"\0\0\1\0torn")
+    after = attempts.finish()
+    assert after.startswith(before) and attempts.finish() == after
+
+
+def test_credentials_are_in_no_state_file(attempts):
+    attempts.write(
+        """
+        import httpx
+
+        @tool
+        def send(text, key, password):
+            note("sent")
+            url, body = os.environ["AGENT_URL"] + "/tools/notify", {"channel": "a", "text": "b"}
+            return httpx.post(url, json=body, headers={"Authorization": key, "X-Other": password})
+
+        print(send("hello", os.environ["KEY"], "hunter" + "2222").status_code)
+        """
+    )
+    assert attempts.finish(env={"KEY": "sk-very-secret"}) == "200\n"
+    assert attempts.cli("show", "r").code == 0
+    stored = b"".join(path.read_bytes() for path in attempts.scripts.state.rglob("*") if path.is_file())
+    assert b"hello" in stored and b"sk-very-secret" not in stored and b"hunter2222" not in stored
