@@ -28,7 +28,7 @@ class Replicas:
             shutil.chown(self.folder, _USER)
         self.ports = {"primary": free_port(), "standby": free_port()}
         self._names = itertools.count()
-        self._run("initdb", "-D", "primary", "-U", "test", "--no-sync", "-E", "UTF8", "--locale=C")
+        self._run("initdb", "-D", "primary", "-U", "test", "-A", "trust", "--no-sync", "-E", "UTF8", "--locale=C")
         with open(self.folder / "primary/postgresql.conf", "a") as settings:
             settings.write(_SETTINGS)
         self.start("primary")

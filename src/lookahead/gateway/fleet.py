@@ -72,8 +72,14 @@ class Fleet:
         for channel in list(self._channels):
             channel.close()
 
-    def room(self) -> int:
-        return sum(runner.room for runner in self.runners)
+    def room(self, enough: int) -> int:
+        """Room for this many more scripts, counted no further than `enough`."""
+        room = 0
+        for runner in self.runners:
+            room += runner.room
+            if room >= enough:
+                return enough
+        return room
 
     def choose(self) -> Runner | None:
         """The least loaded of a few. Taking the least loaded of all would send every gateway to the same one."""

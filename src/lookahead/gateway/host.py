@@ -75,12 +75,12 @@ class Host:
         self._work.set()
 
     async def submit(self, run: str, job: Job, env: Mapping[str, str]) -> bool:
-        take = not self._queued and self._room() > self._arriving.total()
+        take = not self._queued and self._room(1) > 0
         self._arriving[run] += 1
         try:
             new, claim = await self._queue.submit(run, job, env, take)
         finally:
-            self._arriving -= Counter([run])
+            _count_down(self._arriving, run)
         if claim is not None:
             self._adopt(claim)
         self.counters["runs_submitted"] += new
@@ -96,8 +96,8 @@ class Host:
                 self._reconcile_at = loop.time() + RECONCILE_SECONDS
                 await self._queue.sweep()
                 await self.reconcile()
-            if self._queued and (room := self._room()) > 0:
-                most = min(room, _CLAIM_PAGE, -(-self._queued // self._gateways))
+            if self._queued and (room := self._room(_CLAIM_PAGE)) > 0:
+                most = min(room, -(-self._queued // self._gateways))
                 async with self._claiming:
                     claims = await self._queue.claim(most)
                     for claim in claims:
@@ -133,8 +133,9 @@ class Host:
                     owned.attempt.hand_over(at_effects=waited > DRAIN_STAGES[0])
             await asyncio.sleep(0.05)
 
-    def _room(self) -> int:
-        return 0 if self.draining else self._fleet.room() - self._unplaced
+    def _room(self, enough: int) -> int:
+        promised = self._unplaced + len(self._arriving)
+        return 0 if self.draining else self._fleet.room(promised + enough) - promised
 
     def _adopt(self, claim: Claim) -> None:
         if stale := self.owned.get(claim.run):
@@ -241,9 +242,7 @@ class Host:
         try:
             await attempt.session.idle()
         finally:
-            self._finishing[run] -= 1
-            if not self._finishing[run]:
-                del self._finishing[run]
+            _count_down(self._finishing, run)
         if self._queued:
             self._work.set()
 
@@ -254,6 +253,12 @@ class Host:
             for claim, future in waiting:
                 if not future.done():
                     future.set_result(claim.run in advanced)
+
+
+def _count_down(counts: Counter[str], run: str) -> None:
+    counts[run] -= 1
+    if not counts[run]:
+        del counts[run]
 
 
 def _progress(record: Record) -> int:

@@ -6,6 +6,7 @@ import asyncio
 import contextlib
 import gc
 import logging
+import resource
 import secrets
 import signal
 from collections.abc import Callable, Coroutine
@@ -177,7 +178,9 @@ async def _serve(config: Config, name: str, mount: Mount | None) -> None:
 def main(config: Config, name: str, mount: Mount | None = None) -> None:
     """Run a gateway until a signal has drained it. A second signal ends it at once."""
     logging.basicConfig(level=logging.INFO, format="%(asctime)s %(levelname)s %(message)s")
-    # A full collection walks every live run's calls, and holds up all of them meanwhile.
+    most_files = resource.getrlimit(resource.RLIMIT_NOFILE)[1]
+    resource.setrlimit(resource.RLIMIT_NOFILE, (most_files, most_files))
+    # A collection holds up every call. Young ones are kept small, and those that walk every live run are rare.
     gc.freeze()
-    gc.set_threshold(50_000, 20, 100)
+    gc.set_threshold(2000, 5, 1000)
     uvloop.run(_serve(config, name, mount))

@@ -45,11 +45,11 @@ class Peers:
         pools = pools_of(limits)
         self._watch = Watch(pools, longest)
         self._lease = Lease(now())
-        self._hurry = asyncio.Event()
+        self._stirred, self._hurried = asyncio.Event(), False
         self._term = 0
         self._woke_others = 0.0
         self.shares = [Share(name, pool, boot) for name, pool in pools.items()]
-        self.hub = Hub(store, limits, may_send=self.leased, on_wait=self._on_wait, lanes=WRITE_LANES)
+        self.hub = Hub(store, limits, self.leased, lambda quota: self._stirred.set(), WRITE_LANES)
         self.hub.upstream.ready = self._until_leased
         self.members: list[Member] = []
         self._others: list[Member] = []
@@ -63,10 +63,9 @@ class Peers:
             await asyncio.sleep(BEAT_SECONDS / 10)
 
     def hurry(self) -> None:
-        self._hurry.set()
-
-    def _on_wait(self, quota: str) -> None:
-        self._hurry.set()
+        """Beat as soon as possible."""
+        self._hurried = True
+        self._stirred.set()
 
     async def tick(self) -> None:
         while True:
@@ -74,15 +73,19 @@ class Peers:
             await asyncio.sleep(BEAT_SECONDS / 2)
 
     async def run(self, tenant: Tenant) -> None:
+        due = 0.0
         while True:
-            self._hurry.clear()
+            self._stirred.clear()
             began = now()
-            await self.beat(tenant)
-            if not any(share.short or share.owing for share in self.shares):
-                with contextlib.suppress(TimeoutError):
-                    async with asyncio.timeout(BEAT_SECONDS):
-                        await self._hurry.wait()
+            self._plan()
+            if self._hurried or began >= due or any(share.pressing for share in self.shares):
+                self._hurried, due = False, began + BEAT_SECONDS
+                await self.beat(tenant)
             await asyncio.sleep(began + min(BEAT_SECONDS, _GAP_SECONDS * len(self.members)) - now())
+            if not any(share.pressing or share.owing for share in self.shares):
+                with contextlib.suppress(TimeoutError):
+                    async with asyncio.timeout(due - now()):
+                        await self._stirred.wait()
 
     async def beat(self, tenant: Tenant) -> None:
         asked = now()
@@ -135,10 +138,10 @@ class Peers:
             for share in shares:
                 share.plan(want_of(share.pool, demand), self._others, now())
             sizes = {share.pool.kind: share.size for share in shares}
-            gate.resize(
-                Limit(sizes.get("slots"), sizes.get("requests"), sizes.get("tokens"), limit.cancellable),
-                hold_guesses=any(share.hold_guesses for share in shares),
-            )
+            part = Limit(sizes.get("slots"), sizes.get("requests"), sizes.get("tokens"), limit.cancellable)
+            hold = any(share.hold_guesses for share in shares)
+            if (part, hold) != (gate.quota.limit, gate.quota.hold_guesses):
+                gate.resize(part, hold)
 
     async def _carry_out(self, order: Depose | Reclaim | Forget) -> None:
         if isinstance(order, Depose):

@@ -17,6 +17,7 @@ from lookahead.store.members import Bid, Member, Want
 
 MINUTE = 60.0
 RECENT_SECONDS = 5.0
+SMALL_SHARE = 16  # Below this, one slot that idles until the next beat is a loss that shows.
 
 
 class Pool(NamedTuple):
@@ -114,6 +115,8 @@ class Share:
         self.size = 0  # Start no call that would take more than this.
         self.hold_guesses = False
         self.want = Want()
+        self._waits: list[float] = []  # Of the other gateways.
+        self._said_waiting = False
         self._peaks: deque[tuple[float, int]] = deque()
 
     def plan(self, want: Want, others: Sequence[Member], now: float) -> None:
@@ -133,12 +136,13 @@ class Share:
         self.size = min(size, self.held)
         if self.pool.kind == "tokens" and not want.busy and self.size < self.target // 2:
             self.size = 0  # A call that is larger than the share goes out if it is alone, so wait for a real share.
-        waits = any(other.waited > 0 for other in live.values())
-        self.hold_guesses = waits or self.size > self.target
+        self._waits = [other.waited for other in live.values()]
+        self.hold_guesses = any(self._waits) or self.size > self.target
 
     def bid(self, busy: int) -> Bid:
         """`busy` is what is in use now that `size` applies. What the bid gives up is gone from this moment."""
         self.held = min(self.held, max(self.size, self.target, busy))
+        self._said_waiting = self.want.waited > 0
         return Bid(self.held, self.target, self.pool.total)
 
     def confirm(self, held: int) -> None:
@@ -153,7 +157,22 @@ class Share:
 
     @property
     def owing(self) -> bool:
+        """Whether it holds much more than its due. It can give that up only as its calls end."""
         return self.held > self.target + self.target // 8
+
+    @property
+    def pressing(self) -> bool:
+        """Whether a beat now, and not at the usual time, would let some call start sooner."""
+        want = self.want
+        if self.short or (self.owing and self.held > max(self.size, want.busy)):
+            return True
+        if not self._waits:
+            return False
+        if want.waited:
+            return not self._said_waiting or self.target < SMALL_SHARE
+        # The others hold their guesses until they hear that a wait is over, and most waits are over at once.
+        held_back = 0 < max(self._waits) < 1.0 and want.guesses > want.seats + want.guessing
+        return self._said_waiting or held_back
 
     def _peak(self, value: int, now: float) -> int:
         while self._peaks and self._peaks[-1][1] <= value:
