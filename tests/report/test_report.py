@@ -48,6 +48,11 @@ def test_findings_name_the_line_the_cost_and_the_remedy():
     assert [finding.kind for finding in findings(SPANS, {})] == ["unmarked", "wrong", "chain"]
 
 
+def test_the_limit_on_waste_is_a_finding():
+    limited = findings(SPANS[:1], {"waste_limited": ("model",)})[0]
+    assert (limited.kind, limited.seconds) == ("stop", 4) and "raise --max-waste" in limited.remedy
+
+
 def test_quota_waits_and_failures_are_findings():
     failed, quota = findings([span("failed", 0, 1), span("early", 2, 3, 0, waited=2.0), span("preempted", 0, 2)], {})
     assert (failed.kind, failed.seconds, quota.kind, quota.seconds) == ("failed", 1, "quota", 2)

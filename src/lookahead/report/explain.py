@@ -43,6 +43,11 @@ def findings(spans: Sequence[Span], notes: Mapping[str, Any]) -> list[Finding]:
     """In the order of HEADINGS, and the dearest first under each."""
     missed = [span for span in spans if span.fate == "needed" and not span.effect]
     found = [*_stops_and_chains(missed, notes.get("stops", ())), *_effects(spans), *_waste(spans), *_quota(spans)]
+    for quota in notes.get("waste_limited", ()):
+        seconds, waited = _waits([span for span in missed if span.quota == quota])
+        guesses = f"guesses under the quota {quota}" if quota else "guesses"
+        what = f"{guesses} reached the limit on waste; {waited} that did not start early"
+        found.append(Finding("stop", "", seconds, what, "To trade more wasted calls for time, raise --max-waste."))
     return sorted(found, key=lambda finding: (list(HEADINGS).index(finding.kind), -finding.seconds))
 
 
