@@ -69,7 +69,8 @@ def test_an_sdk_does_not_get_to_resend_after_a_dropped_connection(attempts, flag
     attempts.write(
         """
         import openai
-        print(bool(openai.OpenAI().chat.completions.create(model="sim", messages=[{"role": "user", "content": "x"}]).id))
+        messages = [{"role": "user", "content": "x"}]
+        print(bool(openai.OpenAI().chat.completions.create(model="sim", messages=messages).id))
         """
     )
     attempts.scripts.sim.script(["drop-after"], run=attempts.name)

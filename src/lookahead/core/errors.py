@@ -6,3 +6,10 @@ PARKED = 75
 
 class UsageError(Exception):
     """A command line or a config file is wrong. Commands print the message alone, and exit with 2."""
+
+
+class Blocked(BaseException):
+    """In a shadow, library code needs something that is not there. `deps` is the set of results that it waits on."""
+
+    def __init__(self, deps: int = 1) -> None:
+        self.deps = deps

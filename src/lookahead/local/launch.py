@@ -7,12 +7,15 @@ import fcntl
 import os
 import sys
 import time
-from collections.abc import Sequence
-from typing import NoReturn
 
 from lookahead.core import hashing, wire
 from lookahead.core.errors import UsageError
 from lookahead.core.settings import Settings, run_folder, state_folder
+
+TYPE_CHECKING = False
+if TYPE_CHECKING:
+    from collections.abc import Sequence
+    from typing import NoReturn
 
 _LAUNCH_VERSION = 1
 
@@ -73,8 +76,10 @@ def _start_sidecar(folder: str, lock: int, settings: Settings, script: str, args
         if os.fork() == 0:
             terminal = os.dup(2) if os.isatty(2) else None
             _isolate(os.path.join(folder, "sidecar.log"), sorted({lock, theirs, terminal or lock}))
-            from lookahead.local import sidecar
+            from lookahead.local.standby import Turn
 
+            with Turn(theirs):
+                from lookahead.local import sidecar
             sidecar.serve(theirs, settings, script, args, terminal)
     except BaseException:
         sys.excepthook(*sys.exc_info())

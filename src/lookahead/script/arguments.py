@@ -5,13 +5,16 @@ from __future__ import annotations
 import os
 from functools import cache
 from types import CodeType
-from typing import Any
 
 import msgpack
 
 from lookahead.core.identity import digest
 from lookahead.core.marks import Tool
 from lookahead.core.messages import Request
+
+TYPE_CHECKING = False
+if TYPE_CHECKING:
+    from typing import Any
 
 _SHOWN = 60
 _CREDENTIALS = ("api_key", "apikey", "secret", "password", "credential", "auth", "authorization", "headers", "cookies")

@@ -5,10 +5,13 @@ from __future__ import annotations
 import os
 import sys
 from _thread import get_ident
-from collections.abc import Callable
-from typing import Any
 
 from lookahead.script.origin import is_chore
+
+TYPE_CHECKING = False
+if TYPE_CHECKING:
+    from collections.abc import Callable
+    from typing import Any
 
 PROCESS, SOCKET, DATABASE, WRITE, REPLACE = "subprocess", "socket", "database", "write", "replace"
 

@@ -4,10 +4,8 @@ from __future__ import annotations
 
 from _thread import get_ident
 from collections import deque
-from collections.abc import Iterator
 from time import monotonic
 from types import AsyncGeneratorType, CoroutineType, GeneratorType
-from typing import TYPE_CHECKING, Any
 
 from lookahead.core import closed
 from lookahead.core.marks import Tool
@@ -21,7 +19,11 @@ from lookahead.script.state import Unsaveable
 from lookahead.script.streams import Print
 from lookahead.script.trail import LOST, RERUN, SKIP, End, Leg, Spent, Step, Touch
 
+TYPE_CHECKING = False
 if TYPE_CHECKING:
+    from collections.abc import Iterator
+    from typing import Any
+
     from lookahead.script.runtime import Runtime
 
 RETURNED, YIELDED, RAISED = range(3)

@@ -7,9 +7,7 @@ import builtins
 import os
 import sys
 import time
-from collections.abc import Sequence
 from types import ModuleType, TracebackType
-from typing import Any, NoReturn
 
 from lookahead import transport
 from lookahead.core import hashing, marks
@@ -18,6 +16,11 @@ from lookahead.script import inputs, trail
 from lookahead.script.past import Past
 from lookahead.script.runtime import Runtime, Sleep
 from lookahead.script.spool import Spool
+
+TYPE_CHECKING = False
+if TYPE_CHECKING:
+    from collections.abc import Sequence
+    from typing import Any, NoReturn
 
 _INTERRUPTED = -2
 
@@ -47,7 +50,7 @@ def execute(
     new = past.start is None
     if new:
         seed = os.urandom(32)
-        past.start = trail.Start(trail.VERSION, seed, hashing.seed(), os.path.abspath(script), tuple(args), os.getcwd())
+        past.start = trail.Start(trail.VERSION, seed, hashing.seed(), os.getcwd())
     runtime = Runtime(fd, settings, saved, past, spool, fresh)
     if new:
         runtime.journal.add(past.start)

@@ -2,23 +2,25 @@
 
 from __future__ import annotations
 
-from collections.abc import Callable, Iterator
 from time import sleep
 from types import CoroutineType, GeneratorType
-from typing import Any, NoReturn
 
 from lookahead.core.marks import without_runtime_frames
 from lookahead.script.body import RAISED, RETURNED, YIELDED, Body
 from lookahead.script.scope import Diverged
 
+TYPE_CHECKING = False
+if TYPE_CHECKING:
+    from collections.abc import Callable, Iterator
+    from typing import Any, NoReturn
+
 _TICK = 0.001
-OnDiverged = Callable[[Diverged], NoReturn]
 
 
 class _Guard:
     """Keeps the runtime out of what the script sees: its frames, and its errors."""
 
-    def __init__(self, on_diverged: OnDiverged) -> None:
+    def __init__(self, on_diverged: Callable[[Diverged], NoReturn]) -> None:
         self._on_diverged = on_diverged
 
     def __enter__(self) -> None:
@@ -100,7 +102,7 @@ def call(body: Body, function: Callable[[], Any]) -> Any:
     return _run(body, function, RETURNED)[1]
 
 
-def wrap(body: Body, made: Any, on_diverged: OnDiverged) -> Any:
+def wrap(body: Body, made: Any, on_diverged: Callable[[Diverged], NoReturn]) -> Any:
     """A stand-in for a tool's generator or coroutine, whose call begins when it is first advanced."""
     driver = {GeneratorType: _generate, CoroutineType: _await}.get(type(made), _generate_async)
     wrapped: Any = driver(body, made, _Guard(on_diverged))

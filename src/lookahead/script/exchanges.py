@@ -4,8 +4,6 @@ from __future__ import annotations
 
 from _thread import get_ident
 from collections import deque
-from collections.abc import Callable
-from typing import TYPE_CHECKING, Any
 
 from lookahead import transport
 from lookahead.core.identity import effect_key
@@ -17,7 +15,11 @@ from lookahead.script.scope import Scope
 from lookahead.script.trail import Step
 from lookahead.transport.routes import has_side_effects
 
+TYPE_CHECKING = False
 if TYPE_CHECKING:
+    from collections.abc import Callable
+    from typing import Any
+
     from lookahead.core.marks import Exchange
     from lookahead.script.runtime import Runtime
 

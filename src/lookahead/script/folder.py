@@ -4,7 +4,6 @@ from __future__ import annotations
 
 import os
 import stat
-from collections.abc import Iterable
 from contextlib import suppress
 
 from lookahead.core.identity import digest
@@ -13,6 +12,10 @@ from lookahead.script.journal import Journal
 from lookahead.script.past import Past
 from lookahead.script.state import Unsaveable
 from lookahead.script.trail import Content
+
+TYPE_CHECKING = False
+if TYPE_CHECKING:
+    from collections.abc import Iterable
 
 Change = tuple[str, int, str]  # A path in the folder, its mode (0 if it is gone), and the digest of its content.
 Listing = dict[str, tuple[int, int, int]]

@@ -3,14 +3,17 @@
 from __future__ import annotations
 
 from _thread import RLock
-from collections.abc import Callable
-from typing import Any, NoReturn
 
 from lookahead.core.identity import Ledger
 from lookahead.core.messages import Trail
 from lookahead.script import trail
 from lookahead.script.link import Link
 from lookahead.script.spool import Spool
+
+TYPE_CHECKING = False
+if TYPE_CHECKING:
+    from collections.abc import Callable
+    from typing import Any, NoReturn
 
 _BATCH = 512
 

@@ -6,13 +6,16 @@ import _socket
 import select
 from _thread import RLock, allocate_lock
 from collections import deque
-from collections.abc import Callable
 from contextlib import suppress
 from time import monotonic
-from typing import Any, NoReturn
 
 from lookahead.core import wire
 from lookahead.core.messages import Granted, Kept, Offered, Park, Part, Snapshot, TrailKept
+
+TYPE_CHECKING = False
+if TYPE_CHECKING:
+    from collections.abc import Callable
+    from typing import Any, NoReturn
 
 _AT_ONCE = _socket.MSG_DONTWAIT | getattr(_socket, "MSG_NOSIGNAL", 0)
 _LONGEST_POLL = 1.0  # A signal handler that calls a tool may read the message that its thread was waiting for.

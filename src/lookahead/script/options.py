@@ -3,12 +3,15 @@
 from __future__ import annotations
 
 import os
-from collections.abc import Iterable, Sequence
-from typing import Any
 
 from lookahead.core.errors import UsageError
 from lookahead.core.settings import Settings
 from lookahead.transport.routes import Routes
+
+TYPE_CHECKING = False
+if TYPE_CHECKING:
+    from collections.abc import Iterable, Sequence
+    from typing import Any
 
 FILE = "lookahead.toml"
 _LISTS = ("cancellable", "prefetch", "volatile_headers")

@@ -5,12 +5,15 @@ from __future__ import annotations
 import _pickle  # The `pickle` module adds nothing that is needed here, and takes several milliseconds to import.
 import io
 from types import FunctionType, TracebackType
-from typing import Any
 
 from lookahead.core.marks import without_runtime_frames
 from lookahead.core.messages import MAX_RESULT
 from lookahead.script.reach import ATOMS, Path, Reach
 from lookahead.script.state import Unsaveable
+
+TYPE_CHECKING = False
+if TYPE_CHECKING:
+    from typing import Any
 
 _CARRY_HEADERS = frozenset({"httpx", "httpx2", "requests", "urllib3", "aiohttp", "urllib.request", "http.client"})
 

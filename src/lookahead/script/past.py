@@ -3,13 +3,16 @@
 from __future__ import annotations
 
 from collections import deque
-from collections.abc import Iterable
-from typing import Any
 
 from lookahead.core.errors import UsageError
 from lookahead.core.identity import Ledger
 from lookahead.script import trail
 from lookahead.script.trail import Content, End, Input, Settled, Spent, Start, Step, Tally, Touch
+
+TYPE_CHECKING = False
+if TYPE_CHECKING:
+    from collections.abc import Iterable
+    from typing import Any
 
 
 class Earlier:

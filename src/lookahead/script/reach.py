@@ -11,12 +11,15 @@ from collections import deque
 from functools import cache, partial
 from itertools import count, islice
 from types import BuiltinMethodType, CodeType, FunctionType, GeneratorType, MemberDescriptorType, MethodType, ModuleType
-from typing import Any
 
 from lookahead.script import inputs, state
 from lookahead.script.origin import is_users
 
-Path = tuple[Any, ...]
+TYPE_CHECKING = False
+if TYPE_CHECKING:
+    from typing import Any
+
+Path = tuple[object, ...]
 ATOMS = frozenset({type(None), bool, int, float, complex, str, bytes, range, object})
 
 _MOST_OBJECTS = 3000

@@ -4,12 +4,10 @@ from __future__ import annotations
 
 import os
 from _thread import get_ident
-from collections.abc import Callable, Sequence
 from contextlib import suppress
 from contextvars import ContextVar
 from functools import partial
 from time import monotonic, sleep
-from typing import TYPE_CHECKING, Any, NoReturn, TypeVar
 
 from lookahead.core import marks
 from lookahead.core.errors import PARKED
@@ -30,10 +28,14 @@ from lookahead.script.streams import Print, Streams
 from lookahead.script.trail import Input, Spent, Step
 from lookahead.transport.routes import Routes
 
+TYPE_CHECKING = False
 if TYPE_CHECKING:
+    from collections.abc import Callable, Sequence
+    from typing import Any, NoReturn, TypeVar
+
     from lookahead.core.marks import Exchange
 
-T = TypeVar("T")
+    T = TypeVar("T")
 
 _FAILED = 70
 _LAZY_CODE = 0x20 | 0x80 | 0x200  # The flags of a generator, a coroutine and an async generator.

@@ -4,14 +4,16 @@ from __future__ import annotations
 
 from _thread import get_ident
 from collections import deque
-from collections.abc import Iterator
 from time import monotonic
-from typing import TYPE_CHECKING, Any
 
 from lookahead.script import trail
 from lookahead.script.past import Earlier
 
+TYPE_CHECKING = False
 if TYPE_CHECKING:
+    from collections.abc import Iterator
+    from typing import Any
+
     from lookahead.script.body import Body
 
 _PATIENCE = 3.0  # Seconds that a thread waits for the others to replay their share.

@@ -3,10 +3,13 @@
 from __future__ import annotations
 
 import os
-from collections.abc import Iterable
 from zlib import crc32
 
 from lookahead.core.settings import run_folder
+
+TYPE_CHECKING = False
+if TYPE_CHECKING:
+    from collections.abc import Iterable
 
 _HEAD = 8  # An entry's length and checksum.
 

@@ -9,10 +9,13 @@ from __future__ import annotations
 import os
 import stat
 import sys
-from collections.abc import Callable
 from itertools import islice
 from operator import is_
-from typing import Any
+
+TYPE_CHECKING = False
+if TYPE_CHECKING:
+    from collections.abc import Callable
+    from typing import Any
 
 _COPIED = 20_000  # Past this many items, only additions at the end are noticed.
 _GONE = object()

@@ -6,10 +6,14 @@ numbered from 1, and each lies inside a parent: the tool call in progress, or 0 
 
 from __future__ import annotations
 
-from collections import namedtuple
-from typing import Any
-
 import msgpack
+
+from lookahead.core.tuples import NamedTuple
+
+TYPE_CHECKING = False
+if TYPE_CHECKING:
+    from collections.abc import Sequence
+    from typing import Any
 
 VERSION = 1
 
@@ -19,25 +23,87 @@ TOOL, HTTP, OUTSIDE = "tool", "http", "outside"
 RERUN, SKIP, LOST = "rerun", "skip", "lost"
 """What replay does with a finished body: run it against its saved exchanges, restore its outcome, or neither."""
 
-# These are untyped named tuples because every run pays for creating them, and typed ones cost twice as much.
-Start = namedtuple("Start", "version seed hash_seed script args folder")
-Step = namedtuple("Step", "number parent ordered kind name asked shown line key write")
-"""`ordered` is false on another thread. `asked` is a digest, `shown` a summary. `write` is 0 for a read."""
-Touch = namedtuple("Touch", "step outside")
-"""A body is about to change something other than by HTTP, in the run's folder or outside it."""
-End = namedtuple("End", "step plan legs note check interrupted")
-"""`legs` has a `Leg` for each stretch that the body ran. For a `LOST` body, `note` says what cannot be saved,
-and `check` is a digest of its value."""
-Leg = namedtuple("Leg", "outcome prints files")
-Content = namedtuple("Content", "digest base tail")
-"""A file's content: that of `base`, then `tail`."""
-Input = namedtuple("Input", "step stretch kind value")
-"""A clock reading or the like, after `stretch` steps inside `step`. On other threads `stretch` is -1."""
-Tally = namedtuple("Tally", "method args")
-"""A change to the ledger."""
-Settled = namedtuple("Settled", "key done value status")
-Spent = namedtuple("Spent", "key")
-"""The settlement of `key` has been acted on, so it does not cover another crash."""
+
+class Start(NamedTuple):
+    version: int
+    seed: bytes
+    hash_seed: str | None
+    folder: str
+
+
+class Step(NamedTuple):
+    number: int
+    parent: int
+    ordered: bool  # False on another thread.
+    kind: str
+    name: str
+    asked: str  # A digest of its arguments or its request.
+    shown: str
+    line: str
+    key: str
+    write: int  # Its number among the side effects, or 0.
+
+
+class Touch(NamedTuple):
+    """A body is about to change something other than by HTTP, in the run's folder or outside it."""
+
+    step: int
+    outside: bool
+
+
+class Leg(NamedTuple):
+    """One stretch that a body ran. A generator has one for each item."""
+
+    outcome: tuple[bool, bytes]
+    prints: Sequence[tuple[int, str]]
+    files: Sequence[tuple[str, int, str]]
+
+
+class End(NamedTuple):
+    step: int
+    plan: str
+    legs: Sequence[Leg]
+    note: str  # For a lost body, what could not be saved.
+    check: str  # For a lost body, a digest of its value.
+    interrupted: bool
+
+
+class Content(NamedTuple):
+    """A file's content: that of `base`, then `tail`."""
+
+    digest: str
+    base: str
+    tail: bytes
+
+
+class Input(NamedTuple):
+    """A clock reading or the like, after `stretch` steps inside `step`. On other threads `stretch` is -1."""
+
+    step: int
+    stretch: int
+    kind: str
+    value: object
+
+
+class Tally(NamedTuple):
+    """A change to the ledger."""
+
+    method: str
+    args: tuple[object, ...]
+
+
+class Settled(NamedTuple):
+    key: str
+    done: bool
+    value: bytes | str  # Text is JSON.
+    status: int
+
+
+class Spent(NamedTuple):
+    """The settlement of `key` has been acted on, so it does not cover another crash."""
+
+    key: str
+
 
 _KINDS: tuple[Any, ...] = (Start, Step, Touch, End, Content, Input, Tally, Settled, Spent)
 _TAGS = {kind: tag for tag, kind in enumerate(_KINDS)}
