@@ -1,6 +1,5 @@
 """Each library must give the script what it would have given with no runtime, whoever sends the request."""
 
-import re
 import subprocess
 import sys
 from pathlib import Path
@@ -12,7 +11,7 @@ from lookahead.core import wire
 
 HERE = Path(__file__).parent
 # How many of the probe's requests only the library itself can send.
-NOT_PORTABLE = {"httpx": 5, "httpx2": 5, "requests": 2, "urllib": 2, "asyncio": 0, "trio": 0, "aiohttp": 1}
+NOT_PORTABLE = {"httpx": 4, "httpx2": 4, "requests": 2, "urllib": 2, "asyncio": 0, "trio": 0, "aiohttp": 1}
 
 
 def python(*args):
@@ -36,9 +35,7 @@ def test_same_as_plain_and_on_replay(library, addresses, server, tmp_path):
     for way in "direct", "gateway":
         server.seen.clear()
         assert python(HERE / "harness.py", way, record, *probe) == plain, way
-        replayed = python(HERE / "harness.py", "replay", record, *probe)
-        # The record leaves out the refused header, which may be a key.
-        assert replayed == [re.sub("(Illegal header value).*", r"\1", line) for line in plain], way
+        assert python(HERE / "harness.py", "replay", record, *probe) == plain, way
         assert [request[:2] for request in server.seen] == asked, way
     assert sum(not portable for _, portable, _ in wire.unpack(record.read_bytes())) == NOT_PORTABLE[library]
 

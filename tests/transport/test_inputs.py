@@ -160,19 +160,19 @@ def test_forked_children_repeat_no_stream(scripts):
 
 def test_a_hot_loop_replays_exactly_from_a_small_record(scripts):
     path = scripts.write("""
-        import time
+        import datetime, time
         for _ in range(2):
-            end, count, total, last = time.time() + 0.5, 0, 0, 0
+            end, count, total, last = time.time() + 0.5, 0, 0, (0, 0, datetime.datetime.min)
             while time.time() < end:
-                now = time.perf_counter_ns()
-                assert now > last
-                count, total, last = count + 1, total + now, now
+                now = time.perf_counter_ns(), time.time(), datetime.datetime.now(datetime.UTC).replace(tzinfo=None)
+                assert all(new > old for new, old in zip(now, last))
+                count, total, last = count + 1, hash((total, now[:2], now[2].microsecond)), now
             print(count, total, flush=True)
     """)
     first = scripts.ahead(path, options=AGAIN)
     assert first.code == 0, first.stderr
     assert scripts.ahead(path, options=AGAIN).stdout == first.stdout
-    assert (scripts.state / "runs" / "again" / "trail").stat().st_size < 400_000
+    assert (scripts.state / "runs" / "again" / "trail").stat().st_size < 1_000_000  # Unbatched: tens of megabytes.
 
 
 @pytest.mark.parametrize("resumed_with", ["the same input", "the rest"])

@@ -1,7 +1,6 @@
 """Whole scripts under `lookahead run`: every library, the real SDKs with no edit, cookies and keys."""
 
 import itertools
-import json
 import time
 from pathlib import Path
 
@@ -195,15 +194,18 @@ def test_async_clients_overlap_under_the_quota_and_replay(scripts, start_sim, cl
     assert (again.stdout, scripts.calls(again)) == (first.stdout, [])
 
 
-def test_an_async_clients_connection_limit_holds(scripts):
-    rest = """import asyncio, httpx
+def test_a_clients_connection_limit_holds_for_tasks_and_threads(scripts):
+    rest = """import asyncio, concurrent.futures, httpx
+        options = dict(limits=httpx.Limits(max_connections=2), headers=KEY, timeout=60)
         async def main():
-            async with httpx.AsyncClient(limits=httpx.Limits(max_connections=2), headers=KEY, timeout=60) as client:
+            async with httpx.AsyncClient(**options) as client:
                 await asyncio.gather(*(client.post(URL, json={"messages": [user(str(n))]}) for n in range(6)))
         asyncio.run(main())
+        with httpx.Client(**options) as client, concurrent.futures.ThreadPoolExecutor(6) as pool:
+            list(pool.map(lambda n: client.post(URL, json={"messages": [user(str(n))]}), range(6)))
     """
     calls = scripts.calls(scripts.ahead(script_with(scripts, "urllib", rest)))
-    assert len(calls) == 6
+    assert len(calls) == 12
     assert overlap(calls) <= 2
 
 
@@ -216,4 +218,4 @@ def test_every_odd_response_through_the_whole_product(scripts, server, tls_serve
     server.seen.clear()
     again = scripts.ahead(probe, *arguments, options=options)
     assert (again.code, server.seen) == (0, []), again.stderr
-    assert json.dumps(again.stdout).count("\\n") == first.stdout.count("\n")
+    assert again.stdout == first.stdout

@@ -7,13 +7,13 @@ import sys
 
 from lookahead.script.inputs_clocks import Clocks
 from lookahead.script.inputs_entropy import Entropy
-from lookahead.script.inputs_stdin import Stdin, Unforeseeable
+from lookahead.script.inputs_stdin import Stdin
 
 TYPE_CHECKING = False
 if TYPE_CHECKING:
     from lookahead.script.inputs_hooks import Recorder
 
-__all__ = ["Unforeseeable", "detach", "draws", "flush", "install", "step"]
+__all__ = ["detach", "draws", "flush", "install", "step"]
 
 
 class _Inputs:

@@ -26,52 +26,53 @@ _WAITERS = frozenset({
     RUNTIME, "anyio", "asyncio", "concurrent", "importlib", "multiprocessing", "queue", "selectors", "socket", "ssl",
     "subprocess", "threading", "trio",
 })  # fmt: skip
-# Once a series has had this many readings between two calls, those within HOLD of each other are saved as one run.
+# Once a series has had this many readings between two calls, those that come close together are saved as one run:
+# its first value and its length. Each reading in a run is one tick after the last, so no interval is zero.
 _EXACT_READINGS = 1000
-_HOLD_NS = 1_000_000
-_TICK_NS = 10  # Readings in a run go up by this, which is less than a reading takes.
+_WINDOW_NS = 1_000_000
+# A run lasts another window if it is busy, up to a length that grows with the runs before it.
+_BUSY_READINGS, _GROWTH_NS, _LONGEST_RUN_NS = 10, 10_000, 50_000_000
 
 
 class _Series:
-    """One caller's readings of one clock."""
+    """One caller's readings of one clock. Its times are by the machine's clock, and `shift` makes them the run's."""
 
-    __slots__ = ("first", "kind", "last", "left", "readings", "since", "until")
+    __slots__ = ("at", "began", "kind", "left", "renewed", "runs", "shift", "until")
 
     def __init__(self, kind: str) -> None:
         self.kind = kind
-        self.readings = self.first = self.last = 0
-        self.since = self.until = 0  # When the live run in progress began and ends, by the machine's clock.
+        self.runs = self.at = self.shift = 0
+        self.began = self.renewed = self.until = 0  # Of the live run in progress.
         self.left = 0  # Readings left in the run being replayed.
 
 
 class _Clock:
-    def __init__(self, name: str, real: Callable[[], int], recorder: Recorder, *, steady: bool) -> None:
-        self._name, self._real, self._recorder, self._steady = name, real, recorder, steady
+    def __init__(self, name: str, real: Callable[[], int], recorder: Recorder, *, tick: int, steady: bool) -> None:
+        self._name, self._real, self._recorder, self._tick, self._steady = name, real, recorder, tick, steady
         self.thread: int | None = get_ident()  # The one whose readings are recorded.
         self._offset: int | None = None if steady else 0  # From this machine's clock to the run's.
         self._callers: dict[CodeType, _Series | None] = {}
-        self._series: dict[str, _Series] = {}
+        self._script = _Series(f"clock.{name}")
         self._used: list[_Series] = []
         self._lock = RLock()
-        self._script = self._series[f"clock.{name}"] = _Series(f"clock.{name}")
 
     def reader(self, depth: int, *, for_waiters: bool = False) -> Callable[[], int]:
         """A function that gives nanoseconds to the code `depth` frames above it."""
-        real, script = self._real, self._script
+        real, script, tick = self._real, self._script, self._tick
 
         def read() -> int:
             now = real()
             # Finding the caller is most of a reading's cost, so a run of the script's serves whoever asks.
-            if script.since <= now < script.until and not for_waiters and get_ident() == self.thread:
-                script.last += _TICK_NS
-                return script.last
+            if now < script.until and script.at <= now and not for_waiters and get_ident() == self.thread:
+                script.at = at = script.at + tick
+                return at + script.shift
             return self._read(now, depth + 1, for_waiters)
 
         return read
 
     def _read(self, now: int, depth: int, for_waiters: bool) -> int:
         series, ours = self._script, get_ident() == self.thread
-        if for_waiters or not (ours and series.left):
+        if for_waiters or not (ours and (series.left or self._goes_on(series, now))):
             frame = _caller(depth)
             try:
                 found = self._callers[code := frame.f_code]
@@ -82,14 +83,23 @@ class _Clock:
             series = found
         if not ours:
             return now + (self._offset or 0)
-        if series.since <= now < series.until:
-            series.last += _TICK_NS
-        elif series.left:
+        if series.left:
             series.left -= 1
-            series.last += _TICK_NS
-        else:
-            self._begin_run(series, now)
-        return series.last
+        elif not self._goes_on(series, now):
+            return self._begin_run(series)
+        series.at += self._tick
+        return series.at + series.shift
+
+    def _goes_on(self, series: _Series, now: int) -> bool:
+        if not series.until or now < series.began:
+            return False
+        if (
+            series.until <= now < series.until + _WINDOW_NS
+            and series.at - series.renewed >= _BUSY_READINGS * self._tick
+            and now - series.began < min((series.runs - _EXACT_READINGS) * _GROWTH_NS, _LONGEST_RUN_NS)
+        ):
+            series.renewed, series.until = series.at, now + _WINDOW_NS
+        return now < series.until
 
     def stamp(self) -> None:
         """Save the time, so that a resumed run goes on from here though it has skipped the wait."""
@@ -103,33 +113,37 @@ class _Clock:
     def step(self) -> None:
         self.flush()
         for series in self._used:
-            series.readings = series.left = 0
+            series.runs = series.left = 0
         self._used.clear()
 
     def _series_of(self, frame: FrameType) -> _Series | None:
         package, function = package_of(frame), frame.f_code.co_qualname
-        if package in _WAITERS or (package != SCRIPT and function == "<module>"):  # A runner imports some in advance.
+        if package == SCRIPT:
+            return self._script
+        if package in _WAITERS or function == "<module>":  # A runner imports some libraries in advance.
             return None
-        kind = f"clock.{self._name}" if package == SCRIPT else f"clock.{self._name}.{package}.{function}"
-        return self._series.setdefault(kind, _Series(kind))
+        return _Series(f"clock.{self._name}.{package}.{function}")
 
-    def _begin_run(self, series: _Series, now: int) -> None:
+    def _begin_run(self, series: _Series) -> int:
         self._end_run(series)
-        if not series.readings:
+        if not series.runs:
             self._used.append(series)
-        series.readings += 1
-        series.last, live = self._saved(series.kind, now)
-        if series.readings > _EXACT_READINGS:
+        series.runs += 1
+        series.at = now = self._real()
+        value, live = self._saved(series.kind, now)
+        series.shift = value - now
+        if series.runs > _EXACT_READINGS:
             if live:
-                series.first, series.since, series.until = series.last, now, now + _HOLD_NS
+                series.began, series.renewed, series.until = now, now, now + _WINDOW_NS
             else:
                 series.left = self._recorder.recorded(f"{series.kind}+", int)
+        return value
 
     def _end_run(self, series: _Series) -> None:
         with self._lock:
             until, series.until = series.until, 0
         if until:
-            self._recorder.recorded(f"{series.kind}+", lambda: (series.last - series.first) // _TICK_NS)
+            self._recorder.recorded(f"{series.kind}+", lambda: (series.at - series.began) // self._tick)
 
     def _saved(self, kind: str, now: int) -> tuple[int, bool]:
         """A reading through the record, and whether it is a new one."""
@@ -144,15 +158,16 @@ class Clocks:
     """Creating it replaces the clocks in `time` and `datetime`."""
 
     def __init__(self, recorder: Recorder) -> None:
-        self._wall = _Clock("wall", time.time_ns, recorder, steady=False)
-        self._monotonic = _Clock("monotonic", time.monotonic_ns, recorder, steady=True)
+        self._wall = _Clock("wall", time.time_ns, recorder, tick=250, steady=False)  # The least that a float shows.
+        self._calendar = _Clock("calendar", time.time_ns, recorder, tick=1000, steady=False)
+        self._monotonic = _Clock("monotonic", time.monotonic_ns, recorder, tick=10, steady=True)
         self._counter = self._monotonic
         if time.get_clock_info("perf_counter").implementation != time.get_clock_info("monotonic").implementation:
-            self._counter = _Clock("counter", time.perf_counter_ns, recorder, steady=True)
-        self._cpu = _Clock("cpu", time.process_time_ns, recorder, steady=True)
+            self._counter = _Clock("counter", time.perf_counter_ns, recorder, tick=10, steady=True)
+        self._cpu = _Clock("cpu", time.process_time_ns, recorder, tick=10, steady=True)
         named = {"time": self._wall, "monotonic": self._monotonic, "perf_counter": self._counter}
         named["process_time"] = self._cpu
-        self._all = tuple(dict.fromkeys(named.values()))
+        self._all = (self._calendar, *dict.fromkeys(named.values()))
         self._monotonic.stamp()
         for name, clock in named.items():
             _replace_readings(name, clock)
@@ -176,7 +191,7 @@ class Clocks:
 
     def _replace_calendar(self) -> None:
         localtime, strftime, asctime = time.localtime, time.strftime, time.asctime
-        read = self._wall.reader(2)
+        read = self._calendar.reader(2)
 
         def from_seconds(convert: Callable[[float], Any]) -> Callable[..., Any]:
             return lambda seconds=None, /: convert(read() / 1e9 if seconds is None else seconds)
@@ -190,7 +205,7 @@ class Clocks:
         """The classes stay the same ones, so `isinstance`, pickles and C extensions see no change."""
         import gc
 
-        utcnow, read = vars(module.datetime)["utcnow"], self._wall.reader(2)
+        utcnow, read = vars(module.datetime)["utcnow"], self._calendar.reader(2)
 
         def now(cls: Any, /, tz: Any = None) -> Any:
             return cls.fromtimestamp(read() // 1000 / 1e6, tz)

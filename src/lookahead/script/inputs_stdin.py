@@ -7,6 +7,7 @@ import io
 import os
 import sys
 
+from lookahead.core.errors import Blocked
 from lookahead.script.inputs_hooks import replace
 
 TYPE_CHECKING = False
@@ -15,10 +16,6 @@ if TYPE_CHECKING:
     from typing import Any
 
     from lookahead.script.inputs_hooks import Recorder
-
-
-class Unforeseeable(BaseException):
-    """A shadow has come to a read of stdin, which is the real thread's alone."""
 
 
 class Stdin:
@@ -55,7 +52,7 @@ class Stdin:
 
     def _through_record(self, produce: Callable[[], Any]) -> Any:
         if self.detached:
-            raise Unforeseeable("the script reads stdin")
+            raise Blocked
         return self._recorder.recorded("stdin", produce)
 
     def _read_on(self, size: int) -> bytes:

@@ -16,7 +16,7 @@ TOO_LARGE = Failure(
 )
 
 _NAME = re.compile(r"[-!#$%&'*+.^_`|~0-9a-zA-Z]+")
-_BAD_VALUE = re.compile(r"[\x00\r\n]|^[ \t]|[ \t]\Z")
+_BAD_VALUE = re.compile(r"[\x00\r\n\v\f]|^[ \t]|[ \t]\Z")
 
 
 def header(headers: Headers, name: str) -> str:

@@ -3,6 +3,7 @@
 from __future__ import annotations
 
 import functools
+import threading
 from collections.abc import AsyncGenerator, AsyncIterator, Callable, Iterator
 from typing import Any
 
@@ -34,8 +35,8 @@ def _hook_sync(httpx: Any) -> None:
     original = httpx.HTTPTransport.handle_request
 
     class Body(httpx.SyncByteStream):  # type: ignore[misc]
-        def __init__(self, answer: Answer) -> None:
-            self._answer = answer
+        def __init__(self, answer: Answer, release: Callable[[], None]) -> None:
+            self._answer, self._release = answer, release
 
         def __iter__(self) -> Iterator[bytes]:
             try:
@@ -47,6 +48,7 @@ def _hook_sync(httpx: Any) -> None:
 
         def close(self) -> None:
             self._answer.close()
+            self._release()
 
     @functools.wraps(original)
     def handle_request(self: Any, request: Any) -> Any:
@@ -61,15 +63,21 @@ def _hook_sync(httpx: Any) -> None:
             finally:
                 response.stream.close()
 
-        for described in _attempts(self._pool, request, request.read() if _is_bounded(request) else None):
-            try:
-                answer = Answer(described, send, _classify)
-                return _response(httpx, answer.head, Body(answer))
-            except Failed as failed:
-                error = _error(httpx, failed)
-            if not isinstance(error, httpx.ConnectError | httpx.ConnectTimeout):
-                break
-        raise error
+        body = request.read() if _is_bounded(request) else None
+        release = _take_turn(httpx, self, request)
+        try:
+            for described in _attempts(httpx, self._pool, request, body):
+                try:
+                    answer = Answer(described, send, _classify)
+                    return _response(httpx, answer.head, Body(answer, release))
+                except Failed as failed:
+                    error = _error(httpx, failed)
+                if not isinstance(error, httpx.ConnectError | httpx.ConnectTimeout):
+                    break
+            raise error
+        except BaseException:
+            release()
+            raise
 
     httpx.HTTPTransport.handle_request = handle_request
 
@@ -110,9 +118,9 @@ def _hook_async(httpx: Any) -> None:
                 await response.stream.aclose()
 
         body = await request.aread() if _is_bounded(request) else None
-        release = await _take_turn(httpx, self, request)
+        release = await _await_turn(httpx, self, request)
         try:
-            for described in _attempts(self._pool, request, body):
+            for described in _attempts(httpx, self._pool, request, body):
                 answer = AsyncAnswer(described, send, _classify)
                 try:
                     return _response(httpx, await answer.head(), Body(answer, release))
@@ -128,15 +136,24 @@ def _hook_async(httpx: Any) -> None:
     httpx.AsyncHTTPTransport.handle_async_request = handle_async_request
 
 
-async def _take_turn(httpx: Any, transport: Any, request: Any) -> Callable[[], None]:
+def _take_turn(httpx: Any, transport: Any, request: Any) -> Callable[[], None]:
     """Keep to the client's `max_connections`, which scripts use as a throttle. Returns what ends the turn."""
+    if threading.get_ident() == threading.main_thread().ident:  # A shadow would wait for threads that it lacks.
+        return lambda: None
+    turns = vars(transport).setdefault("_lookahead_turns", threading.Semaphore(transport._pool._max_connections))
+    if not turns.acquire(timeout=request.extensions.get("timeout", {}).get("pool")):
+        raise httpx.PoolTimeout("")
+    return functools.cache(turns.release)  # Only the first call counts.
+
+
+async def _await_turn(httpx: Any, transport: Any, request: Any) -> Callable[[], None]:
     import anyio
 
     if not hasattr(transport, "_lookahead_turns"):
         transport._lookahead_turns = anyio.Semaphore(transport._pool._max_connections)
     with anyio.move_on_after(request.extensions.get("timeout", {}).get("pool")):
         await transport._lookahead_turns.acquire()
-        return functools.cache(transport._lookahead_turns.release)  # Only the first call counts.
+        return functools.cache(transport._lookahead_turns.release)
     raise httpx.PoolTimeout("")
 
 
@@ -152,9 +169,11 @@ def _is_bounded(request: Any) -> bool:
     return "transfer-encoding" not in request.headers and length.isdecimal() and int(length) <= framing.MAX_UPLOAD
 
 
-def _attempts(pool: Any, request: Any, body: bytes | None) -> Iterator[Request]:
+def _attempts(httpx: Any, pool: Any, request: Any, body: bytes | None) -> Iterator[Request]:
     """The request. If that does not connect and the transport has `retries`, the same for the transport to send."""
     url, headers, timeouts = request.url, framing.decoded(request.headers.raw), request.extensions.get("timeout", {})
+    if not framing.is_well_formed(headers):
+        _refuse(httpx, request)
     portable = (
         body is not None
         and url.scheme in ("http", "https")
@@ -165,7 +184,6 @@ def _attempts(pool: Any, request: Any, body: bytes | None) -> Iterator[Request]:
         and _OWN_EXTENSIONS.isdisjoint(request.extensions)
         and len(body) == (framing.declared_length(headers) or 0) <= framing.MAX_UPLOAD
         and not framing.is_chunked(headers)
-        and framing.is_well_formed(headers)
     )
     trust = None
     if portable and url.scheme == "https":
@@ -180,6 +198,16 @@ def _attempts(pool: Any, request: Any, body: bytes | None) -> Iterator[Request]:
     yield described
     if portable and pool._retries:
         yield described._replace(portable=False)
+
+
+def _refuse(httpx: Any, request: Any) -> None:
+    """Raise as the transport would, but off the record: the message quotes the header, which may be a key."""
+    import h11
+
+    try:
+        h11.Request(method=request.method, target=request.url.raw_path, headers=request.headers.raw)
+    except h11.LocalProtocolError as error:
+        raise httpx.LocalProtocolError(str(error)) from error
 
 
 def _head(response: Any) -> Head:
@@ -199,9 +227,7 @@ def _response(httpx: Any, head: Head, body: Any) -> Any:
 
 def _classify(error: Exception) -> Failure:
     name = type(error).__name__
-    # httpx quotes the header that it refuses, which may be a key.
-    message = "Illegal header value" if str(error).startswith("Illegal header value") else str(error)
-    return Failure(_KINDS.get(name, "disconnected"), message, raised=name)
+    return Failure(_KINDS.get(name, "disconnected"), str(error), raised=name)
 
 
 def _error(httpx: Any, failed: Failed) -> Exception:
