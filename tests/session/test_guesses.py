@@ -1,13 +1,15 @@
 """Guesses and quotas, through a session to a real server."""
 
 import asyncio
+import gzip
 import socket
 
 import pytest
 from aiohttp import web
 from support.attempts import until
 
-from lookahead.core.messages import Call, Exit, Granted, Guess, Leave, Part, Plan, Put, Revoked
+from lookahead.core.messages import Call, Exit, Granted, Guess, Head, Leave, Part, Plan, Put, Revoked
+from lookahead.gateway.tokens import Meter
 from lookahead.quota.limit import Limit
 
 
@@ -232,3 +234,33 @@ async def test_a_few_failures_do_not_throttle_a_host(attempt, start_sim):
     await script.result("unlucky")
     script.guess(*(f"held {n}" for n in range(100)))
     await until(lambda: sim.stats()["in_flight"] == 101)
+
+
+@pytest.mark.parametrize("first", ["answers", "is dropped"])
+async def test_guesses_that_share_a_cacheable_prefix_follow_the_first(attempt, start_sim, first):
+    sim, document = start_sim(), "word " * 2000
+    sim.script(["hold"])
+    script = await attempt(url=sim.url)
+    script.guess(*"abcde", document=document)
+    await until(sim.log)
+    await script.get("e", document=document)
+    assert len(sim.log()) == 2
+    sim.release() if first == "answers" else script.drop("a")
+    for key in "bcd":
+        await script.result(key)
+    assert len(sim.log()) == 5
+
+
+@pytest.mark.parametrize(
+    ("encoding", "pieces"),
+    [
+        ("identity", [b'{"usage": {"prompt_tokens": 700, "total_tokens": 900}}']),
+        ("identity", [b'"usage":{"input_tokens":700,"output_tokens":1}', b'"usage":{"output_tokens":200}']),
+        ("gzip", [gzip.compress(b'{"usage": {"total_tokens": 900}}')]),
+    ],
+)
+def test_the_usage_in_a_response_is_read(encoding, pieces):
+    meter, head = Meter(), Head(200, "OK", (("Content-Encoding", encoding),))
+    for number, data in enumerate(pieces):
+        meter.read(Part("a", number, data, False, None if number else head))
+    assert meter.tokens == 900

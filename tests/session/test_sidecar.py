@@ -1,6 +1,7 @@
 """The sidecar's life, under `lookahead run`."""
 
 import fcntl
+import resource
 import signal
 from concurrent.futures import ThreadPoolExecutor
 
@@ -66,3 +67,16 @@ def test_a_record_that_cannot_be_opened_parks_the_run_and_says_why(scripts):
     (scripts.state / "runs" / "r" / "record.db").mkdir(parents=True)
     outcome = scripts.ahead(scripts.write("from agent_tools import ask; ask('one')"), options=["--run-id", "r"])
     assert outcome.code == 75 and "LOOKAHEAD_STATE" in outcome.stderr, outcome.stderr
+
+
+def test_a_store_that_fills_up_parks_the_run_and_a_resume_finishes_it(scripts):
+    path = scripts.write("from agent_tools import ask; print(len(ask('large', reply='<bytes 3000000>')))")
+    limits = resource.getrlimit(resource.RLIMIT_FSIZE)
+    resource.setrlimit(resource.RLIMIT_FSIZE, (1 << 20, limits[1]))
+    try:
+        process = scripts.start("run", "--run-id", "r", path)
+    finally:
+        resource.setrlimit(resource.RLIMIT_FSIZE, limits)
+    stdout, stderr = process.communicate(timeout=60)
+    assert (process.returncode, stdout) == (75, "") and "cannot be saved" in stderr
+    assert scripts.ahead(path, options=["--run-id", "r"]).stdout == "3000000\n"

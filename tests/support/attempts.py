@@ -65,9 +65,11 @@ class Attempt:
         elif type(message) is Kept:
             self.kept[message.key] = message.number
 
-    def request(self, key, effect=False, timeout=None, stream=False, reply="<words 40>"):
+    def request(self, key, effect=False, timeout=None, stream=False, reply="<words 40>", document=None):
         """A model call whose prompt is the key, or a notification with the key as its text."""
         messages = [{"role": "system", "content": f"Reply as: {reply}"}, {"role": "user", "content": key}]
+        if document:
+            messages.insert(1, {"role": "user", "content": document, "cache_control": {"type": "ephemeral"}})
         body = {"channel": "c", "text": key} if effect else {"messages": messages, "temperature": 1, "stream": stream}
         url = self.url + ("/tools/notify" if effect else "/v1/chat/completions")
         headers = (("Authorization", f"Bearer {self.run}"), ("Content-Type", "application/json"))

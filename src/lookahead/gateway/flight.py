@@ -23,7 +23,7 @@ _DRAIN_TIMEOUTS, _DRAIN_SECONDS = 10, 120.0  # A server that stays silent for th
 class Flight:
     """With no request, the script or its agent makes the call, and this only holds the slot."""
 
-    def __init__(self, owner: Occurrence) -> None:
+    def __init__(self, owner: Occurrence, prefix: int | None) -> None:
         self.owner: Occurrence | None = owner  # None once its answer is not wanted.
         self.session = session = owner.session
         self.run, self.key, self.call, self.effect = session.run, owner.key, owner.call, owner.effect
@@ -38,19 +38,20 @@ class Flight:
         self.stamp = Stamp(0.0, 0, 0)
         self._behind_guess = self._overdue = False
         self._fate = "dropped"
-        self._parts = self._tokens = 0
+        self._parts = 0
         self._task: asyncio.Task[None] | None = None
         self._watchdog: asyncio.TimerHandle | None = None
         self._loop = asyncio.get_running_loop()
 
         hub = session.hub
+        self._leads = prefix if prefix is not None and hub.prefixes.lead(prefix) else None
         declared = hub.gates.get(self.call.quota) if self.call.quota is not None else None
         self.host = hub.host(self.request.url) if self.request and not declared else None
         self._gate = declared or (self.host.gate if self.host and self.guess else hub.unlimited)
         limit = self._gate.quota.limit
         self._drains = declared is not None and limit.slots is not None and not limit.cancellable
-        self._counts_tokens = limit.tokens is not None
-        cost = tokens.estimate(self.request.body) if self.request and self._counts_tokens else 0
+        self._meter = None if limit.tokens is None else tokens.Meter()
+        cost = tokens.estimate(self.request.body if self.request else b"") if self._meter else 0
         if self.guess:
             self._gate.quota.guess(self, self.run, self._loop.time(), self.odds, cost)
             session.waste(self.call.quota).open += 1
@@ -131,7 +132,9 @@ class Flight:
         if self._watchdog:
             self._watchdog.cancel()
         cool = hung_up and self.host is None  # A host's limit is no promise, and needs no margin.
-        self._gate.quota.release(self, self._loop.time(), hung_up=cool, tokens=self._tokens if answered else None)
+        used = self._meter.tokens if self._meter else 0
+        self._gate.quota.release(self, self._loop.time(), hung_up=cool, tokens=used if answered else None)
+        self._release_followers(False)
         self._gate.stir()
         if self.host:
             self.host.users -= 1
@@ -150,6 +153,11 @@ class Flight:
         return Span(
             self.key, tool, line, quota, self.effect, self.odds, *times, fate, self._waited, self._behind_guess, saving
         )
+
+    def _release_followers(self, warm: bool) -> None:
+        if self._leads is not None:
+            self.session.hub.prefixes.release(self._leads, warm)
+            self._leads = None
 
     def _write_off(self) -> None:
         if not self.started:
@@ -177,8 +185,9 @@ class Flight:
         if self.ended:
             return
         self._parts += 1
-        if self._counts_tokens:
-            self._tokens += tokens.reported(part.data)
+        self._release_followers(part.head is not None and part.head.status < 400)
+        if self._meter:
+            self._meter.read(part)
         if self._watchdog and not part.last:
             self._watch()
         if self.owner:

@@ -10,6 +10,7 @@ from typing import TYPE_CHECKING
 
 from lookahead.gateway.gate import Gate
 from lookahead.gateway.hosts import Host
+from lookahead.gateway.prefixes import Prefixes
 from lookahead.gateway.saver import Saver
 from lookahead.gateway.upstream import Upstream
 from lookahead.quota.limit import Limit
@@ -42,6 +43,7 @@ class Hub:
         }
         self.unlimited = Gate(Limit(), may_send)
         self.upstream = Upstream()
+        self.prefixes = Prefixes()
         self.sessions: dict[str, Session] = {}  # The latest of each run, while it has anything to hand over.
         self.tasks: set[asyncio.Task[None]] = set()
         self.counters: Counter[str] = Counter()  # Those named `..._seconds` count in floats.

@@ -10,12 +10,14 @@ from typing import TYPE_CHECKING
 from lookahead.core.messages import Arrived, Call, Failure, Kept, Part, Request
 from lookahead.gateway.flight import Flight
 from lookahead.gateway.hosts import Host
+from lookahead.gateway.prefixes import prefix_of
 
 if TYPE_CHECKING:
     from lookahead.gateway.session import Session
 
 _PASSING_STATUSES = frozenset({401, 403, 408, 409, 429})  # With 5xx: the real call may well be answered otherwise.
 _STRAIN_STATUSES = frozenset({408, 429, 503})
+_STREAM_ERRORS = (b"event: error\n", b'data: {"error":')  # How model APIs refuse once they have said 200.
 _TIMEOUTS = frozenset({"read_timeout", "connect_timeout"})
 _BACK_OFF = (0.05, 0.4, 2.0, 8.0)  # A guess that fails once more than this waits for the script.
 _RESENDS = 12
@@ -24,7 +26,9 @@ _GENTLE_RESENDS = 4  # After these, a refused needed call waits for all the gues
 
 def _is_spoilt(part: Part) -> bool:
     status = part.head.status if part.head else 0
-    return part.failure is not None or status >= 500 or status in _PASSING_STATUSES
+    if part.failure or status >= 500 or status in _PASSING_STATUSES:
+        return True
+    return any(marker in part.data for marker in _STREAM_ERRORS)
 
 
 def _is_timeout(part: Part) -> bool:
@@ -51,7 +55,7 @@ class Occurrence:
         self._listening = True  # Whether the attempt wants its parts: not if it made them, or has not asked yet.
         self._intent: bool | None = None  # Whether an intent is saved yet, until the side effect is sent.
         self._failures = self._resends = 0
-        self._retry: asyncio.TimerHandle | asyncio.Task[None] | None = None
+        self._retry: asyncio.TimerHandle | asyncio.Future[None] | None = None
         self._paused: Host | None = None
         self._done_at = self._saving = 0.0
 
@@ -59,8 +63,14 @@ class Occurrence:
 
     def launch(self) -> None:
         self._retry = None
-        if self.key not in self.session.revoked:  # Else the agent's `Leave` brings us back here.
-            self.flight = Flight(self)
+        if self.key in self.session.revoked:  # The agent's `Leave` brings us back here.
+            return
+        prefix = prefix_of(self.request)
+        if prefix is not None and self.needed_at is None and (turn := self.session.hub.prefixes.follow(prefix)):
+            self._retry = turn
+            turn.add_done_callback(lambda _: self.session.propose(self) if self._retry is turn else None)
+        else:
+            self.flight = Flight(self, prefix)
 
     def need(self, call: Call, request: Request | None, effect: bool) -> None:
         if self.needed_at is not None:

@@ -90,3 +90,4 @@ class Saver:
                     waiter(attempt in fenced)
                 except Exception:  # One run's fault must not stop the saving of all the others.
                     _log.exception("run %r failed after a save", attempt[0])
+            draft.waiters.clear()  # They refer to the draft, and the cycle would keep its rows until a collection.

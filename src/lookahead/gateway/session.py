@@ -52,7 +52,7 @@ class Session:
         hub: Hub,
         run: str,
         epoch: int,
-        send: Callable[[Any], object],
+        send: Callable[[Any], None],
         max_waste: float | None = None,
         orphan: Orphan | None = None,
     ) -> None:

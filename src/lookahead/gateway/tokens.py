@@ -3,11 +3,16 @@
 from __future__ import annotations
 
 import re
+import zlib
+
+from lookahead.core.messages import Part
+from lookahead.transport import framing
 
 _MOST_OUTPUT = re.compile(rb'"max_(?:completion_|output_)?tokens"\s*:\s*(\d{1,9})')
 _USAGE = re.compile(rb'"(total|input|output)_tokens"\s*:\s*(\d{1,9})')
 _BYTES_A_TOKEN = 3  # English has about 4. Too high an estimate costs time, and too low a one costs a refusal.
 _USUAL_OUTPUT = 256
+_MOST_INFLATED = 8 << 20  # Of one part.
 
 
 def estimate(body: bytes) -> int:
@@ -15,7 +20,22 @@ def estimate(body: bytes) -> int:
     return len(body) // _BYTES_A_TOKEN + (int(most[1]) if most else _USUAL_OUTPUT)
 
 
-def reported(body: bytes) -> int:
-    """The usage stated in this piece of a response, or 0."""
-    usage = {name: int(number) for name, number in _USAGE.findall(body)}
-    return usage.get(b"total") or sum(usage.values())
+class Meter:
+    """Reads the usage that a response states. A stream may state it several times, as running totals."""
+
+    def __init__(self) -> None:
+        self._usage: dict[bytes, int] = {}
+        self._inflater: zlib._Decompress | None = None
+
+    @property
+    def tokens(self) -> int:
+        return self._usage.get(b"total") or sum(self._usage.values())
+
+    def read(self, part: Part) -> None:
+        if part.head and framing.header(part.head.headers, "content-encoding") in ("gzip", "deflate"):
+            self._inflater = zlib.decompressobj(zlib.MAX_WBITS | 32)  # Either header.
+        try:
+            text = self._inflater.decompress(part.data, _MOST_INFLATED) if self._inflater else part.data
+        except zlib.error:
+            return
+        self._usage.update((name, int(number)) for name, number in _USAGE.findall(text))

@@ -4,7 +4,6 @@ from __future__ import annotations
 
 import asyncio
 import contextlib
-import functools
 import gc
 import os
 import resource
@@ -107,8 +106,10 @@ async def _serve(
         if not gone.is_set():
             agent.from_gateway(message)
 
-    # Not a direct call: the agent may answer at once, or fail, and the session is in the middle of a change.
-    to_agent = functools.partial(loop.call_soon, from_gateway)
+    def to_agent(message: Any) -> None:
+        """Not at once: the agent may answer, or fail, and the session is in the middle of a change."""
+        loop.call_soon(from_gateway, message)
+
     hub = Hub(store, limits_of(settings.quotas, settings.rates, settings.cancellable), newcomers=0)
     link = _Link(from_script, gone)
     session = Session(hub, settings.run_id, epoch, to_agent, settings.max_waste)
