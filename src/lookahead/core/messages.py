@@ -147,6 +147,13 @@ class Began(NamedTuple):
 
 
 @record
+class Forked(NamedTuple):
+    """For the agent alone: the script is forking a child, which will ask for quota slots at this address."""
+
+    address: str
+
+
+@record
 class Wrote(NamedTuple):
     """For the agent alone: write `number` of the ledger has ended. For a marked side effect, also its value."""
 
@@ -154,6 +161,7 @@ class Wrote(NamedTuple):
     tool: str = ""
     nth: int = 0  # Earlier calls of this tool.
     value: bytes | None = None  # Pickled; None if it raised, is large or does not pickle.
+    settled: int = 0  # Every write up to this one has ended.
 
 
 # From the agent.
@@ -200,6 +208,13 @@ class Snapshot(NamedTuple):
     """To the script: fork a snapshot the next time you wait on a call, and have it connect here."""
 
     address: str
+
+
+@record
+class Notice(NamedTuple):
+    """To the script: tell the user why there is no lookahead."""
+
+    text: str
 
 
 @record

@@ -10,7 +10,7 @@ from contextlib import suppress
 
 from lookahead.core.settings import state_folder
 
-_URGENT = b"Need", b"Exit", b"Park"  # As they appear in the packed messages.
+_URGENT = b"Need", b"Exit", b"Park", b"Forked"  # As they appear in the packed messages.
 _BACKLOG = 1 << 13  # More unread bytes than this could soon fill the socket.
 _PAUSE_MS = 20
 

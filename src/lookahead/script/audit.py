@@ -48,6 +48,9 @@ class Audit:
     def __exit__(self, *_: object) -> None:
         self._overlooked.remove(get_ident())
 
+    def overlooks(self) -> bool:
+        return get_ident() in self._overlooked
+
     def stop(self) -> None:
         self._events.clear()
 
@@ -57,7 +60,7 @@ class Audit:
             if not args[2] & _WRITING:
                 return
             kind = REPLACE if args[2] & os.O_TRUNC else WRITE
-        if get_ident() in self._overlooked or (kind == DATABASE and args[0] == ":memory:"):
+        if self.overlooks() or (kind == DATABASE and args[0] == ":memory:"):
             return
         paths = [os.fsdecode(args[place]) for place in places if not isinstance(args[place], int)]
         if places and (not paths or paths == [os.devnull]):

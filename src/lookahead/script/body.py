@@ -105,6 +105,10 @@ class Body:
     def key(self) -> str | None:
         return self._closed_key
 
+    @property
+    def holds_slot(self) -> bool:
+        return self._held is not None
+
     def enter(self) -> None:
         runtime = self._runtime
         runtime.turn(self.scope)
@@ -287,7 +291,7 @@ class Body:
         quota = self.call.quota
         if not self._runtime.is_limited(quota) or self.scope.replaying:
             return False
-        if any(body._held and body.call.quota == quota for body in self.scope.bodies()):
+        if any(body.holds_slot and body.call.quota == quota for body in self.scope.bodies()):
             return False
         self._ask(self._closed_key or f"slot.{self._step.number}")
         return True

@@ -7,6 +7,7 @@ import builtins
 import os
 import sys
 import time
+from _thread import get_ident
 from types import ModuleType, TracebackType
 
 from lookahead import transport
@@ -56,7 +57,7 @@ def execute(
         runtime.journal.add(past.start)
     code = 0
     atexit.register(lambda: runtime.finish(code))
-    os.register_at_fork(after_in_child=runtime.detach)
+    _follow_forks(runtime)
     marks.runtime = runtime
     transport.install(settings.volatile_headers)
     inputs.install(runtime, past.start.seed)
@@ -72,6 +73,31 @@ def execute(
         _hide_runtime_frames_once()
         raise
     raise SystemExit
+
+
+def _follow_forks(runtime: Runtime) -> None:
+    limited = {*runtime.settings.quotas, *runtime.settings.rates}
+    listeners: dict[int, Any] = {}  # By forking thread.
+
+    def before() -> None:
+        if limited and not (runtime.detached or runtime.audit.overlooks()):
+            from lookahead.script import child
+
+            listeners[get_ident()] = child.offer(runtime.link)
+
+    def in_parent() -> None:
+        if listener := listeners.pop(get_ident(), None):
+            listener.close()
+
+    def in_child() -> None:
+        runtime.detach()
+        if listener := listeners.pop(get_ident(), None):
+            from lookahead.script.child import ChildRuntime
+
+            held = frozenset(body.call.quota or "" for body in runtime.scope.get().bodies() if body.holds_slot)
+            marks.runtime = ChildRuntime(listener, limited, held, runtime.routes)
+
+    os.register_at_fork(before=before, after_in_parent=in_parent, after_in_child=in_child)
 
 
 def run_as_main(script: str, args: Sequence[str]) -> None:

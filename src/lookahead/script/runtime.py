@@ -242,7 +242,7 @@ class Runtime:
             self.link.await_end(0.5)  # The sidecar's summary belongs before the shell's prompt.
 
     def detach(self) -> None:
-        """In a forked child, tools are plain functions and requests go directly."""
+        """In a forked child: stop recording, and let go of the run's files and socket."""
         if not self.detached:
             self.detached = True
             marks.runtime = None

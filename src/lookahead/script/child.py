@@ -1,0 +1,130 @@
+"""A process that the script has forked, such as a pool's worker. Its calls keep to the quotas, but are not recorded."""
+
+from __future__ import annotations
+
+import _socket
+import os
+import sys
+from _thread import allocate_lock
+from collections import deque
+from contextvars import ContextVar
+from time import sleep
+
+from lookahead.core import marks
+from lookahead.core.messages import Call, Forked, Leave, Need
+from lookahead.script import origin
+from lookahead.script.link import Link
+
+TYPE_CHECKING = False
+if TYPE_CHECKING:
+    from collections.abc import Callable
+    from typing import Any, NoReturn
+
+    from lookahead.core.marks import Exchange, Tool
+    from lookahead.core.messages import Part, Request
+    from lookahead.transport.routes import Routes
+
+
+def offer(link: Link) -> _socket.socket | None:
+    """Before a fork: have the agent connect to a socket that the child will inherit."""
+    if sys.platform != "linux":
+        return None
+    address = f"\0lookahead-{os.urandom(12).hex()}"
+    listener = _socket.socket(_socket.AF_UNIX)
+    listener.bind(address)
+    listener.listen()
+    link.send(Forked(address))
+    link.drain()
+    return listener
+
+
+def _orphaned(*_: object) -> NoReturn:
+    os.write(2, b"lookahead: the run has ended, so this process can get no quota\n")
+    os._exit(1)
+
+
+class ChildRuntime:
+    def __init__(self, listener: _socket.socket, limited: set[str], held: frozenset[str], routes: Routes) -> None:
+        """`held` names the quotas of which the forking tool call has a slot already."""
+        self._listener, self._limited, self._routes = listener, limited, routes
+        self._held = ContextVar("lookahead.held", default=held)
+        self._link: Link | None = None
+        self._connecting = allocate_lock()
+        self._next: _socket.socket | None = None
+        os.register_at_fork(before=self._before_fork, after_in_parent=self._in_parent, after_in_child=self._in_child)
+
+    def call(self, tool: Tool, args: tuple[Any, ...], kwargs: dict[str, Any]) -> Any:
+        key = self._take(tool.name, tool.quota)
+        token = self._held.set(self._held.get() | {tool.quota or ""})
+        try:
+            return tool.function(*args, **kwargs)
+        finally:
+            self._held.reset(token)
+            self._give_back(key)
+
+    def exchange(self, request: Request, direct: Callable[[], Exchange]) -> Exchange:
+        route = self._routes.find(request)
+        key = self._take(route.pattern, route.quota) if route else None
+        return _Direct(direct, lambda: self._give_back(key))
+
+    def sleep(self, seconds: float) -> None:
+        sleep(seconds)
+
+    def call_id(self) -> str | None:
+        return None
+
+    def _take(self, name: str, quota: str | None) -> str | None:
+        if quota not in self._limited or quota in self._held.get():
+            return None
+        link, key = self._connect(), f"slot.{os.urandom(8).hex()}"
+        inbox = link.inboxes[key] = deque()
+        link.send(Need(key, Call(name, quota, origin.line()), None))
+        try:
+            link.wait(inbox.__len__)
+        except BaseException:
+            self._give_back(key)
+            raise
+        return key
+
+    def _give_back(self, key: str | None) -> None:
+        if key and self._link and self._link.inboxes.pop(key, None) is not None:
+            self._link.send(Leave(key))
+
+    def _connect(self) -> Link:
+        with self._connecting:
+            while self._link is None:
+                self._listener.settimeout(None)
+                peer = _socket.socket(fileno=self._listener._accept()[0])  # type: ignore[attr-defined]
+                user = peer.getsockopt(_socket.SOL_SOCKET, _socket.SO_PEERCRED, 12)[4:8]
+                if int.from_bytes(user, sys.byteorder) in (0, os.getuid()):
+                    self._link = Link(peer.detach(), _orphaned, _orphaned)
+                peer.close()
+            return self._link
+
+    def _before_fork(self) -> None:
+        self._next = offer(self._connect()) if marks.runtime is self else None
+
+    def _in_parent(self) -> None:
+        if self._next:
+            self._next.close()
+
+    def _in_child(self) -> None:
+        if self._next and self._link:
+            self._listener.close()
+            self._link.close()
+            self._listener, self._link, self._connecting = self._next, None, allocate_lock()
+
+
+class _Direct:
+    def __init__(self, direct: Callable[[], Exchange], on_close: Callable[[], None]) -> None:
+        self._direct, self._on_close = direct, on_close
+        self._exchange: Exchange | None = None
+
+    def __next__(self) -> Part:
+        self._exchange = self._exchange or self._direct()
+        return next(self._exchange)
+
+    def close(self) -> None:
+        self._on_close()
+        if self._exchange:
+            self._exchange.close()
