@@ -39,6 +39,7 @@ class _Link(asyncio.Protocol):
 
     def connection_made(self, transport: asyncio.BaseTransport) -> None:
         self._transport = transport
+        self._flush()
 
     def data_received(self, data: bytes) -> None:
         self._reader.feed(data)
@@ -54,8 +55,10 @@ class _Link(asyncio.Protocol):
         self._outbox.append(wire.pack(message))
 
     def _flush(self) -> None:
+        if self._transport is None:
+            return
         outbox, self._outbox = self._outbox, []
-        if not self._transport.is_closing():
+        if outbox and not self._transport.is_closing():
             self._transport.write(b"".join(outbox))
 
 
