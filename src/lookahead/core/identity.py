@@ -13,8 +13,8 @@ exchange in its body. The real thread and the shadow each keep a `Ledger`, and s
 
 from __future__ import annotations
 
+from _blake2 import blake2b  # What hashlib exports, without the milliseconds that it takes to load OpenSSL.
 from collections.abc import Iterable
-from hashlib import blake2b
 
 
 def digest(*parts: bytes) -> str:
@@ -27,6 +27,11 @@ def digest(*parts: bytes) -> str:
 
 def effect_key(number: int, place: int) -> str:
     return f"effect.{number}.{place}"
+
+
+def may_be_early(key: str) -> bool:
+    """Whether `Ledger` made this key."""
+    return key.count(".") == 3
 
 
 def fences_of(key: str) -> tuple[str, int, int]:
@@ -76,6 +81,10 @@ class Ledger:
             lineage = _lineage(resource)
             last = max(last, self._written_inside.get(lineage[-1], 0), *(self._written.get(n, 0) for n in lineage))
         return last
+
+    def round_of(self, asked: str) -> int | None:
+        """None if nothing with this digest has been asked."""
+        return self._rounds[asked][0] if asked in self._rounds else None
 
     def series(self, asked: str, reads: Iterable[str]) -> str:
         """Note that a call is reached, and return its key without K."""

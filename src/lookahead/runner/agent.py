@@ -7,7 +7,10 @@ from collections.abc import Callable
 from pathlib import Path
 from typing import Any
 
-from lookahead.core.messages import Arrived, Kept, Leave, Need, Part, Put, Wrote
+from lookahead.core.identity import may_be_early
+from lookahead.core.messages import Arrived, Began, Granted, Kept, Leave, Need, Part, Put, Revoked, Wrote
+from lookahead.runner.director import Director
+from lookahead.shadow.fork import unsupported
 
 Send = Callable[[Any], None]
 
@@ -21,37 +24,59 @@ class Agent:
         self._held: defaultdict[str, list[Part]] = defaultdict(list)
         self._kept: dict[str, int] = {}
         self._needed: set[str] = set()
+        self._director = None if sequential or unsupported() else Director(to_script, to_gateway, cache)
 
     def from_script(self, message: Any) -> None:
-        if type(message) is Wrote:
-            return
-        if type(message) is Need:
+        kind, director = type(message), self._director
+        if kind is Need:
             self._needed.add(message.key)
             self._release(message.key)
-        elif type(message) is Leave:
+        elif kind is Leave:
             self._needed.discard(message.key)
-        elif type(message) is Put:
+        elif kind is Put:
             self._needed.discard(message.part.key)
-        self._to_gateway(message)
+        if kind not in (Wrote, Began):
+            self._to_gateway(message)
+        if not director:
+            return
+        if kind is Wrote:
+            director.wrote(message)
+        elif kind in (Need, Began) and message.key and may_be_early(message.key):
+            director.reached(message.key, message.call)
+        elif kind is Began:
+            director.began()
+        elif kind is Put and may_be_early(message.part.key):
+            director.stop_closed(message.part.key, leave=False)
+            director.arrived(message.part)
 
     def from_gateway(self, message: Any) -> None:
-        if type(message) is Arrived:
+        kind, director = type(message), self._director
+        if kind is Arrived:
             self._held[message.part.key].append(message.part)
-        elif type(message) is Kept and message.key in self._held:
+            if director and may_be_early(message.part.key):
+                director.arrived(message.part)
+        elif kind is Kept and message.key in self._held:
             self._kept[message.key] = message.number
             self._release(message.key)
+        elif kind is Revoked and director:
+            director.stop_closed(message.key, leave=True)
+        elif kind is Granted and director and message.key not in self._needed:
+            director.run_closed(message.key)
         else:
             self._to_script(message)
 
     def close(self) -> dict[str, Any]:
         """End the shadow's processes. Returns the notes for `Exit`."""
-        return {}
+        return self._director.close() if self._director else {}
 
     def _release(self, key: str) -> None:
         if key not in self._needed or key not in self._kept:
             return
         parts = self._held[key]
         while parts and parts[0].number <= self._kept[key]:
-            self._to_script(parts.pop(0))
+            part = parts.pop(0)
+            self._to_script(part)
+            if part.last:
+                self._needed.discard(key)
         if not parts:
             del self._held[key], self._kept[key]

@@ -2,10 +2,19 @@
 
 from __future__ import annotations
 
+import _socket
+import contextlib
+import fcntl
+import os
+import stat
+import sys
 from collections.abc import Callable
-from typing import NamedTuple
+from typing import Any, NamedTuple
 
+from lookahead.core import wire
 from lookahead.core.identity import Ledger
+
+_QUIET: Any = ("ignore", None, DeprecationWarning, None, 0)  # Python warns of a fork in a process with threads.
 
 
 class Scene(NamedTuple):
@@ -18,5 +27,94 @@ class Scene(NamedTuple):
     detach: Callable[[], None]  # Called first in the fork: stop recording, auditing and talking to the agent.
 
 
+def unsupported() -> str | None:
+    """Why scripts have to run in order here, if they do."""
+    if sys.platform != "linux":
+        return "running in order, because looking ahead needs Linux"
+    if sys.implementation.name != "cpython" or sys.version_info >= (3, 16) or "t" in sys.abiflags:
+        return "running in order, because looking ahead needs a standard build of CPython 3.11 to 3.15"
+    return None
+
+
 def snapshot(address: str, scene: Scene) -> None:
-    """Fork a snapshot that connects to `address`. It is no child of this process, and this never raises."""
+    """Fork a snapshot, which is no child of this process.
+
+    `address` is the agent's socket, then a space and the most megabytes of memory that are worth forking now.
+    """
+    address, _, most = address.partition(" ")
+    with contextlib.suppress(OSError):
+        with open("/proc/self/statm") as sizes:
+            _, resident, shared, *_ = map(int, sizes.read().split())
+        megabytes = (resident - shared) * os.sysconf("SC_PAGE_SIZE") / 1e6
+        if megabytes > float(most):
+            from lookahead.shadow.protocol import Joined
+
+            os.close(connect(address, Joined("declined", 0.0, megabytes)))
+            return
+        filters = getattr(sys.modules.get("warnings"), "filters", [])
+        filters.insert(0, _QUIET)
+        try:
+            child = os.fork()
+        finally:
+            filters.remove(_QUIET)
+        if not child:
+            _become_snapshot(address, scene, megabytes)
+        os.waitpid(child, 0)
+
+
+def connect(address: str, first: object) -> int:
+    link = _socket.socket(_socket.AF_UNIX)
+    link.setblocking(True)
+    link.connect(address)
+    link.sendall(wire.pack(first))
+    return link.detach()
+
+
+def _become_snapshot(address: str, scene: Scene, megabytes: float) -> None:
+    try:
+        os.setsid()
+        scene.detach()
+        reading = _cut_descriptors()  # The real thread is still waiting, so the offsets are those of this moment.
+        sys.addaudithook(_no_threads)
+        if not os.fork():
+            folder = sys.path.pop(0)  # The script's own files may have the names of standard modules.
+            from lookahead.shadow import snapshot
+
+            sys.path.insert(0, folder)
+            snapshot.serve(address, scene, reading, megabytes)
+    finally:
+        os._exit(0)
+
+
+def _no_threads(event: str, args: object) -> None:
+    """Libraries restart their threads after a fork, and those would be outside the sandbox."""
+    if event.startswith("_thread.start"):
+        from lookahead.core.errors import Blocked
+
+        raise Blocked
+
+
+def _cut_descriptors() -> dict[int, int]:
+    """Leave nothing that is shared with the script. Returns the files that can still be read, with their offsets."""
+    nothing = os.open(os.devnull, os.O_RDWR)
+    reading = {}
+    for fd in map(int, os.listdir("/proc/self/fd")):
+        with contextlib.suppress(OSError):
+            is_read = fcntl.fcntl(fd, fcntl.F_GETFL) & os.O_ACCMODE != os.O_WRONLY
+            offset = os.lseek(fd, 0, os.SEEK_CUR) if is_read and stat.S_ISREG(os.fstat(fd).st_mode) else None
+            try:
+                if offset is not None:
+                    reopen(fd, offset)
+                    reading[fd] = offset
+            finally:
+                if fd not in reading:
+                    os.dup2(nothing, fd)
+    return reading
+
+
+def reopen(fd: int, offset: int) -> None:
+    """An inherited descriptor shares its offset and its locks, so open the file afresh, to read only."""
+    private = os.open(f"/proc/self/fd/{fd}", os.O_RDONLY)
+    os.lseek(private, offset, os.SEEK_SET)
+    os.dup2(private, fd)
+    os.close(private)

@@ -1,0 +1,333 @@
+"""Directs one script's shadow: when to take a snapshot, when to run a pass, and what that may cost."""
+
+from __future__ import annotations
+
+import asyncio
+import os
+import time
+from collections import Counter, defaultdict
+from collections.abc import Callable
+from pathlib import Path
+from typing import Any
+
+from lookahead.core.identity import fences_of
+from lookahead.core.messages import Call, Leave, Notice, Offered, Part, Put, Snapshot, Wrote
+from lookahead.runner.guesses import Guesses
+from lookahead.runner.knowledge import Knowledge
+from lookahead.runner.shadows import Door, Peer
+from lookahead.shadow.filters import compile_filters
+from lookahead.shadow.protocol import Computed, Facts, Failed, Found, Joined, Report, RunClosed, Step, StopClosed
+
+Send = Callable[[Any], None]
+
+FIRST_WINDOW, WIDEST_WINDOW = 256, 512
+REFRESH_AFTER = 96
+"""Calls after which a snapshot is so far behind that a new one is cheaper than passing them again and again."""
+RECENT = 32
+SECONDS_PER_MEGABYTE = 0.0004
+"""What a snapshot can cost the real thread: copying page tables, then a fault on each page that it writes."""
+_MISMATCH = "the script asked for something else than the shadow foresaw, so early calls were wasted"
+
+
+class Director:
+    def __init__(self, to_script: Send, to_gateway: Send, cache: Path | None) -> None:
+        self._to_script, self._to_gateway = to_script, to_gateway
+        self._loop = asyncio.get_running_loop()
+        self._door = Door(self._from_shadow)
+        self._knowledge, self._guesses = Knowledge(cache), Guesses(to_gateway)
+        self._born = time.monotonic()
+        self._timer: asyncio.TimerHandle | None = None
+        self._is_off = False
+
+        # The real thread.
+        self._path: list[str] = []  # The keys that it has reached since shortly before the snapshot.
+        self._waiting_for: str | None = None
+        self._unforeseen: list[str] = []  # Those that no pass has come to.
+        self._incoming: defaultdict[str, list[Part]] = defaultdict(list)
+
+        # Snapshots.
+        self._snapshot: Peer | None = None
+        self._asked_at: int | None = None  # The length of the path when a snapshot, which has yet to come, was asked for.
+        self._is_lost = True
+        self._megabytes = self._forking_cost = self._snapshot_cpu = 0.0
+        self._next_snapshot = 0.0
+        self._told: tuple[set[Any], set[str]] = set(), set()
+
+        # Passes.
+        self._window = FIRST_WINDOW
+        self._passing: list[str] | None = None  # What was unforeseen when the pass in progress began.
+        self._reporting: Peer | None = None
+        self._report: Report | None = None
+        self._foreseen: set[str] = set()
+        self._stepped_at = 0
+        self._reported_at = self._pass_cpu = self._cpu = 0.0
+        self._jobs: dict[Peer, tuple[set[str], int]] = {}
+        self._pieces: defaultdict[str, bytes] = defaultdict(bytes)
+        self._running: dict[str, Peer] = {}  # Closed functions, and the snapshot that runs each.
+        self._notes: Counter[str] = Counter()
+        self._stops: Counter[tuple[str, str, str]] = Counter()
+
+    # News of the real thread and of its calls.
+
+    def reached(self, key: str, call: Call) -> None:
+        """The real thread has come to a call that may be prefetched."""
+        if key in self._path[-1:]:
+            return
+        self._path.append(key)
+        self._waiting_for = None if key in self._knowledge.all.results else key
+        if self._guesses.needed(key, call):
+            self._window = min(WIDEST_WINDOW, self._window + 2)
+        if key not in self._foreseen:
+            self._unforeseen.append(key)
+        self._consider()
+
+    def began(self) -> None:
+        """The real thread has entered a tool."""
+        if self._is_lost:
+            self._consider()
+
+    def wrote(self, wrote: Wrote) -> None:
+        if wrote.tool:
+            self._knowledge.add_value(f"{wrote.tool}#{wrote.nth}", wrote.value)
+        for number in range(max(self._guesses.written, wrote.settled - 1000) + 1, wrote.settled + 1):
+            self._knowledge.arrive(f"write {number}")
+        self._guesses.written = max(self._guesses.written, wrote.settled)
+        self._consider()
+
+    def arrived(self, part: Part) -> None:
+        self._incoming[part.key].append(part)
+        if part.last:
+            self._knowledge.add_result(part.key, tuple(self._incoming.pop(part.key)))
+            self._guesses.arrived(part.key)
+            if part.key == self._waiting_for:
+                self._waiting_for = None
+            self._consider()
+
+    def close(self) -> dict[str, Any]:
+        self._switch_off()
+        self._knowledge.counts.save()
+        stops = [
+            {"line": line, "reason": reason, "remedy": remedy, "count": count}
+            for (line, reason, remedy), count in self._stops.most_common(50)
+        ]
+        return {"passes": 0, "snapshots": 0, **self._notes, "stops": stops, "shadow_cpu": self._cpu}
+
+    # Closed functions.
+
+    def run_closed(self, key: str) -> None:
+        """Use a slot that was granted for a guess."""
+        if key not in self._guesses.started:
+            return  # It has been dropped, or the script has come to it and runs it itself.
+        recipe = self._guesses.recipes.get(fences_of(key)[0])
+        if self._snapshot and type(recipe) is bytes:
+            self._running[key] = self._snapshot
+            self._snapshot.send(RunClosed(key, recipe))
+            self._to_script(Offered(key))
+        else:
+            self._give_up(key)
+
+    def stop_closed(self, key: str, leave: bool) -> None:
+        if snapshot := self._running.pop(key, None):
+            snapshot.send(StopClosed(key))
+        if leave:
+            self._to_gateway(Leave(key))
+
+    def _give_up(self, key: str) -> None:
+        self._to_gateway(Leave(key))
+        self._guesses.refuse(key)
+
+    # Messages from the shadow's processes.
+
+    def _from_shadow(self, peer: Peer, message: Any) -> None:
+        kind = type(message)
+        if kind is Found:
+            return self._guesses.found(message, self._notes["snapshots"])
+        if kind is Report:
+            self._take_report(peer, message)
+        elif kind is Joined:
+            self._joined(peer, message)
+        elif kind is Computed:
+            self._computed(peer, message)
+        elif kind is Failed:
+            self._stops["", message.reason, ""] += 1
+            if message.for_good:
+                return self._switch_off(message.reason)
+        else:
+            self._gone(peer)
+        self._consider()
+
+    def _joined(self, peer: Peer, joined: Joined) -> None:
+        if joined.role == "declined":
+            self._megabytes, self._asked_at = joined.megabytes, None
+        elif joined.role == "snapshot":
+            self._adopt(peer, joined)
+        elif joined.role == "pass":
+            self._reporting = peer
+            self._cpu += max(0.0, joined.cpu - self._snapshot_cpu)
+            self._snapshot_cpu = joined.cpu
+
+    def _adopt(self, peer: Peer, joined: Joined) -> None:
+        try:
+            peer.send(compile_filters())
+        except (OSError, RuntimeError) as error:
+            return self._switch_off(f"libseccomp is missing ({error}): install it, as with `apt install libseccomp2`")
+        behind = max(0, (self._asked_at or 0) - RECENT)
+        past, self._path = self._path[:behind], self._path[behind:]
+        ahead = {*self._path, *self._guesses.started, *self._foreseen.difference(past)}
+        asked = {key.partition(".")[0] for key in ahead}
+        self._knowledge.restart(past, asked)
+        self._guesses.recipes = {name: recipe for name, recipe in self._guesses.recipes.items() if name in asked}
+        self._snapshot, self._asked_at, self._is_lost, self._told = peer, None, False, (set(), set())
+        self._unforeseen, self._stepped_at, self._reported_at = [], 0, 0.0
+        self._megabytes, self._snapshot_cpu = joined.megabytes, 0.0
+        self._forking_cost += joined.megabytes * SECONDS_PER_MEGABYTE
+        self._notes["snapshots"] += 1
+        self._next_snapshot = time.monotonic() + (0.05 if self._has_credit() else min(5.0, 0.1 * 2 ** self._notes["snapshots"]))
+
+    def _take_report(self, peer: Peer, report: Report) -> None:
+        unforeseen, self._passing, self._reporting = self._passing or [], None, None
+        self._report, self._foreseen = report, set(report.reached)
+        self._reported_at, self._pass_cpu = time.monotonic(), report.cpu
+        self._cpu += report.cpu
+        self._stops.update(stop for stop in report.stops if stop not in self._stops)
+        knowledge = self._knowledge
+        knowledge.take_report(report)
+        knowledge.functions.update(report.functions)
+        knowledge.modules.update(dict.fromkeys(report.modules))
+        if report.workers:
+            self._jobs[peer] = set(report.jobs), report.workers
+        if report.cut_short and len(report.reached) < self._window and any(report.learnt[1:4]):
+            knowledge.is_awake = True  # It ran out of time, and the next one has less to do.
+        if self._guesses.follow(report, self._notes["snapshots"]) > 2:
+            self._narrow()
+        for key in [key for key in self._running if key not in self._guesses.started and key not in self._path]:
+            self._running.pop(key).send(StopClosed(key))
+        self._unforeseen = [key for key in self._unforeseen if key not in self._foreseen]
+        if missed := [key for key in unforeseen if key not in self._foreseen]:
+            self._lose_track(missed[0])
+
+    def _computed(self, peer: Peer, computed: Computed) -> None:
+        name = computed.name
+        if peer.role == name:
+            if computed.value is not None and self._running.pop(name, None):
+                self._to_gateway(Put(Part(name, 0, computed.value, True)))
+            return
+        if computed.more:
+            self._pieces[name] += computed.value or b""
+            return
+        self._jobs.get(peer, (set(), 0))[0].discard(name)
+        self._cpu += computed.cpu
+        self._notes["local_work_cpu"] += computed.cpu  # type: ignore[assignment]
+        if computed.reaches_tools:
+            self._knowledge.learn(Facts.none()._replace(weights={computed.reaches_tools: "calls"}))
+        self._knowledge.add_value(name, computed.value and self._pieces.pop(name, b"") + computed.value)
+
+    def _gone(self, peer: Peer) -> None:
+        if peer.role == "snapshot":
+            for key in [key for key, snapshot in self._running.items() if snapshot is peer]:
+                del self._running[key]
+                self._give_up(key)
+        if peer is self._snapshot or peer is self._reporting:
+            if peer is self._reporting:
+                self._stops["", "the shadow was ended by a signal or a limit", ""] += 1
+            self._snapshot = self._passing = self._reporting = None
+            self._is_lost = True
+            self._next_snapshot = max(self._next_snapshot, time.monotonic() + 0.25)
+        elif self._running.pop(peer.role, None):
+            self._give_up(peer.role)
+        elif peer in self._jobs:
+            for name in self._jobs.pop(peer)[0]:
+                self._knowledge.add_value(name, None)
+            self._knowledge.is_awake |= bool(self._report and len(self._report.jobs) and not self._report.workers)
+
+    # Deciding.
+
+    def _lose_track(self, key: str) -> None:
+        """The snapshot does not lead to where the script has gone."""
+        self._is_lost, self._unforeseen = True, []
+        reached = self._report.reached if self._report else ()
+        before = self._path[: self._path.index(key)][-1:] if key in self._path else []
+        if before and before[0] in reached:
+            instead = next((one for one in reached[reached.index(before[0]) + 1 :] if "#" not in one), "?")
+            if (guess := self._guesses.started.get(instead)) and guess.odds == 1:
+                self._stops[guess.call.line, _MISMATCH, "keep clock readings and changing ids out of requests"] += 1
+                self._knowledge.forget_requests()
+                self._guesses.doubt()
+                self._narrow()
+
+    def _narrow(self) -> None:
+        self._window = max(2, min(self._window, len(self._foreseen) * 2) // 2)
+
+    def _has_credit(self) -> bool:
+        """Whether looking ahead has so far been worth the CPU that it took."""
+        earned = 0.15 + 0.02 * self._guesses.count + 0.2 * self._guesses.saved
+        return self._cpu - self._notes["local_work_cpu"] < earned
+
+    def _consider(self) -> None:
+        if self._is_off:
+            return
+        knowledge, report = self._knowledge, self._report
+        if report and report.cut_short and (self._unforeseen or len(self._path) - self._stepped_at > self._window // 4):
+            knowledge.is_awake = True
+        is_idle = self._passing is None and not knowledge.is_awake
+        if self._unforeseen and is_idle and (not self._jobs or len(self._unforeseen) > 3):
+            self._lose_track(self._unforeseen[0])
+        self._retire_snapshots()
+        due = [self._ask_for_snapshot(), self._step()]
+        if self._timer:
+            self._timer.cancel()
+        waits = [seconds for seconds in due if seconds]
+        self._timer = self._loop.call_later(min(waits), self._consider) if waits else None
+
+    def _ask_for_snapshot(self) -> float:
+        """Returns the seconds after which to try again, if any."""
+        if self._asked_at is not None or not (self._is_lost or len(self._path) > REFRESH_AFTER + RECENT):
+            return 0
+        now = time.monotonic()
+        allowed = 0.15 + 0.02 * (now - self._born) + 0.25 * self._guesses.saved - self._forking_cost
+        if allowed < self._megabytes * SECONDS_PER_MEGABYTE:
+            return 1.0
+        if now < self._next_snapshot:
+            return self._next_snapshot - now
+        self._asked_at = len(self._path)
+        self._to_script(Snapshot(f"{self._door.address} {allowed / SECONDS_PER_MEGABYTE:.0f}"))
+        return 0
+
+    def _step(self) -> float:
+        """Returns the seconds after which to try again, if any."""
+        knowledge = self._knowledge
+        if not self._snapshot or self._passing is not None or not knowledge.is_awake:
+            return 0
+        # While the real thread has work of its own, a little delay ahead of it costs nothing.
+        rest = self._pass_cpu * ((0.5 if self._waiting_for else 4) if self._has_credit() else 150)
+        if (wait := self._reported_at + min(rest, 5.0) - time.monotonic()) > 0.001:
+            return wait
+        functions, modules = knowledge.functions - self._told[0], [m for m in knowledge.modules if m not in self._told[1]]
+        self._told[0].update(functions)
+        self._told[1].update(modules)
+        busy = [name for names, _ in self._jobs.values() for name in names]
+        working = sum(min(workers, len(names)) for names, workers in self._jobs.values())
+        workers = max(0, min(16, len(os.sched_getaffinity(0))) - working)
+        self._passing, self._stepped_at = list(self._unforeseen), len(self._path)
+        self._notes["passes"] += 1
+        window = len(self._path) + self._window
+        self._snapshot.send(
+            Step(knowledge.take_news(), self._guesses.written, window, tuple(busy), workers, tuple(functions), tuple(modules))
+        )
+        return 0
+
+    def _retire_snapshots(self) -> None:
+        """An older snapshot stays until the work that it has forked is done."""
+        if not self._jobs and self._passing is None:
+            for peer in [peer for peer in self._door.peers if peer.role == "snapshot"]:
+                if peer is not self._snapshot and peer not in self._running.values():
+                    peer.close()
+
+    def _switch_off(self, reason: str = "") -> None:
+        if reason:
+            self._to_script(Notice(f"running in order, because {reason}"))
+        if self._timer:
+            self._timer.cancel()
+        if not self._is_off:
+            self._is_off = True
+            self._door.close()

@@ -1,0 +1,93 @@
+"""What a run's passes have been told and have learnt. It outlives snapshots, and tells when a pass can get further."""
+
+from __future__ import annotations
+
+from collections.abc import Iterable
+from pathlib import Path
+
+from lookahead.core.messages import Part
+from lookahead.runner.odds import BranchCounts
+from lookahead.shadow.protocol import Facts, Report
+
+_MOST_VALUES = 4000
+
+
+class Knowledge:
+    def __init__(self, cache: Path | None) -> None:
+        self.all = Facts.none()
+        self.counts = BranchCounts(cache)
+        self.functions: set[tuple[str, int, str]] = set()
+        self.modules: dict[str, None] = {}
+        self.is_awake = True  # Another pass would get further than the last.
+        self._news = Facts.none()
+        self._bits: dict[str, int] = {}
+        self._wakes: list[int] = []
+        self._arrived = 0
+        self._since_step: list[str] = []
+
+    def learn(self, facts: Facts) -> None:
+        self.all.absorb(facts)
+        self._news.absorb(facts)
+
+    def add_result(self, key: str, parts: tuple[Part, ...]) -> None:
+        self.all.results[key] = self._news.results[key] = parts
+        self.arrive(key)
+
+    def add_value(self, name: str, value: bytes | None) -> None:
+        self.all.values[name] = self._news.values[name] = value
+        self.arrive(name)
+
+    def arrive(self, name: str) -> None:
+        self._since_step.append(name)
+        self._check([name])
+
+    def _check(self, names: Iterable[str]) -> None:
+        before = self._arrived
+        for name in names:
+            self._arrived |= self._bits.get(name, 0)
+        if self._arrived != before and not self.is_awake:
+            missing = ~self._arrived
+            self.is_awake = any(not deps & missing for deps in self._wakes)
+
+    def take_news(self) -> Facts:
+        """For a pass that is about to start."""
+        news, self._news = self._news, Facts.none()
+        self.is_awake, self._wakes, self._since_step = False, [], []
+        return news
+
+    def take_report(self, report: Report) -> None:
+        self._bits = {name: 1 << place for place, name in enumerate(report.names)}
+        self._wakes, self._arrived = [int.from_bytes(deps) for deps in report.wakes], 0
+        self._check(self._since_step)
+        counted = {outcome[0] for outcome in report.outcomes if self.counts.add(*outcome)}
+        odds = {branch: self.counts.of(branch) for branch in {*counted, *report.learnt.odds}}
+        for version in {branch.partition(":")[0] for branch in report.learnt.odds}:
+            odds |= {b: self.counts.of(b) for b in self.counts.earlier(version) if b not in self.all.odds}
+        trust = {
+            place: self._data(early) == self._data(key) and self.all.trust.get(place, True)
+            for place, early, key in report.probes
+            if key in self.all.results and early in self.all.results
+        }
+        self.learn(report.learnt._replace(odds=odds, trust=trust))
+
+    def _data(self, key: str) -> bytes:
+        return b"".join(part.data for part in self.all.results[key])
+
+    def forget_requests(self) -> None:
+        """Something unseen has changed what a library sends, such as a cookie."""
+        self.all.asks.clear()
+        self._news.asks.clear()
+
+    def restart(self, past: list[str], asked: set[str]) -> None:
+        """A new snapshot has been told nothing. It will not come to the keys in `past`, nor need digests not `asked`."""
+        facts, gone = self.all, set(past)
+        for key in gone:
+            facts.results.pop(key, None)
+        values = [name for name in facts.values if name.rpartition("/")[2] not in gone]
+        self.all = facts._replace(
+            values={name: facts.values[name] for name in values[-_MOST_VALUES:]},
+            asks={name: ask for name, ask in facts.asks.items() if ask[0] in asked},
+        )
+        self._news = Facts.none()
+        self._news.absorb(self.all)
+        self.is_awake = True

@@ -1,0 +1,250 @@
+"""A call in interpreted code: of a tool, of the user's own function, of something modelled, or of a library."""
+
+from __future__ import annotations
+
+import functools
+import sys
+from abc import ABCMeta
+from collections.abc import Callable
+from types import BuiltinMethodType, CodeType, FunctionType, MethodDescriptorType, MethodType, SimpleNamespace
+from typing import Any
+
+from lookahead.shadow import memory
+from lookahead.shadow.heap import fresh, spoil
+from lookahead.shadow.iteration import Generator, drain
+from lookahead.shadow.native import call_native, receiver_of
+from lookahead.shadow.routines import Routine, routine_of
+from lookahead.shadow.source import is_users_class
+from lookahead.shadow.state import Dead, Frame, Heavy, S, Site
+from lookahead.shadow.tools import call_tool
+from lookahead.shadow.values import ABSTRACT, ATOMS, NEVER, Blocked, Split, Unknown, choice
+from lookahead.shadow.worlds import Survey, apply, by_case, deps_of, spread
+
+Args, Kwargs = tuple[Any, ...], dict[str, Any]
+DEEPEST = 100
+
+models: dict[Any, Callable[..., Any]] = {}
+"""Stand-ins that know about unknowns: by `id` of a function, or by a method's class and name."""
+_LAZY = frozenset({"generator", "Generator", "map", "filter", "zip", "enumerate", "chain", "islice", "starmap"})
+_CALLABLE = frozenset({FunctionType, MethodType, functools.partial})
+_MARKS = "lookahead.core.marks"
+
+
+def tool_of(function: FunctionType) -> Any:
+    """Other decorators copy the mark's attribute, so look at whose code this is."""
+    return getattr(function, "__lookahead_tool__", None) if function.__globals__.get("__name__") == _MARKS else None
+
+
+def call(function: Any, args: Args, kwargs: Kwargs) -> Any:
+    kind = type(function)
+    if kind is FunctionType:
+        return _call_function(function, args, kwargs)
+    if kind is BuiltinMethodType:
+        model = models.get(id(function))
+        if model is None and (model := _method_model(function.__self__, function.__name__)):
+            args = (function.__self__, *args)
+        return model(*args, **kwargs) if model else _call_library(function, args, kwargs)
+    if kind is MethodType:
+        inner = function.__func__
+        if type(inner) is FunctionType and not _is_followed(inner):
+            return _call_library(function, args, kwargs)
+        return call(inner, (function.__self__, *args), kwargs)
+    if kind is Unknown:
+        deps = deps_of([drain(arg) if type(arg) is Generator else arg for arg in (*args, *kwargs.values())])
+        spoil(function, deps, done=False)
+        if function.valid is not None or deps:
+            return Unknown(function.deps | deps)
+        return function.part(args) if not kwargs and ATOMS.issuperset(map(type, args)) else Unknown(function.deps)
+    if kind is Split:
+        return by_case(function.cases, function.deps, lambda one: call(one, args, kwargs))
+    if model := models.get(id(function)):
+        return model(*args, **kwargs)
+    if kind is Callback:
+        return call(function.__wrapped__, args, kwargs)
+    if kind is functools.partial:
+        return call(function.func, (*function.args, *args), {**function.keywords, **kwargs})
+    if kind is MethodDescriptorType and args and type(args[0]) not in ABSTRACT:
+        return call(function.__get__(args[0]), args[1:], kwargs)
+    if issubclass(kind, type):
+        return _construct(function, args, kwargs)
+    if type(kind.__call__) is FunctionType and _is_followed(kind.__call__):
+        return call(kind.__call__, (function, *args), kwargs)
+    if model := _method_model(function, "__call__"):
+        return model(function, *args, **kwargs)
+    return _call_library(function, args, kwargs)
+
+
+def _method_model(receiver: Any, name: str) -> Callable[..., Any] | None:
+    kind = type(receiver)
+    return models.get((kind, name)) or (models.get((dict, name)) if issubclass(kind, dict) else None)
+
+
+def _is_followed(function: FunctionType) -> bool:
+    return bool(routine_of(function.__code__) or tool_of(function) or id(function) in models or _wrapped(function))
+
+
+def _wrapped(function: FunctionType) -> FunctionType | None:
+    """The user's function inside a library's decorator for retries, traces and the like, which is skipped."""
+    inner = getattr(function, "__wrapped__", None)
+    if type(inner) is not FunctionType or not _is_followed(inner):
+        return None
+    package = function.__globals__.get("__name__", "").partition(".")[0]
+    return None if package in sys.stdlib_module_names or package in ("click", "pydantic") else inner
+
+
+def _call_function(function: FunctionType, args: Args, kwargs: Kwargs) -> Any:
+    if routine := routine_of(function.__code__):
+        return _invoke(routine, function, args, kwargs)
+    if tool := tool_of(function):
+        return call_tool(tool, args, kwargs, call)
+    if model := models.get(id(function)):
+        return model(*args, **kwargs)
+    if inner := _wrapped(function):
+        return _call_function(inner, args, kwargs)
+    return _call_library(function, args, kwargs)
+
+
+def _construct(cls: Any, args: Args, kwargs: Kwargs) -> Any:
+    plain = type(cls) in (type, ABCMeta) and cls.__new__ is object.__new__
+    if plain and type(cls.__init__) is FunctionType and _is_followed(cls.__init__):
+        instance = fresh(object.__new__(cls))
+        call(cls.__init__, (instance, *args), kwargs)
+        return instance
+    if not (is_users_class(cls) or cls is SimpleNamespace or issubclass(cls, BaseException)):
+        return call_native(cls, tuple(map(_drained, args)), kwargs, S.stack[-1])
+    if hasattr(cls, "model_construct") and not args and Survey(kwargs).dark:
+        return fresh(cls.model_construct(**kwargs))
+    return fresh(try_call(cls, *args, **kwargs))
+
+
+def try_call(function: Any, /, *args: Any, **kwargs: Any) -> Any:
+    """For library code that may well store or ignore an unknown argument without looking at it."""
+    return apply(lambda args, kwargs: function(*args, **kwargs), args, kwargs)
+
+
+def _drained(value: Any) -> Any:
+    return drain(value) if type(value).__name__ in _LAZY else value
+
+
+def _for_library(value: Any) -> Any:
+    kind = type(value)
+    if kind in _CALLABLE and (kind is not FunctionType or _is_followed(value)):
+        return Callback(value)
+    return _drained(value)
+
+
+def _call_library(function: Any, args: Args, kwargs: Kwargs) -> Any:
+    if not ATOMS.issuperset(map(type, args)):
+        args = tuple(map(_for_library, args))
+    elif not kwargs and type(receiver_of(function)) is str:
+        value = function(*args)
+        return value if type(value) in ATOMS else fresh(value)
+    if kwargs:
+        kwargs = {name: _for_library(value) for name, value in kwargs.items()}
+    return call_native(function, args, kwargs, S.stack[-1])
+
+
+class Callback:
+    """The user's function in a library's hands. It is interpreted, so the library can go on past unknown results."""
+
+    def __init__(self, function: Any) -> None:
+        self.__wrapped__ = function
+
+    def __getattr__(self, name: str) -> Any:
+        return getattr(self.__wrapped__, name)
+
+    def __call__(self, *args: Any, **kwargs: Any) -> Any:
+        value = call_back(self.__wrapped__, args, kwargs)
+        if type(value) not in ATOMS and ((found := Survey(value)).dark or found.cuts):
+            S.leaks.append(found.deps)
+        return value
+
+
+def call_back(function: Any, args: Args, kwargs: Kwargs) -> Any:
+    """A call from library code, which knows nothing of worlds: all return, or all raise."""
+    inner = function.__func__ if type(function) is MethodType else function
+    if type(inner) is FunctionType and not _is_followed(inner):
+        return function(*args, **kwargs)
+    guard, raised, leaks = S.guard, len(S.raised), len(S.leaks)
+    S.callbacks += 1
+    try:
+        return call(function, args, kwargs)
+    except Dead:
+        raise (S.raised[-1][1] if len(S.raised) > raised else Blocked(NEVER)) from None
+    finally:
+        S.guard = guard
+        del S.raised[raised:], S.leaks[leaks:]
+
+
+def _invoke(routine: Routine, function: FunctionType, args: Args, kwargs: Kwargs) -> Any:
+    weight = S.facts.weights.get(routine.id)
+    if weight in ("light", "heavy"):
+        return _local_work(routine, function, args, kwargs)
+    frame = Frame(routine.bind(function, args, kwargs), function.__globals__)
+    if routine.is_generator:
+        return Generator(lambda: run(routine.body, frame, must_return=False))
+    if len(S.stack) > DEEPEST or (S.doubt and S.odds() < 0.02):
+        return Unknown(S.doubt or NEVER)
+    S.tick()
+    if weight or S.body:
+        return run(routine.body, frame)
+    before = S.guard, S.murky, len(S.raised)
+    S.frames.append(frame)
+    try:
+        return run(routine.body, frame)
+    except Heavy as heavy:
+        if heavy.frame is not frame:
+            raise
+    finally:
+        S.frames.pop()
+    S.guard, S.murky = before[:2]
+    del S.raised[before[2] :]
+    for outer in S.frames:  # These steps are accounted for.
+        outer.clock += S.clock - frame.clock
+    S.weigh(routine.id, "light")
+    return _local_work(routine, function, args, kwargs)
+
+
+def run(body: Callable[[Frame], None], frame: Frame, must_return: bool = True) -> Any:
+    """Run a function's body, and merge what its worlds return."""
+    body(frame)
+    returned = frame.returned
+    if S.guard:
+        returned.append((S.guard, None))
+    if len(returned) == 1:
+        S.guard, value = returned[0]
+        return value
+    if not returned and must_return:
+        raise Dead
+    for worlds, _ in returned:
+        S.guard |= worlds
+    return choice(returned, S.doubt) if returned else None
+
+
+def _local_work(routine: Routine, function: FunctionType, args: Args, kwargs: Kwargs) -> Any:
+    def work(known: tuple[Args, Kwargs]) -> Any:
+        name = f"{routine.id}/{memory.fingerprint(function, *known)}"
+        since = S.quiet_since
+        try:
+            return memory.local_work(routine.id, name, lambda: function(*known[0], **known[1]), routine.changes_things)
+        except Blocked as blocked:
+            return Unknown(blocked.deps)
+        finally:
+            if S.quiet_since != since:
+                S.weigh(routine.id, "calls")
+
+    return spread(work, (args, kwargs), Survey((args, kwargs)), 0.3)
+
+
+def make_function(code: CodeType, frame: Frame, cells: Args, defaults: Args, keyword_defaults: Kwargs) -> Any:
+    function = FunctionType(code, frame.globals, code.co_name, defaults or None, cells or None)
+    function.__kwdefaults__ = keyword_defaults or None
+    return function
+
+
+def call_at(site: Site, function: Any, args: Args, kwargs: Kwargs) -> Any:
+    S.stack.append(site)
+    try:
+        return call(function, args, kwargs)
+    finally:
+        S.stack.pop()

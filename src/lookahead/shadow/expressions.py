@@ -1,0 +1,439 @@
+"""Compiles expressions to closures over a `Frame`."""
+
+from __future__ import annotations
+
+import ast
+import builtins
+import operator
+from collections.abc import Callable
+from types import CellType
+from typing import Any
+
+from lookahead.shadow import heap, tracebacks
+from lookahead.shadow.branches import truth
+from lookahead.shadow.calls import call_at, make_function
+from lookahead.shadow.heap import MISSING, fresh, get_attribute, get_item, merged, view
+from lookahead.shadow.iteration import drain, emit, iterate, unpack
+from lookahead.shadow.routines import Routine
+from lookahead.shadow.shapes import leaf_prior
+from lookahead.shadow.source import nested_code
+from lookahead.shadow.state import Dead, Frame, S, Site
+from lookahead.shadow.values import ABSTRACT, ALL, ATOMS, GAPS, NEVER, Maybe, Split, Unknown, choice
+from lookahead.shadow.worlds import apply, by_case, deps_of
+
+Expression = Callable[[Frame], Any]
+Test = Callable[[Frame], int]
+Store = Callable[[Frame, Any], None]
+
+OPERATORS = {
+    ast.Add: "add", ast.Sub: "sub", ast.Mult: "mul", ast.MatMult: "matmul", ast.Div: "truediv",
+    ast.FloorDiv: "floordiv", ast.Mod: "mod", ast.Pow: "pow", ast.LShift: "lshift", ast.RShift: "rshift",
+    ast.BitAnd: "and", ast.BitOr: "or", ast.BitXor: "xor", ast.UAdd: "pos", ast.USub: "neg", ast.Invert: "invert",
+    ast.Eq: "eq", ast.NotEq: "ne", ast.Lt: "lt", ast.LtE: "le", ast.Gt: "gt", ast.GtE: "ge",
+}  # fmt: skip
+_CONVERSIONS: dict[int, Callable[[Any], Any]] = {-1: lambda value: value, 115: str, 114: repr, 97: ascii}
+_NUMBERS = frozenset({int, float, str})
+_spoilt, _builtins = S.spoilt, vars(builtins)
+
+
+class Given(ast.expr):
+    """An expression whose value comes from the live script."""
+
+    _fields = ()
+    produce: Expression
+
+
+def _comparison(op: ast.cmpop) -> Callable[[Any, Any], Any]:
+    if isinstance(op, ast.In):
+        return lambda item, container: heap.contains(container, item)
+    if isinstance(op, ast.NotIn):
+        return lambda item, container: apply(operator.not_, heap.contains(container, item))
+    is_identity = isinstance(op, ast.Is | ast.IsNot)
+    name = ("is_" if isinstance(op, ast.Is) else "is_not") if is_identity else f"__{OPERATORS[type(op)]}__"
+    compare = getattr(operator, name)
+
+    def run(left: Any, right: Any) -> Any:
+        if type(left) in ATOMS and type(right) in ATOMS:
+            return compare(left, right)
+        if type(left) is Unknown and type(right) in ATOMS:
+            return left.part((name, right))
+        if is_identity and (type(left) is Split or type(right) is Split):
+            split, other = (left, right) if type(left) is Split else (right, left)
+            return by_case(split.cases, split.deps, lambda one: run(one, other))
+        if not is_identity and (heap.has_gaps(left) or heap.has_gaps(right)):
+            return Unknown(deps_of((left, right)))
+        return apply(compare, left, right)
+
+    return run
+
+
+class Expressions:
+    def __init__(self, routine: Routine) -> None:
+        self.routine, code = routine, routine.code
+        is_module = code.co_name == "<module>"
+        self.cells = frozenset(() if is_module else code.co_cellvars + code.co_freevars)
+        self.locals = frozenset(() if is_module else code.co_varnames)
+        self.renamed: dict[str, str] = {}  # A comprehension's variables live in its function's frame.
+        self._owner = routine.source.owner.get(routine.node, "").lstrip("_")
+
+    def site(self, node: Any, prior: float = 0.5) -> Site:
+        source = self.routine.source
+        name = f"{source.version}:{node.lineno}:{node.col_offset}:{node.end_lineno}:{node.end_col_offset}"
+        return Site(name, f"{source.name}:{node.lineno}", source.is_script, prior)
+
+    def mangled(self, name: str) -> str:
+        return f"_{self._owner}{name}" if self._owner and name.startswith("__") and not name.endswith("__") else name
+
+    def expression(self, node: ast.expr) -> Expression:
+        compile_node = getattr(self, f"_{type(node).__name__}", None)
+        return compile_node(node) if compile_node else lambda f: Unknown(NEVER)
+
+    # Names and targets.
+
+    def _Name(self, node: ast.Name) -> Expression:
+        name = self.renamed.get(node.id) or self.mangled(node.id)
+
+        def load_global(f: Frame) -> Any:
+            value = f.globals.get(name, MISSING)
+            if value is MISSING and (value := _builtins.get(name, MISSING)) is MISSING:
+                return _unbound(name)
+            return view(value) if type(value) is Split or id(value) in _spoilt else value
+
+        def load_local(f: Frame) -> Any:
+            try:
+                value = f.vars[name]
+            except KeyError:
+                return load_global(f)
+            return view(value) if type(value) is Split or id(value) in _spoilt else value
+
+        def load_cell(f: Frame) -> Any:
+            try:
+                return view(f.vars[name].cell_contents)
+            except (KeyError, ValueError):
+                return load_global(f)
+
+        if node.id in self.renamed:
+            return load_local
+        return load_cell if name in self.cells else load_local if name in self.locals else load_global
+
+    def store_name(self, written: str) -> Store:
+        name = self.renamed.get(written) or self.mangled(written)
+        is_own = name in self.routine.code.co_cellvars
+
+        def store_item(f: Frame, value: Any) -> None:
+            f.vars[name] = value
+
+        def store_local(f: Frame, value: Any) -> None:
+            f.vars[name] = value if S.guard == f.entry else merged(value, f.vars.get(name, MISSING), f.entry)
+
+        def store_cell(f: Frame, value: Any) -> None:
+            cell = f.vars.setdefault(name, CellType())
+            try:
+                cell.cell_contents = merged(value, cell.cell_contents, f.entry if is_own else ALL)
+            except ValueError:
+                cell.cell_contents = value
+
+        def store_global(f: Frame, value: Any) -> None:
+            f.globals[name] = merged(value, f.globals.get(name, MISSING), ALL)
+
+        if written in self.renamed:
+            return store_item
+        return store_cell if name in self.cells else store_local if name in self.locals else store_global
+
+    def target(self, node: ast.expr) -> Store:
+        if isinstance(node, ast.Name):
+            return self.store_name(node.id)
+        if isinstance(node, ast.Starred):
+            return self.target(node.value)
+        if isinstance(node, ast.Attribute):
+            owner, name = self.expression(node.value), self.mangled(node.attr)
+            return lambda f, value: heap.set_attribute(owner(f), name, value)
+        if isinstance(node, ast.Subscript):
+            container, key = self.expression(node.value), self.expression(node.slice)
+            return lambda f, value: heap.set_item(container(f), key(f), value)
+        assert isinstance(node, ast.Tuple | ast.List)
+        stores = [self.target(part) for part in node.elts]
+        star = next((i for i, part in enumerate(node.elts) if isinstance(part, ast.Starred)), None)
+
+        def store_each(f: Frame, value: Any) -> None:
+            for store, item in zip(stores, unpack(value, len(stores), star), strict=True):
+                store(f, item)
+
+        return store_each
+
+    def _NamedExpr(self, node: ast.NamedExpr) -> Expression:
+        produce, store = self.expression(node.value), self.target(node.target)
+
+        def run(f: Frame) -> Any:
+            store(f, value := produce(f))
+            return value
+
+        return run
+
+    # Plain values.
+
+    def _Given(self, node: Given) -> Expression:
+        return node.produce
+
+    def _Constant(self, node: ast.Constant) -> Expression:
+        value = node.value
+        return lambda f: value
+
+    def _Attribute(self, node: ast.Attribute) -> Expression:
+        owner, name = self.expression(node.value), self.mangled(node.attr)
+        return lambda f: get_attribute(owner(f), name)
+
+    def _Subscript(self, node: ast.Subscript) -> Expression:
+        container, key = self.expression(node.value), self.expression(node.slice)
+        return lambda f: get_item(container(f), key(f))
+
+    def _Slice(self, node: ast.Slice) -> Expression:
+        bounds = [self.expression(part or ast.Constant(None)) for part in (node.lower, node.upper, node.step)]
+        return lambda f: apply(slice, *[bound(f) for bound in bounds])
+
+    def _BinOp(self, node: ast.BinOp) -> Expression:
+        left, right = self.expression(node.left), self.expression(node.right)
+        operation = getattr(operator, f"__{OPERATORS[type(node.op)]}__")
+
+        def run(f: Frame) -> Any:
+            a, b = left(f), right(f)
+            if type(a) in _NUMBERS and type(b) in _NUMBERS:
+                return operation(a, b)
+            if type(a) is list and type(b) is Unknown and operation is operator.add:
+                return fresh([*a, heap.rest(b.deps)])
+            return fresh(apply(operation, a, b))
+
+        return run
+
+    def _UnaryOp(self, node: ast.UnaryOp) -> Expression:
+        if isinstance(node.op, ast.Not):
+            test = self.test(node, 0.5)
+            return lambda f: as_bool(test(f))
+        operand, operation = self.expression(node.operand), getattr(operator, OPERATORS[type(node.op)])
+        return lambda f: apply(operation, operand(f))
+
+    def _Compare(self, node: ast.Compare) -> Expression:
+        first = self.expression(node.left)
+        steps = [(_comparison(op), self.expression(part)) for op, part in zip(node.ops, node.comparators, strict=True)]
+        if len(steps) == 1:
+            compare, second = steps[0]
+            return lambda f: compare(first(f), second(f))
+
+        def run(f: Frame) -> Any:
+            left, verdict = first(f), True
+            for compare, produce in steps:
+                right = produce(f)
+                verdict, left = apply(operator.and_, verdict, compare(left, right)), right
+                if verdict is False:
+                    break
+            return verdict
+
+        return run
+
+    def _JoinedStr(self, node: ast.JoinedStr) -> Expression:
+        pieces = [self.expression(piece) for piece in node.values]
+
+        def run(f: Frame) -> Any:
+            texts = [piece(f) for piece in pieces]
+            return "".join(texts) if ABSTRACT.isdisjoint(map(type, texts)) else apply(_concatenate, *texts)
+
+        return run
+
+    def _FormattedValue(self, node: ast.FormattedValue) -> Expression:
+        produce, spec = self.expression(node.value), self.expression(node.format_spec or ast.Constant(""))
+        convert, is_plain = _CONVERSIONS[node.conversion], node.conversion == -1 and not node.format_spec
+
+        def show(value: Any, spec: str) -> str:
+            return format(convert(value), spec)
+
+        def run(f: Frame) -> Any:
+            value = produce(f)
+            return value if is_plain and type(value) in (str, Unknown) else apply(show, value, spec(f))
+
+        return run
+
+    # Containers.
+
+    def items(self, nodes: list[ast.expr]) -> Callable[[Frame], list[Any]]:
+        parts = [(isinstance(n, ast.Starred), self.expression(n.value if isinstance(n, ast.Starred) else n)) for n in nodes]
+        if not any(starred for starred, _ in parts):
+            produce = [part for _, part in parts]
+            return lambda f: [part(f) for part in produce]
+        return lambda f: [item for starred, part in parts for item in (drain(part(f)) if starred else (part(f),))]
+
+    def _List(self, node: ast.List) -> Expression:
+        items = self.items(node.elts)
+        return lambda f: fresh(items(f))
+
+    def _Tuple(self, node: ast.Tuple) -> Expression:
+        items = self.items(node.elts)
+        return lambda f: tuple(items(f))
+
+    def _Set(self, node: ast.Set) -> Expression:
+        items = self.items(node.elts)
+        return lambda f: fresh(apply(set, items(f)))
+
+    def mapping(self, keys: list[Any], values: list[ast.expr]) -> Expression:
+        parts = [(key and self.expression(key), self.expression(value)) for key, value in zip(keys, values, strict=True)]
+
+        def run(f: Frame) -> Any:
+            pairs: list[Any] = []
+            for key, value in parts:
+                if key:
+                    pairs.append((key(f), value(f)))
+                else:
+                    other = apply(dict, value(f))
+                    pairs += [(other, None)] if type(other) in ABSTRACT else other.items()
+            return as_dict(pairs)
+
+        return run
+
+    def _Dict(self, node: ast.Dict) -> Expression:
+        return self.mapping(node.keys, node.values)
+
+    # Branches.
+
+    def test(self, node: ast.expr, prior: float) -> Test:
+        """Gives the current worlds in which `node` is true. `prior` is the odds of that."""
+        if isinstance(node, ast.UnaryOp) and isinstance(node.op, ast.Not):
+            inner = self.test(node.operand, 1 - prior)
+            return lambda f: ~inner(f) & S.guard
+        if not isinstance(node, ast.BoolOp):
+            produce, site = self.expression(node), self.site(node, leaf_prior(node, prior))
+            return lambda f: truth(produce(f), site)
+        is_and, share = isinstance(node.op, ast.And), 1 / len(node.values)
+        tests = [self.test(part, prior**share if is_and else 1 - (1 - prior) ** share) for part in node.values]
+
+        def run(f: Frame) -> int:
+            decided = 0
+            for test in tests:
+                try:
+                    true = test(f)
+                except Exception as error:
+                    if not decided:
+                        raise
+                    S.throw(error)
+                    break
+                decided |= S.guard & ~true if is_and else true
+                S.guard &= ~decided
+                if not S.guard:
+                    break
+            undecided = S.guard
+            S.guard |= decided
+            return undecided if is_and else decided
+
+        return run
+
+    def _IfExp(self, node: ast.IfExp) -> Expression:
+        test, yes, no = self.test(node.test, 0.5), self.expression(node.body), self.expression(node.orelse)
+        return lambda f: _either(f, test(f), yes, no)
+
+    def _BoolOp(self, node: ast.BoolOp) -> Expression:
+        head, *others = node.values
+        first = self.expression(head)
+        if not others:
+            return first
+        second = self.expression(ast.copy_location(ast.BoolOp(node.op, others), others[0]))
+        is_and = isinstance(node.op, ast.And)
+        is_default = not is_and and not isinstance(head, ast.Compare)  # As in `reply or "nothing"`.
+        site = self.site(head, 0.95 if is_default else 0.5)
+
+        def run(f: Frame) -> Any:
+            value = first(f)
+            arms = (second, lambda f: value) if is_and else (lambda f: value, second)
+            return _either(f, truth(value, site), *arms)
+
+        return run
+
+    # Functions.
+
+    def _Call(self, node: ast.Call) -> Expression:
+        site, callee, positional = self.site(node), self.expression(node.func), self.items(node.args)
+        if isinstance(node.func, ast.Name) and node.func.id == "super" and not node.args:
+            own = [ast.Name("__class__"), ast.Name(self.routine.code.co_varnames[0])]
+            positional = self.items(own)  # type: ignore[arg-type]
+        names = [keyword.arg and ast.Constant(keyword.arg) for keyword in node.keywords]
+        named = self.mapping(names, [keyword.value for keyword in node.keywords]) if names else None
+        starred, routine = any(isinstance(arg, ast.Starred) for arg in node.args), self.routine
+
+        def run(f: Frame) -> Any:
+            function, args, kwargs = callee(f), positional(f), named(f) if named else {}
+            if type(kwargs) is not dict or (starred and not GAPS.isdisjoint(map(type, args))):
+                return Unknown(deps_of((function, args, kwargs)))
+            raised = len(S.raised)
+            try:
+                value = call_at(site, function, tuple(args), kwargs)
+            except Exception as error:
+                tracebacks.note(error, raised, routine, node)
+                raise
+            if S.left_body:
+                S.left_body = False
+                if not routine.changes_things:  # Nothing in the rest of this function can matter.
+                    f.returned.append((S.guard, Unknown(deps_of(value))))
+                    S.guard = 0
+                    raise Dead
+            return value
+
+        return run
+
+    def function(self, node: ast.Lambda | ast.FunctionDef) -> Expression:
+        source = self.routine.source
+        code = next((c for c in nested_code(self.routine.code) if source.node_of(c) is getattr(node, "was", node)), None)
+        if code is None:
+            return lambda f: Unknown(NEVER)
+        shared = [(self.renamed.get(name, name), name in self.renamed) for name in code.co_freevars]
+        defaults = self.items(node.args.defaults)
+        pairs = zip(node.args.kwonlyargs, node.args.kw_defaults, strict=True)
+        named = [(arg.arg, self.expression(default)) for arg, default in pairs if default]
+
+        def run(f: Frame) -> Any:
+            cells = [CellType(f.vars.get(n)) if copied else f.vars.setdefault(n, CellType()) for n, copied in shared]
+            return make_function(code, f, tuple(cells), tuple(defaults(f)), {n: default(f) for n, default in named})
+
+        return run
+
+    _Lambda = function
+
+    def _Yield(self, node: ast.Yield) -> Expression:
+        produce = self.expression(node.value or ast.Constant(None))
+        return lambda f: emit(produce(f), f.entry)
+
+    def _YieldFrom(self, node: ast.YieldFrom) -> Expression:
+        produce = self.expression(node.value)
+
+        def run(f: Frame) -> Any:
+            items = iterate(produce(f))
+            while True:
+                try:
+                    item = next(items)
+                except StopIteration as end:
+                    return end.value
+                emit(item, f.entry)
+
+        return run
+
+
+def _unbound(name: str) -> Any:
+    """Local work that was skipped may have been what sets it."""
+    return S.stop(f"the shadow has no value for {name}")
+
+
+def _concatenate(*texts: str) -> str:
+    return "".join(texts)
+
+
+def as_bool(true: int) -> Any:
+    return choice([(mask, value) for mask, value in ((true, True), (S.guard & ~true, False)) if mask], S.doubt)
+
+
+def as_dict(pairs: list[Any]) -> Any:
+    """A dict from pairs, of which some may be there in some worlds only."""
+    if S.gaps:
+        pairs = [(p.value[0], Maybe(p.mask, p.value[1], p.deps)) if type(p) is Maybe else p for p in pairs]
+    return fresh(apply(dict, pairs))
+
+
+def _either(f: Frame, true: int, yes: Expression, no: Expression) -> Any:
+    if true == S.guard or not true:
+        return yes(f) if true else no(f)
+    return by_case([(true, yes), (S.guard & ~true, no)], S.doubt, lambda arm: arm(f))

@@ -1,0 +1,248 @@
+"""Reading and changing the script's objects on behalf of some of the worlds.
+
+Both arms of an unknown branch run on the one heap. A store made by some worlds leaves a `Split` or a `Maybe`
+behind. A change that cannot be written down in that way spoils the object, which reads as unknown from then on.
+"""
+
+from __future__ import annotations
+
+import operator
+from collections import deque
+from collections.abc import Iterable
+from typing import Any
+
+from lookahead.shadow.state import S
+from lookahead.shadow.values import ABSTRACT, ALL, ATOMS, GAPS, Blocked, Maybe, Rest, Split, Unknown, choice
+from lookahead.shadow.worlds import Survey, apply, by_case, deps_of, spread
+
+MISSING: Any = object()
+LISTS = (list, deque)
+
+
+def view(value: Any) -> Any:
+    """A value just loaded, as the current worlds see it."""
+    if type(value) is Split:
+        guard = S.guard
+        seen = [one for mask, one in value.cases if mask & guard]
+        if len(seen) != 1:
+            return value if seen else Unknown(value.deps)
+        value = seen[0]
+    spoilt = S.spoilt.get(id(value))
+    return spoilt if spoilt is not None and S.guard & ~(spoilt.valid or 0) else value
+
+
+def fresh(value: Any) -> Any:
+    """Note that only the current worlds can reach this new object, so their changes to it are certain."""
+    if S.guard != ALL:
+        S.born[id(value)] = S.guard, value
+    return value
+
+
+def scope_of(value: Any) -> int:
+    entry = S.born.get(id(value))
+    return entry[0] if entry else ALL
+
+
+def merged(new: Any, old: Any, scope: int) -> Any:
+    """What a place that exists in `scope` holds after the current worlds store `new` there."""
+    others = scope & ~S.guard
+    if not others:
+        return new
+    if S.murky is not None:
+        return Unknown(S.murky.deps | deps_of(new) | deps_of(old))
+    return new if old is MISSING else choice([(S.guard, new), (others, old)], S.doubt)
+
+
+def item_for(scope: int, value: Any) -> Any:
+    """What the current worlds add to a list that exists in `scope`."""
+    if not scope & ~S.guard or type(value) is Rest:
+        return value
+    S.gaps = True
+    if S.murky is not None:
+        return Rest(S.murky.deps | deps_of(value))
+    if type(value) is Maybe:
+        return Maybe(value.mask & S.guard, value.value, value.deps | S.doubt)
+    return Maybe(S.guard, value, S.doubt)
+
+
+def rest(deps: int) -> Rest:
+    S.gaps = True
+    return Rest(deps)
+
+
+def has_gaps(value: Any) -> bool:
+    """Whether the length of this container is in doubt."""
+    if not S.gaps:
+        return False
+    kind = type(value)
+    items: Any = value if issubclass(kind, (*LISTS, tuple)) else dict.values(value) if issubclass(kind, dict) else ()
+    return len(items) < 20_000 and not GAPS.isdisjoint(map(type, items))
+
+
+def spoil(target: Any, deps: int, done: bool) -> None:
+    """The current worlds change `target`. If the change is `done` it is right for them alone, else for the rest."""
+    if type(target) is Unknown:
+        if target.valid is not None:
+            target.deps |= deps
+            target.valid &= ~S.guard
+        return
+    if done and not scope_of(target) & ~S.guard:
+        return
+    stand_in = S.spoilt.get(id(target))
+    if stand_in is None:
+        stand_in = S.spoilt[id(target)] = Unknown(0)
+        stand_in.valid = ALL
+        S.kept_alive.append(target)
+    stand_in.deps |= deps | (S.doubt if S.guard != ALL else 0)
+    stand_in.valid = 0 if S.murky is not None else (stand_in.valid or 0) & (S.guard if done else ~S.guard)
+
+
+def get_attribute(target: Any, name: str) -> Any:
+    kind = type(target)
+    if kind is Unknown:
+        return target.part(name)
+    if kind is Split:
+        return by_case(target.cases, target.deps, lambda one: get_attribute(view(one), name))
+    try:
+        value = getattr(target, name)
+    except Blocked as blocked:
+        return Unknown(blocked.deps)
+    return view(value) if type(value) is Split or id(value) in S.spoilt else value
+
+
+def set_attribute(target: Any, name: str, value: Any) -> None:
+    kind = type(target)
+    if kind is Unknown:
+        spoil(target, deps_of(value), done=False)
+    elif kind is Split:
+        by_case(target.cases, target.deps, lambda one: set_attribute(one, name, value))
+    else:
+        try:
+            if S.guard != ALL:
+                value = merged(value, getattr(target, name, MISSING), scope_of(target))
+            setattr(target, name, value)
+        except Blocked as blocked:
+            spoil(target, blocked.deps, done=False)
+
+
+def _before_gaps(items: Any, index: Any) -> bool:
+    """Whether this index or slice of a list with gaps means the same in every world."""
+    items = list(items)
+    if type(index) is int:
+        passed = items[: index + 1] if index >= 0 else items[index:]
+    elif type(index) is slice and index.step is None and type(index.stop) is int and (index.start or 0) >= 0:
+        passed = items[: index.stop] if index.stop >= 0 else items
+    elif type(index) is slice and index.step is None and index.stop is None:
+        start = index.start or 0
+        passed = items[:start] if start >= 0 else items[start:]
+    else:
+        return False
+    return GAPS.isdisjoint(map(type, passed))
+
+
+def get_item(target: Any, key: Any) -> Any:
+    kind = type(target)
+    if kind is Unknown:
+        return target.part((key,)) if type(key) in ATOMS or target.valid is not None else _unknown(target, key)
+    if kind is Split:
+        return by_case(target.cases, target.deps, lambda one: get_item(view(one), key))
+    if type(key) is Split:
+        return by_case(key.cases, key.deps, lambda one: get_item(target, one))
+    if type(key) is Unknown:
+        if issubclass(kind, dict) and hasattr(kind, "__missing__") and getattr(target, "default_factory", None):
+            spoil(target, key.deps, done=False)  # As in groups[label].append(item).
+            return view(target)
+        return Unknown(key.deps)
+    if kind is not dict and has_gaps(target) and not issubclass(kind, dict) and not _before_gaps(target, key):
+        return spread(lambda known: known[key], target, Survey(target))
+    try:
+        value = target[key]
+    except Blocked as blocked:
+        return Unknown(blocked.deps | deps_of(key))
+    if type(value) is Maybe:
+        value = value.value
+    return view(value) if type(value) is Split or id(value) in S.spoilt else value
+
+
+def _unknown(*values: Any) -> Unknown:
+    return Unknown(deps_of(values))
+
+
+def set_item(target: Any, key: Any, value: Any) -> None:
+    kind = type(target)
+    if kind is Split:
+        by_case(target.cases, target.deps, lambda one: set_item(one, key, value))
+    elif type(key) is Split:
+        by_case(key.cases, key.deps, lambda one: set_item(target, one, value))
+    elif kind is Unknown or type(key) is Unknown or (issubclass(kind, LISTS) and has_gaps(target)):
+        spoil(target, deps_of((key, value)), done=False)
+    else:
+        try:
+            if issubclass(kind, dict):
+                target[key] = _dict_value(target, key, value)
+            elif kind is list and type(key) is int:
+                target[key] = merged(value, target[key], scope_of(target))
+            else:
+                _store_in_library_object(target, key, value)
+        except Blocked as blocked:
+            spoil(target, blocked.deps | deps_of((key, value)), done=False)
+
+
+def _dict_value(target: dict[Any, Any], key: Any, value: Any) -> Any:
+    scope = scope_of(target)
+    if not scope & ~S.guard:
+        return value
+    old = dict.get(target, key, MISSING)
+    if old is MISSING and hasattr(type(target), "__missing__"):
+        old = target[key]
+    if old is not MISSING and type(old) is not Maybe:
+        return merged(value, old, scope)
+    S.gaps = True
+    if old is MISSING:
+        return Maybe(S.guard, merged(value, MISSING, scope), S.doubt)
+    value, present = merged(value, old.value, old.mask), old.mask | S.guard
+    return Maybe(present, value, old.deps | S.doubt) if scope & ~present else value
+
+
+def _store_in_library_object(target: Any, key: Any, value: Any) -> None:
+    found = Survey(value)
+    known = not (found.dark or found.cuts)
+    if known:
+        target[key] = value
+    spoil(target, found.deps, done=known)
+
+
+def delete_item(target: Any, key: Any) -> None:
+    known = ABSTRACT.isdisjoint((type(target), type(key))) and not has_gaps(target)
+    if known:
+        apply(operator.delitem, target, key)
+    if type(target) is not Split:
+        spoil(target, deps_of(key), done=known)
+
+
+def contains(container: Any, item: Any) -> Any:
+    if type(container) is dict and type(item) in ATOMS and type(entry := container.get(item)) is Maybe:
+        return choice([(entry.mask, True), (ALL & ~entry.mask, False)], entry.deps)
+    if type(item) is Unknown and type(container) in (set, list, dict) and not container:
+        return False
+    return apply(operator.contains, container, item)
+
+
+def length(container: Any) -> Any:
+    """`len` of a container with gaps: in each world, the count of the items that are there."""
+    items: Iterable[Any] = dict.values(container) if issubclass(type(container), dict) else container
+    certain, deps, worlds_with = 0, 0, [S.guard]
+    for item in items:
+        if type(item) is Rest:
+            return _unknown(container)
+        if type(item) is not Maybe:
+            certain += 1
+            continue
+        deps |= item.deps
+        there = item.mask
+        worlds_with = [
+            (same & ~there) | (fewer & there) for same, fewer in zip([*worlds_with, 0], [0, *worlds_with], strict=True)
+        ]
+        if not worlds_with[-1]:
+            worlds_with.pop()
+    return choice([(mask, certain + extra) for extra, mask in enumerate(worlds_with) if mask], deps)

@@ -1,0 +1,137 @@
+"""Iterators as the shadow sees them. An item may be a `Maybe` or a `Rest`."""
+
+from __future__ import annotations
+
+import itertools
+from collections.abc import Callable, Iterator
+from types import GeneratorType
+from typing import Any
+
+from greenlet import getcurrent, greenlet
+
+from lookahead.shadow.heap import LISTS, get_item, has_gaps, item_for, rest, view
+from lookahead.shadow.state import S
+from lookahead.shadow.values import ABSTRACT, NEVER, Blocked, Maybe, Rest, Split, Unknown
+from lookahead.shadow.worlds import deps_of
+
+LONGEST = 20_000
+_PLAIN = frozenset({list, tuple, range, str, set, frozenset})
+_VIEWS = {type({}.keys()): 0, type({}.values()): 1, type({}.items()): slice(2)}
+
+takeovers: dict[type, Callable[[Any], Any]] = {}
+"""For native iterators that may lead to the script's calls: how to go on with one in the interpreter."""
+
+
+class Generator:
+    """An interpreted generator. Its body has a stack of its own, and keeps its worlds from item to item."""
+
+    def __init__(self, run: Callable[[], Any]) -> None:
+        self._body = greenlet(run)
+        self._path: tuple[Any, ...] = (S.guard, S.murky, S.body, [])
+        S.kept_alive.append(self)  # Collecting it would unwind its stack in the middle of other work.
+
+    def __iter__(self) -> Generator:
+        return self
+
+    def __next__(self) -> Any:
+        return self.send(None)
+
+    def send(self, value: Any) -> Any:
+        if self._body.dead:
+            raise StopIteration
+        outer = S.guard, S.limit, S.murky, S.body, S.raised
+        S.limit &= S.guard
+        S.guard, S.murky, S.body, S.raised = self._path
+        self._body.parent = getcurrent()
+        try:
+            item = self._body.switch(value) if self._body else self._body.switch()
+        finally:
+            self._path = S.guard, S.murky, S.body, S.raised
+            S.guard, S.limit, S.murky, S.body, S.raised = outer
+        if not self._body.dead:
+            if type(item) in ABSTRACT:
+                S.leaks.append(item.deps)
+            return item
+        for worlds, error in self._path[-1]:
+            if not S.guard & ~worlds:
+                raise error
+        raise StopIteration(item)
+
+    def close(self) -> None:
+        self._body = greenlet(lambda: None)
+
+
+def emit(value: Any, scope: int) -> Any:
+    """`yield`, in a generator that was made in the worlds of `scope`."""
+    parent: Any = getcurrent().parent
+    return parent.switch(item_for(scope & S.limit, value))
+
+
+def iterate(value: Any) -> Iterator[Any]:
+    kind = type(value)
+    if kind in _PLAIN or kind is Generator:
+        return iter(value)  # type: ignore[no-any-return]
+    if kind is Unknown:
+        return iter([rest(value.deps)])
+    if kind is Split:
+        return _each_case(value)
+    mapping = value if issubclass(kind, dict) else value.mapping if kind in _VIEWS else None
+    if mapping is not None and S.gaps and has_gaps(values := list(mapping.values())):
+        return _entries(zip(mapping, values, strict=True), _VIEWS.get(kind, 0))
+    if kind in takeovers and (taken := takeovers[kind](value)) is not None:
+        return iterate(taken)
+    return _guarded(value)
+
+
+def _each_case(value: Split) -> Iterator[Any]:
+    S.gaps = True
+    for mask, one in [case for case in value.cases if case[0] & S.guard]:
+        for item in iterate(view(one)):
+            if type(item) is Maybe:
+                yield Maybe(mask & item.mask, item.value, item.deps | value.deps)
+            else:
+                yield item if type(item) is Rest else Maybe(mask, item, value.deps)
+
+
+def _entries(pairs: Iterator[tuple[Any, Any]], part: Any) -> Iterator[Any]:
+    for key, value in pairs:
+        yield Maybe(value.mask, (key, value.value)[part], value.deps) if type(value) is Maybe else (key, value)[part]
+
+
+def _guarded(value: Any) -> Iterator[Any]:
+    """A library's iterator, which may come up against an unknown or a call."""
+    try:
+        if type(value) is GeneratorType and value.gi_running:
+            raise Blocked(NEVER)
+        for item in value:  # noqa: UP028  (`yield from` would close it when a loop breaks.)
+            yield item
+    except Blocked as blocked:
+        yield rest(blocked.deps)
+
+
+def drain(value: Any) -> list[Any]:
+    """All the items, gaps included."""
+    if type(value) in LISTS or type(value) is tuple:
+        return list(value)
+    items = list(itertools.islice(iterate(value), None if hasattr(type(value), "__len__") else LONGEST))
+    if len(items) == LONGEST:
+        items.append(rest(NEVER))
+    return items
+
+
+def unpack(value: Any, count: int, star: int | None) -> list[Any]:
+    """The values for `count` targets, of which the one at `star` takes a list."""
+    kind = type(value)
+    if kind is Unknown:
+        return [value.part((index,)) for index in range(count)]
+    items = [value] if kind is Split else drain(value)
+    if kind is Split or has_gaps(items):
+        if kind is Split and star is None:
+            return [get_item(value, index) for index in range(count)]
+        return [Unknown(deps_of(items)) for _ in range(count)]
+    if star is not None and len(items) >= count - 1:
+        end = len(items) - (count - 1 - star)
+        items[star:end] = [items[star:end]]
+    elif len(items) != count or star is not None:
+        raise ValueError(f"cannot unpack {len(items)} values into {count}")
+    return items

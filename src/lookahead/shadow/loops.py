@@ -1,0 +1,94 @@
+"""Running loops whose turns, and whose end, differ from world to world."""
+
+from __future__ import annotations
+
+import itertools
+from collections.abc import Callable, Iterator
+from typing import Any
+
+from lookahead.shadow.branches import sample
+from lookahead.shadow.state import SCRIPT_ERRORS, UNLIKELY, Frame, S
+from lookahead.shadow.values import NEVER, Maybe, Rest, Unknown
+
+Block = Callable[[Frame], None]
+Turn = Callable[[Frame, Any], None]
+
+LONGEST_QUIET = 30_000
+"""Steps after which a loop that reaches no call is left."""
+BARREN_TURNS = 3
+"""A loop that may end at any turn is left after this many in which every call had unknown arguments."""
+ENTERED = 0.75
+"""The odds that a loop of unknown length has a turn at all."""
+
+
+def forever() -> Iterator[None]:
+    return itertools.repeat(None)
+
+
+def run_loop(f: Frame, items: Iterator[Any], turn: Turn, head: Block | None, end: Block) -> None:
+    """`head` is the rest of a turn that the real thread was in the middle of. `end` runs before any `break` lands."""
+    outer, f.broke = (f.broke, f.continued), 0
+    try:
+        if head:
+            _take(f, lambda f, _: head(f), None)
+        if S.guard:
+            _turns(f, items, turn)
+    except SCRIPT_ERRORS as error:
+        S.throw(error)
+    broke = f.broke
+    f.broke, f.continued = outer
+    end(f)
+    S.guard |= broke
+
+
+def _take(f: Frame, turn: Turn, item: Any) -> None:
+    f.continued = 0
+    try:
+        turn(f, item)
+    except SCRIPT_ERRORS as error:
+        S.throw(error)
+    S.guard |= f.continued
+
+
+def _turns(f: Frame, items: Iterator[Any], turn: Turn) -> None:
+    started, barren = S.clock, 0
+    for item in items:
+        guard, calls, blocked = S.guard, S.calls, S.blocked
+        kind = type(item)
+        if kind is Rest:
+            _murky_turn(f, turn, item.deps)
+        elif kind is not Maybe:
+            _take(f, turn, item)
+        elif guard & item.mask:
+            if guard & ~item.mask:
+                S.note_doubt(item.deps)
+            S.guard &= item.mask
+            _take(f, turn, item.value)
+            S.guard |= guard & ~item.mask
+        if S.guard != guard:
+            if not S.guard or S.odds() < UNLIKELY:
+                return
+            barren = barren + 1 if S.calls == calls and S.blocked > blocked else 0
+            if barren == BARREN_TURNS:
+                return _murky_turn(f, turn, S.doubt)
+        S.tick()
+        if S.clock - max(started, S.quiet_since) > LONGEST_QUIET:
+            S.stop("this loop is long and makes no call", "move it into a function, so that it can run on the side")
+            _murky_turn(f, turn, NEVER)
+            S.quiet_since = S.clock
+            return
+
+
+def _murky_turn(f: Frame, turn: Turn, deps: int) -> None:
+    """One turn that stands for any number. Whatever it changes becomes unknown."""
+    guard, outer = S.guard, S.murky
+    S.note_doubt(deps)
+    S.guard &= sample(ENTERED)
+    skipped = guard & ~S.guard
+    S.murky = Unknown(deps)
+    try:
+        if S.guard:
+            _take(f, turn, Unknown(deps))
+    finally:
+        S.murky = outer
+    S.guard |= skipped

@@ -1,0 +1,116 @@
+"""Work that is done once and remembered from pass to pass: library calls that make requests, and local work."""
+
+from __future__ import annotations
+
+import contextlib
+import pickle
+import signal
+import time
+from collections.abc import Callable, Iterator
+from types import FunctionType, MethodType
+from typing import Any
+
+from lookahead.shadow.source import is_users_class
+from lookahead.shadow.state import S
+from lookahead.shadow.values import ATOMS, NEVER, Unknown
+
+LARGEST = 8 << 20
+QUICK = 0.0005
+"""Local work that takes less is simply done again."""
+SLOW = 0.008
+"""Local work that takes more is put off until a call needs it, and then done beside the pass."""
+
+
+class TooSlow(BaseException):
+    pass
+
+
+def _outline(value: Any, depth: int) -> Any:
+    kind = type(value)
+    if kind in ATOMS:
+        return value if kind is str else repr(value) if kind is not bytes else (0, value)
+    if depth and issubclass(kind, (list, tuple, set, frozenset)) and len(value) < 2_000:
+        return 1, *[item if type(item) is str else _outline(item, depth - 1) for item in value]
+    if depth and issubclass(kind, dict) and len(value) < 2_000:
+        return 2, _outline(list(value), 1), _outline(list(value.values()), depth)
+    if kind is FunctionType:
+        cells = [cell.cell_contents for cell in value.__closure__ or ()] if depth > 6 else ()
+        return 3, value.__qualname__, _outline(cells, 2)
+    if kind is MethodType:
+        return 4, value.__func__.__qualname__, _outline(value.__self__, depth - 1)
+    if depth and (is_users_class(kind) or hasattr(kind, "model_fields_set")) and not issubclass(kind, type):
+        if not kind.__module__.startswith("langchain") or "messages" in kind.__module__:
+            return 5, kind.__name__, _outline(getattr(value, "__dict__", None) or id(value), min(depth - 1, 4))
+    elif kind.__name__ == "Request" and hasattr(value, "full_url"):
+        return 6, value.full_url, value.get_method(), _outline([value.data, value.headers], 2)
+    S.kept_alive.append(value)  # So that no other object of this pass gets its address.
+    return 7, id(value)
+
+
+def fingerprint(*values: Any) -> str:
+    """Equal in every pass for equal values. A wrong match costs a wrong guess."""
+    try:
+        return f"{hash(_outline(values, 9)):x}"
+    except ValueError:  # An empty cell.
+        return f"{id(values):x}"
+
+
+def dumps(value: Any) -> bytes | None:
+    try:
+        data = pickle.dumps(value, pickle.HIGHEST_PROTOCOL)
+    except BaseException:
+        return None
+    return data if len(data) <= LARGEST else None
+
+
+def remember(name: str, value: Any) -> None:
+    if name not in S.facts.values:
+        S.facts.values[name] = S.learnt.values[name] = dumps(value)
+
+
+def recall(name: str) -> tuple[bool, Any]:
+    """Whether there is a value, and a copy of it that the script may change."""
+    if name in S.objects:
+        return True, S.objects.pop(name)
+    if data := S.facts.values.get(name):
+        with contextlib.suppress(Exception):
+            return True, pickle.loads(data)
+    return False, None
+
+
+def awaited(name: str) -> Any:
+    """A value that another process works out."""
+    found, value = recall(name)
+    return value if found else Unknown(NEVER if name in S.facts.values else S.pending(name))
+
+
+@contextlib.contextmanager
+def time_limit(seconds: float) -> Iterator[None]:
+    def expire(*_: object) -> None:
+        raise TooSlow
+
+    signal.signal(signal.SIGVTALRM, expire)
+    signal.setitimer(signal.ITIMER_VIRTUAL, seconds)
+    try:
+        yield
+    finally:
+        signal.setitimer(signal.ITIMER_VIRTUAL, 0)
+
+
+def local_work(owner: str, name: str, run: Callable[[], Any], changes_things: bool) -> Any:
+    """The value of a function that seems to make no calls: now if it is light, else once a call needs it."""
+    if not changes_things and name in S.facts.values:
+        return awaited(name)
+    if S.facts.weights.get(owner) != "heavy":
+        started = time.perf_counter()
+        try:
+            with time_limit(SLOW * (8 if changes_things else 1)):
+                value = run()
+        except TooSlow:
+            S.weigh(owner, "heavy")
+        else:
+            if not changes_things and time.perf_counter() - started > QUICK and dumps(value):
+                remember(name, value)
+            return value
+    S.jobs[name] = owner, run
+    return awaited(name)

@@ -1,0 +1,172 @@
+"""Calling library code, which runs as it is. It gets known values only, and stops at a request with no answer."""
+
+from __future__ import annotations
+
+import errno
+import gc
+import io
+import sys
+import time
+from types import BuiltinMethodType, MethodType, ModuleType
+from typing import Any
+
+from lookahead.shadow import memory
+from lookahead.shadow.heap import fresh, spoil
+from lookahead.shadow.occurrences import reach
+from lookahead.shadow.source import CLIENTS
+from lookahead.shadow.state import Reached, S, Site
+from lookahead.shadow.values import ATOMS, Blocked, Unknown
+from lookahead.shadow.worlds import Survey, spread
+
+WORTH_BUILDING = 0.1
+"""Library code is not run for a variant of its arguments that has lower odds."""
+MOST_BLOCKED = 1500
+_MUTATORS = frozenset(
+    """add append appendleft clear difference_update discard extend extendleft insert intersection_update
+    move_to_end pop popitem popleft put put_nowait remove reverse rotate setdefault sort subtract update write
+    writeheader writelines writerow writerows add_message add_user_message add_ai_message""".split()
+)
+_CHANGE_FIRST_ARGUMENT = frozenset("heapify heappop heappush heappushpop heapreplace insort_right shuffle".split())
+_REFUSALS = (errno.EPERM, errno.EBADF, errno.EROFS)
+
+
+def _package(function: Any) -> str:
+    return (getattr(function, "__module__", None) or "").partition(".")[0]
+
+
+def receiver_of(function: Any) -> Any:
+    if type(function) in (BuiltinMethodType, MethodType) and type(function.__self__) is not ModuleType:
+        return function.__self__
+    return None
+
+
+def _changed_by(function: Any, receiver: Any, args: tuple[Any, ...]) -> list[Any]:
+    name = getattr(function, "__name__", "")
+    if name in _CHANGE_FIRST_ARGUMENT:
+        return list(args[:1])
+    if name == "dump":
+        return [arg for arg in args[1:] if issubclass(type(arg), io.IOBase)]
+    if name not in _MUTATORS or receiver is None or (_package(function) in CLIENTS and not name.startswith("add_")):
+        return []
+    changed, inner = [receiver], [receiver]
+    for _ in range(4 if name.startswith("write") else 0):  # A writer's buffer changes with it.
+        inner = [one for one in gc.get_referents(*inner) if not issubclass(type(one), type | ModuleType)][:50]
+        changed += [one for one in inner if issubclass(type(one), io.StringIO | io.BytesIO)]
+    return changed
+
+
+def call_native(function: Any, args: tuple[Any, ...], kwargs: dict[str, Any], site: Site) -> Any:
+    receiver = receiver_of(function)
+    found = Survey((receiver, *args, *kwargs.values()))
+    changed = _changed_by(function, receiver, args)
+    known = not found.dark and not found.cuts
+    for target in changed:
+        spoil(target, found.deps, done=known)
+    if known:
+        return _run(function, args, kwargs, site)
+    if changed:
+        return Unknown(found.deps)
+    if found.dark and _may_ask(function, site):
+        note_blocked_call(found.deps, found.dark)
+
+    def run(known: tuple[Any, tuple[Any, ...], dict[str, Any]]) -> Any:
+        method = function if known[0] is receiver else getattr(known[0], function.__name__)
+        return _run(method, known[1], known[2], site)
+
+    return spread(run, (receiver, args, kwargs), found, WORTH_BUILDING)
+
+
+def _may_ask(function: Any, site: Site) -> bool:
+    if S.facts.weights.get(site.id) == "calls":
+        return True
+    return type(function) is not type and _package(function) in CLIENTS and not (S.body and S.body.waits)
+
+
+def note_blocked_call(deps: int, worlds: int) -> None:
+    """A call that can be made once `deps` have arrived."""
+    S.note_call()
+    S.wakes.add(deps)
+    S.blocked += 1
+    S.reached.append("?")
+    if S.body:
+        S.body.waits |= deps
+        S.left_body = not S.guard & ~worlds
+        S.foreseen += S.odds() * bool(S.body.tool.quota)
+    if S.blocked > MOST_BLOCKED:
+        S.finish(True)
+
+
+def _run(function: Any, args: tuple[Any, ...], kwargs: dict[str, Any], site: Site) -> Any:
+    weight = S.facts.weights.get(site.id)
+    if weight is None:
+        return _watch(function, args, kwargs, site, None)
+    name = _name(function, args, kwargs, site)
+    if weight == "heavy":
+        return memory.local_work(site.id, name, lambda: function(*args, **kwargs), changes_things=False)
+    if name in S.facts.asks:
+        first = reach(*S.facts.asks[name])
+        if first.key is None:
+            return _no_answer(first.deps)
+        found, value = memory.recall(f"{name}/{first.key}")
+        if found:
+            return fresh(value)
+        S.recalled = first
+    return _watch(function, args, kwargs, site, name)
+
+
+def _name(function: Any, args: tuple[Any, ...], kwargs: dict[str, Any], site: Site) -> str:
+    return f"{site.id}/{memory.fingerprint(function, args, kwargs, S.body and S.body.reads)}"
+
+
+def _no_answer(deps: int) -> Unknown:
+    if S.body:
+        S.body.waits |= deps
+        S.left_body = True
+    return Unknown(deps)
+
+
+def _watch(function: Any, args: tuple[Any, ...], kwargs: dict[str, Any], site: Site, name: str | None) -> Any:
+    """Make the call, and learn from what it does."""
+    outer, S.exchanges = S.exchanges, []
+    leaks, callbacks, modules, started = len(S.leaks), S.callbacks, len(sys.modules), time.perf_counter()
+    failure: BaseException | None = None
+    try:
+        value = function(*args, **kwargs)
+    except (Blocked, Exception) as error:
+        failure = error
+    finally:
+        exchanges, S.exchanges, S.recalled = S.exchanges, outer, None
+    alone = callbacks == S.callbacks
+    if exchanges and alone:
+        name = name or _name(function, args, kwargs, site)
+        _note_ask(site, name, exchanges[0])
+    if exchanges and exchanges[-1].key is None:
+        return _no_answer(exchanges[-1].deps)
+    if len(S.leaks) > leaks or type(failure) is Blocked:
+        deps = getattr(failure, "deps", 0)
+        for leaked in S.leaks[leaks:]:
+            deps |= leaked
+        return Unknown(deps)
+    if failure is not None:
+        if getattr(failure, "errno", None) in _REFUSALS or type(failure).__name__ == "OperationalError":
+            return S.stop(f"the sandbox refused this ({failure})", "mark the function that does it with @tool")
+        raise failure
+    if len(exchanges) == 1 and alone:
+        memory.remember(f"{name}/{exchanges[0].key}", value)
+    elif time.perf_counter() - started > 4 * memory.SLOW and alone and not exchanges and modules == len(sys.modules):
+        _note_slow(function, args, kwargs, site, value, started)
+    return value if type(value) in ATOMS or sys.getrefcount(value) > 2 else fresh(value)
+
+
+def _note_ask(site: Site, name: str, first: Reached) -> None:
+    if site.id not in S.facts.weights:
+        S.weigh(site.id, "calls")
+    if name not in S.facts.asks:
+        S.facts.asks[name] = S.learnt.asks[name] = first.asked, first.call, first.reads
+
+
+def _note_slow(function: Any, args: Any, kwargs: Any, site: Site, value: Any, started: float) -> None:
+    """A pass runs at idle priority, so it may have waited for a core rather than worked."""
+    if value is not None and time.process_time() > (time.perf_counter() - started) * 0.8 and memory.dumps(value):
+        S.weigh(site.id, "heavy")
+        memory.remember(_name(function, args, kwargs, site), value)

@@ -1,0 +1,108 @@
+"""Giving each call that a pass reaches the key that the real thread will give it, and asking for its result."""
+
+from __future__ import annotations
+
+from lookahead.core.identity import digest, fences_of
+from lookahead.core.messages import Call, Request
+from lookahead.shadow.protocol import Found
+from lookahead.shadow.state import UNLIKELY, Reached, S
+from lookahead.shadow.values import ALL, NEVER, WORLDS
+
+EARLY = "0.0.early"
+"""Ends the key of a read that is sent before the writes that it must follow. Only the shadow uses its result."""
+_levels: dict[str, list[int]] = {}
+
+
+def reach(
+    asked: str, call: Call, reads: tuple[str, ...], request: Request | None = None, closed: bytes | None = None
+) -> Reached:
+    """Count an occurrence. `request` or `closed` tells the agent how to make it, unless it has been told before."""
+    S.note_call()
+    S.calls += 1
+    if S.calls > S.window:
+        S.finish(True)
+    S.check_time()
+    key, deps = _result(asked, call, reads, request, closed)
+    if key:
+        S.last_key = key
+    return Reached(asked, call, reads, key, deps)
+
+
+def _result(
+    asked: str, call: Call, reads: tuple[str, ...], request: Request | None, closed: bytes | None
+) -> tuple[str | None, int]:
+    repeated = S.ledger.round_of(asked) is not None
+    if S.replaying and (key := _replayed(asked, reads)):
+        S.reached.append(key)
+        return (key, 0) if _arrived(key) else (None, S.pending(key))
+    if repeated and not S.guard & ~S.dozed:
+        return None, S.doubt or NEVER  # A retry or a poll, which starts only once the real thread has slept.
+    key, odds = _next_key(S.ledger.series(asked, reads))
+    S.reached.append(key)
+    write = fences_of(key)[1]
+    early = f"{asked}.{EARLY}"
+    place = digest(*(site.id.encode() for site in S.stack)) if write else ""
+    if write and _arrived(early):
+        S.probes.append((place, early, key))
+    if _arrived(key):
+        return key, 0
+    if write <= S.written:
+        _want(Found(key, call, odds, request, closed))
+    else:
+        S.wakes.add(S.pending(f"write {write}"))
+    if write and call.quota is None and S.facts.trust.get(place, not repeated):
+        if _arrived(early):
+            S.wakes.add(S.pending(key))
+            return early, 0
+        if write > S.written:
+            _want(Found(early, call, odds, request, closed))
+            return None, S.pending(early)
+    elif write > S.written and (request or closed):
+        S.send(Found(key, call, 0.0, request, closed))
+    return None, S.pending(key)
+
+
+def _arrived(key: str) -> bool:
+    return key in S.facts.results
+
+
+def _want(found: Found) -> None:
+    if found.request or found.closed:
+        S.send(found)
+    if found.odds >= UNLIKELY:
+        S.wanted[found.key] = found.call, max(found.odds, S.wanted.get(found.key, (None, 0.0))[1])
+
+
+def _next_key(series: str) -> tuple[str, float]:
+    """The likeliest K and its odds. Worlds differ in how often they have made this call before."""
+    levels = _levels.setdefault(series, [])  # The worlds that have made it at least once, twice, ...
+    worlds = unplaced = S.guard & S.limit
+    best = most = 0
+    for k in range(len(levels) + 1):
+        if k == len(levels):
+            levels.append(0)
+        here = unplaced & ~levels[k]
+        levels[k] |= here
+        unplaced &= ~here
+        if here.bit_count() > most:
+            best, most = k, here.bit_count()
+        if not unplaced:
+            break
+    odds = 1.0 if worlds == ALL == levels[best] else levels[best].bit_count() / WORLDS
+    return f"{series}.{S.ledger.counts.get(series, 0) + best}", odds
+
+
+def _replayed(asked: str, reads: tuple[str, ...]) -> str | None:
+    """The key of a call that the real thread had made before the snapshot, in the expression being redone."""
+    series = f"{asked}.{S.ledger.last_write(reads)}.{S.ledger.round_of(asked)}"
+    count = S.ledger.counts.get(series, 0)
+    key = f"{series}.{count - 1}" if count else S.in_flight
+    if not count and key:
+        S.stop(
+            "this call's request differs each time that it is built, so an early one would not match",
+            "keep clock readings out of it, and name changing headers in volatile_headers",
+        )
+        S.finish(False)
+    if key == S.in_flight:
+        S.replaying = False
+    return key

@@ -1,0 +1,104 @@
+"""The script's other dealings with the world: output, files, processes and threads. None of them happens here."""
+
+from __future__ import annotations
+
+import builtins
+import io
+import os
+import sys
+from typing import Any
+
+from lookahead.core.marks import ANYTHING
+from lookahead.shadow.calls import call
+from lookahead.shadow.heap import fresh, merged, view
+from lookahead.shadow.models import model, natively
+from lookahead.shadow.state import S
+from lookahead.shadow.tools import unmarked_effect
+from lookahead.shadow.values import ABSTRACT, ALL, NEVER, Blocked, Unknown
+from lookahead.shadow.worlds import deps_of
+
+_WRITING = os.O_WRONLY | os.O_RDWR | os.O_CREAT | os.O_TRUNC | os.O_APPEND
+_PROCESSES = frozenset({"subprocess.Popen", "os.system", "os.posix_spawn", "os.exec", "socket.connect"})
+_OUT_OF_SIGHT = frozenset(
+    """os.fork os.forkpty socket.__new__ socket.getaddrinfo
+    os.mkdir os.remove os.rename os.rmdir shutil.rmtree shutil.copyfile shutil.move""".split()
+)
+
+
+def audit(event: str, args: tuple[Any, ...]) -> None:
+    """Turns what the kernel would refuse into an unknown value, before the script can mistake it for an error."""
+    if not S.watching:
+        return
+    if event in _PROCESSES:
+        raise unmarked_effect("a subprocess or raw socket runs in order", "")
+    if event in _OUT_OF_SIGHT:
+        raise Blocked(NEVER)
+    if event == "open" and type(args[0]) is not int:
+        if args[2] & _WRITING:
+            _note_write(args[0], Unknown(NEVER))
+            raise Blocked(NEVER)
+        if os.path.exists(args[0]) and not (os.path.isfile(args[0]) or os.path.isdir(args[0])):
+            raise Blocked(NEVER)  # Reading a pipe or a terminal would take the script's input.
+        if S.files and os.path.abspath(args[0]) in S.files:
+            raise Blocked(deps_of(S.files[os.path.abspath(args[0])]) or NEVER)
+
+
+def _note_write(path: Any, content: Any) -> None:
+    if S.body is None:
+        S.ledger.write(ANYTHING)
+    path = os.path.abspath(path)
+    S.files[path] = merged(content, S.files.get(path, Unknown(S.doubt)), ALL)
+
+
+class _Written(io.StringIO):
+    """A file that only this pass sees."""
+
+    def close(self) -> None:
+        pass
+
+
+@model(open)
+def _open(file: Any, mode: Any = "r", *args: Any, **kwargs: Any) -> Any:
+    if not ABSTRACT.isdisjoint((type(file), type(mode))) or type(file) is int:
+        return Unknown(deps_of((file, mode)) or NEVER)
+    if mode in ("w", "wt"):
+        _note_write(file, written := fresh(_Written()))
+        return written
+    if mode in ("r", "rt") and (content := S.files.get(os.path.abspath(file))) is not None:
+        content = view(content)
+        return Unknown(content.deps) if type(content) in ABSTRACT else fresh(io.StringIO(content.getvalue()))
+    return natively(open, file, mode, *args, **kwargs)
+
+
+@model(builtins.print)
+def _print(*values: Any, file: Any = None, sep: Any = " ", end: Any = "\n", flush: Any = False) -> None:
+    if type(file) is Unknown or issubclass(type(file), io.StringIO):
+        _write(file, natively(_line, values, sep, end))
+
+
+def _line(values: tuple[Any, ...], sep: str, end: str) -> str:
+    return sep.join(map(str, values)) + end
+
+
+def _write(file: Any, text: Any) -> Any:
+    return call(file if type(file) is Unknown else file.write, (text,), {})
+
+
+def _read_text(path: Any, *args: Any, **kwargs: Any) -> Any:
+    file = _open(path, "r", -1, *args, **kwargs)
+    return file if type(file) is Unknown else natively(file.read)
+
+
+def model_loaded_libraries() -> None:
+    """Models for parts of the standard library that the script has imported, and that are slow to import."""
+    if pathlib := sys.modules.get("pathlib"):
+        model(pathlib.Path.open)(_open)
+        model(pathlib.Path.read_text)(_read_text)
+        model(pathlib.Path.write_text)(lambda path, text, *args, **kwargs: _write(_open(path, "w"), text))
+    if logging := sys.modules.get("logging"):
+        logging.disable(logging.CRITICAL)
+    if tqdm := sys.modules.get("tqdm.std"):
+        kinds = [tqdm.tqdm, *tqdm.tqdm.__subclasses__()]
+        model(*kinds)(lambda iterable=None, *args, **kwargs: Unknown(NEVER) if iterable is None else iterable)
+    if threads := sys.modules.get("concurrent.futures.thread"):
+        model(threads.ThreadPoolExecutor.submit)(lambda *args, **kwargs: Unknown(NEVER))

@@ -1,0 +1,123 @@
+"""What the agent and the shadow's processes say to each other. Each process has its own connection."""
+
+from __future__ import annotations
+
+from typing import NamedTuple
+
+from lookahead.core.messages import Call, Part, Request
+from lookahead.core.wire import record
+
+
+@record
+class Facts(NamedTuple):
+    """What has been learnt since the snapshot was last told. It outlives snapshots, in the agent."""
+
+    results: dict[str, tuple[Part, ...]]  # Whole results, by key.
+    values: dict[str, bytes | None]  # Pickles of side effects' values and of local work. None: there will be none.
+    asks: dict[str, tuple[str, Call, tuple[str, ...]]]  # A library call's first request: digest, call, what it reads.
+    weights: dict[str, str]  # For a function or a call site: "light", "heavy", or "calls" if it makes calls.
+    odds: dict[str, tuple[float, float]]  # For a branch: how often it was taken, and not taken.
+    trust: dict[str, bool]  # For a fenced read: whether reading early has given the right value.
+
+    @classmethod
+    def none(cls) -> Facts:
+        return cls({}, {}, {}, {}, {}, {})
+
+    def absorb(self, news: Facts) -> None:
+        for known, new in zip(self, news, strict=True):
+            known.update(new)  # type: ignore[attr-defined]
+
+
+@record
+class Filters(NamedTuple):
+    """To a new snapshot: its seccomp programs."""
+
+    snapshot: bytes
+    passes: bytes
+    closed: bytes
+
+
+@record
+class Step(NamedTuple):
+    """To a snapshot: fork a pass."""
+
+    facts: Facts
+    written: int  # Writes that the real thread has finished.
+    window: int  # Calls to look at, counted from the snapshot.
+    busy: tuple[str, ...]  # Local work that is being computed.
+    workers: int  # Processes that the pass may start for more.
+    functions: tuple[tuple[str, int, str], ...]  # File, line and name of what earlier passes had to compile.
+    modules: tuple[str, ...]  # Libraries that they had to import.
+
+
+@record
+class RunClosed(NamedTuple):
+    """To a snapshot: run a closed function early."""
+
+    key: str
+    call: bytes
+
+
+@record
+class StopClosed(NamedTuple):
+    key: str
+
+
+@record
+class Joined(NamedTuple):
+    """The first message on a connection."""
+
+    role: str  # "snapshot", "pass", "declined" if the script was too big to fork, or the key of a closed function.
+    cpu: float = 0.0
+    megabytes: float = 0.0  # Of the script's own memory.
+
+
+@record
+class Found(NamedTuple):
+    """From a pass, as soon as it is built: how to make the call with this digest."""
+
+    key: str
+    call: Call
+    odds: float
+    request: Request | None
+    closed: bytes | None = None
+
+
+@record
+class Report(NamedTuple):
+    """From a pass at its end. Sets of pending names are bit masks over `names`."""
+
+    wanted: dict[str, tuple[Call, float]]  # Calls with no result yet, in program order, and their odds.
+    reached: tuple[str, ...]  # Every key that the pass came to, and "?" for each call that it could not name.
+    foreseen: float  # Expected calls whose arguments are not known yet.
+    names: tuple[str, ...]
+    wakes: tuple[bytes, ...]  # Another pass can get further once all of any one set has arrived.
+    learnt: Facts
+    outcomes: tuple[tuple[str, str, bool], ...]  # Branch, what tells this evaluation from others, whether taken.
+    probes: tuple[tuple[str, str, str], ...]  # Place in the script, the early read's key, the real read's key.
+    jobs: tuple[str, ...]  # Local work that the pass now goes on to compute.
+    workers: int
+    functions: tuple[tuple[str, int, str], ...]
+    modules: tuple[str, ...]
+    stops: tuple[tuple[str, str, str], ...]  # Line, reason, remedy.
+    cut_short: bool  # There is more beyond the window or the time limit.
+    cpu: float
+
+
+@record
+class Computed(NamedTuple):
+    """The pickled value of local work or of a closed function, or None if it failed."""
+
+    name: str
+    value: bytes | None
+    cpu: float
+    reaches_tools: str = ""  # The function, if it turned out not to be local work at all.
+    more: bool = False  # This is a piece of the value, and another follows.
+
+
+@record
+class Failed(NamedTuple):
+    """From a snapshot that cannot serve."""
+
+    reason: str
+    for_good: bool

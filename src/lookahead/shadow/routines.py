@@ -1,0 +1,106 @@
+"""The user's functions, compiled for the interpreter when first called."""
+
+from __future__ import annotations
+
+import ast
+import contextlib
+import copy
+import functools
+import sys
+from collections.abc import Callable
+from types import CellType, CodeType, FunctionType, ModuleType
+from typing import Any
+
+from lookahead.shadow.shapes import changes_things
+from lookahead.shadow.source import Source, is_interpreted, nested_code, source_of
+from lookahead.shadow.state import Frame
+
+_VARIADIC, _GENERATOR, _ASYNC = 0x04 | 0x08, 0x20, 0x80 | 0x200
+_routines: dict[int, tuple[CodeType, Routine | None]] = {}
+
+compiled: list[tuple[str, int, str]] = []
+"""What this process had to compile, so that the snapshot can do it once for all later passes."""
+
+
+class Routine:
+    def __init__(self, code: CodeType, source: Source, node: Any) -> None:
+        self.code, self.source, self.node = code, source, node
+        self.id = f"{source.version}:{code.co_firstlineno}:{code.co_name}"
+        self.is_generator = bool(code.co_flags & _GENERATOR)
+        simple = not code.co_flags & _VARIADIC and not code.co_kwonlyargcount
+        self._positional = code.co_varnames[: code.co_argcount] if simple else None
+
+    @functools.cached_property
+    def changes_things(self) -> bool:
+        return self.is_generator or changes_things(self.node)
+
+    @functools.cached_property
+    def body(self) -> Callable[[Frame], None]:
+        from lookahead.shadow.statements import Compiler  # Compiled code calls routines, so this runs both ways.
+
+        compiled.append((self.code.co_filename, self.code.co_firstlineno, self.code.co_name))
+        return Compiler(self).block(self.statements())
+
+    def statements(self) -> list[ast.stmt]:
+        if isinstance(self.node, ast.Lambda):
+            return [ast.copy_location(ast.Return(self.node.body), self.node.body)]
+        return self.node.body  # type: ignore[no-any-return]
+
+    @functools.cached_property
+    def binder(self) -> CodeType:
+        """Code with the same parameters that returns them in a dict, so that CPython does the binding."""
+        given = self.node.args
+        count = self.code.co_argcount + self.code.co_kwonlyargcount + bool(given.vararg) + bool(given.kwarg)
+        bare = copy.copy(given)
+        bare.defaults, bare.kw_defaults = [], [None] * len(given.kwonlyargs)
+        for kind in ("posonlyargs", "args", "kwonlyargs"):
+            setattr(bare, kind, [ast.arg(arg.arg) for arg in getattr(given, kind)])
+        bare.vararg, bare.kwarg = (arg and ast.arg(arg.arg) for arg in (given.vararg, given.kwarg))
+        names = self.code.co_varnames[:count]
+        pairs = ", ".join(f"{name!r}: {name}" for name in names)
+        binder: CodeType = eval(f"lambda {ast.unparse(bare)}: {{{pairs}}}").__code__
+        return binder
+
+    def bind(self, function: FunctionType, args: tuple[Any, ...], kwargs: dict[str, Any]) -> dict[str, Any]:
+        if not kwargs and self._positional is not None and len(args) == len(self._positional):
+            variables = dict(zip(self._positional, args, strict=True))
+        else:
+            binder = FunctionType(self.binder, {}, None, function.__defaults__)
+            binder.__kwdefaults__ = function.__kwdefaults__
+            variables = binder(*args, **kwargs)
+        code = self.code
+        for name in code.co_cellvars:
+            variables[name] = CellType(variables[name]) if name in variables else CellType()
+        if function.__closure__:
+            variables.update(zip(code.co_freevars, function.__closure__, strict=True))
+        return variables
+
+
+def routine_of(code: CodeType) -> Routine | None:
+    """None for code that runs natively."""
+    try:
+        return _routines[id(code)][1]
+    except KeyError:
+        source = source_of(code.co_filename) if is_interpreted(code) and not code.co_flags & _ASYNC else None
+        node = source and source.node_of(code)
+        routine = Routine(code, source, node) if source and node else None
+        _routines[id(code)] = code, routine
+        return routine
+
+
+def warm(wanted: tuple[tuple[str, int, str], ...]) -> None:
+    """Compile the functions with these files, lines and names, as far as they exist in this process."""
+    files = {filename for filename, _, _ in wanted}
+    modules = [vars(m) for m in list(sys.modules.values()) if type(m) is ModuleType] if files else []
+    codes = [code for code, _ in _routines.values()]
+    for namespace in [namespace for namespace in modules if namespace.get("__file__") in files]:
+        classes = [vars(value) for value in namespace.values() if issubclass(type(value), type)]
+        for value in [value for members in (namespace, *classes) for value in members.values()]:
+            while type(value) in (FunctionType, staticmethod, classmethod):
+                codes += [value.__code__] if type(value) is FunctionType else []
+                value = getattr(value, "__wrapped__", None)
+    for outer in codes if files else ():
+        for code in (outer, *nested_code(outer)) if outer.co_filename in files else ():
+            if (code.co_filename, code.co_firstlineno, code.co_name) in wanted and (routine := routine_of(code)):
+                with contextlib.suppress(Exception):
+                    _ = routine.body, routine.changes_things, routine.binder

@@ -1,0 +1,85 @@
+"""Confining a shadow process with the kernel's help. It stops accidents; a hostile script needs no shadow."""
+
+from __future__ import annotations
+
+import contextlib
+import ctypes
+import mmap
+import os
+import resource
+import signal
+
+_PR_SET_PDEATHSIG, _PR_SET_SECCOMP, _PR_SET_NO_NEW_PRIVS, _MODE_FILTER = 1, 22, 38, 2
+_MAP_FIXED = 0x10
+_MORE_MEMORY = 2 << 30
+_MOST_CPU_SECONDS = 600
+_LARGEST_COPIED_MAP = 64 << 20
+
+_libc = ctypes.CDLL(None, use_errno=True)
+_libc.prctl.argtypes = [ctypes.c_int, *[ctypes.c_ulong] * 4]
+_libc.mmap.argtypes = [ctypes.c_void_p, ctypes.c_size_t, *[ctypes.c_int] * 3, ctypes.c_long]
+
+
+class _Program(ctypes.Structure):
+    _fields_ = (("length", ctypes.c_ushort), ("instructions", ctypes.c_char_p))
+
+
+def _prctl(option: int, first: int, second: int = 0) -> None:
+    if _libc.prctl(option, first, second, 0, 0):
+        raise OSError(ctypes.get_errno(), os.strerror(ctypes.get_errno()))
+
+
+def load(program: bytes) -> None:
+    """Add a seccomp filter to those in force."""
+    described = _Program(len(program) // 8, program)
+    _prctl(_PR_SET_SECCOMP, _MODE_FILTER, ctypes.addressof(described))
+
+
+def confine_snapshot() -> None:
+    """All but the filter. Forks inherit it."""
+    for number in signal.valid_signals() - {signal.SIGKILL, signal.SIGSTOP}:
+        signal.signal(number, signal.SIG_DFL)
+    signal.pthread_sigmask(signal.SIG_SETMASK, ())
+    signal.set_wakeup_fd(-1)
+    _make_maps_private()
+    with open("/proc/self/statm") as sizes:
+        data = int(sizes.read().split()[5]) * mmap.PAGESIZE
+    for limit, most in (
+        (resource.RLIMIT_DATA, data + _MORE_MEMORY),
+        (resource.RLIMIT_CPU, _MOST_CPU_SECONDS),
+        (resource.RLIMIT_CORE, 0),
+    ):
+        with contextlib.suppress(ValueError):  # The script's own limit is lower.
+            resource.setrlimit(limit, (most, most))
+    with contextlib.suppress(OSError), open("/proc/self/oom_score_adj", "w") as score:
+        score.write("1000")
+    os.sched_setscheduler(0, os.SCHED_IDLE, os.sched_param(0))
+    _prctl(_PR_SET_NO_NEW_PRIVS, 1)
+
+
+def fork() -> int:
+    """A child that dies with this process."""
+    parent = os.getpid()
+    if child := os.fork():
+        return child
+    _prctl(_PR_SET_PDEATHSIG, signal.SIGKILL)
+    if os.getppid() != parent:
+        os._exit(0)
+    return 0
+
+
+def limit_cpu(seconds: int | None) -> None:
+    most = resource.getrlimit(resource.RLIMIT_CPU)[1]
+    resource.setrlimit(resource.RLIMIT_CPU, (min(seconds or most, most), most))
+
+
+def _make_maps_private() -> None:
+    """A large one is not worth copying: a pass that touches it dies instead."""
+    with open("/proc/self/maps") as maps:
+        shared = [fields[0] for line in maps if (fields := line.split())[1][1::2] == "ws"]
+    for span in shared:
+        low, high = (int(address, 16) for address in span.split("-"))
+        content = ctypes.string_at(low, high - low) if high - low <= _LARGEST_COPIED_MAP else b""
+        access = mmap.PROT_READ | mmap.PROT_WRITE if content else 0
+        _libc.mmap(low, high - low, access, mmap.MAP_PRIVATE | mmap.MAP_ANONYMOUS | _MAP_FIXED, -1, 0)
+        ctypes.memmove(low, content, len(content))

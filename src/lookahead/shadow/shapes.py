@@ -1,0 +1,50 @@
+"""What the shape of the source says before it runs: the odds of a branch, and whether a function changes things."""
+
+from __future__ import annotations
+
+import ast
+from typing import Any
+
+_HARMLESS = frozenset("print sleep debug info warning error exception log raise_for_status".split())
+_EXITS = frozenset({"exit", "_exit", "quit", "abort"})
+
+
+def _called(statement: ast.AST) -> str | None:
+    """The name of the function, if this statement is a call made for its effect."""
+    if isinstance(statement, ast.Expr) and isinstance(statement.value, ast.Call):
+        function = statement.value.func
+        return getattr(function, "attr", None) or getattr(function, "id", "")
+    return None
+
+
+def _gives_up(block: list[ast.stmt]) -> bool:
+    return bool(block) and (isinstance(block[-1], ast.Raise) or _called(block[-1]) in _EXITS)
+
+
+def prior_of(branch: ast.If) -> float:
+    """The odds of the first arm. Checks that end the script are taken to pass."""
+    if _gives_up(branch.body) != _gives_up(branch.orelse):
+        return 0.0 if _gives_up(branch.body) else 1.0
+    return 0.3 if isinstance(branch.body[-1], ast.Continue) else 0.5
+
+
+def leaf_prior(test: ast.expr, prior: float) -> float:
+    """Adjusts a branch's odds for the comparison that decides it."""
+    if prior in (0.0, 1.0) or not isinstance(test, ast.Compare):
+        return prior
+    against = test.comparators[0]
+    if isinstance(against, ast.Constant) and against.value is None:
+        return 0.1 if isinstance(test.ops[0], ast.Is | ast.Eq) else 0.9
+    return prior
+
+
+def changes_things(function: Any) -> bool:
+    """Whether running this function may matter beyond the value that it returns."""
+    for node in ast.walk(function):
+        if isinstance(node, ast.Global | ast.Nonlocal | ast.Yield | ast.YieldFrom):
+            return True
+        if isinstance(node, ast.Attribute | ast.Subscript) and not isinstance(getattr(node, "ctx", None), ast.Load):
+            return True
+        if (name := _called(node)) is not None and name not in _HARMLESS:
+            return True
+    return False

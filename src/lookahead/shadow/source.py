@@ -1,0 +1,152 @@
+"""Which code the shadow interprets, and its syntax trees."""
+
+from __future__ import annotations
+
+import ast
+import functools
+import os
+import sys
+import zlib
+from collections.abc import Iterator
+from types import CodeType
+from typing import Any
+
+CLIENTS = frozenset(
+    """aiohttp anthropic azure boto3 botocore cohere google groq httpcore httpcore2 httpx httpx2 langchain
+    langchain_anthropic langchain_core langchain_openai litellm mistralai ollama openai requests urllib
+    urllib3""".split()
+)
+"""Packages whose functions may well make a request."""
+_OPAQUE = CLIENTS | frozenset(
+    """anyio backoff click ddtrace langfuse langgraph langsmith lookahead numpy opentelemetry pandas pluggy polars
+    pydantic pydantic_core _pytest rich tenacity tqdm typer wrapt""".split()
+)
+"""Packages that always run natively, even with the script's calls inside them."""
+_STDLIB = os.path.dirname(os.__file__) + os.sep
+_OWN = os.path.dirname(os.path.dirname(__file__)) + os.sep
+_SCOPES = {
+    "<lambda>": ast.Lambda,
+    "<genexpr>": ast.GeneratorExp,
+    "<listcomp>": ast.ListComp,
+    "<setcomp>": ast.SetComp,
+    "<dictcomp>": ast.DictComp,
+}
+COMPREHENSIONS = (ast.GeneratorExp, ast.ListComp, ast.SetComp, ast.DictComp)
+Position = tuple[int, int, int, int]
+
+adopted: set[str] = set()
+"""Installed packages that are interpreted like the script, because they were seen to lead to its calls."""
+
+
+class Emit(ast.stmt):
+    """The innermost statement of a comprehension's loops: add this item."""
+
+    _fields = ("value",)
+    value: ast.expr
+
+
+@functools.cache
+def package_of(filename: str) -> str | None:
+    """The installed package that a file belongs to, "" for the user's own files, None if it is never interpreted."""
+    if filename.startswith(("<", _OWN)):
+        return None
+    _, installed, inside = filename.rpartition("-packages" + os.sep)
+    if installed:
+        package = inside.partition(os.sep)[0].removesuffix(".py")
+        return None if package in _OPAQUE else package
+    return None if filename.startswith(_STDLIB) else ""
+
+
+def is_interpreted(code: CodeType) -> bool:
+    package = package_of(code.co_filename)
+    return package == "" or package in adopted
+
+
+def is_users_class(kind: type) -> bool:
+    package = package_of(getattr(sys.modules.get(kind.__module__), "__file__", None) or "<built in>")
+    return package == "" or package in adopted
+
+
+def is_library(module: Any) -> bool:
+    return package_of(getattr(module, "__dict__", {}).get("__file__") or "<built in>") != ""
+
+
+def span(node: Any) -> Position:
+    """In the order of `co_positions`."""
+    return node.lineno, node.end_lineno, node.col_offset, node.end_col_offset
+
+
+def covers(node: Any, position: Position) -> bool:
+    starts = (node.lineno, node.col_offset) <= (position[0], position[2])
+    return starts and (position[1], position[3]) <= (node.end_lineno, node.end_col_offset)
+
+
+class Source:
+    """One file's syntax tree."""
+
+    def __init__(self, filename: str) -> None:
+        with open(filename, "rb") as file:
+            text = file.read()
+        self.filename, self.name = filename, os.path.basename(filename)
+        self.version = f"{zlib.crc32(text):08x}"
+        self.is_script = filename == getattr(sys.modules["__main__"], "__file__", None)
+        self.tree = ast.parse(text, filename)
+        self.owner: dict[ast.AST, str] = {}  # The class whose private names a function uses.
+        self._scopes: dict[tuple[int, str], list[Any]] = {}
+        self._index(self.tree, "")
+
+    def _index(self, node: ast.AST, owner: str) -> None:
+        for child in ast.iter_child_nodes(node):
+            if isinstance(child, ast.FunctionDef):
+                first = min(part.lineno for part in [child, *child.decorator_list])  # type: ignore[attr-defined]
+                self._scopes[first, child.name] = [child]
+                self.owner[child] = owner
+            elif isinstance(child, (ast.Lambda, *COMPREHENSIONS)):
+                name = next(name for name, kind in _SCOPES.items() if isinstance(child, kind))
+                self._scopes.setdefault((child.lineno, name), []).append(child)
+                self.owner[child] = owner
+            self._index(child, child.name if isinstance(child, ast.ClassDef) else owner)
+
+    def node_of(self, code: CodeType) -> Any:
+        """The definition that `code` was compiled from. None for a class body or a coroutine."""
+        if code.co_name == "<module>":
+            return self.tree
+        found = self._scopes.get((code.co_firstlineno, code.co_name), [None])
+        if len(found) == 1:
+            return found[0]
+        positions: list[Any] = [p for p in code.co_positions() if None not in p and (p[2] or p[3])]
+        return max(reversed(found), key=lambda node: sum(covers(node, p) for p in positions))
+
+
+@functools.cache
+def source_of(filename: str) -> Source | None:
+    try:
+        return Source(filename)
+    except (OSError, SyntaxError, ValueError):
+        return None
+
+
+def nested_code(code: CodeType) -> Iterator[CodeType]:
+    for constant in code.co_consts:
+        if isinstance(constant, CodeType):
+            yield constant
+            yield from nested_code(constant)
+
+
+def loops_of(node: Any) -> ast.For:
+    """A comprehension as the `for` and `if` statements that it stands for."""
+    if not hasattr(node, "loops"):
+        item = node.elt if hasattr(node, "elt") else ast.copy_location(ast.Tuple([node.key, node.value]), node)
+        body: Any = ast.copy_location(Emit(item), item)  # type: ignore[call-arg]
+        for clause in reversed(node.generators):
+            for test in reversed(clause.ifs):
+                body = ast.copy_location(ast.If(test, [body], []), test)
+            body = ast.copy_location(ast.For(clause.target, clause.iter, [body], []), clause.iter)
+        node.loops = body
+    loops: ast.For = node.loops
+    return loops
+
+
+def bound_by(comprehension: Any) -> list[str]:
+    targets = [clause.target for clause in comprehension.generators]
+    return [name.id for target in targets for name in ast.walk(target) if isinstance(name, ast.Name)]

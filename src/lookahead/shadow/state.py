@@ -1,0 +1,188 @@
+"""Where one pass stands, and what it has found. A pass is a fork, so it starts from the snapshot's copy."""
+
+from __future__ import annotations
+
+import time
+from collections.abc import Callable
+from typing import Any, NamedTuple, NoReturn
+
+from lookahead.core.identity import Ledger
+from lookahead.core.marks import Tool
+from lookahead.core.messages import Call
+from lookahead.shadow.protocol import Facts
+from lookahead.shadow.values import ALL, NEVER, WORLDS, Unknown
+
+SCRIPT_ERRORS = (Exception, SystemExit, KeyboardInterrupt)
+UNLIKELY = 0.04
+"""Worlds that add up to less than this are not worth following."""
+PASS_SECONDS = 1.0
+HEAVY_STEPS = 500
+
+
+class Dead(Exception):
+    """No world is left in this expression: they have all raised or returned."""
+
+
+class Heavy(BaseException):
+    """This frame has taken many steps with no call in sight."""
+
+    def __init__(self, frame: Frame) -> None:
+        self.frame = frame
+
+
+class Site:
+    """A call or a branch in the source."""
+
+    __slots__ = ("id", "in_script", "line", "prior")
+
+    def __init__(self, name: str, line: str, in_script: bool, prior: float = 0.5) -> None:
+        self.id, self.line, self.in_script, self.prior = name, line, in_script, prior
+
+
+class Frame:
+    """An interpreted function's variables, and the worlds that have left it or its innermost loop."""
+
+    __slots__ = ("broke", "clock", "continued", "entry", "globals", "items", "items_scope", "returned", "vars")
+
+    def __init__(self, variables: dict[str, Any], namespace: dict[str, Any]) -> None:
+        self.vars, self.globals, self.entry = variables, namespace, S.guard
+        self.returned: list[tuple[int, Any]] = []
+        self.broke = self.continued = 0
+        self.clock = S.clock
+        self.items: list[Any] = []  # Of the comprehension in progress.
+        self.items_scope = S.guard
+
+
+class Body:
+    """A call of a tool that may be prefetched, in progress."""
+
+    __slots__ = ("asked", "reads", "tool", "waits")
+
+    def __init__(self, tool: Tool, reads: tuple[str, ...] | None) -> None:
+        self.tool, self.reads = tool, reads
+        self.asked = False
+        self.waits = 0  # What its request, or the arguments of that, wait on.
+
+
+class Reached(NamedTuple):
+    """An occurrence of a call that may be prefetched."""
+
+    asked: str
+    call: Call
+    reads: tuple[str, ...]
+    key: str | None  # Under which its result has arrived, if it has.
+    deps: int
+
+
+class State:
+    def __init__(self) -> None:
+        # The path.
+        self.guard = ALL  # The worlds that run the current statement.
+        self.limit = ALL  # In a generator: the worlds that asked it for an item.
+        self.murky: Unknown | None = None  # In the one turn given to a loop of unknown length.
+        self.open: list[int] = []  # What each branch since all worlds were together waits on.
+        self.doubt = 0  # All of those.
+        self.raised: list[tuple[int, BaseException]] = []
+        self.stack: list[Site] = []
+        self.body: Body | None = None
+        self.frames: list[Frame] = []  # Of the functions in progress that may turn out to be local work.
+        self.clock = 0  # Turns of loops, and calls.
+        self.quiet_since = 0  # The clock at the last tool call.
+        self.left_body = False  # The last library call was a tool's request, and has no answer yet.
+
+        # The heap.
+        self.born: dict[int, tuple[int, Any]] = {}  # Objects that exist in some worlds only.
+        self.spoilt: dict[int, Unknown] = {}  # Objects that missed a change.
+        self.kept_alive: list[Any] = []
+        self.gaps = False
+        self.leaks: list[int] = []  # For each abstract value that library code was handed, what it waits on.
+        self.callbacks = 0  # Times that library code has called back into the interpreter.
+        self.files: dict[str, Any] = {}
+
+        # Identity.
+        self.ledger = Ledger()
+        self.effects: dict[str, int] = {}
+        self.replaying = False  # Doing again what the real thread did on its way to the snapshot.
+        self.in_flight: str | None = None
+        self.last_key = ""
+        self.dozed = 0  # Worlds that slept when the others did not.
+        self.exchanges: list[Reached] = []  # Of the library call in progress.
+        self.recalled: Reached | None = None  # Its first, if that was counted before the call was made.
+
+        # What the agent said.
+        self.facts = Facts.none()
+        self.objects: dict[str, Any] = {}  # `facts.values`, unpickled.
+        self.written = 0
+        self.window = 0
+
+        # Findings.
+        self.calls = 0
+        self.blocked = 0
+        self.foreseen = 0.0
+        self.names: dict[str, int] = {"": NEVER}
+        self.wakes: set[int] = set()
+        self.wanted: dict[str, tuple[Call, float]] = {}
+        self.reached: list[str] = []
+        self.learnt = Facts.none()
+        self.outcomes: list[tuple[str, str, bool]] = []
+        self.probes: list[tuple[str, str, str]] = []
+        self.jobs: dict[str, tuple[str, Callable[[], Any]]] = {}
+        self.stops: set[tuple[str, str, str]] = set()
+        self.watching = False  # Whether the script is what is running.
+        self.send: Callable[[object], None]
+        self.finish: Callable[[bool], NoReturn]
+
+    def odds(self) -> float:
+        return (self.guard & self.limit).bit_count() / WORLDS
+
+    def pending(self, name: str) -> int:
+        """The dependency bit of a result that has not arrived."""
+        return self.names.setdefault(name, 1 << len(self.names))
+
+    def note_doubt(self, deps: int) -> None:
+        """The worlds are about to part ways, until `deps` arrive."""
+        if self.guard & self.limit == ALL:
+            self.open, self.doubt = [], 0
+        self.open.append(deps)
+        self.doubt |= deps
+
+    def note_call(self) -> None:
+        """A call is reached, so the branches that led here are worth waking for."""
+        self.quiet_since = self.clock = self.clock + 1
+        if self.open and self.guard & self.limit != ALL:
+            self.wakes.update(self.open)
+            self.open = []
+
+    def throw(self, error: BaseException) -> None:
+        """The current worlds raise. The others carry on, and the nearest `try` picks this up."""
+        if self.guard and type(error) is not Dead:
+            self.raised.append((self.guard, error))
+        self.guard = 0
+
+    def tick(self) -> None:
+        """Count a turn of a loop, or a call."""
+        self.clock += 1
+        if not self.clock & 127:
+            self.check_time()
+            for frame in reversed(self.frames):
+                if self.quiet_since <= frame.clock < self.clock - HEAVY_STEPS:
+                    raise Heavy(frame)
+
+    def check_time(self) -> None:
+        if time.process_time() > PASS_SECONDS:
+            self.finish(True)
+
+    def line(self) -> str:
+        """The line that a user would blame: the innermost in the script itself, outside a tool if possible."""
+        return next((site.line for site in reversed(self.stack) if site.in_script), self.stack[-1].line)
+
+    def stop(self, reason: str, remedy: str = "") -> Unknown:
+        """A value that no result will settle, with the reason for the run's report."""
+        self.stops.add((self.line(), reason, remedy))
+        return Unknown(NEVER)
+
+    def weigh(self, name: str, weight: str) -> None:
+        self.facts.weights[name] = self.learnt.weights[name] = weight
+
+
+S = State()

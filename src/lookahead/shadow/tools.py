@@ -1,0 +1,178 @@
+"""What marked functions, requests and sleeps do in the shadow."""
+
+from __future__ import annotations
+
+import pickle
+from collections.abc import Callable, Iterator
+from typing import TYPE_CHECKING, Any
+
+from lookahead import transport
+from lookahead.core import closed
+from lookahead.core.marks import ANYTHING, Tool
+from lookahead.core.messages import Call, Part, Request
+from lookahead.shadow import memory
+from lookahead.shadow.iteration import Generator
+from lookahead.shadow.native import WORTH_BUILDING, note_blocked_call
+from lookahead.shadow.occurrences import reach
+from lookahead.shadow.state import Body, Dead, S
+from lookahead.shadow.values import ABSTRACT, ALL, NEVER, Blocked, Unknown
+from lookahead.shadow.worlds import Survey, spread
+from lookahead.transport.routes import Routes, has_side_effects
+
+if TYPE_CHECKING:
+    from lookahead.core.marks import Exchange
+
+Invoke = Callable[[Any, tuple[Any, ...], dict[str, Any]], Any]
+_uncounted: set[str] = set()  # Side effects that only some worlds have called.
+
+
+def resources(tool: Tool, args: tuple[Any, ...], kwargs: dict[str, Any]) -> tuple[str, ...] | None:
+    """None if they depend on an unknown argument."""
+    try:
+        return tool.resources(args, kwargs)
+    except (Blocked, Exception):
+        return None
+
+
+def call_tool(tool: Tool, args: tuple[Any, ...], kwargs: dict[str, Any], invoke: Invoke) -> Any:
+    if not tool.prefetch:
+        return _side_effect(tool, args, kwargs)
+    if S.odds() < WORTH_BUILDING / 2:
+        S.note_call()
+        return Unknown(S.doubt)
+    if closed.is_closed(tool):
+        found = Survey((args, kwargs))
+        if found.dark:
+            note_blocked_call(found.deps, 0)
+        return spread(lambda known: _closed(tool, *known, invoke), (args, kwargs), found, WORTH_BUILDING)
+    return run_body(Body(tool, resources(tool, args, kwargs)), lambda: invoke(tool.function, args, kwargs))
+
+
+def run_body(body: Body, run: Callable[[], Any]) -> Any:
+    """Once a body waits on a request, its retries and errors are not guessed at: every world gets an Unknown."""
+    outer, S.body = S.body, body
+    guard, raised, calls = S.guard, len(S.raised), S.calls
+    S.note_call()
+    try:
+        value = run()
+    except Dead:
+        if not body.waits:
+            raise
+        value = Unknown(body.waits)
+    finally:
+        S.body, S.left_body = outer, False
+    if body.waits and (S.guard != guard or len(S.raised) > raised):
+        S.guard = guard
+        del S.raised[raised:]
+        return Unknown(body.waits)
+    if not body.waits and not body.asked and type(value) is not Generator and S.calls == calls:
+        S.stop(f"{body.tool.name} runs in order: {closed.why_not(body.tool)}", closed.REMEDY)
+    return value
+
+
+def _closed(tool: Tool, args: tuple[Any, ...], kwargs: dict[str, Any], invoke: Invoke) -> Any:
+    asked, reads = closed.digest_of(tool, args, kwargs), resources(tool, args, kwargs)
+    if asked is None or reads is None:
+        return run_body(Body(tool, reads), lambda: invoke(tool.function, args, kwargs))
+    call = Call(tool.name, tool.quota, S.line())
+    reached = reach(asked, call, reads, closed=closed.pack_call(tool, args, kwargs))
+    return Unknown(reached.deps) if reached.key is None else closed_value(reached.key)
+
+
+def closed_value(key: str) -> Any:
+    parts = S.facts.results.get(key)
+    return pickle.loads(parts[0].data) if parts else Unknown(S.pending(key))
+
+
+def _side_effect(tool: Tool, args: tuple[Any, ...], kwargs: dict[str, Any]) -> Any:
+    """Its body never runs here. Its value is the real thread's, found by counting."""
+    S.quiet_since = S.clock = S.clock + 1
+    if S.replaying:
+        return effect_value(tool)
+    S.ledger.write(resources(tool, args, kwargs) or ANYTHING)
+    S.effects[tool.name] = S.effects.get(tool.name, 0) + 1
+    if S.guard & S.limit != ALL:
+        _uncounted.add(tool.name)
+    return effect_value(tool)
+
+
+def effect_value(tool: Tool) -> Any:
+    """The value of the last call of this side effect."""
+    name = f"{tool.name}#{S.effects.get(tool.name, 0) - 1}"
+    if tool.name in _uncounted:
+        return Unknown(S.pending(name) | S.doubt)
+    S.reached.append(name)
+    if name in S.facts.values:
+        S.last_key = name
+    return memory.awaited(name)
+
+
+def unmarked_effect(what: str, remedy: str) -> Blocked:
+    if S.body is None and not S.replaying:
+        S.ledger.write(ANYTHING)
+    return Blocked(S.stop(what, remedy).deps)
+
+
+class _Parts:
+    def __init__(self, parts: tuple[Part, ...]) -> None:
+        self._parts: Iterator[Part] = iter(parts)
+
+    def __next__(self) -> Part:
+        return next(self._parts)
+
+    def close(self) -> None:
+        pass
+
+
+class ShadowRuntime:
+    """What library code reaches, in place of the real thread's runtime."""
+
+    def __init__(self, routes: tuple[str, ...], call_back: Invoke) -> None:
+        self._routes, self._call_back = Routes(routes), call_back
+
+    def call(self, tool: Tool, args: tuple[Any, ...], kwargs: dict[str, Any]) -> Any:
+        value = call_tool(tool, args, kwargs, self._call_back)
+        if type(value) in ABSTRACT:
+            raise Blocked(value.deps)
+        return value
+
+    def exchange(self, request: Request, direct: Callable[[], Exchange]) -> Exchange:
+        if S.exchanges and S.exchanges[-1].key is None:
+            raise Blocked(S.exchanges[-1].deps)  # A retry loop has swallowed the first one.
+        call, reads = self._marks(request)
+        asked, recalled, S.recalled = transport.digest_of(request), S.recalled, None
+        reached = recalled if recalled and recalled.asked == asked else reach(asked, call, reads, request)
+        S.exchanges.append(reached)
+        if reached.key is None:
+            raise Blocked(reached.deps)
+        return _Parts(S.facts.results[reached.key])
+
+    def _marks(self, request: Request) -> tuple[Call, tuple[str, ...]]:
+        body = S.body
+        if body:
+            body.asked = True
+        if has_side_effects(request):
+            raise unmarked_effect("a request with hosted tools or server-side state is a side effect", "")
+        if not request.portable:
+            raise unmarked_effect("only the script's own transport can send this request, so it runs in order", "")
+        if body:
+            if body.reads is None:
+                raise Blocked(NEVER)
+            return Call(body.tool.name, body.tool.quota, S.line()), body.reads
+        if route := self._routes.match(request):
+            return Call(route.pattern, route.quota, S.line()), route.reads
+        remedy = "if it may start early, mark its function with @tool(prefetch=True), or its route with --prefetch"
+        raise unmarked_effect("an unmarked request is a side effect", remedy)
+
+    def sleep(self, seconds: float) -> None:
+        if S.body and S.body.waits:
+            raise Dead
+        if S.replaying or (S.body and not S.body.asked):
+            return
+        if S.guard & S.limit == ALL:
+            S.ledger.pause()
+        else:
+            S.dozed |= S.guard
+
+    def call_id(self) -> str | None:
+        return "0" * 32 if S.body else None

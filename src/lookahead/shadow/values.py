@@ -1,0 +1,122 @@
+"""Values that a shadow does not know, or knows only under some outcomes of the script's branches.
+
+A pass stands for `WORLDS` possible futures at once. A set of them is a bit mask, so the odds of a call are
+the share of worlds that reach it. `deps` is another bit mask: the pending results that a value waits on.
+"""
+
+from __future__ import annotations
+
+from typing import Any, NoReturn
+
+from lookahead.core.errors import Blocked as Blocked
+
+WORLDS = 512
+ALL = (1 << WORLDS) - 1
+NEVER = 1
+"""The dependency that no result settles: only a later snapshot can know."""
+MAX_CASES = 24
+
+
+class Abstract:
+    """Anything that library code does with one of these raises `Blocked`, so test for them with `type(x) is`."""
+
+    __slots__ = ("deps",)
+    deps: int
+
+    def _block(self, *args: Any, **kwargs: Any) -> NoReturn:
+        raise Blocked(self.deps)
+
+    def __deepcopy__(self, memo: object) -> Abstract:
+        return self
+
+    __class__ = property(_block)  # type: ignore[assignment]
+
+
+_OPERATORS = "add sub mul matmul truediv floordiv mod divmod pow lshift rshift and xor or"
+_PROTOCOLS = """getattr bool len iter next contains getitem setitem delitem call str repr format bytes hash int float
+index round neg pos abs invert eq ne lt le gt ge fspath reduce_ex"""
+for _name in [*_PROTOCOLS.split(), *_OPERATORS.split(), *(f"r{name}" for name in _OPERATORS.split())]:
+    setattr(Abstract, f"__{_name}__", Abstract._block)
+
+
+class Unknown(Abstract):
+    """A value that is not here yet."""
+
+    __slots__ = ("derived", "truth", "valid")
+
+    def __init__(self, deps: int) -> None:
+        self.deps = deps
+        self.truth: int | None = None  # The worlds in which it is true, once a branch has asked.
+        self.derived: dict[Any, Unknown] | None = None
+        self.valid: int | None = None  # If it stands for a spoilt object: the worlds in which that is still right.
+
+    def part(self, how: Any) -> Unknown:
+        """The same question about the same value gives the same Unknown, so two branches on it agree."""
+        if self.valid is not None:
+            return self
+        if self.derived is None:
+            self.derived = {}
+        found = self.derived.get(how)
+        if found is None:
+            found = self.derived[how] = Unknown(self.deps)
+        return found
+
+
+class Split(Abstract):
+    """A value that differs from world to world."""
+
+    __slots__ = ("cases",)
+
+    def __init__(self, cases: list[tuple[int, Any]], deps: int) -> None:
+        self.cases, self.deps = cases, deps
+
+
+class Maybe(Abstract):
+    """An item of a list, a dict or an iterator that is there in some worlds only."""
+
+    __slots__ = ("mask", "value")
+
+    def __init__(self, mask: int, value: Any, deps: int) -> None:
+        self.mask, self.value, self.deps = mask, value, deps
+
+
+class Rest(Abstract):
+    """An unknown number of unknown items of a list or an iterator."""
+
+    __slots__ = ()
+
+    def __init__(self, deps: int) -> None:
+        self.deps = deps
+
+
+ABSTRACT = frozenset({Unknown, Split, Maybe, Rest})
+GAPS = frozenset({Maybe, Rest})
+ATOMS = frozenset({str, int, float, bool, bytes, type(None)})
+
+
+def choice(cases: list[tuple[int, Any]], deps: int) -> Any:
+    """The value that is each of `cases` in its own worlds. `deps` is what decides between them."""
+    if len(cases) == 1:
+        return cases[0][1]
+    merged: dict[Any, list[Any]] = {}
+    for mask, value in cases:
+        if type(value) is Split:
+            deps |= value.deps
+            inner = value.cases
+        else:
+            inner = [(mask, value)]
+        for worlds, one in inner:
+            if worlds := worlds & mask:
+                kind = type(one)
+                entry = merged.setdefault((kind, one) if kind in ATOMS else id(one), [0, one])
+                entry[0] |= worlds
+    flat = [(mask, value) for mask, value in merged.values()]
+    if len(flat) <= 1:
+        return flat[0][1] if flat else Unknown(deps)
+    if len(flat) > MAX_CASES:
+        flat.sort(key=lambda case: -case[0].bit_count())
+        unlikely = 0
+        for mask, _ in flat[MAX_CASES // 2 :]:
+            unlikely |= mask
+        flat[MAX_CASES // 2 :] = [(unlikely, Unknown(deps))]
+    return Split(flat, deps)

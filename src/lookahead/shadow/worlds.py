@@ -1,0 +1,174 @@
+"""Applying real operations to values that hold unknowns, or that differ between worlds."""
+
+from __future__ import annotations
+
+import copy
+from collections import deque
+from collections.abc import Callable, Collection
+from typing import Any
+
+from lookahead.shadow.source import is_users_class
+from lookahead.shadow.state import SCRIPT_ERRORS, Dead, S
+from lookahead.shadow.values import ABSTRACT, ATOMS, MAX_CASES, WORLDS, Blocked, Maybe, Rest, Split, Unknown, choice
+
+_SEQUENCES = (list, tuple, deque, type({}.values()), type({}.items()))
+_DEEPEST, _WIDEST, _MOST = 8, 20_000, 1_000
+_opener: dict[type, Callable[[Any], Collection[Any]] | None] = {}
+
+
+def _attributes(value: Any) -> Collection[Any]:
+    fields: dict[str, Any] = value.__dict__
+    return fields.values()
+
+
+def _how_to_open(kind: type) -> Callable[[Any], Collection[Any]] | None:
+    if issubclass(kind, _SEQUENCES):
+        return lambda value: value
+    if issubclass(kind, dict):
+        return dict.values
+    return _attributes if is_users_class(kind) and kind.__dictoffset__ and not issubclass(kind, type) else None
+
+
+class Survey:
+    """What is abstract in a value, as the current worlds see it."""
+
+    __slots__ = ("budget", "cuts", "dark", "deps")
+
+    def __init__(self, value: Any) -> None:
+        self.dark = 0  # Worlds in which some part is unknown.
+        self.deps = 0
+        self.cuts: list[int] = []  # Sets of worlds that see something else than the others.
+        self.budget = _MOST
+        self._visit(value, S.guard, _DEEPEST)
+
+    def _visit(self, value: Any, mask: int, depth: int) -> None:
+        kind = type(value)
+        if kind in ABSTRACT:
+            self._visit_abstract(value, mask, depth)
+            return
+        spoilt = S.spoilt.get(id(value))
+        if spoilt is not None and (wrong := mask & ~(spoilt.valid or 0)):
+            self.dark |= wrong
+            self.deps |= spoilt.deps
+        try:
+            opener = _opener[kind]
+        except KeyError:
+            opener = _opener[kind] = _how_to_open(kind)
+        self.budget -= 1
+        if opener and depth and self.budget > 0 and len(items := opener(value)) < _WIDEST:
+            for item in items:
+                if type(item) not in ATOMS:
+                    self._visit(item, mask, depth - 1)
+
+    def _visit_abstract(self, value: Any, mask: int, depth: int) -> None:
+        kind = type(value)
+        if kind is Unknown or kind is Rest:
+            self.dark |= mask
+            self.deps |= value.deps
+            return
+        for worlds, one in value.cases if kind is Split else [(value.mask, value.value)]:
+            self.cuts.append(worlds)
+            if worlds & mask:
+                if mask & ~worlds:
+                    self.deps |= value.deps
+                if type(one) not in ATOMS:
+                    self._visit(one, worlds & mask, depth)
+
+    def groups(self) -> list[int] | None:
+        """The sets of worlds that each see one known value, unless there are too many."""
+        groups = [S.guard & ~self.dark] if S.guard & ~self.dark else []
+        for cut in set(self.cuts):
+            groups = [half for group in groups for half in (group & cut, group & ~cut) if half]
+            if len(groups) > 2 * MAX_CASES:
+                return None
+        return groups
+
+
+def deps_of(value: Any) -> int:
+    return 0 if type(value) in ATOMS else Survey(value).deps
+
+
+def _present(item: Any) -> bool:
+    return type(item) is not Maybe or bool(item.mask & S.guard)
+
+
+def settle(value: Any, depth: int = _DEEPEST) -> Any:
+    """The value as the current worlds see it, given that they agree. Parts that change are copies."""
+    kind = type(value)
+    if kind is Split:
+        return settle(next((one for mask, one in value.cases if mask & S.guard), None), depth)
+    if kind is Maybe:
+        return settle(value.value, depth)
+    opener = _opener.get(kind)
+    if not opener or not depth or len(old := opener(value)) >= _WIDEST:
+        return value
+    new = [item if type(item) in ATOMS else settle(item, depth - 1) for item in old if _present(item)]
+    if len(new) == len(old) and all(a is b for a, b in zip(new, old, strict=True)):
+        return value
+    if issubclass(kind, tuple):
+        return tuple.__new__(kind, new)
+    if issubclass(kind, _SEQUENCES):
+        return deque(new, value.maxlen) if kind is deque else new
+    twin = copy.copy(value)
+    fields = twin.__dict__ if opener is _attributes else twin
+    names = [name for name, item in fields.items() if _present(item)]
+    fields.clear()
+    for name, item in zip(names, new, strict=True):
+        fields[name] = item
+    return twin
+
+
+def by_case(cases: list[tuple[int, Any]], deps: int, run: Callable[[Any], Any]) -> Any:
+    """Run each case in its own worlds, and merge what they give."""
+    guard, alive, results = S.guard, 0, []
+    cases = [(mask & guard, value) for mask, value in cases if mask & guard]
+    if len(cases) > 1:
+        S.note_doubt(deps)
+    for S.guard, value in cases:
+        try:
+            result = run(value)
+        except SCRIPT_ERRORS as error:
+            S.throw(error)
+        else:
+            results.append((S.guard, result))
+            alive |= S.guard
+    S.guard = alive
+    if not alive:
+        raise Dead
+    return choice(results, deps)
+
+
+def spread(run: Callable[[Any], Any], value: Any, found: Survey, least: float = 0.0) -> Any:
+    """`run(value)` in each group of worlds that knows the value and has odds of `least` or more."""
+    if not S.guard & ~found.dark:
+        return Unknown(found.deps)
+    groups = [g for g in found.groups() or () if g == S.guard or g.bit_count() >= least * WORLDS]
+    if not groups:
+        return Unknown(found.deps)
+    cases: list[tuple[int, Any]] = [(group, True) for group in groups]
+    cases.append((S.guard & ~sum(groups), False))
+    return by_case(cases, found.deps, lambda known: run(settle(value)) if known else Unknown(found.deps))
+
+
+def apply(operation: Callable[..., Any], *operands: Any) -> Any:
+    """An operation with no side effect. It is simply tried, as it may not look at the unknown parts."""
+    failure: BaseException | None = None
+    if ABSTRACT.isdisjoint(map(type, operands)):
+        try:
+            return operation(*operands)
+        except (Blocked, Exception) as error:
+            failure = error
+    found = Survey(operands)
+    if found.dark or found.cuts:
+        return spread(lambda known: _once(operation, known), operands, found)
+    assert failure is not None
+    if type(failure) is Blocked:
+        return Unknown(failure.deps)
+    raise failure
+
+
+def _once(operation: Callable[..., Any], operands: tuple[Any, ...]) -> Any:
+    try:
+        return operation(*operands)
+    except Blocked as blocked:
+        return Unknown(blocked.deps)
