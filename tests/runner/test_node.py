@@ -147,6 +147,12 @@ async def test_a_full_runner_turns_runs_away(tmp_path):
         assert "no room" in (await gateway.start("pass").first(Ended)).reason
 
 
+async def test_a_runner_that_cannot_write_its_folders_says_that_it_is_full(gateway):
+    (gateway.data / "runs").touch()
+    assert not (await gateway.start("pass").first(Ended)).blame
+    await gateway.until(lambda: gateway.messages[Beat][-1].running == gateway.messages[Hello][0].capacity)
+
+
 async def test_scripts_outlive_the_interpreter_that_forked_them(gateway, tmp_path):
     attempt = gateway.start(WAITS_FOR_FILE, env={"GO": str(tmp_path / "go")})
     await attempt.line()

@@ -3,6 +3,7 @@
 from __future__ import annotations
 
 import asyncio
+import errno
 import logging
 import os
 import signal
@@ -26,6 +27,7 @@ from lookahead.runner.workshop import Fetch, Process, Workshop
 log = logging.getLogger(__name__)
 
 OUT_OF_TIME, OUT_OF_ROOM = 124, 137  # As `timeout` and the kernel's killer of large processes give.
+_JOBS_FAULT = (errno.ENAMETOOLONG, errno.E2BIG)  # Any other runner would fail too.
 _READ = 1 << 16
 _PIPE_READ = MIB  # The most that a pipe can be made to hold.
 
@@ -46,6 +48,7 @@ class Attempt:
         self._park: Park | None = None  # The script's own, held back until its output has been sent.
         self._asked: set[str] = set()  # Side effects that the script would send itself, not yet granted.
         self._sending: dict[str, list[Part]] = {}  # Those that are granted, with their parts so far.
+        self.runner_unfit = False  # It could not start for want of disk, memory or descriptors.
         self.over = False  # The gateway hears no more of this attempt.
 
     @property
@@ -72,7 +75,9 @@ class Attempt:
         except (CannotStart, CannotInstall, BadBundle) as error:
             self._end(str(error), blame=True)
         except OSError as error:
-            self._end(f"the runner could not start the script: {error}", blame=False)
+            log.error("cannot start run %r: %s", self.assign.run, error)
+            self.runner_unfit = error.errno not in _JOBS_FAULT
+            self._end(f"the runner could not start the script: {error}", blame=not self.runner_unfit)
         except Exception as error:
             self._fail(error)
         finally:

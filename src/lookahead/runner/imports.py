@@ -63,8 +63,11 @@ class _Walk:
         if path in self._seen:
             return
         self._seen.add(path)
-        with open(path, "rb") as file:
-            source = file.read()
+        try:
+            with open(path, "rb") as file:
+                source = file.read()
+        except OSError:
+            return
         self._wary |= _CHANGES_IMPORTS.search(source) is not None
         for step in _steps(source):
             self._stopped |= (step is None and self._wary) or len(self._seen) > _MOST_MODULES
@@ -102,7 +105,7 @@ def _steps(source: bytes) -> tuple[_Import | None, ...]:
     """A module's top-level imports, with None for each other statement that could run code."""
     try:
         body = ast.parse(source).body
-    except (SyntaxError, ValueError, RecursionError):
+    except (SyntaxError, ValueError, RecursionError, MemoryError):
         return ()
     steps: list[_Import | None] = []
     for statement in body:

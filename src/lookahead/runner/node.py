@@ -8,6 +8,7 @@ import os
 import random
 import resource
 import signal
+import time
 from functools import partial
 from pathlib import Path
 from typing import Any
@@ -38,6 +39,7 @@ log = logging.getLogger(__name__)
 
 MEMORY_PER_SCRIPT = 64 * MIB
 OUTCOME_RETRY_SECONDS = 2.0
+REST_SECONDS = 10.0  # A runner that cannot start scripts has none, so it would attract them all. It says it is full.
 PRUNE_SECONDS = 600.0
 
 
@@ -69,6 +71,7 @@ class Runner:
         self._attempts: dict[Attempt, asyncio.Task[None]] = {}
         self._outcomes: dict[tuple[str, str], tuple[Outcome, float]] = {}  # Not yet saved, and when to send each.
         self._draining = self._leaving = False
+        self._resting_until = 0.0
 
     async def serve(self) -> None:
         """Returns when it has drained."""
@@ -153,6 +156,9 @@ class Runner:
 
     def _forget(self, link: Link, attempt: Attempt) -> None:
         del self._attempts[attempt]
+        if attempt.runner_unfit:
+            self._resting_until = time.monotonic() + REST_SECONDS
+            self._beat()
         if link.attempts.get(attempt.assign.run) is attempt:
             del link.attempts[attempt.assign.run]
 
@@ -169,6 +175,8 @@ class Runner:
                 self._outcomes[name] = outcome, now + OUTCOME_RETRY_SECONDS
 
     def _running(self) -> int:
+        if time.monotonic() < self._resting_until:
+            return self._capacity
         return sum(not attempt.over for attempt in self._attempts)
 
     def _state(self) -> Beat:

@@ -16,7 +16,7 @@ from typing import NamedTuple
 
 from lookahead.core import bundle, wire
 from lookahead.core.config import Config, Quota
-from lookahead.core.job import MIB
+from lookahead.core.job import MIB, Job
 from lookahead.core.nodes import Assign
 from lookahead.runner import dependencies, imports
 from lookahead.runner.launch import Descriptors, Launch, search_path
@@ -41,7 +41,7 @@ class Workshop:
         self._runs, self._bundles, self._packages = data / "runs", data / "bundles", data / "packages"
         self.branch_counts = data / "branches"
         shutil.rmtree(self._runs, ignore_errors=True)
-        for folder in (self._runs, self._bundles, self.branch_counts):
+        for folder in (self._bundles, self.branch_counts):
             folder.mkdir(0o700, parents=True, exist_ok=True)
         self._names = (f"{os.getpid()}-{number}" for number in itertools.count(1))
         self._base_env = _without_secrets(config) | {"PYTHONHASHSEED": "0"}
@@ -58,14 +58,15 @@ class Workshop:
         if env.get("PYTHONHASHSEED") in ("", "random"):  # Every attempt must have the same.
             env["PYTHONHASHSEED"] = str(zlib.crc32(assign.run.encode()))
         script = str(folder / job.script)
-        await self._unpack(job.bundle, folder, fetch)
+        await self._unpack(job, folder, fetch)
         own_path = [str(folder / entry) for entry in (".", *search_path(self._base_env | env))]
         if requirements := dependencies.declared(Path(script).read_bytes()):
             packages, full = await self._installer.install(requirements, env), self._base_env | env
             env["PYTHONPATH"] = os.pathsep.join([*search_path(full), str(packages)])
             env["PATH"] = os.pathsep.join([str(packages / "bin"), full.get("PATH", os.defpath)])
         own = {name for path in own_path if Path(path).is_relative_to(folder) for name in _modules_in(path)}
-        interpreter = await self.interpreters.pick(imports.preloadable(script, own_path), env, own)
+        libraries = await asyncio.to_thread(imports.preloadable, script, own_path)
+        interpreter = await self.interpreters.pick(libraries, env, own)
         shadowed = tuple(own.intersection(interpreter.warmed.modules))
         quotas = {name: Quota(*fields) for name, fields in assign.quotas.items()}
         settings = job.settings(assign.run, quotas)._replace(loopback_is_remote=not assign.local)
@@ -95,8 +96,8 @@ class Workshop:
             if time.time() - status.st_mtime > UNUSED_SECONDS:
                 shutil.rmtree(path.rename(self.new_folder()), ignore_errors=True)
 
-    async def _unpack(self, name: str, folder: Path, fetch: Fetch) -> None:
-        cached = self._bundles / name
+    async def _unpack(self, job: Job, folder: Path, fetch: Fetch) -> None:
+        name, cached = job.bundle, self._bundles / job.bundle
         try:
             entries = await asyncio.to_thread(lambda: bundle.read(cached.read_bytes(), name))
             os.utime(cached)
@@ -106,7 +107,14 @@ class Workshop:
             entries = await asyncio.to_thread(bundle.read, data, name)
             with suppress(OSError):
                 await asyncio.to_thread(cached.write_bytes, data)
-        await asyncio.to_thread(bundle.unpack, entries, str(folder))
+        if (os.fsencode(job.script), True) not in ((entry.path, entry.data is not None) for entry in entries):
+            raise CannotStart(f"{job.script} is not in the folder that was shipped")
+        self._runs.mkdir(0o700, parents=True, exist_ok=True)
+        writing = asyncio.ensure_future(asyncio.to_thread(bundle.unpack, entries, str(folder)))
+        try:
+            await asyncio.shield(writing)
+        finally:
+            await asyncio.wait([writing])  # If this is cancelled, the folder is deleted next.
 
 
 def _without_secrets(config: Config) -> dict[str, str]:
