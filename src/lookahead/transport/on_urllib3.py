@@ -19,9 +19,9 @@ def hook(urllib3: Any) -> None:
     class Connection(urllib3.connection.HTTPConnection):  # type: ignore[misc]
         """Stands in for the pool's connection, which is used only if the script must send for itself."""
 
-        def getresponse(self, **options: Any) -> Any:
+        def getresponse(self) -> Any:  # No options: urllib3 1.26 tries one first, and calls again on TypeError.
             self.exchange()
-            return super().getresponse(**options)
+            return super().getresponse()
 
     @functools.wraps(original)
     def _make_request(self: Any, conn: Any, method: str, url: str, **options: Any) -> Any:

@@ -15,6 +15,7 @@ from lookahead.core.messages import Trust
 
 _NOTES = "_lookahead_roots"
 _SYSTEM_FILES = ("/etc/ssl/certs/ca-certificates.crt", "/etc/pki/tls/certs/ca-bundle.crt", "/etc/ssl/cert.pem")
+_SYSTEM_FOLDERS = ("/etc/ssl/certs", "/etc/pki/tls/certs")
 _LARGEST_FILE = 1 << 20
 
 Source = Trust | None
@@ -41,7 +42,7 @@ def _take_notes(method: str, describe: Callable[..., list[Source]]) -> None:
 @functools.cache
 def _system_paths() -> tuple[str, ...]:
     paths = ssl.get_default_verify_paths()
-    return tuple(map(os.path.realpath, (paths.openssl_cafile, *_SYSTEM_FILES, paths.openssl_capath)))
+    return tuple(map(os.path.realpath, (paths.openssl_cafile, *_SYSTEM_FILES, paths.openssl_capath, *_SYSTEM_FOLDERS)))
 
 
 def sources_of(cafile: Any = None, capath: Any = None, cadata: Any = None) -> list[Source]:
@@ -103,8 +104,9 @@ def context_for(trust: Trust) -> ssl.SSLContext:
     if trust.flags is not None:
         context.verify_flags = ssl.VerifyFlags(trust.flags)
     if "system" in trust.stores:
-        *files, folder = _system_paths()
-        context.load_verify_locations(next(filter(os.path.isfile, files), None), folder)
+        file, folder = (next(filter(test, _system_paths()), None) for test in (os.path.isfile, os.path.isdir))
+        if file or folder:
+            context.load_verify_locations(file, folder)
     if "certifi" in trust.stores:
         import certifi
 

@@ -1,0 +1,39 @@
+# Repeatable clocks and randomness
+
+## Record or seed
+Clocks and stdin are recorded. Randomness is seeded, because a shadow is a fork: it foresees a seeded `uuid4()`, and
+could never foresee a recorded one. The stream is SHAKE-256 of a secret seed, so `secrets` stays unguessable to anyone
+without the record.
+
+One stream for everything does not work. httpx draws a multipart boundary, SDKs draw idempotency keys, a runner imports
+libraries before the run, and replay skips side effects' bodies: each would shift the script's next `uuid4()`. So there
+is a stream for the script, for each library, and for each skipped body. A stream for each function would be finer, but
+the shadow's interpreter has none of the script's frames. Other threads draw from the system: a shared stream would
+hand out ids in another order on replay anyway, and could hand out a used one again.
+
+Clocks are split the same way, and a series that runs out goes on live. So a reading never parks a run by itself: only
+a request or output that differs does. `threading`, `asyncio` and the like get the machine's own clock, since a replayed
+one would have them time out, or never.
+
+## Hot loops
+CPU for one `time.time()` in a loop of 3 million, on a shared machine at a load of 16 to 28, one run each:
+
+| | Plain | Under lookahead |
+|---|---|---|
+| Look up the calling frame on each reading | 87 ns | 1,607 ns |
+| In a run of readings, skip the look-up | 110 ns | 560 ns |
+
+I had guessed 250 ns for the first. `sys._getframe` and `f_code` each raise an audit event, and the runtime has an
+audit hook written in Python. **A loop that does little but read the clock still misses the 5% promise**; it holds
+from about 10 us of work a reading. A loop that runs until a deadline takes no longer. A C extension could
+close the gap, at the price of binary wheels, and was not tried.
+
+Saving every reading would take tens of megabytes a second. Serving a fixed number of readings from one value is
+fast, but goes stale when the loop ends. So a run of readings ends by the real clock, and is saved as a value and a
+count. My first tick, 10 ns, is below what a float of the time can show, so `size / (time.time() - start)` could have
+divided by zero; each clock now ticks by the least that it shows. A 10 s spin of 15,960,397 readings left a record of
+116 KB, and replayed to the same count.
+
+## `datetime.now`
+A subclass breaks `type(x) is datetime`, pickles and C extensions. The three methods are replaced in the class's own
+dict instead, which `gc.get_referents` gives without `ctypes`.
