@@ -15,7 +15,9 @@ WAYS = {
     "plain Python": (PLAIN, "in-turn"),
     "threads, all at once": (PLAIN, "at-once"),
     "threads, first call alone": (PLAIN, "first-alone"),
-    "lookahead": (LOOKAHEAD, "in-turn"),
+    # Over plain HTTP, lookahead expects a cache only if the request names one. Over HTTPS it always does.
+    "lookahead, no cache seen": (LOOKAHEAD, "in-turn"),
+    "lookahead": (LOOKAHEAD, "in-turn document"),
 }
 
 
@@ -28,7 +30,7 @@ def main():
     options = parser.parse_args()
     script = [SCRIPTS / "shared_prefix.py", str(options.words), str(options.questions)]
     with Simulator(scale=options.scale, prefix_cache=True) as sim, ProcessPoolExecutor(len(WAYS)) as pool:
-        jobs = [pool.submit(timed, [*program, *script, how], sim.url, {}) for program, how in WAYS.values()]
+        jobs = [pool.submit(timed, [*program, *script, *how.split()], sim.url, {}) for program, how in WAYS.values()]
         runs = [job.result() for job in jobs]
     print(f"{'':26} seconds  cached    bill")
     bills = []

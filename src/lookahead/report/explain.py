@@ -20,7 +20,7 @@ HEADINGS = {
     "failed": "Early calls that failed",
     "quota": "Waits for quota",
     "effect": "Side effects, which always run in order",
-    "chain": "Calls that could not start earlier",
+    "chain": "Calls that came first, needed an earlier result, or lay behind an unlikely branch",
 }
 
 SEQUENTIAL = {"stops": [{"line": "", "reason": "it ran with --sequential", "remedy": "Leave that out.", "count": 1}]}
@@ -85,13 +85,12 @@ def _stops_and_chains(missed: list[Span], stops: Sequence[Mapping[str, Any]]) ->
             charged[min(range(len(stops)), key=lambda index: distance(stops[index], group[0].line))] += group
         else:
             seconds, waited = _waits(group)
-            why = "each was the first, needed an earlier result, or lay behind an unlikely branch"
-            yield Finding("chain", group[0].line, seconds, f"{group[0].tool}: {waited}; {why}")
+            yield Finding("chain", group[0].line, seconds, f"{group[0].tool}: {waited}")
     for stop, group in zip(stops, charged, strict=True):
-        seconds, waited = _waits(group)
+        (seconds, waited), remedy = _waits(group), stop["remedy"].rstrip(".")
         cost = f"{waited} that did not start early" if group else "no call near it was held up"
         what = stop["reason"].rstrip(".") + f" ({stop['count']} times)" * (stop["count"] > 1) + f"; {cost}"
-        yield Finding("stop", stop["line"], seconds, what, stop["remedy"])
+        yield Finding("stop", stop["line"], seconds, what, remedy[:1].upper() + remedy[1:] + "." * bool(remedy))
 
 
 def _effects(spans: Sequence[Span]) -> Iterator[Finding]:
