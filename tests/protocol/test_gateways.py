@@ -103,6 +103,15 @@ async def test_a_run_that_always_crashes_fails_but_one_that_gets_further_does_no
     assert (await rig.result("run"))[0].state == "finished"
 
 
+async def test_a_runner_that_cannot_start_a_run_does_not_get_it_again(start_rig):
+    rig = await start_rig()
+    first = await rig.begin("run")
+    spare = await rig.add_runner()
+    await rig.begin("other")
+    first.channel.send(Ended("run", 1, "its disk is full", blame=False))
+    assert (await rig.next_attempt()).runner is spare
+
+
 async def test_a_cancel_at_any_gateway_ends_the_script_and_frees_its_slot(start_rig, start_sim):
     rig = await start_rig(2, quotas={"model": {"slots": 1, "cancellable": True}})
     sim = start_sim(hang_up="at-once", quota=1)

@@ -98,7 +98,7 @@ class Attempt:
     async def answered(self) -> None:
         """After `stop`, wait until the calls that the script waited for are saved. Guesses may still be draining."""
         while any(flight.owner for flight in self.session.flights):
-            await asyncio.sleep(0.02)
+            await asyncio.sleep(0.1)
         await self.session.flushed()
 
     def _send(self, message: Any) -> None:

@@ -2,6 +2,7 @@
 
 from __future__ import annotations
 
+import asyncio
 from collections.abc import AsyncGenerator, Mapping, Sequence
 from typing import Any
 
@@ -32,7 +33,8 @@ class Desk:
 
     async def submit(self, run: str, job: Job, env: Mapping[str, str]) -> bool:
         """Whether the run is new. It is safe to repeat, at any gateway. Raises `Conflict` or `NoBundle`."""
-        new = await self._host.submit(run, job, env)
+        # If the client hangs up, a run that was saved must still be started.
+        new: bool = await asyncio.shield(self.store.primary.spawn(self._host.submit(run, job, env)))
         if run not in self._host.owned:
             self._peers.hurry()
         return new

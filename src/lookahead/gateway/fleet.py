@@ -5,17 +5,19 @@ from __future__ import annotations
 import asyncio
 import logging
 import random
+from collections.abc import Callable
 from functools import partial
 from typing import Any, Protocol
 
 from lookahead.core import machine
 from lookahead.core.channel import Channel
-from lookahead.core.nodes import LOST_SECONDS, SILENT_SECONDS, Alive, Beat, Envelope, Hello
+from lookahead.core.nodes import LOST_SECONDS, SILENT_SECONDS, Alive, Beat, Ended, Envelope, Hello
 
 log = logging.getLogger(__name__)
 
 CHECK_SECONDS = 0.25
 _ALIVE_SECONDS = 2.0
+_REST_SECONDS = 1.0
 _CHOICES = 8
 
 
@@ -27,10 +29,6 @@ class Guest(Protocol):
     def lose(self, epoch: int | None, reason: str, blame: bool) -> None: ...
 
 
-class Errands(Protocol):
-    def __call__(self, runner: Runner, message: Any) -> None: ...
-
-
 class Runner:
     def __init__(self, channel: Channel, hello: Hello) -> None:
         self.channel, self.name, self.capacity = channel, hello.name, hello.capacity
@@ -39,6 +37,7 @@ class Runner:
         self.elsewhere = hello.capacity  # Other gateways' scripts. Until its first beat it counts as full.
         self.draining = False
         self.finishing: tuple[str, ...] = ()
+        self.rest = 0.0  # Seconds for which it gets no runs, having failed to start one.
         self.silence = 0.0
         self.heard = channel.heard
 
@@ -52,11 +51,11 @@ class Runner:
 
     @property
     def room(self) -> int:
-        return 0 if self.draining or self.silent else max(0, self.capacity - self.running)
+        return 0 if self.draining or self.silent or self.rest > 0 else max(0, self.capacity - self.running)
 
 
 class Fleet:
-    def __init__(self, errands: Errands) -> None:
+    def __init__(self, errands: Callable[[Runner, Any], None]) -> None:
         """`errands` takes the messages that are about no live attempt."""
         self._errands = errands
         self._channels: set[Channel] = set()
@@ -81,11 +80,11 @@ class Fleet:
                 return enough
         return room
 
-    def choose(self) -> Runner | None:
+    def choose(self, avoid: str | None) -> Runner | None:
         """The least loaded of a few. Taking the least loaded of all would send every gateway to the same one."""
         few = random.sample(self.runners, min(_CHOICES, len(self.runners)))
         open_ = [runner for runner in few if runner.room] or [runner for runner in self.runners if runner.room]
-        return min(open_, key=lambda runner: runner.running / runner.capacity, default=None)
+        return min(open_, key=lambda runner: (runner.name == avoid, runner.running / runner.capacity), default=None)
 
     async def watch(self) -> None:
         """Silence is counted in checks, so the time that this gateway is itself held up is not blamed on runners."""
@@ -99,6 +98,7 @@ class Fleet:
                     runner.channel.send(Alive())
 
     def _check(self, runner: Runner) -> None:
+        runner.rest = max(0.0, runner.rest - CHECK_SECONDS)
         was_silent = runner.silent
         runner.silence = runner.silence + CHECK_SECONDS if runner.heard == runner.channel.heard else 0.0
         runner.heard = runner.channel.heard
@@ -124,6 +124,10 @@ class Fleet:
         elif type(message) is Beat:
             runner.elsewhere = max(0, message.running - len(runner.guests))
             runner.draining, runner.finishing = message.draining, message.finishing
+        elif type(message) is Ended:
+            runner.rest = runner.rest if message.blame else _REST_SECONDS
+            if guest := runner.guests.get(message.run):
+                guest.lose(message.epoch, message.reason, message.blame)
         else:
             self._errands(runner, message)
 

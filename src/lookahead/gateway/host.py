@@ -32,6 +32,7 @@ class _Owned:
     def __init__(self, claim: Claim) -> None:
         self.claim = claim
         self.attempt: Attempt | None = None
+        self.last_runner: str | None = None
         self.task: asyncio.Task[None]
 
 
@@ -48,7 +49,8 @@ class Host:
         self._queue, self._hub, self._fleet, self._quotas = queue, hub, fleet, quotas
         self._orphan, self._spawn = orphan, spawn
         self.owned: dict[str, _Owned] = {}
-        self._finishing: Counter[str] = Counter()  # Stopped attempts with calls in flight.
+        self._finishing: Counter[str] = Counter()  # Stopped attempts that may still save an outcome.
+        self._lingering = 0  # Stopped attempts with any call in flight.
         self._arriving: Counter[str] = Counter()  # Submits that may turn out to be claims.
         self._unplaced = 0
         self._queued, self._gateways = 0, 1
@@ -124,7 +126,7 @@ class Host:
         """Return once every run is with another gateway or in the queue, and no call is in flight."""
         self.draining = True
         began = asyncio.get_running_loop().time()
-        while self.owned or self._finishing or self._arriving or self._claiming.locked():
+        while self.owned or self._lingering or self._arriving or self._claiming.locked():
             waited = asyncio.get_running_loop().time() - began
             for owned in list(self.owned.values()):
                 if owned.attempt is not None and waited > sum(DRAIN_STAGES):
@@ -185,6 +187,7 @@ class Host:
             if not attempt.cut.done():
                 attempt.give_up_calls()
             self._finishing[run] += 1
+            self._lingering += 1
             self._spawn(self._finish(run, attempt))
         await session.flushed()
         if session.ended.done():
@@ -198,8 +201,6 @@ class Host:
         strikes, progress, total, _ = owned.claim.crashes
         crashes = Crashes(strikes + cut.strikes, progress, total + bool(cut.strikes), cut.reason)
         owned.claim = owned.claim._replace(crashes=crashes)
-        if not cut.strikes:
-            await asyncio.sleep(random.uniform(0.05, 0.5))  # The runner refused it, and its next beat will say why.
         return True
 
     async def _start(self, owned: _Owned, attempt: Attempt) -> str | None:
@@ -222,29 +223,30 @@ class Host:
             if crashes.strikes > 1:
                 # Runs that died together come back apart, so one that kills its runner takes the others only once.
                 await asyncio.sleep(random.uniform(0.25, 0.5) * 2 ** (crashes.strikes - 1))
-            runner = await self._find_runner()
+            runner = await self._find_runner(owned.last_runner)
         finally:
             self._unplaced -= 1
         if runner is None:
             attempt.stop(_NO_ROOM)
         elif not attempt.cut.done():
+            owned.last_runner = runner.name
             attempt.start(runner, record, self._quotas)
         return None
 
-    async def _find_runner(self) -> Runner | None:
+    async def _find_runner(self, avoid: str | None) -> Runner | None:
         for _ in range(round(ROOM_WAIT_SECONDS / 0.25)):
-            if runner := self._fleet.choose():
+            if runner := self._fleet.choose(avoid):
                 return runner
             await asyncio.sleep(0.25)
         return None
 
     async def _finish(self, run: str, attempt: Attempt) -> None:
-        try:
-            await attempt.session.idle()
-        finally:
-            _count_down(self._finishing, run)
+        await attempt.answered()
+        _count_down(self._finishing, run)
         if self._queued:
             self._work.set()
+        await attempt.session.idle()
+        self._lingering -= 1
 
     async def _advance(self) -> None:
         waiting, self._advancing = self._advancing, []

@@ -18,7 +18,7 @@ from aiohttp import web
 from lookahead.core import channel
 from lookahead.core.config import Config
 from lookahead.core.errors import UsageError
-from lookahead.core.nodes import Ended, Fetch, Outcome
+from lookahead.core.nodes import Fetch, Outcome
 from lookahead.gateway.api import make_app
 from lookahead.gateway.bundles import Bundles
 from lookahead.gateway.desk import Desk
@@ -130,10 +130,7 @@ class Gateway:
             self._failed.set_exception(error)
 
     def _errand(self, runner: Runner, message: Any) -> None:
-        if type(message) is Ended:
-            if guest := runner.guests.get(message.run):
-                guest.lose(message.epoch, message.reason, message.blame)
-        elif type(message) is Fetch:
+        if type(message) is Fetch:
             self._spawn(self._bundles.send(runner.channel, message.bundle))
         elif type(message) is Outcome and message.parts:
             self._spawn(self._outcomes.save(runner, message))

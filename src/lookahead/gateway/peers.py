@@ -13,6 +13,7 @@ from lookahead.gateway.hub import Hub
 from lookahead.gateway.ownership import BEAT_SECONDS, Depose, Forget, Lease, Reclaim, Watch
 from lookahead.gateway.shares import Share, pools_of, want_of
 from lookahead.quota.limit import Limit
+from lookahead.quota.machine import COOLING
 from lookahead.store.members import Bid, Member, Members, Report
 from lookahead.store.postgres import WRITE_LANES, PostgresStore
 
@@ -117,6 +118,7 @@ class Peers:
 
     async def leave(self, tenant: Tenant) -> None:
         """Give back all that is not in use. No call may start after this."""
+        await asyncio.sleep(2 * COOLING)
         self._lease = Lease(now())
         bids = {share.name: Bid(min(share.held, self._busy(share)), 0, share.pool.total) for share in self.shares}
         await self._members.beat(self._report(tenant), bids, wake=False)

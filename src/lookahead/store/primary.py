@@ -40,6 +40,11 @@ _SETTINGS = {
     "idle_in_transaction_session_timeout": "2s",
     "default_transaction_isolation": r"read\ committed",
     "jit": "off",
+    # So that the sessions of a gateway whose machine has vanished give up their locks and their places.
+    "tcp_keepalives_idle": "5",
+    "tcp_keepalives_interval": "1",
+    "tcp_keepalives_count": "5",
+    "tcp_user_timeout": "10s",
 }
 _CONNECTING = {
     "connect_timeout": 3,
