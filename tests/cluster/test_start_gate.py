@@ -10,6 +10,8 @@ import pytest
 from support.store_nodes import ETCDS, STORES, StoreNodes
 from support.waiting import wait_until
 
+from lookahead.cluster import control
+
 
 @pytest.fixture
 def replicas(tmp_path):
@@ -121,9 +123,9 @@ def test_a_frozen_primary_is_replaced_and_wakes_to_lose_nothing(replicas):
     try:
         time.sleep(0.5)
         family = psutil.Process(replicas.nodes()[primary]["pid"]).children(recursive=True)
-        servers = [process for process in family if process.ppid() != family[0].ppid() or process.name() == "postgres"]
+        assert any(process.name() == "postgres" for process in family)
         replicas.signal(signal.SIGSTOP, primary)
-        wait_until(lambda: all(p.status() in ("stopped", "zombie") for p in servers if p.is_running()))
+        wait_until(lambda: all(p.status() in ("stopped", "zombie") for p in family if p.is_running()))
         assert replicas.primary() != primary
         replicas.signal(signal.SIGCONT, primary)
         replicas.wait_until_ready()
@@ -148,6 +150,8 @@ def test_a_longer_log_on_an_older_timeline_does_not_win(replicas):
     assert replicas.lost() == set()
     replicas.wait_until_ready()
     wait_until(lambda: replicas.acknowledged <= replicas.marks(first))
+    log = control.log_file(replicas.config, replicas.config.node(first)).read_text()
+    assert "copying from" not in log.partition("rewinding to")[2] and "rewinding to" in log
 
 
 def test_an_unfinished_election_uses_up_its_timeline(replicas):

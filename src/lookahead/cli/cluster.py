@@ -3,7 +3,6 @@
 from __future__ import annotations
 
 import contextlib
-import json
 from collections.abc import Callable, Iterator
 from pathlib import Path
 from typing import Any
@@ -90,11 +89,12 @@ def init(
 def ps(folder: Path, as_json: bool) -> None:
     """List the nodes. A node has a pid while it runs on this machine."""
     from lookahead.cli.runs import print_table
+    from lookahead.client.command import print_json
     from lookahead.cluster import control
 
     nodes = control.ps(load(folder))
     if as_json:
-        click.echo(json.dumps(nodes))
+        print_json(nodes)
     else:
         columns = ("name", "role", "host", "pid", "state")
         print_table(tuple(map(str.upper, columns)), (tuple(str(node[c] or "-") for c in columns) for node in nodes))

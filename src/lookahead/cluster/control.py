@@ -77,6 +77,7 @@ def stop(config: Config, *names: str, seconds: float = float("inf")) -> None:
 
 def down(config: Config, seconds: float = DRAIN_SECONDS) -> None:
     """Stop every node. Unfinished runs go on after the next `up`."""
+    _signal(config, config.nodes, signal.SIGCONT)
     _signal(config, config.of_role("runner"), signal.SIGTERM)
     _stop(config, config.of_role("gateway"), seconds)  # Before the store, to which they give back their shares.
     _stop(config, config.of_role("runner"), 0)
@@ -167,11 +168,7 @@ def _wait_until_ready(
             while True:
                 states = {node.name: _local_state(node, pid_of(config, node)) for node in config.nodes}
                 absent = {name for name, state in states.items() if state}
-                asked = [
-                    node
-                    for node in config.nodes
-                    if node in nodes or (node.role == "gateway" and node.name not in absent)
-                ]
+                asked = [node for node in config.nodes if node in nodes or node.name not in absent]
                 health = await survey(session, config, asked)
                 late = [node for node in nodes if not health[node.name].ready]
                 waited = time.monotonic() - began
@@ -219,11 +216,11 @@ def _signal(config: Config, nodes: Sequence[Node], number: signal.Signals) -> No
         if (pid := pid_of(config, node)) is not None:
             with contextlib.suppress(ProcessLookupError):
                 os.kill(pid, number)
-                os.kill(pid, signal.SIGCONT)
 
 
 def _stop(config: Config, nodes: Sequence[Node], seconds: float) -> None:
     _signal(config, nodes, signal.SIGTERM)
+    _signal(config, nodes, signal.SIGCONT)
     deadline = time.monotonic() + seconds
     while any(pid_of(config, node) is not None for node in nodes):
         if time.monotonic() > deadline + 1:

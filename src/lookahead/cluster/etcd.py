@@ -8,6 +8,7 @@ etcd cluster. That loses nothing: etcd holds only what Patroni publishes again, 
 from __future__ import annotations
 
 import asyncio
+import os
 import secrets
 import shutil
 import socket
@@ -45,13 +46,14 @@ class EtcdNode(Supervisor[Member]):
     async def status(self) -> Member:
         return Member(self.node.name, self.state, self._ticket, self._founders, self._ready)
 
-    async def step(self) -> None:
+    async def step(self) -> bool:
         if programs.is_running(self._process):
             await self._check()
         elif self._founders:
             await self.stop()
         else:
             await self._gate()
+        return self._ready
 
     async def stop(self) -> None:
         await programs.kill(self._process)
@@ -113,8 +115,8 @@ class EtcdNode(Supervisor[Member]):
             "initial-cluster-token": "".join(founders),
             "strict-reconfig-check": "false",
             "pre-vote": "true",
-            "heartbeat-interval": 50,
-            "election-timeout": 500,
+            "heartbeat-interval": 200,
+            "election-timeout": 1000,
             "auto-compaction-mode": "revision",
             "auto-compaction-retention": 1000,
             "snapshot-count": 10000,
@@ -129,8 +131,9 @@ class EtcdNode(Supervisor[Member]):
                 f"{side}cert-file": self.credentials,
                 f"{side}key-file": self.credentials,
             }
+        environment = {**os.environ, "GOMAXPROCS": "2"}  # It has little to do, and idle Go threads spin.
         arguments = [f"--{flag}={value}" for flag, value in flags.items()]
-        self._process = await asyncio.create_subprocess_exec(self._program, *arguments)
+        self._process = await asyncio.create_subprocess_exec(self._program, *arguments, env=environment)
 
     def _any_source_address_flag(self) -> str:
         """A peer's certificate shows that it has the secret, whichever address it connects from."""

@@ -16,6 +16,7 @@ class Health(msgspec.Struct, frozen=True):
     state: str
     ready: bool = False
     primary: bool = False
+    promised: int = 0
 
 
 class Readiness(msgspec.Struct, frozen=True):
@@ -37,6 +38,10 @@ async def survey(session: aiohttp.ClientSession, config: Config, nodes: Sequence
         asyncio.gather(*(_readiness(session, config, node) for node in gateways)),
     )
     found = {node.name: health or SILENT for node, health in zip(servers, gates, strict=True)}
+    newest = max((health.promised for health in found.values()), default=0)
+    for name, health in found.items():
+        if health.primary and health.promised < newest:  # It has just woken, and has not heard yet.
+            found[name] = Health("deposed")
     for node, report in zip(gateways, reports, strict=True):
         found[node.name] = Health("serving" if report.ready else "not ready", report.ready) if report else SILENT
     serving = [report.runners for report in reports if report and report.ready]

@@ -1,13 +1,14 @@
-"""The gate port, on which the three nodes of a role tell each other how they are. It takes only cluster certificates."""
+"""The gate port, on which the three nodes of a role tell each other how they are. It takes only their certificates."""
 
 from __future__ import annotations
 
 import asyncio
+import contextlib
 import logging
 import signal
 from abc import ABC, abstractmethod
 from pathlib import Path
-from typing import Any, Generic, TypeVar
+from typing import Any, Generic, Protocol, TypeVar
 
 import aiohttp
 import msgspec
@@ -17,12 +18,20 @@ from lookahead.core import tls
 from lookahead.core.config import Config, Node
 
 TICK = 0.2
-SILENCE = 2.0
+CALM_TICK = 1.0
+SILENCE = 2.5
 """A node that has not answered for this many seconds counts as gone. A wrong guess costs a failover, never data."""
 
 UNREACHABLE = (aiohttp.ClientError, OSError)  # TimeoutError is an OSError.
-_S = TypeVar("_S")
 log = logging.getLogger("lookahead.cluster")
+
+
+class Status(Protocol):
+    @property
+    def ready(self) -> bool: ...
+
+
+_S = TypeVar("_S", bound=Status)
 
 
 def open_session(config: Config, node: Node) -> aiohttp.ClientSession:
@@ -60,12 +69,15 @@ class Supervisor(ABC, Generic[_S]):
         self.credentials = Path(node.data, "settings", "node.pem")
         self._status_type = status_type
         self._heard: dict[str, _S | None] = {}
+        self._stirred = asyncio.Event()  # Clear while all three nodes are well.
+        self._stirred.set()
 
     @abstractmethod
     async def status(self) -> _S: ...
 
     @abstractmethod
-    async def step(self) -> None: ...
+    async def step(self) -> bool:
+        """True if there was nothing to do."""
 
     @abstractmethod
     async def stop(self) -> None: ...
@@ -88,6 +100,7 @@ class Supervisor(ABC, Generic[_S]):
         write_if_changed(self.authority, tls.authority(self.config))
         write_if_changed(self.credentials, tls.credentials(self.config, self.node))
         self.app.router.add_post("/status", self._answer_status)
+        self.app.router.add_post("/news", self._answer_news)
         server = web.AppRunner(self.app, access_log=None, shutdown_timeout=0.1)
         await server.setup()
         context = tls.server_context(self.config, self.node, mutual=True)
@@ -99,6 +112,7 @@ class Supervisor(ABC, Generic[_S]):
             await work
         except asyncio.CancelledError:
             self.say("stopping")
+            self._stirred.set()
         finally:
             await self.stop()
             await server.cleanup()
@@ -107,17 +121,35 @@ class Supervisor(ABC, Generic[_S]):
     async def _answer_status(self, request: web.Request) -> web.Response:
         return answer(await self.status())
 
+    async def _answer_news(self, request: web.Request) -> web.Response:
+        """Held back while all is well. The asker then polls seldom, yet sees at once if this process dies."""
+        await self._rest()
+        return answer(await self.status())
+
+    async def _rest(self) -> None:
+        with contextlib.suppress(TimeoutError):
+            await asyncio.wait_for(self._stirred.wait(), CALM_TICK - TICK)
+
     async def _keep_stepping(self) -> None:
         while True:
+            idle = False
             try:
-                await self.step()
+                idle = await self.step()
             except UNREACHABLE as error:  # A full disk or a silent etcd: both can pass.
-                self.say(f"held up: {error or 'no answer in time'}")
-            await asyncio.sleep(TICK)
+                self.say(f"held up: {str(error) or 'no answer in time'}")
+            if idle and sum(other.ready for other in self.others()) == len(self.peers):
+                self._stirred.clear()
+                await asyncio.sleep(TICK)
+                await self._rest()
+            else:
+                self._stirred.set()
+                await asyncio.sleep(TICK)
 
     async def _listen_to(self, peer: Node) -> None:
         while True:
-            self._heard[peer.name] = await ask(self.session, peer, "status", self._status_type)
+            self._heard[peer.name] = status = await ask(self.session, peer, "news", self._status_type)
+            if status is None or not status.ready:
+                self._stirred.set()
             await asyncio.sleep(TICK)
 
 

@@ -77,13 +77,15 @@ class Postgres:
         if await programs.succeeds(self._programs / "initdb", *options, "--pwfile", password_file, self._fresh):
             self._adopt_fresh()
 
-    async def copy(self, primary: Node) -> None:
+    async def copy(self, primary: Node) -> bool:
         """Replace the disk with a copy of the primary's. The old one stays until the copy is whole."""
         shutil.rmtree(self._fresh, ignore_errors=True)
         options = ["--checkpoint=fast", "--wal-method=stream", "--no-manifest", "--dbname", self._login(primary)]
-        if await programs.succeeds(self._programs / "pg_basebackup", *options, "--pgdata", self._fresh):
+        copied = await programs.succeeds(self._programs / "pg_basebackup", *options, "--pgdata", self._fresh)
+        if copied:
             self._adopt_fresh()
         shutil.rmtree(self._fresh, ignore_errors=True)
+        return copied
 
     async def rewind(self, primary: Node) -> None:
         """Cut off the end of the log that the primary lacks. If that fails or is interrupted, the disk is empty."""
@@ -92,8 +94,8 @@ class Postgres:
         with contextlib.suppress(psycopg.Error):  # Until a checkpoint, pg_rewind sees the primary's old timeline.
             async with await psycopg.AsyncConnection.connect(self._login(primary), autocommit=True) as connection:
                 await connection.execute("checkpoint")
-        options = ["--no-ensure-shutdown", "--source-server", self._login(primary), "--target-pgdata", self._fresh]
-        if await programs.succeeds(self._programs / "pg_rewind", *map(str, options)):
+        options = ["--no-ensure-shutdown", f"--source-server={self._login(primary)}", f"--target-pgdata={self._fresh}"]
+        if await programs.succeeds(self._programs / "pg_rewind", *options):
             self._adopt_fresh()
 
     def discard(self) -> None:
@@ -116,10 +118,11 @@ class Postgres:
         self.pgdata.chmod(0o700)
         (self.pgdata / "postmaster.pid").unlink(missing_ok=True)
         (self.pgdata / "standby.signal").touch()
-        for history in sorted(self.pgdata.glob("pg_wal/*.history"), reverse=True):
-            if history.read_text() not in (_SKIPPED, ""):
-                break
-            history.unlink()  # PostgreSQL would try to recover to it.
+        # PostgreSQL refuses to start if the newest timeline that it has heard of does not continue its own log.
+        segments = [path.name[:8] for path in self.pgdata.glob("pg_wal/" + "[0-9A-F]" * 24)]
+        for history in self.pgdata.glob("pg_wal/*.history"):
+            if segments and history.stem > max(segments):
+                history.unlink()
         self._configure(primary)
         self._server = await asyncio.create_subprocess_exec(self._programs / "postgres", "-D", self.pgdata)
 

@@ -20,6 +20,7 @@ from lookahead.core.config import Config, Node
 _STUCK_TICKS = round(15 / TICK)  # Counted in ticks, so that time spent frozen does not count.
 _ELECTION_SECONDS = 5.0
 _CLEAN_STOP_SECONDS = 10.0
+_RETRY_COPY_SECONDS = 2.0
 
 
 class StoreNode(Supervisor[Replica]):
@@ -30,6 +31,7 @@ class StoreNode(Supervisor[Replica]):
         self._patroni: asyncio.subprocess.Process | None = None
         self._trusted = False
         self._broken = False
+        self._rewound = False  # Since it was last admitted. A second try would do no better.
         self._starts = 0  # Since the server last answered.
         self._goal: Position | None = None  # Where the primary was when this node began to follow it.
         self._progress: object = None
@@ -57,7 +59,7 @@ class StoreNode(Supervisor[Replica]):
             sees_primary=sees_primary,
         )
 
-    async def step(self) -> None:
+    async def step(self) -> bool:
         me, others = await self.status(), self.others()
         primary = rules.current_primary([me, *others])
         self._note_progress(me, primary)
@@ -69,6 +71,7 @@ class StoreNode(Supervisor[Replica]):
             await self._catch_up(me, others, primary)
         else:
             await self._compare_disks(me, others)
+        return me.ready and not self._still_ticks
 
     async def stop(self) -> None:
         await programs.kill(self._patroni)
@@ -89,7 +92,7 @@ class StoreNode(Supervisor[Replica]):
             self._postgres.follow(None)
             self.say(f"holds another database than {primary.name}: stop it and empty {self.node.data} to join")
         elif me.disk != "used" or self._is_stuck() or rules.has_diverged(me, primary):
-            await self._repair(me, others, primary)
+            await self._repair(me, primary)
         elif not self._postgres.started:
             await self._start_server(source)
         else:
@@ -100,29 +103,36 @@ class StoreNode(Supervisor[Replica]):
             else:
                 self.say(f"catching up with {primary.name}")
 
-    async def _repair(self, me: Replica, others: list[Replica], primary: Replica) -> None:
+    async def _repair(self, me: Replica, primary: Replica) -> None:
         source = self.config.node(primary.name)
-        assert primary.position is not None
-        # While a third replica has joined the primary's timeline, this disk is not the second copy of much.
-        spare = any(
-            other is not primary
-            and other.trusted
-            and (other.position or NOTHING) >= (self._goal or (primary.position.timeline, 0))
-            for other in others
-        )
         self._trusted, self._goal = False, None
         await self._postgres.stop(_CLEAN_STOP_SECONDS)
-        if spare and rules.has_diverged(me, primary):
+        spare = me.disk != "empty" and await self._others_have_it_all(source)
+        if spare and rules.has_diverged(me, primary) and not self._rewound:
             self.say(f"rewinding to {primary.name}")
+            self._rewound = True
             await self._postgres.rewind(source)
         else:
             self.say(f"copying from {primary.name}")
             if spare:
                 self._postgres.discard()
-            await self._postgres.copy(source)
+            if not await self._postgres.copy(source):
+                await asyncio.sleep(_RETRY_COPY_SECONDS)
         self._broken, self._starts, self._still_ticks = False, 0, 0
         if not self._postgres.empty:
             await self._start_server(source)
+
+    async def _others_have_it_all(self, primary: Node) -> bool:
+        """Whether the third replica has all that the primary has now, so that my disk is the second copy of nothing."""
+        lead = await ask(self.session, primary, "status", Replica)
+        if lead is None or lead.position is None or not lead.primary:
+            return False
+        for _ in range(round(SILENCE / TICK)):
+            thirds = [other for other in self.others() if other.name != lead.name and other.trusted]
+            if not thirds or (thirds[0].position or NOTHING) >= lead.position:
+                return bool(thirds)
+            await asyncio.sleep(TICK)
+        return False
 
     async def _compare_disks(self, me: Replica, others: list[Replica]) -> None:
         self._goal = None
@@ -148,7 +158,7 @@ class StoreNode(Supervisor[Replica]):
 
     async def _admit(self, me: Replica, others: list[Replica]) -> None:
         self._postgres.promise(rules.newest_timeline([me, *others]))
-        self._trusted, self._goal = True, None
+        self._trusted, self._goal, self._rewound = True, None, False
         await self._key.announce_database(me.system)
         path = self.credentials.with_name("patroni.json")
         chosen = settings.patroni_settings(
@@ -184,7 +194,9 @@ class StoreNode(Supervisor[Replica]):
         elif primary is not None:
             if me.primary:
                 self._promoting_until = 0.0
-            if self.state in ("primary", "standby") or await self._patroni_answers():
+            if not others:
+                self.say(f"waiting for {self.absent()}")
+            elif self.state in ("primary", "standby") or await self._patroni_answers():
                 self.say("primary" if me.primary else "standby")
         elif time.monotonic() > self._next_claim and rules.should_claim(me, others):
             log.info("no replica sees a primary: taking the leader key")

@@ -23,7 +23,7 @@ def mounter(config: Config, gateway: Node) -> Callable[[web.Application, Desk], 
         metrics = Metrics(config, desk, session)
         pages = Pages(config, gateway, desk, session)
         access = Access(config)
-        observers = [metrics.observe]
+        observers: list[Callable[[str, Span], None]] = [metrics.observe]
         if any(os.environ.get(f"OTEL_EXPORTER_OTLP_{kind}ENDPOINT") for kind in ("", "TRACES_")):
             from lookahead.web.traces import exporter
 

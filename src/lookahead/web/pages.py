@@ -17,6 +17,7 @@ from lookahead.cluster.health import survey
 from lookahead.cluster.peers import UNREACHABLE, answer
 from lookahead.core.config import Config, Node
 from lookahead.gateway.desk import Desk
+from lookahead.report.picture import svg
 from lookahead.report.summary import summarise
 from lookahead.store.base import Kind
 from lookahead.store.record import Record
@@ -25,6 +26,7 @@ from lookahead.web.render import page
 _T = TypeVar("_T")
 _MOST_RUNS = 200
 _MOST_CALLS = 1000
+_MOST_BARS = 10_000
 _MOST_HOLDERS = 500
 _MOST_OUTPUT = 100_000
 _STORE_SECONDS = 10.0
@@ -54,13 +56,13 @@ class Pages:
             return page("missing", status=404, name=name)
         record = Record(await _from_store(self._desk.store.rows(name, [Kind.TIMELINE, Kind.OUTPUT])))
         spans = record.timeline
+        summary = summarise(spans, (run.ended or time.time()) - run.submitted)
         return page(
             "run",
             run=run,
             code=exit_code(run),
             trouble=trouble(run, "--cluster cluster.toml"),
-            summary=summarise(spans, (run.ended or time.time()) - run.submitted) if spans else None,
-            picture="",
+            picture=svg(spans[:_MOST_BARS], run.submitted, run.script, str(summary)) if spans else "",
             spans=spans,
             most_calls=_MOST_CALLS,
             output={
@@ -83,15 +85,15 @@ class Pages:
         return page("nodes", nodes=rows, gateway=self._gateway.name)
 
     async def quotas(self, request: web.Request) -> web.Response:
-        gateways = self._config.of_role("gateway")
-        found = dict(zip(gateways, await asyncio.gather(*map(self._holders_at, gateways)), strict=True))
+        gateways = {node.name: self._holders_at(node) for node in self._config.of_role("gateway")}
+        found = dict(zip(gateways, await asyncio.gather(*gateways.values()), strict=True))
         holders: dict[str, list[tuple[str, str, dict[str, int]]]] = {}
         for gateway, by_quota in found.items():
             for quota, by_run in (by_quota or {}).items():
-                holders.setdefault(quota, []).extend((run, gateway.name, calls) for run, calls in by_run.items())
+                holders.setdefault(quota, []).extend((run, gateway, calls) for run, calls in by_run.items())
         for runs in holders.values():
             runs.sort(key=lambda holder: (-sum(holder[2].values()), holder[0]))
-        silent = [gateway.name for gateway, by_quota in found.items() if by_quota is None]
+        silent = [gateway for gateway, by_quota in found.items() if by_quota is None]
         return page("quotas", quotas=self._desk.quotas(), holders=holders, silent=silent, most=_MOST_HOLDERS)
 
     async def holders(self, request: web.Request) -> web.Response:

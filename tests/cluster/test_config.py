@@ -1,0 +1,84 @@
+"""cluster.toml: what people save is read, and each mistake names its remedy."""
+
+import subprocess
+import sys
+
+import pytest
+
+from lookahead.cluster import layout, programs
+from lookahead.core.config import Quota, load
+from lookahead.core.errors import UsageError
+
+
+@pytest.fixture
+def path(tmp_path):
+    layout.create(tmp_path / "é f", runners=1, gateways=1, quotas={"model": Quota(5, True, 60)})
+    return tmp_path / "é f/cluster.toml"
+
+
+def test_a_new_config_is_private_and_on_loopback(path):
+    config = load(path.parent)
+    assert path.stat().st_mode & 0o077 == path.parent.stat().st_mode & 0o077 == 0
+    assert {node.listen for node in config.nodes} == {"127.0.0.1"}
+    assert config.quotas == {"model": Quota(5, True, 60, None)}
+    assert not config.tls
+    assert config.secret not in repr(config) + config.conninfo()
+
+
+def test_a_host_beyond_loopback_turns_tls_on(tmp_path):
+    assert layout.create(tmp_path, hosts={"runner2": "192.0.2.1"}).tls
+
+
+def test_a_byte_order_mark_crlf_and_comments_survive_an_edit(path):
+    before = load(path)
+    path.write_bytes(b"\xef\xbb\xbf# ours\r\n" + path.read_bytes().replace(b"\n", b"\r\n"))
+    assert load(path) == before
+    after = layout.remove_nodes(layout.add_nodes(before, "runner", 2), ["runner1"])
+    assert [node.name for node in after.of_role("runner")] == ["runner2", "runner3"]
+    assert path.read_text().startswith("# ours")
+
+
+@pytest.mark.parametrize(
+    ("old", "new", "message"),
+    [
+        ("version = 1", "version = 2", "reads version 1"),
+        ("version = 1", "", "version is missing: add it"),
+        ("version = 1", "version = ", "not valid TOML.*line 2"),
+        ("version = 1", "version = 1\nkeep_run_hours = 1", "did you mean keep_runs_hours"),
+        ("version = 1", "version = 1\npostgres = 'host=x'", "remove the store nodes"),
+        ('secret = "', 'secret = "short" # ', "openssl rand"),
+        ("slots = 5", "slots = 0", r"\[quotas.model\]: slots is 0: make it more than 0"),
+        ("slots = 5", "slots = true", "slots must be a whole number"),
+        ("[quotas.model]", "[quotas]", r"\[quotas\]: slots must be a \[table\]"),
+        ('role = "runner"', 'role = "runer"', "did you mean runner"),
+        ('role = "runner"', 'role = "runner"\ndata = "data/store1"', "store1 and runner1 both use"),
+        ("[nodes.runner1]", '[nodes."../x"]', "rename it"),
+        ('host = "127.0.0.1"', 'host = "http://a:1"', "leave out any scheme"),
+        ("api_port = ", "api_port = 9", "use a port from 1 to 65535"),
+    ],
+)
+def test_a_mistake_names_its_remedy(path, old, new, message):
+    path.write_text(path.read_text().replace(old, new, 1))
+    with pytest.raises(UsageError, match=message):
+        load(path)
+
+
+def test_a_missing_file_or_node_says_what_to_do(path):
+    with pytest.raises(UsageError, match="lookahead cluster up"):
+        load(path.with_name("other.toml"))
+    with pytest.raises(UsageError, match="did you mean store"):
+        load(path).node("store-1")
+
+
+def test_a_missing_server_gives_its_install_command(monkeypatch):
+    monkeypatch.setattr(programs.shutil, "which", lambda *_, **__: None)
+    with pytest.raises(UsageError, match="apt-get install postgresql"):
+        programs.postgres_folder()
+    with pytest.raises(UsageError, match="apt-get install etcd-server"):
+        programs.etcd_program()
+
+
+def test_loading_imports_nothing_heavy(path):
+    code = "import sys; from lookahead.core.config import load; load(sys.argv[1]).client_tls(); print(*sys.modules)"
+    modules = subprocess.run([sys.executable, "-c", code, path], capture_output=True, text=True, check=True).stdout
+    assert not {"asyncio", "click", "cryptography", "psutil", "ssl"} & set(modules.split())

@@ -1,0 +1,110 @@
+"""The `cluster` commands, as an operator uses them."""
+
+import os
+import signal
+import socket
+import subprocess
+from contextlib import suppress
+from pathlib import Path
+
+import psutil
+import pytest
+from support.scripts import LOOKAHEAD
+from support.store_nodes import StoreNodes
+from support.waiting import wait_until
+
+from lookahead import Client
+from lookahead.core.config import load
+
+CHAIN = """
+import os, sys
+from agent_tools import ask, notify
+answer = "start"
+for step in range(int(sys.argv[1])):
+    answer = ask(f"step {step} after {answer}")
+    notify("log", f"did {step}")
+    print(step, flush=True)
+"""
+
+
+def processes_in(folder):
+    found = []
+    for process in psutil.process_iter():
+        with suppress(psutil.Error):
+            if Path(process.cwd()).is_relative_to(folder):
+                found.append(process)
+    return found
+
+
+def test_each_role_dies_whole_and_starts_again_and_down_leaves_nothing(start_cluster, scripts):
+    cluster = start_cluster("--gateways=2", "--runners=1", "--quota=model=4")
+    nodes = cluster.nodes()
+    assert [node["role"] for node in nodes] == ["etcd"] * 3 + ["store"] * 3 + ["gateway"] * 2 + ["runner"]
+    assert all(os.getpgid(node["pid"]) == node["pid"] and node["ready"] for node in nodes)
+    assert sum(node["primary"] for node in nodes) == 1
+
+    for name, kill in {"store1": os.kill, "store2": os.killpg, "etcd1": os.kill, "gateway1": os.killpg}.items():
+        leader = psutil.Process(next(node["pid"] for node in nodes if node["name"] == name))
+        family = [leader, *leader.children(recursive=True)]
+        kill(leader.pid, signal.SIGKILL)
+        wait_until(lambda family=family: not any(process.is_running() for process in family))
+        assert [node["pid"] for node in cluster.nodes() if node["name"] == name] == [None]
+        cluster.command("start", name)
+    assert scripts.submit(cluster, scripts.write(CHAIN), "1", options=["--run-id=kept"]).stdout == "0\n"
+
+    os.killpg(cluster.nodes("store")[2]["pid"], signal.SIGSTOP)
+    cluster.command("down")
+    assert processes_in(cluster.dir) == []
+    assert [node["pid"] for node in cluster.nodes()] == [None] * 9
+
+    cluster.command("up", "--quota=model=7", "--runners=2")
+    assert load(cluster.dir).quotas["model"].slots == 7
+    assert len(cluster.nodes("runner")) == 2
+    assert Client(cluster.config).logs("kept")[0] == b"0\n"
+
+
+def test_a_rolling_restart_and_a_change_of_runners_lose_no_run(start_cluster, scripts):
+    cluster = start_cluster("--gateways=2", "--runners=1", "--quota=model=4", "--tls")
+    before = {node["name"]: node["pid"] for node in cluster.nodes()}
+    script = scripts.write(CHAIN)
+    assert scripts.submit(cluster, script, "0").code == 0
+    shipped = [f"--env={name}={value}" for name, value in scripts.sim.env("rolling").items()]
+    waiting = scripts.start("submit", "--cluster", cluster.config, "--wait", *shipped, script, "60")
+    assert waiting.stdout.readline() == "0\n"
+
+    assert cluster.command("add-runners") == "runner2\n"
+    cluster.command("restart", "gateway1", "gateway2", "store1", "store2", "store3", "etcd1", "etcd2", "etcd3")
+    cluster.command("remove", "runner1")
+
+    assert waiting.stdout.read().split() == [str(step) for step in range(1, 60)]
+    assert waiting.wait() == 0
+    assert sum(call["tool"] == "notify" for call in scripts.sim.log("rolling")) == 60
+    after = cluster.nodes()
+    assert [node["name"] for node in after if node["role"] == "runner"] == ["runner2"]
+    assert all(node["ready"] and node["pid"] != before.get(node["name"]) for node in after)
+
+
+def test_an_existing_postgresql_takes_the_place_of_the_store(tmp_path, start_cluster, scripts):
+    with StoreNodes(tmp_path / "theirs") as theirs:
+        cluster = start_cluster("--gateways=1", "--runners=1", "--postgres", theirs.config.conninfo())
+        assert [node["role"] for node in cluster.nodes()] == ["gateway", "runner"]
+        assert scripts.submit(cluster, scripts.write(CHAIN), "1").stdout == "0\n"
+        cluster.command("down")
+
+        with theirs.connect(theirs.primary()) as connection:
+            connection.execute("alter system set synchronous_standby_names = ''")
+            connection.execute("select pg_reload_conf()")
+        with pytest.raises(AssertionError, match="Set synchronous_standby_names"):
+            cluster.command("up")
+
+
+def test_a_taken_port_fails_up_with_its_cause_and_leaves_nothing(tmp_path):
+    def cluster(*arguments):
+        return subprocess.run([*LOOKAHEAD, "cluster", *arguments, "--dir", tmp_path], capture_output=True, text=True)
+
+    assert cluster("init", "--gateways=1", "--runners=1").returncode == 0
+    with socket.create_server(("127.0.0.1", load(tmp_path).node("store2").ports["sql"])):
+        done = cluster("up")
+    assert done.returncode != 0
+    assert "store2 cannot listen" in done.stderr and "sql_port" in done.stderr
+    assert processes_in(tmp_path) == []

@@ -1,0 +1,119 @@
+"""Nothing answers without the cluster's secret, and scripts' own secrets are kept nowhere."""
+
+import http.client
+import socket
+import ssl
+import stat
+import uuid
+from pathlib import Path
+
+import psutil
+import psycopg
+import pytest
+
+from lookahead.core import channel, tls
+from lookahead.core.config import load
+
+PATHS = ["/", "/run?id=x", "/nodes", "/quotas", "/holders", "/metrics", "/healthz", "/readyz", "/api/v1/runs"]
+
+
+def ask(node, port, path, context=None, method="GET", **headers):
+    address = node.address(port)
+    connection = (
+        http.client.HTTPSConnection(address, context=context, timeout=20)
+        if context
+        else http.client.HTTPConnection(address, timeout=20)
+    )
+    try:
+        connection.request(method, path, headers=headers)
+        response = connection.getresponse()
+        return response.status, response.read()
+    except (OSError, http.client.HTTPException):
+        return None, b""
+    finally:
+        connection.close()
+
+
+def test_the_only_ports_are_those_in_the_config_and_they_are_on_loopback(cluster):
+    listening = set()
+    for node in cluster.nodes():
+        leader = psutil.Process(node["pid"])
+        for process in [leader, *leader.children(recursive=True)]:
+            try:
+                listening |= {c.laddr for c in process.net_connections() if c.status == psutil.CONN_LISTEN}
+            except psutil.NoSuchProcess:
+                continue
+    assert listening == {("127.0.0.1", port) for node in load(cluster.dir).nodes for port in node.ports.values()}
+
+
+def test_etcd_patroni_and_gate_ports_take_only_this_clusters_certificates(cluster):
+    config = load(cluster.dir)
+    stranger = tls.client_context(config._replace(secret="another cluster's secret"), config.nodes[0])
+    stranger.check_hostname, stranger.verify_mode = False, ssl.CERT_NONE
+    requests = {"client": "/version", "peer": "/version", "patroni": "/patroni", "gate": "/status"}
+    for node in config.nodes:
+        for port in requests.keys() & node.ports.keys():
+            method = "POST" if port == "gate" else "GET"
+            assert ask(node, port, requests[port], tls.client_context(config, node), method)[0] == 200
+            for context in (None, tls.client_context(config), stranger):
+                assert ask(node, port, requests[port], context, method)[0] is None, (node.name, port)
+
+
+def test_postgresql_needs_the_password_for_queries_and_for_replication(cluster):
+    config = load(cluster.dir)
+    for node in config.of_role("store"):
+        psycopg.connect(config.conninfo(node)).close()
+        for login in ({"password": "wrong"}, {"password": "wrong", "replication": "true"}, {"user": "postgres"}):
+            with pytest.raises(psycopg.OperationalError, match="password authentication failed"):
+                psycopg.connect(config.conninfo(node), **login)
+
+
+async def test_gateways_need_the_secret(cluster):
+    config = load(cluster.dir)
+    for node in config.of_role("gateway"):
+        assert ask(node, "api", "/healthz", Authorization=f"Bearer {config.secret}") == (200, b"ok\n")
+        for path in PATHS:
+            for headers in ({}, {"Authorization": "Bearer wrong"}, {"Authorization": "Bearer é"}):
+                assert ask(node, "api", path, **headers)[0] == 401
+        with pytest.raises(OSError):
+            await channel.connect(node.host, node.ports["channel"], "another cluster's secret")
+        with socket.create_connection((node.host, node.ports["api"])) as relay:
+            relay.sendall(f"GET {config.api_url(node)}/healthz HTTP/1.1\r\nHost: x\r\n\r\n".encode())
+            assert b" 401 " in relay.recv(100)
+
+
+def test_api_keys_and_env_values_are_in_no_file_page_or_metric(cluster, scripts):
+    config = load(cluster.dir)
+    key, value, run_id = (uuid.uuid4().hex for _ in range(3))
+    script = scripts.write("""
+        import os
+        from agent_tools import ask, notify
+        assert len(os.environ["PRIVATE"]) == 32
+        notify("log", ask("first") + ask("second"))
+    """)
+    done = scripts.submit(cluster, script, run=key, env={"PRIVATE": value}, options=["--run-id", run_id])
+    assert done.code == 0, done.stderr
+    assert len(scripts.sim.log(key)) == 3, "the key did reach the server"
+
+    files = [path for path in Path(cluster.dir).rglob("*") if path.is_file() and not path.is_symlink()]
+    found = {word: [] for word in (key, value, run_id, config.secret)}
+    for path in files:
+        try:
+            data = path.read_bytes()
+        except FileNotFoundError:
+            continue
+        for word, places in found.items():
+            places += [path] * (word.encode() in data)
+    assert found[run_id], "the search does see what is stored"
+    assert found[key] == found[value] == []
+    assert found[config.secret] == [cluster.config]
+
+    for gateway in config.of_role("gateway"):
+        for path in ("/", f"/run?id={run_id}", "/nodes", "/quotas", "/metrics"):
+            status, body = ask(gateway, "api", path, Authorization=f"Bearer {config.secret}")
+            assert status == 200
+            assert not any(word.encode() in body for word in (key, value, config.secret))
+
+
+def test_everything_in_the_folder_is_private(cluster):
+    assert [path for path in cluster.dir.iterdir() if stat.S_IMODE(path.stat().st_mode) & 0o077] == []
