@@ -1,5 +1,7 @@
 """Errors whose message is for the user: it names the cause and the remedy."""
 
+import os
+
 PARKED = 75
 """The exit code of a run that cannot go on until someone settles it."""
 
@@ -13,3 +15,11 @@ class Blocked(BaseException):
 
     def __init__(self, deps: int = 1) -> None:
         self.deps = deps
+
+
+def say(text: str) -> None:
+    """Tell the user, past whatever the script has done to `sys.stderr`."""
+    try:
+        os.write(2, f"lookahead: {text}\n".encode(errors="backslashreplace"))
+    except OSError:
+        return

@@ -7,9 +7,10 @@ import fcntl
 import os
 import sys
 import time
+from contextlib import suppress
 
 from lookahead.core import hashing, wire
-from lookahead.core.errors import UsageError
+from lookahead.core.errors import UsageError, say
 from lookahead.core.settings import Settings, run_folder, state_folder
 
 TYPE_CHECKING = False
@@ -26,6 +27,9 @@ def launch(script: str, args: Sequence[str], settings: Settings) -> NoReturn:
     if not os.access(script, os.R_OK):
         cause = "permission denied" if os.path.exists(script) else "there is no such file"
         raise UsageError(f"cannot open the script {script}: {cause}")
+    while (fd := os.open(os.devnull, os.O_RDWR)) <= 2:  # A closed standard stream must not become one of our files.
+        pass
+    os.close(fd)
     folder = run_folder(settings.run_id)
     from lookahead.script import spool, trail
 
@@ -41,6 +45,11 @@ def launch(script: str, args: Sequence[str], settings: Settings) -> NoReturn:
     except OSError as error:
         raise UsageError(f"cannot keep the run's state ({error}): set LOOKAHEAD_STATE to a writable folder") from None
     fd = _start_sidecar(folder, lock, settings, os.path.abspath(script), tuple(args))
+    if not settings.sequential and (sys.platform != "linux" or sys.version_info >= (3, 16) or sys.abiflags):
+        from lookahead.shadow.fork import unsupported
+
+        if reason := unsupported():
+            say(reason)
     held = [lock]
     os.register_at_fork(after_in_child=lambda: os.close(held.pop()) if held else None)
 
@@ -58,7 +67,7 @@ def _lock(folder: str, run_id: str) -> int:
             break
         except BlockingIOError:
             if tries == 200:
-                print(f"lookahead: waiting for run {run_id} to end in another process", file=sys.stderr, flush=True)
+                say(f"waiting for run {run_id} to end in another process")
             time.sleep(0.01)
     os.ftruncate(lock, 0)
     os.write(lock, b"%d\n" % os.getpid())
@@ -69,7 +78,8 @@ def _start_sidecar(folder: str, lock: int, settings: Settings, script: str, args
     ours, theirs = (end.detach() for end in _socket.socketpair())
     if child := os.fork():
         os.close(theirs)
-        os.waitpid(child, 0)
+        with suppress(ChildProcessError):  # SIGCHLD is being ignored.
+            os.waitpid(child, 0)
         return ours
     try:
         os.setsid()

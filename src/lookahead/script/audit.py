@@ -31,7 +31,8 @@ _EVENTS: dict[str, tuple[str, tuple[int, ...]]] = {  # Each event's kind, and wh
 class Audit:
     """As a context manager, it overlooks what the runtime itself does on the calling thread."""
 
-    def __init__(self, on_action: Callable[[str, list[str]], None]) -> None:
+    def __init__(self, on_action: Callable[[str, list[str], Any], None]) -> None:
+        """`on_action` gets the kind, any paths, and the event's first argument."""
         self._on_action = on_action
         self._events = events = dict(_EVENTS)
         self._overlooked: list[int] = []
@@ -68,4 +69,4 @@ class Audit:
         frame = sys._getframe(2)
         if (event == "os.posix_spawn" and frame.f_globals.get("__name__") == "subprocess") or is_chore(frame):
             return
-        self._on_action(kind, paths)
+        self._on_action(kind, paths, args[0] if args else None)

@@ -84,7 +84,7 @@ class Body:
         self._main = ordered and get_ident() == runtime.main_thread
         if parent.earlier:
             yield from parent.await_others(step)
-        earlier = runtime.reach_step(parent, step)
+        earlier = runtime.reach_step(parent, step, self.resources if tool.prefetch else ())
         self._step = step = earlier.step if earlier else self._record(step, whole=made is None)
         self.scope = Scope(step.number, parent, earlier, self)
         if self._async:
@@ -220,7 +220,7 @@ class Body:
         asked = closed.digest_of(tool, self._args, self._kwargs) if foreseen else None
         with runtime.journal.lock:
             if not tool.prefetch:
-                write = runtime.journal.write(self.resources)
+                write = runtime.writes.begin(self.resources)
                 key = f"effect.{write}.body"
                 runtime.effects[tool.name] = runtime.effects.get(tool.name, 0) + 1
             elif asked:
@@ -381,13 +381,13 @@ class Body:
             )
 
     def _tell_written(self, how: int, value: object) -> None:
-        if self.write and not self._runtime.settings.sequential:
+        if self.write:
             try:
-                data = outcome.dumps(value) if how == RETURNED else None
+                data = outcome.dumps(value) if how == RETURNED and not self._runtime.settings.sequential else None
             except Unsaveable:
                 data = None
             small = data if data and len(data) <= _LARGEST_WROTE else None
-            self._runtime.tell(Wrote(self.write, self.tool.name, self._nth, small), late=self._habits.quick)
+            self._runtime.wrote(Wrote(self.write, self.tool.name, self._nth, small), late=self._habits.quick)
 
     def _park_lost(self, what: str) -> None:
         reason = f"has already run, and cannot be skipped on replay: it {what}"

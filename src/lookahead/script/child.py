@@ -11,6 +11,7 @@ from contextvars import ContextVar
 from time import sleep
 
 from lookahead.core import marks
+from lookahead.core.errors import say
 from lookahead.core.messages import Call, Forked, Leave, Need
 from lookahead.script import origin
 from lookahead.script.link import Link
@@ -39,7 +40,7 @@ def offer(link: Link) -> _socket.socket | None:
 
 
 def _orphaned(*_: object) -> NoReturn:
-    os.write(2, b"lookahead: the run has ended, so this process can get no quota\n")
+    say("the run has ended, so this process can get no quota")
     os._exit(1)
 
 

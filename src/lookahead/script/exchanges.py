@@ -46,10 +46,10 @@ def begin(runtime: Runtime, request: Request, direct: Callable[[], Exchange]) ->
             outer.release()
 
     sit_out(scope.await_others(step))
-    if earlier := runtime.reach_step(scope, step):
+    reads = (*(body.resources if body and marked else ()), *(route.reads if route else ()))
+    if earlier := runtime.reach_step(scope, step, reads):
         step = earlier.step
     elif not effect:
-        reads = (*(body.resources if body and marked else ()), *(route.reads if route else ()))
         identity = transport.digest_of(request)
         with runtime.journal.lock:
             step = runtime.add_step(step, runtime.journal.next_key(identity, reads), 0)
@@ -59,12 +59,14 @@ def begin(runtime: Runtime, request: Request, direct: Callable[[], Exchange]) ->
             body.places += 1
     else:
         with runtime.journal.lock:
-            write = runtime.journal.write(ANYTHING)
+            write = runtime.writes.begin(ANYTHING)
             step = runtime.add_step(step, effect_key(write, 0), write)
 
     key = step.key
     while settled := runtime.settled.get(key):
         if settled.done:
+            if not (body and body.write):
+                runtime.writes.end(step.write)
             return _Settled(key, settled)
         front, _, last = key.rpartition(".")
         key = f"{front}.{int(last) + _AGAIN}"
@@ -143,7 +145,7 @@ class _Needed:
         runtime, body = self._runtime, self._scope.body
         del runtime.link.inboxes[self._key], runtime.in_flight[self._key]
         if self._step.write and not (body and body.write):
-            runtime.tell(Wrote(self._step.write))
+            runtime.wrote(Wrote(self._step.write))
 
 
 class _Settled:

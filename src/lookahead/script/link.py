@@ -10,7 +10,8 @@ from contextlib import suppress
 from time import monotonic
 
 from lookahead.core import wire
-from lookahead.core.messages import Granted, Kept, Offered, Park, Part, Snapshot, TrailKept
+from lookahead.core.errors import say
+from lookahead.core.messages import Granted, Kept, Notice, Offered, Park, Part, Snapshot, TrailKept
 
 TYPE_CHECKING = False
 if TYPE_CHECKING:
@@ -35,6 +36,7 @@ class Link:
         self.offered: set[str] = set()
         self.snapshot: str | None = None  # The address at which the agent wants one.
         self.trail_kept = 0
+        self._noticed = False
 
     def queue(self, message: object) -> None:
         """Have a message go with the next one that is sent."""
@@ -144,5 +146,8 @@ class Link:
                 self.offered.add(message.key)
             elif kind is Snapshot:
                 self.snapshot = message.address
+            elif kind is Notice and not self._noticed:
+                self._noticed = True
+                say(message.text)
             elif kind is Park:
                 self._on_park(message)

@@ -50,6 +50,10 @@ class Past:
             self._take(trail.decode(data), rank)
         self._forget_last_interrupt()
 
+    def unfinished_writes(self) -> list[int]:
+        steps = [earlier.step for earlier in self.root.left() if not earlier.end]
+        return [step.write for step in steps if step.kind == trail.TOOL and step.write]
+
     def _take(self, entry: Any, rank: int) -> None:
         kind = type(entry)
         if kind is Step:

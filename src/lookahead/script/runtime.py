@@ -4,15 +4,14 @@ from __future__ import annotations
 
 import os
 from _thread import get_ident
-from contextlib import suppress
 from contextvars import ContextVar
 from functools import partial
 from time import monotonic, sleep
 
 from lookahead.core import marks
-from lookahead.core.errors import PARKED
+from lookahead.core.errors import PARKED, say
 from lookahead.core.identity import digest
-from lookahead.core.marks import ANYTHING, Tool
+from lookahead.core.marks import Tool
 from lookahead.core.messages import Exit, Need, Park, Request, Wrote
 from lookahead.core.settings import Settings, run_folder
 from lookahead.script import audit, drivers, exchanges, inputs, origin, trail
@@ -26,6 +25,7 @@ from lookahead.script.scope import Diverged, Scope
 from lookahead.script.spool import Spool
 from lookahead.script.streams import Print, Streams
 from lookahead.script.trail import Input, Spent, Step
+from lookahead.script.writes import Writes, has_children, is_open
 from lookahead.transport.routes import Routes
 
 TYPE_CHECKING = False
@@ -64,7 +64,8 @@ class Runtime:
         self._steps = len(past.steps) - 1
         self._habits: dict[object, Habits] = {}
         self._quotas_seen: set[str | None] = {None}
-        self._unended = 0  # A write outside any tool, which counts as ended at the next step.
+        self.writes = Writes(self.journal, past.unfinished_writes())
+        self._settled = 0  # What the agent was last told of them.
         self._repeats: set[str] = set()
         self._told = 0.0
         self.audit = audit.Audit(self._act)
@@ -139,15 +140,26 @@ class Runtime:
 
     # For bodies and exchanges.
 
-    def reach_step(self, scope: Scope, step: Any) -> Earlier | None:
+    def reach_step(self, scope: Scope, step: Any, reads: tuple[str, ...]) -> Earlier | None:
         """Move on to a step, and return its record if it has one."""
         if step.ordered:
             self.turn(scope)
-        if self._unended:
-            self.tell(Wrote(self._unended))
-            self._unended = 0
         with self.journal.lock:
-            return scope.match(step)
+            earlier = scope.match(step)
+        if earlier is None:
+            self.writes.before_step(reads)
+            if self.journal.ledger.writes != self._settled != self.writes.settled():
+                self.wrote(Wrote(0))
+        elif step.write and not (scope.body and step.kind == trail.HTTP and scope.body.write):
+            self.writes.resume(earlier.step.write)
+        return earlier
+
+    def wrote(self, news: Wrote, late: bool = False) -> None:
+        self.writes.end(news.number)
+        if not self.settings.sequential:
+            if not self.root.replaying:
+                self._settled = self.writes.settled()
+            self.tell(news._replace(settled=self._settled), late)
 
     def add_step(self, step: Any, key: str, write: int) -> Any:
         with self.journal.lock:
@@ -177,15 +189,13 @@ class Runtime:
             from lookahead.script.options import likeliest
 
             if meant := likeliest(tool.quota, unused):
-                self._say(
+                say(
                     f"{tool.name} has quota={tool.quota!r}, which has no limit, while {meant!r} has one. "
                     "If they are meant to be the same, correct the mark or the --quota flag."
                 )
 
     def tell(self, message: object, late: bool = False) -> None:
         """Send news for which no answer is awaited."""
-        if type(message) is Wrote and self.settings.sequential:
-            return
         self.link.queue(message)
         if not late or monotonic() > self._told + _LATE:
             self._told = monotonic()
@@ -273,7 +283,7 @@ class Runtime:
             run = self.settings.run_id
             call_id = f"\nIts call id is {park.call_id}." if park.call_id and park.call_id not in park.reason else ""
             remedy = f"\nFind out, then run `lookahead settle {run}` with --done or --not-done." if park.key else ""
-            self._say(f"run {run} is parked{park.line and ' at '}{park.line}: {park.reason}{call_id}{remedy}")
+            say(f"run {run} is parked{park.line and ' at '}{park.line}: {park.reason}{call_id}{remedy}")
         self.journal.flush()
         self.link.send(park)
         self.link.abandon()
@@ -288,16 +298,12 @@ class Runtime:
         self._fail(f"the run's helper process has ended; {log} may say why")
 
     def _fail(self, cause: str) -> NoReturn:
-        self._say(f"{cause}. To resume, run again with --run-id {self.settings.run_id}")
+        say(f"{cause}. To resume, run again with --run-id {self.settings.run_id}")
         os._exit(_FAILED)
-
-    def _say(self, text: str) -> None:
-        with suppress(OSError):
-            os.write(2, f"lookahead: {text}\n".encode(errors="backslashreplace"))
 
     # Hooks.
 
-    def _act(self, kind: str, paths: list[str]) -> None:
+    def _act(self, kind: str, paths: list[str], subject: Any) -> None:
         scope = self.scope.get()
         inside = [path for path in map(self.folder.inside, paths) if path]
         if kind == audit.REPLACE and not scope.body:
@@ -312,8 +318,12 @@ class Runtime:
                             body.list_folder()
             elif kind in (audit.PROCESS, audit.SOCKET):
                 self._act_outside(scope, kind)
-            elif not scope.replaying:
-                self._unended = self.journal.write(ANYTHING)
+                self.writes.outside(has_children if kind == audit.PROCESS else is_open(subject))
+            else:
+                for path in paths:
+                    self.writes.opening(path)
+                if not scope.replaying:
+                    self.writes.outside()
         except Diverged as error:
             self._diverged(error)
 
@@ -335,7 +345,6 @@ class Runtime:
         elif key not in self._repeats:
             self.add_step(step, key, 0)
         self._repeats.add(key)
-        self._unended = self.journal.write(ANYTHING)
         self.journal.save()
 
     def _printed(self, text: Print) -> None:

@@ -1,0 +1,121 @@
+"""Which of the run's writes have ended. A read may start early only once those that it must see have."""
+
+from __future__ import annotations
+
+import os
+from _weakref import ref
+from contextlib import suppress
+
+from lookahead.core.identity import Ledger
+from lookahead.core.marks import ANYTHING
+
+TYPE_CHECKING = False
+if TYPE_CHECKING:
+    from collections.abc import Callable, Iterable
+    from typing import Any
+
+    from lookahead.script.journal import Journal
+
+
+class _File:
+    """A file that the script opened for writing outside any tool, and may write to for as long as it is open."""
+
+    def __init__(self, path: str) -> None:
+        self.names = os.path.relpath(path), path
+        self._path, self._fd, self._inode = path, -1, 0
+        self._ledger = Ledger()
+        self._ledger.write(self.names)
+        self._seen: tuple[int, int] | None = None
+
+    def is_open(self) -> bool:
+        with suppress(OSError):
+            if self._fd >= 0:
+                return os.fstat(self._fd).st_ino == self._inode
+            status = os.stat(self._path)
+            for fd in map(int, os.listdir("/dev/fd")):
+                with suppress(OSError):
+                    if os.path.samestat(os.fstat(fd), status):
+                        self._fd, self._inode, self._seen = fd, status.st_ino, (status.st_size, status.st_mtime_ns)
+                        return True
+        return False
+
+    @property
+    def outlived_a_step(self) -> bool:
+        return self._fd >= 0
+
+    def has_changed_for(self, reads: tuple[str, ...]) -> bool:
+        if not self._ledger.last_write(reads):
+            return False
+        status = os.fstat(self._fd)
+        seen, self._seen = self._seen, (status.st_size, status.st_mtime_ns)
+        return seen != self._seen
+
+
+def has_children() -> bool:
+    try:
+        os.waitid(os.P_ALL, 0, os.WEXITED | os.WNOHANG | os.WNOWAIT)
+    except (ChildProcessError, AttributeError):
+        return False
+    return True
+
+
+def is_open(socket: Any) -> Callable[[], bool]:
+    """A test that does not keep the socket alive."""
+    try:
+        reference = ref(socket)
+    except TypeError:
+        return bool
+    return lambda: (alive := reference()) is not None and alive.fileno() >= 0
+
+
+class Writes:
+    def __init__(self, journal: Journal, unfinished: Iterable[int]) -> None:
+        self._journal = journal
+        self._open = set(unfinished)
+        self._lasting: dict[Callable[[], bool], int] = {}  # Writes outside tools, and tests for life.
+        self._files: dict[str, _File] = {}
+
+    def begin(self, resources: tuple[str, ...]) -> int:
+        with self._journal.lock:
+            number = self._journal.write(resources)
+            self._open.add(number)
+        return number
+
+    def resume(self, number: int) -> None:
+        self._open.add(number)
+
+    def end(self, number: int) -> None:
+        self._open.discard(number)
+
+    def outside(self, lasts: Callable[[], bool] = bool) -> None:
+        """A write outside any tool is about to start. It has ended at the first step at which `lasts` is false."""
+        with self._journal.lock:
+            number = self.begin(ANYTHING)
+            if self._lasting.setdefault(lasts, number) != number:
+                self.end(number)  # The earlier one holds it back.
+
+    def opening(self, path: str) -> None:
+        path = os.path.abspath(path)
+        self._files.setdefault(path, _File(path))
+
+    def before_step(self, reads: tuple[str, ...]) -> None:
+        """Count what the script has written through open files, and notice which writes have ended."""
+        if not (self._files or self._lasting):
+            return
+        with self._journal.lock:
+            for path, file in list(self._files.items()):
+                if not file.is_open():
+                    del self._files[path]
+                    if file.outlived_a_step:
+                        self._journal.write(ANYTHING)
+                elif reads and file.has_changed_for(reads):
+                    self._journal.write(file.names)
+            for lasts, number in list(self._lasting.items()):
+                if not lasts():
+                    del self._lasting[lasts]
+                    self.end(number)
+
+    def settled(self) -> int:
+        """Every write up to this one has ended."""
+        with self._journal.lock:
+            return min(self._open.copy(), default=self._journal.ledger.writes + 1) - 1
