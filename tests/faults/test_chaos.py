@@ -12,6 +12,7 @@ from lookahead.core.errors import UsageError
 
 pytestmark = pytest.mark.timeout(900)
 
+DEPOSED = "--fault unstore:gateway --steps 2 --hold 10 10 --doubles 0 --gateways 2 --clients 16 --quota 100"
 # For each bug: the file, the text to replace, its replacement, the faults that expose it, and what they then break.
 BUGS = {
     "consume before save": (
@@ -24,14 +25,14 @@ BUGS = {
         "    return part\n\n"
         "@lambda cls: setattr(cls, 'part', _at_once(cls.part)) or cls\n"
         "class Recorder:",
-        "--fault unstore:gateway --steps 2 --hold 10 10 --gateways 2 --clients 16 --quota 100",
+        DEPOSED,
         "saved",
     ),
     "no fencing": (
         "store/schema.sql",
         "epoch = b.epoch AND state IN ('running', 'finished', 'parked')",
         "true",
-        "--fault unstore:gateway --steps 2 --hold 10 10 --gateways 2 --clients 16 --quota 100",
+        DEPOSED,
         "effects",
     ),
     "no start gate": (
@@ -66,8 +67,8 @@ def chaos(scripts, tmp_path):
     "options",
     [
         "--fault kill:runner --fault cut:runner --fault kill:gateway --fault kill:primary --hold 3 12",
-        "--fault unplug:cluster --fault rewind:replica --hold 1 3",
-        *dict.fromkeys(bug[3] for bug in BUGS.values()),
+        "--fault unplug:cluster --fault amnesia:store --hold 0 0 --doubles 0",
+        DEPOSED,
     ],
 )
 def test_the_promises_hold(chaos, options):

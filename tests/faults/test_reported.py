@@ -65,6 +65,20 @@ def test_settling_frees_a_parked_run_and_keeps_the_call_id(place, verdict, sent)
     assert second["text"] == "second" and second["id"] != call_id
 
 
+def test_a_run_whose_gateway_dies_inside_a_side_effect_parks_and_names_the_call_id(clustered):
+    gateways = clustered.nodes.named("gateway")
+    clustered.steps("hold")
+    clustered.start("print(notify('first'))")
+    clustered.await_call("first")
+    clustered.nodes.signal(gateways, signal.SIGKILL)
+    clustered.nodes.start(gateways, wait=True)
+    clustered.finish(PARKED)
+    clustered.scripts.sim.release()
+    (call,) = clustered.calls()
+    assert call["args"]["id"] in clustered.stderr
+    assert json.loads(clustered.cli("show", "--json").stdout)["call_id"] == call["args"]["id"]
+
+
 def test_one_run_id_submitted_twice_at_once_runs_once(place):
     first = place.start("answer = ask('question')\nnotify(answer)\nprint(answer)")
     others = [place.start() for _ in range(3)]
@@ -111,14 +125,13 @@ def stubborn():
     statuses = []
     while 200 not in statuses:
         statuses.append(chat("try").status_code)
-        seen(statuses)
         while len(statuses) == {tries_before} and not os.path.exists({str(go)!r}):
             time.sleep(0.05)
     return statuses
 
 print(stubborn())
 """)
-    wait_until(lambda: len(place.seen()) == tries_before)
+    wait_until(lambda: sum("end" in call for call in place.calls()) >= tries_before)
     place.crash()
     go.touch()
     place.resume()

@@ -19,8 +19,8 @@ if TYPE_CHECKING:
 Nodes = Sequence[str]
 WRITING_SECONDS = 6.0
 """Long enough under load for results to be saved and consumed."""
-FAILOVER_SECONDS = 45.0
-"""Long enough for the store to choose another primary, and for runs to move."""
+FAILOVER_SECONDS = 30.0
+"""Long enough for the store to choose another primary, if it is going to."""
 
 
 @contextmanager

@@ -21,7 +21,7 @@ from lookahead.core.errors import PARKED, UsageError
 from lookahead.sim.client import SimClient
 
 WORKLOAD = Path(__file__).with_name("workload")
-SCRIPT, STEPS = "errand.py", 5
+SCRIPT, STEPS = "errand.py", 3
 UNREACHABLE = 2
 PATIENCE_SECONDS = 180.0
 """How long a cluster with no fault in force has to get going again, and to finish its runs."""
@@ -109,7 +109,7 @@ class Load:
             return
         ending = client.show(name).ending
         if ending and ending.park:  # Otherwise the outcome has turned up since.
-            if not ending.park.key:
+            if not (ending.park.key and ending.park.call_id):
                 return
             log = self._sim.log(name)
             sent = [call for call in log if call["tool"] in EFFECTS and call["args"]["id"] == ending.park.call_id]

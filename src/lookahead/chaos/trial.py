@@ -19,7 +19,7 @@ from lookahead.core.config import Quota
 from lookahead.core.errors import UsageError
 from lookahead.sim.process import Simulator
 
-LATENCY = {"ask": (0.5, 0.5, 0.1, 2.0), "read_file": 0.05, "write_file": 0.15, "notify": 0.15}
+LATENCY = {"ask": (0.3, 0.6, 0.1, 2.0), "read_file": 0.05, "write_file": 0.15, "notify": 0.15}
 CALM_SECONDS = (2.0, 6.0)
 
 

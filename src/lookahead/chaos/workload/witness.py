@@ -22,6 +22,7 @@ if "WITNESS_REPLAY" in os.environ:
     with open(os.environ["WITNESS_REPLAY"]) as _file:
         _replay = [json.loads(line) for line in _file][::-1]
     _trace = None
+    time.sleep = lambda seconds: None
 else:
     os.makedirs(os.environ["WITNESS_TRACES"], exist_ok=True)
     _name = f"{RUN}@{os.uname().nodename}-{os.getpid()}.jsonl"
