@@ -17,7 +17,7 @@ from lookahead.shadow.routines import Routine, routine_of
 from lookahead.shadow.source import is_users_class
 from lookahead.shadow.state import Dead, Frame, Heavy, S, Site
 from lookahead.shadow.tools import call_tool
-from lookahead.shadow.values import ABSTRACT, ATOMS, NEVER, Blocked, Split, Unknown, choice
+from lookahead.shadow.values import ABSTRACT, ATOMS, NEVER, Blocked, Split, Unknown, choice, identity
 from lookahead.shadow.worlds import Survey, apply, by_case, deps_of, spread
 
 Args, Kwargs = tuple[Any, ...], dict[str, Any]
@@ -40,7 +40,7 @@ def call(function: Any, args: Args, kwargs: Kwargs) -> Any:
     if kind is FunctionType:
         return _call_function(function, args, kwargs)
     if kind is BuiltinMethodType:
-        model = models.get(id(function))
+        model = models.get(identity(function))
         if model is None and (model := _method_model(function.__self__, function.__name__)):
             args = (function.__self__, *args)
         return model(*args, **kwargs) if model else _call_library(function, args, kwargs)
@@ -57,7 +57,7 @@ def call(function: Any, args: Args, kwargs: Kwargs) -> Any:
         return function.part(args) if not kwargs and ATOMS.issuperset(map(type, args)) else Unknown(function.deps)
     if kind is Split:
         return by_case(function.cases, function.deps, lambda one: call(one, args, kwargs))
-    if model := models.get(id(function)):
+    if model := models.get(identity(function)):
         return model(*args, **kwargs)
     if kind is Callback:
         return call(function.__wrapped__, args, kwargs)
@@ -80,7 +80,7 @@ def _method_model(receiver: Any, name: str) -> Callable[..., Any] | None:
 
 
 def _is_followed(function: FunctionType) -> bool:
-    return bool(routine_of(function.__code__) or tool_of(function) or id(function) in models or _wrapped(function))
+    return bool(routine_of(function.__code__) or tool_of(function) or identity(function) in models or _wrapped(function))
 
 
 def _wrapped(function: FunctionType) -> FunctionType | None:
@@ -97,7 +97,7 @@ def _call_function(function: FunctionType, args: Args, kwargs: Kwargs) -> Any:
         return _invoke(routine, function, args, kwargs)
     if tool := tool_of(function):
         return call_tool(tool, args, kwargs, call)
-    if model := models.get(id(function)):
+    if model := models.get(identity(function)):
         return model(*args, **kwargs)
     if inner := _wrapped(function):
         return _call_function(inner, args, kwargs)

@@ -18,7 +18,7 @@ from lookahead.shadow.routines import Routine
 from lookahead.shadow.shapes import leaf_prior
 from lookahead.shadow.source import nested_code
 from lookahead.shadow.state import Dead, Frame, S, Site
-from lookahead.shadow.values import ABSTRACT, ALL, ATOMS, GAPS, NEVER, Maybe, Split, Unknown, choice
+from lookahead.shadow.values import ABSTRACT, ALL, ATOMS, GAPS, NEVER, Maybe, Split, Unknown, choice, identity
 from lookahead.shadow.worlds import apply, by_case, deps_of
 
 Expression = Callable[[Frame], Any]
@@ -97,14 +97,14 @@ class Expressions:
             value = f.globals.get(name, MISSING)
             if value is MISSING and (value := _builtins.get(name, MISSING)) is MISSING:
                 return _unbound(name)
-            return view(value) if type(value) is Split or id(value) in _spoilt else value
+            return view(value) if type(value) is Split or identity(value) in _spoilt else value
 
         def load_local(f: Frame) -> Any:
             try:
                 value = f.vars[name]
             except KeyError:
                 return load_global(f)
-            return view(value) if type(value) is Split or id(value) in _spoilt else value
+            return view(value) if type(value) is Split or identity(value) in _spoilt else value
 
         def load_cell(f: Frame) -> Any:
             try:

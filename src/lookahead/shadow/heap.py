@@ -12,7 +12,7 @@ from collections.abc import Iterable
 from typing import Any
 
 from lookahead.shadow.state import S
-from lookahead.shadow.values import ABSTRACT, ALL, ATOMS, GAPS, Blocked, Maybe, Rest, Split, Unknown, choice
+from lookahead.shadow.values import ABSTRACT, ALL, ATOMS, GAPS, Blocked, Maybe, Rest, Split, Unknown, choice, identity
 from lookahead.shadow.worlds import Survey, apply, by_case, deps_of, spread
 
 MISSING: Any = object()
@@ -27,19 +27,19 @@ def view(value: Any) -> Any:
         if len(seen) != 1:
             return value if seen else Unknown(value.deps)
         value = seen[0]
-    spoilt = S.spoilt.get(id(value))
+    spoilt = S.spoilt.get(identity(value))
     return spoilt if spoilt is not None and S.guard & ~(spoilt.valid or 0) else value
 
 
 def fresh(value: Any) -> Any:
     """Note that only the current worlds can reach this new object, so their changes to it are certain."""
     if S.guard != ALL:
-        S.born[id(value)] = S.guard, value
+        S.born[identity(value)] = S.guard, value
     return value
 
 
 def scope_of(value: Any) -> int:
-    entry = S.born.get(id(value))
+    entry = S.born.get(identity(value))
     return entry[0] if entry else ALL
 
 
@@ -88,9 +88,9 @@ def spoil(target: Any, deps: int, done: bool) -> None:
         return
     if done and not scope_of(target) & ~S.guard:
         return
-    stand_in = S.spoilt.get(id(target))
+    stand_in = S.spoilt.get(identity(target))
     if stand_in is None:
-        stand_in = S.spoilt[id(target)] = Unknown(0)
+        stand_in = S.spoilt[identity(target)] = Unknown(0)
         stand_in.valid = ALL
         S.kept_alive.append(target)
     stand_in.deps |= deps | (S.doubt if S.guard != ALL else 0)
@@ -107,7 +107,7 @@ def get_attribute(target: Any, name: str) -> Any:
         value = getattr(target, name)
     except Blocked as blocked:
         return Unknown(blocked.deps)
-    return view(value) if type(value) is Split or id(value) in S.spoilt else value
+    return view(value) if type(value) is Split or identity(value) in S.spoilt else value
 
 
 def set_attribute(target: Any, name: str, value: Any) -> None:
@@ -161,7 +161,7 @@ def get_item(target: Any, key: Any) -> Any:
         return Unknown(blocked.deps | deps_of(key))
     if type(value) is Maybe:
         value = value.value
-    return view(value) if type(value) is Split or id(value) in S.spoilt else value
+    return view(value) if type(value) is Split or identity(value) in S.spoilt else value
 
 
 def _unknown(*values: Any) -> Unknown:

@@ -5,14 +5,13 @@ from __future__ import annotations
 import contextlib
 import pickle
 import signal
-import time
 from collections.abc import Callable, Iterator
 from types import FunctionType, MethodType
 from typing import Any
 
 from lookahead.shadow.source import is_users_class
-from lookahead.shadow.state import S
-from lookahead.shadow.values import ATOMS, NEVER, Unknown
+from lookahead.shadow.state import S, cpu_time
+from lookahead.shadow.values import ATOMS, NEVER, Unknown, identity
 
 LARGEST = 8 << 20
 QUICK = 0.0005
@@ -44,7 +43,7 @@ def _outline(value: Any, depth: int) -> Any:
     elif kind.__name__ == "Request" and hasattr(value, "full_url"):
         return 6, value.full_url, value.get_method(), _outline([value.data, value.headers], 2)
     S.kept_alive.append(value)  # So that no other object of this pass gets its address.
-    return 7, id(value)
+    return 7, identity(value)
 
 
 def fingerprint(*values: Any) -> str:
@@ -102,14 +101,14 @@ def local_work(owner: str, name: str, run: Callable[[], Any], changes_things: bo
     if not changes_things and name in S.facts.values:
         return awaited(name)
     if S.facts.weights.get(owner) != "heavy":
-        started = time.perf_counter()
+        started = cpu_time()
         try:
             with time_limit(SLOW * (8 if changes_things else 1)):
                 value = run()
         except TooSlow:
             S.weigh(owner, "heavy")
         else:
-            if not changes_things and time.perf_counter() - started > QUICK and dumps(value):
+            if not changes_things and cpu_time() - started > QUICK and dumps(value):
                 remember(name, value)
             return value
     S.jobs[name] = owner, run

@@ -23,7 +23,7 @@ from lookahead.shadow.iteration import Generator, drain, emit, iterate, takeover
 from lookahead.shadow.loops import run_loop
 from lookahead.shadow.native import call_native
 from lookahead.shadow.state import Frame, S, Site
-from lookahead.shadow.values import ABSTRACT, ALL, GAPS, Maybe, Rest, Split, Unknown, choice
+from lookahead.shadow.values import ABSTRACT, ALL, GAPS, Maybe, Rest, Split, Unknown, choice, identity
 from lookahead.shadow.worlds import apply, by_case, deps_of
 
 Model = Callable[..., Any]
@@ -34,7 +34,7 @@ def model(*functions: Any) -> Callable[[Model], Model]:
 
     def register(stand_in: Model) -> Model:
         for function in functions:
-            models[function if type(function) is tuple else id(function)] = stand_in
+            models[function if type(function) is tuple else identity(function)] = stand_in
         return stand_in
 
     return register

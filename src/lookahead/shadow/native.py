@@ -6,7 +6,6 @@ import errno
 import gc
 import io
 import sys
-import time
 from types import BuiltinMethodType, MethodType, ModuleType
 from typing import Any
 
@@ -14,7 +13,7 @@ from lookahead.shadow import memory
 from lookahead.shadow.heap import fresh, spoil
 from lookahead.shadow.occurrences import reach
 from lookahead.shadow.source import CLIENTS
-from lookahead.shadow.state import Reached, S, Site
+from lookahead.shadow.state import Reached, S, Site, cpu_time
 from lookahead.shadow.values import ATOMS, Blocked, Unknown
 from lookahead.shadow.worlds import Survey, spread
 
@@ -128,7 +127,7 @@ def _no_answer(deps: int) -> Unknown:
 def _watch(function: Any, args: tuple[Any, ...], kwargs: dict[str, Any], site: Site, name: str | None) -> Any:
     """Make the call, and learn from what it does."""
     outer, S.exchanges = S.exchanges, []
-    leaks, callbacks, modules, started = len(S.leaks), S.callbacks, len(sys.modules), time.perf_counter()
+    leaks, callbacks, modules, started = len(S.leaks), S.callbacks, len(sys.modules), cpu_time()
     failure: BaseException | None = None
     try:
         value = function(*args, **kwargs)
@@ -153,8 +152,8 @@ def _watch(function: Any, args: tuple[Any, ...], kwargs: dict[str, Any], site: S
         raise failure
     if len(exchanges) == 1 and alone:
         memory.remember(f"{name}/{exchanges[0].key}", value)
-    elif time.perf_counter() - started > 4 * memory.SLOW and alone and not exchanges and modules == len(sys.modules):
-        _note_slow(function, args, kwargs, site, value, started)
+    elif cpu_time() - started > 4 * memory.SLOW and alone and not exchanges and modules == len(sys.modules):
+        _note_slow(function, args, kwargs, site, value)
     return value if type(value) in ATOMS or sys.getrefcount(value) > 2 else fresh(value)
 
 
@@ -165,8 +164,7 @@ def _note_ask(site: Site, name: str, first: Reached) -> None:
         S.facts.asks[name] = S.learnt.asks[name] = first.asked, first.call, first.reads
 
 
-def _note_slow(function: Any, args: Any, kwargs: Any, site: Site, value: Any, started: float) -> None:
-    """A pass runs at idle priority, so it may have waited for a core rather than worked."""
-    if value is not None and time.process_time() > (time.perf_counter() - started) * 0.8 and memory.dumps(value):
+def _note_slow(function: Any, args: Any, kwargs: Any, site: Site, value: Any) -> None:
+    if value is not None and memory.dumps(value):
         S.weigh(site.id, "heavy")
         memory.remember(_name(function, args, kwargs, site), value)

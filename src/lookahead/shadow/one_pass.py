@@ -5,7 +5,6 @@ from __future__ import annotations
 import os
 import signal
 import sys
-import time
 from collections.abc import Callable
 from typing import Any, NoReturn
 
@@ -13,7 +12,7 @@ from lookahead.core import marks, wire
 from lookahead.shadow import memory, routines, sandbox
 from lookahead.shadow.protocol import Computed, Report, Step
 from lookahead.shadow.source import is_library
-from lookahead.shadow.state import Dead, S, Site
+from lookahead.shadow.state import Dead, S, Site, cpu_time
 from lookahead.shadow.tracebacks import line_of
 from lookahead.shadow.values import NEVER
 
@@ -93,7 +92,7 @@ def _conclude(step: Step, link: int, cut_short: bool, imported: list[tuple[str, 
         modules=tuple(name for name, module in imported if is_library(module)),
         stops=tuple(S.stops),
         cut_short=cut_short,
-        cpu=time.process_time(),
+        cpu=cpu_time(),
     )
     send(link, report)
     marks.runtime, S.watching = _Tripwire(), False
@@ -130,7 +129,7 @@ class _Tripwire:
 
 def _compute(name: str, link: int) -> None:
     owner, work = S.jobs[name]
-    started, value, reaches_tools = time.process_time(), None, ""
+    started, value, reaches_tools = cpu_time(), None, ""
     try:
         value = memory.dumps(work())
     except _ReachedTool:
@@ -141,4 +140,4 @@ def _compute(name: str, link: int) -> None:
     pieces = [value[at : at + _ATOMIC] for at in range(0, len(value), _ATOMIC)] if value else [None]
     for piece in pieces[:-1]:
         send(link, Computed(name, piece, 0.0, "", more=True))
-    send(link, Computed(name, pieces[-1], time.process_time() - started, reaches_tools))
+    send(link, Computed(name, pieces[-1], cpu_time() - started, reaches_tools))

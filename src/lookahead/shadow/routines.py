@@ -14,6 +14,7 @@ from typing import Any
 from lookahead.shadow.shapes import changes_things
 from lookahead.shadow.source import Source, is_interpreted, nested_code, source_of
 from lookahead.shadow.state import Frame
+from lookahead.shadow.values import identity
 
 _VARIADIC, _GENERATOR, _ASYNC = 0x04 | 0x08, 0x20, 0x80 | 0x200
 _routines: dict[int, tuple[CodeType, Routine | None]] = {}
@@ -79,12 +80,12 @@ class Routine:
 def routine_of(code: CodeType) -> Routine | None:
     """None for code that runs natively."""
     try:
-        return _routines[id(code)][1]
+        return _routines[identity(code)][1]
     except KeyError:
         source = source_of(code.co_filename) if is_interpreted(code) and not code.co_flags & _ASYNC else None
         node = source and source.node_of(code)
         routine = Routine(code, source, node) if source and node else None
-        _routines[id(code)] = code, routine
+        _routines[identity(code)] = code, routine
         return routine
 
 

@@ -13,7 +13,6 @@ import os
 import pickle
 import signal
 import sys
-import time
 from collections.abc import Iterator
 from typing import Any
 
@@ -24,7 +23,7 @@ from lookahead.shadow.calls import call_back
 from lookahead.shadow.fork import Scene, connect, reopen
 from lookahead.shadow.protocol import Computed, Failed, Filters, Joined, RunClosed, Step, StopClosed
 from lookahead.shadow.resume import remainder
-from lookahead.shadow.state import S
+from lookahead.shadow.state import S, cpu_time
 from lookahead.shadow.tools import ShadowRuntime
 
 
@@ -34,7 +33,7 @@ def serve(address: str, scene: Scene, reading: dict[int, int], megabytes: float)
     sys.setprofile(None)
     sys.dont_write_bytecode = True
     sys.setrecursionlimit(10_000)
-    link = connect(address, Joined("snapshot", time.process_time(), megabytes))
+    link = connect(address, Joined("snapshot", cpu_time(), megabytes))
     messages = _messages(link)
     filters: Filters = next(messages)
     try:
@@ -64,7 +63,7 @@ def serve(address: str, scene: Scene, reading: dict[int, int], megabytes: float)
             if type(message) is Step:
                 _learn(message)
             role = "pass" if type(message) is Step else message.key
-            own = connect(address, Joined(role, time.process_time()))
+            own = connect(address, Joined(role, cpu_time()))
             if child := sandbox.fork():
                 children[child] = role
                 os.close(own)

@@ -2,6 +2,7 @@
 
 from __future__ import annotations
 
+import functools
 import time
 from collections.abc import Callable
 from typing import Any, NamedTuple, NoReturn
@@ -17,6 +18,8 @@ UNLIKELY = 0.04
 """Worlds that add up to less than this are not worth following."""
 PASS_SECONDS = 1.0
 HEAVY_STEPS = 500
+cpu_time = functools.partial(time.clock_gettime, time.CLOCK_THREAD_CPUTIME_ID)
+"""Of this process, which has one thread. The usual clocks are the script's, and slower."""
 
 
 class Dead(Exception):
@@ -169,7 +172,7 @@ class State:
                     raise Heavy(frame)
 
     def check_time(self) -> None:
-        if time.process_time() > PASS_SECONDS:
+        if cpu_time() > PASS_SECONDS:
             self.finish(True)
 
     def line(self) -> str:

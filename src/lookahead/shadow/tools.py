@@ -65,7 +65,7 @@ def run_body(body: Body, run: Callable[[], Any]) -> Any:
         S.guard = guard
         del S.raised[raised:]
         return Unknown(body.waits)
-    if not body.waits and not body.asked and type(value) is not Generator and S.calls == calls:
+    if not body.waits and not body.asked and type(value) not in (Generator, *ABSTRACT) and S.calls == calls:
         S.stop(f"{body.tool.name} runs in order: {closed.why_not(body.tool)}", closed.REMEDY)
     return value
 

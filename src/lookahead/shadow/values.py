@@ -15,6 +15,8 @@ ALL = (1 << WORLDS) - 1
 NEVER = 1
 """The dependency that no result settles: only a later snapshot can know."""
 MAX_CASES = 24
+identity = object.__hash__
+"""Like `id`, which calls every audit hook and so takes ten times as long."""
 
 
 class Abstract:
@@ -108,7 +110,7 @@ def choice(cases: list[tuple[int, Any]], deps: int) -> Any:
         for worlds, one in inner:
             if worlds := worlds & mask:
                 kind = type(one)
-                entry = merged.setdefault((kind, one) if kind in ATOMS else id(one), [0, one])
+                entry = merged.setdefault((kind, one) if kind in ATOMS else identity(one), [0, one])
                 entry[0] |= worlds
     flat = [(mask, value) for mask, value in merged.values()]
     if len(flat) <= 1:

@@ -9,7 +9,7 @@ from typing import Any
 
 from lookahead.shadow.source import is_users_class
 from lookahead.shadow.state import SCRIPT_ERRORS, Dead, S
-from lookahead.shadow.values import ABSTRACT, ATOMS, MAX_CASES, WORLDS, Blocked, Maybe, Rest, Split, Unknown, choice
+from lookahead.shadow.values import ABSTRACT, ATOMS, MAX_CASES, WORLDS, Blocked, Maybe, Rest, Split, Unknown, choice, identity
 
 _SEQUENCES = (list, tuple, deque, type({}.values()), type({}.items()))
 _DEEPEST, _WIDEST, _MOST = 8, 20_000, 1_000
@@ -46,7 +46,7 @@ class Survey:
         if kind in ABSTRACT:
             self._visit_abstract(value, mask, depth)
             return
-        spoilt = S.spoilt.get(id(value))
+        spoilt = S.spoilt.get(identity(value))
         if spoilt is not None and (wrong := mask & ~(spoilt.valid or 0)):
             self.dark |= wrong
             self.deps |= spoilt.deps
