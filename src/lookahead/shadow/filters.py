@@ -9,17 +9,8 @@ import os
 
 from lookahead.shadow.protocol import Filters
 
-_COMPUTING = """
-    access arch_prctl brk clock_getres clock_gettime clock_nanosleep clone close close_range dup dup2 dup3 exit
-    exit_group faccessat faccessat2 fadvise64 fstat fstatfs futex get_mempolicy getcpu getcwd getdents64 getegid
-    geteuid getgid getitimer getpid getppid getrandom getrusage gettid gettimeofday getuid lseek lstat madvise mbind
-    membarrier mmap mprotect mremap munmap nanosleep newfstatat pipe2 poll ppoll prctl pread64 pselect6 read
-    readlink readlinkat readv restart_syscall rseq rt_sigaction rt_sigprocmask rt_sigreturn sched_getaffinity
-    sched_yield select set_robust_list setitimer sigaltstack stat statfs statx sysinfo time times uname wait4 waitid
-    write writev""".split()
-_NETWORK = """
-    bind connect epoll_create1 epoll_ctl epoll_pwait epoll_wait eventfd2 getpeername getsockname getsockopt ioctl
-    recvfrom recvmsg sendmmsg sendmsg sendto setsockopt shutdown socket socketpair""".split()
+_COMPUTING = ["access", "arch_prctl", "brk", "clock_getres", "clock_gettime", "clock_nanosleep", "clone", "close", "close_range", "dup", "dup2", "dup3", "exit", "exit_group", "faccessat", "faccessat2", "fadvise64", "fstat", "fstatfs", "futex", "get_mempolicy", "getcpu", "getcwd", "getdents64", "getegid", "geteuid", "getgid", "getitimer", "getpid", "getppid", "getrandom", "getrusage", "gettid", "gettimeofday", "getuid", "lseek", "lstat", "madvise", "mbind", "membarrier", "mmap", "mprotect", "mremap", "munmap", "nanosleep", "newfstatat", "pipe2", "poll", "ppoll", "prctl", "pread64", "pselect6", "read", "readlink", "readlinkat", "readv", "restart_syscall", "rseq", "rt_sigaction", "rt_sigprocmask", "rt_sigreturn", "sched_getaffinity", "sched_yield", "select", "set_robust_list", "setitimer", "sigaltstack", "stat", "statfs", "statx", "sysinfo", "time", "times", "uname", "wait4", "waitid", "write", "writev"]
+_NETWORK = ["bind", "connect", "epoll_create1", "epoll_ctl", "epoll_pwait", "epoll_wait", "eventfd2", "getpeername", "getsockname", "getsockopt", "ioctl", "recvfrom", "recvmsg", "sendmmsg", "sendmsg", "sendto", "setsockopt", "shutdown", "socket", "socketpair"]
 _WRITING = os.O_WRONLY | os.O_RDWR | os.O_CREAT | os.O_TRUNC | os.O_APPEND
 
 

@@ -21,11 +21,9 @@ WORTH_BUILDING = 0.1
 """Library code is not run for a variant of its arguments that has lower odds."""
 MOST_BLOCKED = 1500
 _MUTATORS = frozenset(
-    """add append appendleft clear difference_update discard extend extendleft insert intersection_update
-    move_to_end pop popitem popleft put put_nowait remove reverse rotate setdefault sort subtract update write
-    writeheader writelines writerow writerows add_message add_user_message add_ai_message""".split()
+    ["add", "append", "appendleft", "clear", "difference_update", "discard", "extend", "extendleft", "insert", "intersection_update", "move_to_end", "pop", "popitem", "popleft", "put", "put_nowait", "remove", "reverse", "rotate", "setdefault", "sort", "subtract", "update", "write", "writeheader", "writelines", "writerow", "writerows", "add_message", "add_user_message", "add_ai_message"]
 )
-_CHANGE_FIRST_ARGUMENT = frozenset("heapify heappop heappush heappushpop heapreplace insort_right shuffle".split())
+_CHANGE_FIRST_ARGUMENT = frozenset(["heapify", "heappop", "heappush", "heappushpop", "heapreplace", "insort_right", "shuffle"])
 _REFUSALS = (errno.EPERM, errno.EBADF, errno.EROFS)
 
 

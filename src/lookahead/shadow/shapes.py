@@ -5,7 +5,7 @@ from __future__ import annotations
 import ast
 from typing import Any
 
-_HARMLESS = frozenset("print sleep debug info warning error exception log raise_for_status".split())
+_HARMLESS = frozenset(["print", "sleep", "debug", "info", "warning", "error", "exception", "log", "raise_for_status"])
 _EXITS = frozenset({"exit", "_exit", "quit", "abort"})
 
 

@@ -12,14 +12,11 @@ from types import CodeType
 from typing import Any
 
 CLIENTS = frozenset(
-    """aiohttp anthropic azure boto3 botocore cohere google groq httpcore httpcore2 httpx httpx2 langchain
-    langchain_anthropic langchain_core langchain_openai litellm mistralai ollama openai requests urllib
-    urllib3""".split()
+    ["aiohttp", "anthropic", "azure", "boto3", "botocore", "cohere", "google", "groq", "httpcore", "httpcore2", "httpx", "httpx2", "langchain", "langchain_anthropic", "langchain_core", "langchain_openai", "litellm", "mistralai", "ollama", "openai", "requests", "urllib", "urllib3"]
 )
 """Packages whose functions may well make a request."""
 _OPAQUE = CLIENTS | frozenset(
-    """anyio backoff click ddtrace langfuse langgraph langsmith lookahead numpy opentelemetry pandas pluggy polars
-    pydantic pydantic_core _pytest rich tenacity tqdm typer wrapt""".split()
+    ["anyio", "backoff", "click", "ddtrace", "langfuse", "langgraph", "langsmith", "lookahead", "numpy", "opentelemetry", "pandas", "pluggy", "polars", "pydantic", "pydantic_core", "_pytest", "rich", "tenacity", "tqdm", "typer", "wrapt"]
 )
 """Packages that always run natively, even with the script's calls inside them."""
 _STDLIB = os.path.dirname(os.__file__) + os.sep

@@ -4,7 +4,6 @@ A statement runs for the worlds in `S.guard`, and leaves there the worlds that g
 """
 
 from __future__ import annotations
-
 import __future__
 
 import _thread

@@ -9,7 +9,19 @@ from typing import Any
 
 from lookahead.shadow.source import is_users_class
 from lookahead.shadow.state import SCRIPT_ERRORS, Dead, S
-from lookahead.shadow.values import ABSTRACT, ATOMS, MAX_CASES, WORLDS, Blocked, Maybe, Rest, Split, Unknown, choice, identity
+from lookahead.shadow.values import (
+    ABSTRACT,
+    ATOMS,
+    MAX_CASES,
+    WORLDS,
+    Blocked,
+    Maybe,
+    Rest,
+    Split,
+    Unknown,
+    choice,
+    identity,
+)
 
 _SEQUENCES = (list, tuple, deque, type({}.values()), type({}.items()))
 _DEEPEST, _WIDEST, _MOST = 8, 20_000, 1_000
