@@ -53,7 +53,7 @@ class _Clock:
         self._offset: int | None = None if steady else 0  # From this machine's clock to the run's.
         self._callers: dict[CodeType, _Series | None] = {}
         self._script = _Series(f"clock.{name}")
-        self._used: list[_Series] = []
+        self.used: list[_Series] = []
         self._lock = RLock()
 
     def reader(self, depth: int, *, for_waiters: bool = False) -> Callable[[], int]:
@@ -106,15 +106,15 @@ class _Clock:
         self._saved(f"clock.{self._name}.stamp", self._real())
 
     def flush(self) -> None:
-        for series in self._used:
+        for series in self.used:
             if series.until:
                 self._end_run(series)
 
     def step(self) -> None:
         self.flush()
-        for series in self._used:
+        for series in self.used:
             series.runs = series.left = 0
-        self._used.clear()
+        self.used.clear()
 
     def _series_of(self, frame: FrameType) -> _Series | None:
         package, function = package_of(frame), frame.f_code.co_qualname
@@ -127,7 +127,7 @@ class _Clock:
     def _begin_run(self, series: _Series) -> int:
         self._end_run(series)
         if not series.runs:
-            self._used.append(series)
+            self.used.append(series)
         series.runs += 1
         series.at = now = self._real()
         value, live = self._saved(series.kind, now)
@@ -171,19 +171,24 @@ class Clocks:
         self._monotonic.stamp()
         for name, clock in named.items():
             _replace_readings(name, clock)
+        if sessions := sys.modules.get("requests.sessions"):  # Imported in advance by a runner.
+            sessions.preferred_clock = time.time  # type: ignore[attr-defined]
         self._replace_calendar()
         when_imported("datetime", self._replace_now)
 
-    def step(self) -> None:
+    def step(self, stamp: bool) -> None:
         if self._wall.thread == get_ident():
             for clock in self._all:
-                clock.step()
-            self._monotonic.stamp()
+                if clock.used:
+                    clock.step()
+            if stamp:
+                self._monotonic.stamp()
 
     def flush(self) -> None:
         if self._wall.thread is not None:
             for clock in self._all:
-                clock.flush()
+                if clock.used:
+                    clock.flush()
 
     def run_free(self) -> None:
         for clock in self._all:

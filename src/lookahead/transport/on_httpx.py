@@ -2,13 +2,14 @@
 
 from __future__ import annotations
 
+import contextlib
 import functools
 import threading
 from collections.abc import AsyncGenerator, AsyncIterator, Callable, Iterator
 from typing import Any
 
 from lookahead.core import marks
-from lookahead.core.messages import Failure, Head, Request
+from lookahead.core.messages import UNSENT, Failure, Head, Request
 from lookahead.transport import framing
 from lookahead.transport.answer import Answer, Failed, Pieces
 
@@ -64,20 +65,16 @@ def _hook_sync(httpx: Any) -> None:
                 response.stream.close()
 
         body = request.read() if _is_bounded(request) else None
-        release = _take_turn(httpx, self, request)
-        try:
+        with _on_error(_take_turn(httpx, self, request)) as release:
             for described in _attempts(httpx, self._pool, request, body):
                 try:
                     answer = Answer(described, send, _classify)
                     return _response(httpx, answer.head, Body(answer, release))
                 except Failed as failed:
                     error = _error(httpx, failed)
-                if not isinstance(error, httpx.ConnectError | httpx.ConnectTimeout):
-                    break
+                    if failed.failure.kind not in UNSENT:
+                        break
             raise error
-        except BaseException:
-            release()
-            raise
 
     httpx.HTTPTransport.handle_request = handle_request
 
@@ -118,22 +115,27 @@ def _hook_async(httpx: Any) -> None:
                 await response.stream.aclose()
 
         body = await request.aread() if _is_bounded(request) else None
-        release = await _await_turn(httpx, self, request)
-        try:
+        with _on_error(await _await_turn(httpx, self, request)) as release:
             for described in _attempts(httpx, self._pool, request, body):
                 answer = AsyncAnswer(described, send, _classify)
                 try:
                     return _response(httpx, await answer.head(), Body(answer, release))
                 except Failed as failed:
                     error = _error(httpx, failed)
-                if not isinstance(error, httpx.ConnectError | httpx.ConnectTimeout):
-                    break
+                    if failed.failure.kind not in UNSENT:
+                        break
             raise error
-        except BaseException:
-            release()
-            raise
 
     httpx.AsyncHTTPTransport.handle_async_request = handle_async_request
+
+
+@contextlib.contextmanager
+def _on_error(release: Callable[[], None]) -> Iterator[Callable[[], None]]:
+    try:
+        yield release
+    except BaseException:
+        release()
+        raise
 
 
 def _take_turn(httpx: Any, transport: Any, request: Any) -> Callable[[], None]:

@@ -2,9 +2,8 @@
 
 from __future__ import annotations
 
-from typing import NamedTuple
-
 from lookahead.core.errors import UsageError
+from lookahead.core.tuples import NamedTuple
 
 TYPE_CHECKING = False
 if TYPE_CHECKING:
