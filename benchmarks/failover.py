@@ -4,7 +4,8 @@ Each node has a network namespace of its own on this machine, with TLS between t
 commits small rows for as long as that replica lets it, so the stall is the store's own, whatever a client adds.
 
     python benchmarks/failover.py                    # each fault, five times
-    python benchmarks/failover.py --patroni-alone    # the same, leaving failover to the leader key's expiry
+    python benchmarks/failover.py --rival expiry     # the same, leaving failover to the leader key's expiry
+    python benchmarks/failover.py --rival no-vote    # taking the key early, with no vote before promotion
     python benchmarks/failover.py --mix 300          # random faults, two at a time, for 300 seconds
 """
 
@@ -29,11 +30,15 @@ from lookahead.cluster import control, layout
 
 STORES = ["store1", "store2", "store3"]
 NODES = [*STORES, "etcd1", "etcd2", "etcd3"]
-NO_CLAIM = """
-import sys
+RIVALS = {
+    "expiry": "rules.should_claim = lambda me, others: False",
+    "no-vote": "store.StoreNode._collect_votes = lambda self, timeline: asyncio.sleep(0, [])",
+}
+PATCH = """
+import asyncio, sys
 if any(word.startswith("store") for word in sys.orig_argv):
-    from lookahead.cluster import rules
-    rules.should_claim = lambda me, others: False
+    from lookahead.cluster import rules, store
+    {}
 """
 
 
@@ -110,20 +115,30 @@ class Store:
         lose(True)
         return lambda: lose(False)
 
+    def slander(self, name):
+        """Only its gate port goes silent, so it goes on committing while the others take it for dead."""
+        node = self.config.node(name)
+        rule = f"to {node.host} ipproto tcp dport {node.ports['gate']} priority 100 blackhole".split()
+        subprocess.run(["ip", "rule", "add", *rule], check=True)
+        return lambda: subprocess.run(["ip", "rule", "del", *rule], check=True)
+
     def wipe(self, name):
         self.kill(name)
         return lambda: (subprocess.run(["rm", "-rf", self.config.node(name).data], check=True), self.start(name))
 
 
-def time_each_fault(store, repeats):
+def time_each_fault(store, repeats, only):
     faults = {
         "killed": store.kill,
         "frozen": store.freeze,
         "cut off": store.cut_off,
         "cut off from the standbys only": lambda name: store.cut_off(name, STORES),
         "frozen with an etcd member": lambda name: store.freeze(name, name.replace("store", "etcd")),
+        "alive, but suspected": store.slander,
     }
     for title, fault in faults.items():
+        if only not in title:
+            continue
         stalls = []
         for _ in range(repeats):
             primary = store.settle()
@@ -160,7 +175,8 @@ def mix_faults(store, seconds, seed):
 def main():
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter)
     parser.add_argument("--repeats", type=int, default=5)
-    parser.add_argument("--patroni-alone", action="store_true")
+    parser.add_argument("--rival", choices=RIVALS)
+    parser.add_argument("--only", default="", metavar="TEXT", help="only the faults with this in their name")
     parser.add_argument("--mix", type=float, metavar="SECONDS")
     parser.add_argument("--seed", type=int, default=0)
     parser.add_argument("--keep", type=Path, metavar="FOLDER", help="a new folder to leave the logs and disks in")
@@ -172,14 +188,14 @@ def main():
             sys.exit(subprocess.run(isolated(command)).returncode)
     folder = options.keep
     folder.mkdir(exist_ok=True)
-    if options.patroni_alone:
-        (folder / "sitecustomize.py").write_text(NO_CLAIM)
+    if options.rival:
+        (folder / "sitecustomize.py").write_text(PATCH.format(RIVALS[options.rival]))
         os.environ["PYTHONPATH"] = str(folder)
     store = Store(folder)
     if options.mix:
         mix_faults(store, options.mix, options.seed)
     else:
-        time_each_fault(store, options.repeats)
+        time_each_fault(store, options.repeats, options.only)
     lost = store.lost()
     print(f"{len(store.commits)} commits acknowledged, {lost} lost", flush=True)
     os._exit(bool(lost))  # The writers never end.

@@ -9,6 +9,7 @@ from pathlib import Path
 
 import psutil
 import pytest
+from support.clusters import Cluster
 from support.scripts import LOOKAHEAD
 from support.store_nodes import StoreNodes
 from support.waiting import wait_until
@@ -96,6 +97,31 @@ def test_an_existing_postgresql_takes_the_place_of_the_store(tmp_path, start_clu
             connection.execute("select pg_reload_conf()")
         with pytest.raises(AssertionError, match="Set synchronous_standby_names"):
             cluster.command("up")
+
+
+def test_nodes_run_in_the_foreground_and_a_stray_server_does_not_block_the_next(tmp_path):
+    cluster = Cluster(tmp_path)
+    cluster.command("init", "--gateways=1", "--runners=1", *(f"--host=store{n}=127.0.0.{n + 1}" for n in (1, 2, 3)))
+
+    def run(name):
+        return subprocess.Popen([*LOOKAHEAD, "cluster", "node", name, "--dir", tmp_path], cwd=tmp_path)
+
+    running = {node.name: run(node.name) for node in load(tmp_path).nodes}
+    try:
+        cluster.command("wait")
+        assert {node["name"]: node["pid"] for node in cluster.nodes()} == {n: p.pid for n, p in running.items()}
+        children = psutil.Process(running["store2"].pid).children()
+        running["store2"].kill()
+        running["store2"].wait()
+        for child in children:
+            if child.name() != "postgres":
+                child.kill()
+        running["store2"] = run("store2")
+        cluster.command("wait")
+    finally:
+        cluster.command("down")
+    assert [running[name].wait() for name in ("store1", "store2", "etcd1", "gateway1")] == [0] * 4
+    assert processes_in(tmp_path) == []
 
 
 def test_a_taken_port_fails_up_with_its_cause_and_leaves_nothing(tmp_path):

@@ -124,6 +124,17 @@ def stop(names: tuple[str, ...], folder: Path, timeout: float) -> None:
     control.stop(load(folder), *names, seconds=timeout)
 
 
+@cluster.command("wait")
+@click.argument("names", metavar="[NAME]...", nargs=-1)
+@_folder
+def wait_for(names: tuple[str, ...], folder: Path) -> None:
+    """Wait until nodes on any machine are ready, by default all."""
+    from lookahead.cluster import control
+
+    with _start_errors():
+        control.wait(load(folder), *names)
+
+
 @cluster.command()
 @click.argument("names", metavar="[NAME]...", nargs=-1)
 @_folder

@@ -70,6 +70,11 @@ def start(config: Config, *names: str, wait: bool = True) -> dict[str, Health]:
     return _wait_until_ready(config, nodes, keepers, may_be_blocked=True) if wait else {}
 
 
+def wait(config: Config, *names: str) -> None:
+    """Until these nodes are ready, wherever they run. By default, all."""
+    _wait_until_ready(config, [config.node(name) for name in names] or config.nodes, {}, may_be_blocked=False)
+
+
 def stop(config: Config, *names: str, seconds: float = float("inf")) -> None:
     """Let nodes finish their work and leave. Kill those that take longer than `seconds`."""
     _stop(config, [config.node(name) for name in names], seconds)
@@ -93,7 +98,7 @@ def restart(config: Config, names: Sequence[str], report: Callable[[str], None])
     order = ["etcd", "store", "gateway", "runner"]
     for node in sorted(nodes, key=lambda node: (order.index(node.role), health.get(node.name, Health("")).primary)):
         if "gate" in node.ports:
-            _wait_until_ready(config, [peer for peer in config.of_role(node.role) if peer != node], {}, False)
+            wait(config, *(peer.name for peer in config.of_role(node.role) if peer != node))
         report(node.name)
         stop(config, node.name)
         _wait_until_ready(config, [node], _launch(config, [node]), may_be_blocked=False)
@@ -162,7 +167,7 @@ def _launch(config: Config, nodes: Sequence[Node]) -> dict[str, subprocess.Popen
 def _wait_until_ready(
     config: Config, nodes: Sequence[Node], keepers: dict[str, subprocess.Popen[bytes]], may_be_blocked: bool
 ) -> dict[str, Health]:
-    async def wait() -> dict[str, Health]:
+    async def poll() -> dict[str, Health]:
         began = time.monotonic()
         async with open_session(config, config.nodes[0]) as session:
             while True:
@@ -184,7 +189,7 @@ def _wait_until_ready(
                     raise StartError(f"not ready after {waited:.0f} s: {states_of_late}. {_log_tail(config, late[0])}")
                 await asyncio.sleep(_POLL * 2)
 
-    return asyncio.run(wait())
+    return asyncio.run(poll())
 
 
 def _is_blocked(config: Config, node: Node, health: Health, absent: set[str]) -> bool:

@@ -50,7 +50,9 @@ class EtcdNode(Supervisor[Member]):
         if programs.is_running(self._process):
             await self._check()
         elif self._founders:
+            self.say("etcd has ended: see the log")
             await self.stop()
+            await asyncio.sleep(1)
         else:
             await self._gate()
         return self._ready

@@ -7,14 +7,13 @@ import importlib.util
 import os
 import pwd
 import shutil
-import socket
 import struct
 import subprocess
 import sys
 from pathlib import Path
 from typing import TYPE_CHECKING, NoReturn
 
-from lookahead.core.config import Config, Node, join_address, load
+from lookahead.core.config import Config, Node, load
 from lookahead.core.errors import UsageError
 
 if TYPE_CHECKING:
@@ -45,7 +44,6 @@ def pid_of(config: Config, node: Node) -> int | None:
 def run(config: Config, node: Node, mount: Callable[[Application, Desk], None] | None = None) -> None:
     """Until the node is told to stop. `mount` adds pages to a gateway."""
     lock = _take_lock(config, node)
-    _check_ports(config, node)
     os.makedirs(node.data, exist_ok=True)
     os.chmod(node.data, 0o700)
     if node.role == "gateway":
@@ -72,19 +70,6 @@ def _take_lock(config: Config, node: Node) -> int:
     except OSError:
         raise UsageError(f"{node.name} is already running: `lookahead cluster stop {node.name}` stops it") from None
     return lock
-
-
-def _check_ports(config: Config, node: Node) -> None:
-    """Fail now and clearly, or a taken port would look like a server that keeps crashing."""
-    for name, port in node.ports.items():
-        try:
-            family = socket.getaddrinfo(node.listen, port)[0][0]
-            socket.create_server((node.listen, port), family=family).close()
-        except OSError as error:
-            raise UsageError(
-                f"{node.name} cannot listen on {join_address(node.listen, port)} ({error.strerror}): stop what uses "
-                f"that port, or change its {name}_port, host or listen in {config.path}"
-            ) from None
 
 
 def _supervise(config: Config, node: Node) -> None:
@@ -141,4 +126,7 @@ def _compile_patroni() -> None:
 
 if __name__ == "__main__":
     _config = load(sys.argv[1])
-    _supervise(_config, _config.node(sys.argv[2]))
+    try:
+        _supervise(_config, _config.node(sys.argv[2]))
+    except UsageError as _error:
+        sys.exit(f"lookahead: {_error}")

@@ -6,6 +6,7 @@ import asyncio
 import contextlib
 import logging
 import signal
+import socket
 from abc import ABC, abstractmethod
 from pathlib import Path
 from typing import Any, Generic, Protocol, TypeVar
@@ -15,7 +16,8 @@ import msgspec
 from aiohttp import web
 
 from lookahead.core import tls
-from lookahead.core.config import Config, Node
+from lookahead.core.config import Config, Node, join_address
+from lookahead.core.errors import UsageError
 
 TICK = 0.2
 CALM_TICK = 1.0
@@ -96,9 +98,8 @@ class Supervisor(ABC, Generic[_S]):
 
     async def run(self) -> None:
         """Until SIGTERM or SIGINT."""
-        self.authority.parent.mkdir(exist_ok=True)
-        write_if_changed(self.authority, tls.authority(self.config))
-        write_if_changed(self.credentials, tls.credentials(self.config, self.node))
+        await self.stop()  # A server from before, if its supervisor was killed and it was not.
+        self._check_ports()
         self.app.router.add_post("/status", self._answer_status)
         self.app.router.add_post("/news", self._answer_news)
         server = web.AppRunner(self.app, access_log=None, shutdown_timeout=0.1)
@@ -118,6 +119,23 @@ class Supervisor(ABC, Generic[_S]):
             await server.cleanup()
             await self.session.close()
 
+    def _check_ports(self) -> None:
+        """Fail now and clearly, or a taken port would look like a server that keeps crashing."""
+        node = self.node
+        for name, port in node.ports.items():
+            try:
+                socket.create_server((node.listen, port), family=socket.getaddrinfo(node.listen, port)[0][0]).close()
+            except OSError as error:
+                raise UsageError(
+                    f"{node.name} cannot listen on {join_address(node.listen, port)} ({error.strerror}): stop what "
+                    f"uses that port, or change its {name}_port, host or listen in {self.config.path}"
+                ) from None
+
+    def _write_certificates(self) -> None:
+        self.authority.parent.mkdir(exist_ok=True)
+        write_if_changed(self.authority, tls.authority(self.config))
+        write_if_changed(self.credentials, tls.credentials(self.config, self.node))
+
     async def _answer_status(self, request: web.Request) -> web.Response:
         return answer(await self.status())
 
@@ -131,9 +149,13 @@ class Supervisor(ABC, Generic[_S]):
             await asyncio.wait_for(self._stirred.wait(), CALM_TICK - TICK)
 
     async def _keep_stepping(self) -> None:
+        prepared = False
         while True:
             idle = False
             try:
+                if not prepared:
+                    self._write_certificates()
+                    prepared = True
                 idle = await self.step()
             except UNREACHABLE as error:  # A full disk or a silent etcd: both can pass.
                 self.say(f"held up: {str(error) or 'no answer in time'}")
