@@ -8,9 +8,12 @@ until the gateway has saved it and the script has asked for it.
 
 from __future__ import annotations
 
-from typing import Any, NamedTuple
-
+from lookahead.core.tuples import NamedTuple
 from lookahead.core.wire import record
+
+TYPE_CHECKING = False
+if TYPE_CHECKING:
+    from typing import Any
 
 Headers = tuple[tuple[str, str], ...]  # Latin-1, so any bytes survive.
 MAX_RESULT = 64 << 20
@@ -103,6 +106,7 @@ class Need(NamedTuple):
     call: Call
     request: Request | None
     effect: bool = False
+    call_id: str | None = None  # For `Park`, if the outcome turns out to be unknown.
 
 
 @record

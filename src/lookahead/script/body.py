@@ -87,6 +87,8 @@ class Body:
         earlier = runtime.reach_step(parent, step, self.resources if tool.prefetch else ())
         self._step = step = earlier.step if earlier else self._record(step, whole=made is None)
         self.scope = Scope(step.number, parent, earlier, self)
+        if step.write:
+            self.scope.stream = f"effect.{step.write}"
         if self._async:
             self.scope.thread = None
         self._nth = runtime.effects.get(tool.name, 1) - 1
@@ -111,8 +113,9 @@ class Body:
 
     def enter(self) -> None:
         runtime = self._runtime
-        runtime.turn(self.scope)
-        runtime.streams.refresh()
+        if not self._closed_key:  # A closed function reads no input and prints nothing.
+            runtime.turn(self.scope)
+            runtime.streams.watch()
         self._token = runtime.scope.set(self.scope)
         self.prints, self.paths, self._before, self._listing = [], set(), None, None
         if not (self._habits.reruns or self._closed_key or self._reruns(assume=False)):
@@ -124,9 +127,11 @@ class Body:
         if runtime.detached:
             return
         self._habits.quick = monotonic() - self._started < _QUICK
-        runtime.turn(self.scope.parent)
+        if not self._closed_key:
+            runtime.turn(self.scope.parent)
+            runtime.streams.unwatch()
         runtime.scope.reset(self._token)
-        if self._closed_key and how == RETURNED:
+        if self._closed_key and how == RETURNED and (runtime.shadowed or self._held or not self._habits.quick):
             self._put(value)
         self.release()
         earlier = self.scope.earlier
@@ -259,7 +264,7 @@ class Body:
         if self.write and (habits.connections or not habits.http):
             runtime.journal.save()
         if self._main:
-            if self.scope.parent is runtime.root:
+            if self.scope.parent is runtime.root and (runtime.shadowed or not habits.quick):
                 runtime.tell(Began(self.call, bool(self.write), self.key), late=habits.quick)
             if not (habits.http or habits.quick):
                 link.poll()
@@ -369,7 +374,7 @@ class Body:
             journal.add(End(number, LOST, (), self._lost, fingerprint(value), interrupted))
         else:
             journal.add(End(number, SKIP, self._legs, "", "", interrupted))
-        journal.flush() if interrupted else journal.save()
+        journal.flush() if interrupted else journal.save(sync=False)
 
     def _check_rerun(self, end: Any, value: object) -> None:
         self.scope.check_end()

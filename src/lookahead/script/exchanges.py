@@ -72,7 +72,7 @@ def begin(runtime: Runtime, request: Request, direct: Callable[[], Exchange]) ->
         key = f"{front}.{int(last) + _AGAIN}"
     host = request.url.partition("://")[2].partition("/")[0].rpartition("@")[2]
     relayed = request.portable and not (runtime.settings.loopback_is_remote and host.startswith(_LOOPBACK))
-    need = Need(key, call, request if relayed else None, bool(step.write))
+    need = Need(key, call, request if relayed else None, bool(step.write), runtime.call_id())
     once = need.effect and bool(body or request.method not in _SAFE_METHODS)
     return _Needed(runtime, scope, step._replace(key=key), need, direct, once)
 
@@ -87,7 +87,7 @@ class _Needed:
         self._direct: Exchange | None = None
         self._key, self._parts, self._ended = need.key, 0, False
         self._inbox = runtime.link.inboxes[need.key] = deque()
-        runtime.in_flight[need.key] = scope
+        runtime.in_flight[need.key] = need.call_id
         runtime.link_after_trail(need)
         self._wait()
 

@@ -40,11 +40,11 @@ class Journal:
             if len(self._pending) >= _BATCH:
                 self.flush()
 
-    def flush(self) -> None:
+    def flush(self, sync: bool = False) -> None:
         """Put the entries ahead of whatever the script does next. It does not wait."""
         with self.lock:
             entries, self._pending = self._pending, []
-            if not entries:
+            if not (entries or (sync and self._spool)):
                 return
             first, self._length = self._length, self._length + len(entries)
             if self._spool is None:
@@ -52,12 +52,14 @@ class Journal:
                 return
             try:
                 self._spool.write(entries)
+                if sync:
+                    self._spool.sync()
             except OSError as error:
                 self._fail(f"cannot save the run's record ({error}); make room in the state folder")
 
-    def save(self) -> None:
-        """Return once every entry is saved."""
-        self.flush()
+    def save(self, sync: bool = True) -> None:
+        """Return once every entry is saved. Locally, they outlast a power cut only with `sync`."""
+        self.flush(sync)
         if self._spool is None:
             length = self._length
             self._link.wait(lambda: self._link.trail_kept >= length)

@@ -50,6 +50,7 @@ class Runtime:
         """A local run has a `spool`. `fresh` says that the working folder has nothing from an earlier attempt."""
         self.settings, self._local = settings, spool is not None
         self.detached = self._finished = False
+        self.shadowed = False  # A snapshot has been taken.
         self.main_thread = get_ident()
         self.link = Link(fd, self._parked_by_gateway, self._lost)
         self.journal = Journal(self.link, spool, len(saved), past.ledger, self._fail)
@@ -57,7 +58,7 @@ class Runtime:
         self.root = Scope(0, None, past.root if saved else None)
         self.scope = ContextVar("lookahead.scope", default=self.root)
         self.settled, self.effects = past.settled, past.effects
-        self.in_flight: dict[str, Scope] = {}
+        self.in_flight: dict[str, str | None] = {}  # The call id of each exchange.
         self.routes, self.describer = Routes(settings.routes), Describer()
         self.streams = Streams(self._printed, self._release, run_folder(settings.run_id) if spool else None)
         self._id = digest(past.start.seed)[:20]
@@ -67,7 +68,7 @@ class Runtime:
         self.writes = Writes(self.journal, past.unfinished_writes())
         self._settled = 0  # What the agent was last told of them.
         self._repeats: set[str] = set()
-        self._told = 0.0
+        self._told = self._stamped = 0.0
         self.audit = audit.Audit(self._act)
 
     # What `marks.Runtime` asks for.
@@ -97,12 +98,12 @@ class Runtime:
         if not (isinstance(seconds, int | float) and 0 < seconds < 1e9):
             return sleep(seconds)
         if ordered and scope.replaying and not (self.root.earlier and self.root.earlier.loose):
-            return inputs.step(self._input_scope(scope)) if get_ident() == self.main_thread else None
+            return self.turn(scope, stamp=True)
         if body:
             body.waits()
         if get_ident() != self.main_thread:
             return sleep(seconds)
-        if not (body and body.tool.prefetch and not body.exchanged):
+        if pauses := not (body and body.tool.prefetch and not body.exchanged):
             self.journal.pause()
         try:
             if seconds >= _SHORT_SLEEP:
@@ -116,7 +117,7 @@ class Runtime:
             if body:
                 body.broken = True
             raise
-        return inputs.step(self._input_scope(scope))
+        return self.turn(scope, stamp=True) if pauses else None
 
     def call_id(self) -> str | None:
         return self._call_id(self.scope.get())
@@ -143,7 +144,7 @@ class Runtime:
     def reach_step(self, scope: Scope, step: Any, reads: tuple[str, ...]) -> Earlier | None:
         """Move on to a step, and return its record if it has one."""
         if step.ordered:
-            self.turn(scope)
+            self.turn(scope, stamp=True)
         with self.journal.lock:
             earlier = scope.match(step)
         if earlier is None:
@@ -168,10 +169,12 @@ class Runtime:
             self.journal.add(step)
         return step
 
-    def turn(self, scope: Scope | None) -> None:
-        """Inputs are about to be read in another stretch, of `scope`."""
+    def turn(self, scope: Scope | None, stamp: bool = False) -> None:
+        """Inputs are about to be read in another stretch, of `scope`. `stamp` saves the time, if it has moved on."""
         if scope and get_ident() == self.main_thread:
-            inputs.step(self._input_scope(scope))
+            if stamp := stamp and (scope.earlier is not None or monotonic() > self._stamped + _SHORT_SLEEP):
+                self._stamped = monotonic()
+            inputs.step(scope.stream, stamp)
 
     def habits_of(self, tool: Tool) -> Habits:
         identity = tool.name, getattr(tool.function, "__code__", None)
@@ -222,6 +225,7 @@ class Runtime:
     def serve_snapshot(self, key: str | None) -> None:
         if self.link.snapshot and not self._replaying():
             address, self.link.snapshot = self.link.snapshot, None
+            self.shadowed = True
             with self.audit:
                 from lookahead.shadow import fork
 
@@ -274,7 +278,7 @@ class Runtime:
         self._leave_parked(Park(str(error), error.line))  # What is still buffered may be off the record, so it is lost.
 
     def _parked_by_gateway(self, park: Park) -> NoReturn:
-        self.park(park.reason, park.line, park.key, self._call_id(self.in_flight.get(park.key or "", self.root)))
+        self.park(park.reason, park.line, park.key, park.call_id or self.in_flight.get(park.key or ""))
 
     def _leave_parked(self, park: Park) -> NoReturn:
         self.audit.stop()
@@ -364,9 +368,6 @@ class Runtime:
 
     def _replaying(self) -> bool:
         return self.root.replaying or self.scope.get().replaying
-
-    def _input_scope(self, scope: Scope) -> str:
-        return next((f"effect.{body.write}" for body in scope.bodies() if body.write), "")
 
     def _call_id(self, scope: Scope) -> str | None:
         return f"{self._id}-{scope.number}" if scope.body else None

@@ -36,11 +36,12 @@ class Diverged(Exception):
 class Scope:
     """The script itself, or a tool call in progress."""
 
-    __slots__ = ("_returning", "body", "earlier", "number", "parent", "stretch", "thread")
+    __slots__ = ("_returning", "body", "earlier", "number", "parent", "stream", "stretch", "thread")
 
     def __init__(self, number: int, parent: Scope | None, earlier: Earlier | None, body: Body | None = None) -> None:
         self.number, self.parent, self.earlier, self.body = number, parent, earlier, body
         self.thread: int | None = get_ident()  # The thread whose steps come in a repeatable order.
+        self.stream: str = parent.stream if parent else ""  # Which of the seeded streams it draws from.
         self.stretch = 0  # Ordered steps so far.
         self._returning: deque[Earlier] | None = None
         if earlier and earlier.loose:

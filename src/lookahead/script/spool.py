@@ -51,5 +51,8 @@ class Spool:
         while data:
             data = data[os.write(self._fd, data) :]
 
+    def sync(self) -> None:
+        getattr(os, "fdatasync", os.fsync)(self._fd)
+
     def close(self) -> None:
         os.close(self._fd)

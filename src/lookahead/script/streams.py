@@ -4,7 +4,9 @@ from __future__ import annotations
 
 import os
 import sys
+from _thread import RLock
 from contextlib import suppress
+from functools import partial
 
 TYPE_CHECKING = False
 if TYPE_CHECKING:
@@ -25,20 +27,28 @@ class Streams:
         """`logs` is a folder that gets a copy of each stream."""
         self._on_text, self._before_release = on_text, before_release
         self._hooked: list[Any] = []
-        self._current: tuple[Any, ...] = ()
+        self._watched: list[Any] = []
+        self._watchers = 0
+        self._lock = RLock()
         for name in "stdout", "stderr":
             if buffer := getattr(getattr(sys, name), "buffer", None):
                 log = os.open(os.path.join(logs, name), os.O_WRONLY | os.O_CREAT | os.O_TRUNC, 0o600) if logs else None
                 self._hook_bytes(getattr(buffer, "raw", buffer), log)
-        self.refresh()
 
-    def refresh(self) -> None:
-        """Follow a script that has replaced `sys.stdout` or `sys.stderr` with another text file."""
-        if (streams := _streams()) != self._current:
-            self._current = streams
-            for stream in streams:
+    def watch(self) -> None:
+        """Report text until the matching `unwatch`. Outside tools, printing costs what it always does."""
+        with self._lock:
+            self._watchers += 1
+            for index, stream in enumerate(_streams()):
                 if type(stream).__module__ == "_io" and "write" not in stream.__dict__:
-                    self._hook_text(stream)
+                    stream.write = partial(self._write, stream.write, index)
+                    self._watched.append(stream)
+
+    def unwatch(self) -> None:
+        with self._lock:
+            self._watchers -= 1
+            while self._watched and not self._watchers:
+                self._watched.pop().__dict__.pop("write", None)
 
     def repeat(self, prints: Iterable[Print]) -> None:
         for index, text in prints:
@@ -50,21 +60,13 @@ class Streams:
                 stream.flush()
 
     def unhook(self) -> None:
-        while self._hooked:
-            self._hooked.pop().__dict__.pop("write", None)
+        for stream in self._hooked + self._watched:
+            stream.__dict__.pop("write", None)
 
-    def _hook_text(self, stream: Any) -> None:
-        plain = stream.write
-
-        def write(text: str, /) -> Any:
-            count = plain(text)
-            if stream in self._current:
-                self._on_text((self._current.index(stream), text))
-            return count
-
-        stream.write = write
-        if stream in self._current[:2]:
-            self._hooked.append(stream)
+    def _write(self, plain: Callable[[str], int], index: int, text: str, /) -> int:
+        count = plain(text)
+        self._on_text((index, text))
+        return count
 
     def _hook_bytes(self, file: Any, log: int | None) -> None:
         plain, room = file.write, _LOGGED if log else 0
