@@ -185,7 +185,9 @@ KINDS = {
     "kill": Kind(kill, _SINGLE + _SEVERAL, "SIGKILL to the node's process group, then a restart"),
     "pause": Kind(pause, _SINGLE, "SIGSTOP to its process group, then SIGCONT"),
     "freeze": Kind(freeze, _SINGLE + _SEVERAL, "its whole machine stands still, then wakes"),
-    "unplug": Kind(unplug, (*_SINGLE, "store", "cluster"), "its machine goes dark, closing no connection"),
+    "unplug": Kind(
+        unplug, (*_SINGLE, "store", "cluster"), "its machine loses power: no connection closes, no write syncs"
+    ),
     "cut": Kind(cut, _SINGLE + _SEVERAL, "no packets to or from other nodes; clients and tools still reach it"),
     "mute": Kind(mute, _SINGLE, "one way: what it sends to other nodes is lost"),
     "deafen": Kind(deafen, _SINGLE, "one way: what other nodes send to it is lost"),

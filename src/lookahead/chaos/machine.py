@@ -1,15 +1,15 @@
-"""Make-believe machines on this one: each has its own address, host name, small disk and wall clock.
+"""Make-believe machines on this one: each has its own address, host name and wall clock.
 
 All of it happens inside namespaces that `isolated` makes, so no fault can reach anything else.
 """
 
 from __future__ import annotations
 
-import errno
 import os
 import shutil
 import struct
 import subprocess
+from collections import Counter
 from collections.abc import Sequence
 from contextlib import suppress
 from pathlib import Path
@@ -20,7 +20,6 @@ from lookahead.core.errors import UsageError
 
 ROUTER = "10.77.0.1"
 """Where the simulators listen. Every machine can always reach it."""
-DISK_MEGABYTES = 4096
 
 
 def isolated(command: Sequence[str]) -> list[str]:
@@ -51,6 +50,7 @@ def prepare_router(folder: Path) -> None:
 class Machine:
     def __init__(self, name: str, number: int, folder: Path) -> None:
         self.name, self.address = name, f"10.77.{number}.2"
+        self._losing: Counter[str] = Counter()
         self._holder = subprocess.Popen(
             ["unshare", "--net", "--uts", "sh", "-c", 'hostname "$0" && echo && exec sleep infinity', name],
             stdout=subprocess.PIPE,
@@ -98,45 +98,10 @@ class Machine:
 
     def lose_packets(self, to: Machine, lose: bool) -> None:
         """Drop what this machine sends to the other, with no error to either."""
-        _ip(f"rule {'add' if lose else 'del'} from {self.address} to {to.address} priority 100 blackhole")
+        self._losing[to.name] += 1 if lose else -1  # Two faults may cut one link.
+        if self._losing[to.name] == int(lose):
+            _ip(f"rule {'add' if lose else 'del'} from {self.address} to {to.address} priority 100 blackhole")
 
     def skew(self, seconds: int) -> None:
         with self._clock.open("r+b") as clock:
             clock.write(struct.pack("q", seconds))
-
-
-class Disk:
-    """A small filesystem in memory."""
-
-    def __init__(self, path: Path) -> None:
-        self.path, self._ballast = path, path / "ballast"
-        path.mkdir(parents=True, exist_ok=True)
-        self._mount("-t", "tmpfs", "-o", f"size={DISK_MEGABYTES}m,mode=755", "disk")
-
-    def _mount(self, *arguments: str) -> None:
-        subprocess.run(["mount", *arguments, self.path], check=True)
-
-    def fill(self) -> None:
-        """Shrink the disk first, so that filling it takes little memory."""
-        self._mount("-o", f"remount,size={shutil.disk_usage(self.path).used + (64 << 20)}")
-        with self._ballast.open("wb", buffering=0) as ballast:
-            try:
-                while True:
-                    ballast.write(bytes(1 << 20))
-            except OSError as error:
-                if error.errno != errno.ENOSPC:
-                    raise
-
-    def make_room(self) -> None:
-        self._ballast.unlink(missing_ok=True)
-        self._mount("-o", f"remount,size={DISK_MEGABYTES}m")
-
-    def copy_to(self, copy: Path) -> None:
-        subprocess.run(["cp", "-a", self.path, copy], check=True)
-
-    def replace(self, copy: Path | None) -> None:
-        """Empty the disk, then move the copy's files onto it if there is one."""
-        subprocess.run(["find", self.path, "-mindepth", "1", "-delete"], check=True)
-        if copy:
-            subprocess.run(["cp", "-a", f"{copy}/.", self.path], check=True)
-            shutil.rmtree(copy)
