@@ -26,7 +26,7 @@ async def joined(conninfo, boot="a", key=b"k" * 32):
     store = PostgresStore(conninfo, boot)
     try:
         await store.open()
-        store.queue, store.members = Queue(store.control, boot, key), Members(store.primary, boot)
+        store.queue, store.members = Queue(store.primary, boot, key), Members(store.primary, boot)
         await store.members.beat(REPORT, {}, False)
         await store.put_bundle(JOB.bundle, b"folder")
         yield store

@@ -51,7 +51,7 @@ class Gateway:
         self._tasks: set[asyncio.Task[None]] = set()
         self._failed: asyncio.Future[None] = asyncio.get_running_loop().create_future()
         self.store = PostgresStore(config.conninfo(), boot)
-        queue = Queue(self.store.control, boot, config.key("environment"))
+        queue = Queue(self.store.primary, boot, config.key("environment"))
         self.peers = Peers(self.store, name, boot, limits, config.longest_call_seconds)
         self.fleet = Fleet(self._errand)
         self._outcomes = Outcomes(self.store, queue, self.peers, self.fleet, lambda run: self.host.finishing(run))

@@ -86,7 +86,6 @@ class PostgresStore:
 
     def __init__(self, conninfo: str, name: str) -> None:
         self.primary = _primary(conninfo, name)
-        self.control = Lane(self.primary, 3)
         self._writes = Lane(self.primary, WRITE_LANES)
         self._reads = Lane(self.primary, 3)
         self.on_saved: Callable[[Batch], None] = lambda batch: None  # Not called for a fenced batch.
@@ -95,7 +94,7 @@ class PostgresStore:
         """Wait for the primary, check it, and create the tables if they are missing."""
         schema = files(__package__).joinpath("schema.sql").read_text()
         creating = asyncio.ensure_future(
-            self.control.run(
+            self._reads.run(
                 "DO $do$ BEGIN PERFORM pg_advisory_xact_lock(hashtext('lookahead schema'));"
                 "IF NOT EXISTS (SELECT FROM pg_tables WHERE schemaname = 'lookahead' AND tablename = 'version') "
                 f"THEN EXECUTE $schema${schema}$schema$; END IF; END $do$",
@@ -112,7 +111,7 @@ class PostgresStore:
             raise UsageError(f"the store refused: {error}. Grant this user CREATE on the database") from None
         finally:
             creating.cancel()
-        [(version, fsync, standbys)] = await self.control.run(
+        [(version, fsync, standbys)] = await self._reads.run(
             "SELECT version, current_setting('fsync'), current_setting('synchronous_standby_names') FROM version"
         )
         if version != VERSION:

@@ -20,7 +20,7 @@ from lookahead.core.api import Conflict, NoBundle
 from lookahead.core.job import Job
 from lookahead.core.wire import pack, record, unpack
 from lookahead.store.base import UNFENCED, Ending, Row
-from lookahead.store.primary import Lane
+from lookahead.store.primary import Lane, Primary
 
 _SEALED = b"\x01"  # AES-256-GCM, with the run's id as associated data.
 _NONCE = 12
@@ -56,8 +56,9 @@ def _essence(job: Job) -> Job:
 class Queue:
     """One gateway's side. A statement may run twice, so a claim can be made and its answer lost: see `owned`."""
 
-    def __init__(self, lane: Lane, boot: str, key: bytes) -> None:
-        self._lane, self._boot, self._cipher = lane, boot, AESGCM(key)
+    def __init__(self, primary: Primary, boot: str, key: bytes) -> None:
+        self._lane, self._submits = Lane(primary, 2), Lane(primary, 4)  # A flood of submits holds up no takeover.
+        self._boot, self._cipher = boot, AESGCM(key)
 
     async def submit(self, run: str, job: Job, env: Mapping[str, str], take: bool) -> tuple[bool, Claim | None]:
         """Whether the run is new, and with `take`, perhaps its first claim."""
@@ -65,7 +66,7 @@ class Queue:
         values = {"run": run, "ticket": ticket, "job": packed, "me": self._boot, "take": take, "bundle": job.bundle}
         values |= {"title": pack((job.script, job.args)), "env": self._seal(run, env)}
         try:
-            [(made_by, other, state, epoch)] = await self._lane.run(
+            [(made_by, other, state, epoch)] = await self._submits.run(
                 f"""
                 INSERT INTO runs (id, ticket, title, job, env, bundle, state, epoch, owners)
                 SELECT %(run)s, %(ticket)b, %(title)b, %(job)b, %(env)b, %(bundle)s,
