@@ -63,3 +63,21 @@ def test_a_small_load_with_its_baseline(scripts, cluster, start_sim, tmp_path):
     scripts.write("import os, agent_tools\nprint(agent_tools.ask('Why?'), 'AGENT_REPLAY' in os.environ)")
     wrong = scripts.cli(*load, "--baseline", tmp_path / "report.json")
     assert wrong.code == 1 and "output differs from a plain replay" in wrong.stdout
+
+
+def test_watching_reports_each_role(scripts, cluster):
+    outcome = scripts.cli("bench", "--cluster", cluster.config, "--watch", "--seconds=0.5")
+    assert outcome.code == 0 and all(f"{role}_peak_mb" in outcome.stdout for role in ("runner", "gateway", "store"))
+
+
+def test_an_interrupted_load_ends_at_once_with_its_workers(scripts, cluster, start_sim):
+    scripts.write("import agent_tools\nagent_tools.ask('Why?')")
+    sim = start_sim()
+    sim.script(["hold"])
+    load = ["--scripts", scripts.folder, "--rate=3600", "--seconds=3600", "--workers=2", "--sim", sim.url]
+    process = scripts.start("bench", "--cluster", cluster.config, *load)
+    sim.wait_for(len)
+    process.terminate()
+    assert "Traceback" not in process.communicate(timeout=60)[1]  # The workers hold the pipes too.
+    assert process.returncode == 1
+    sim.release()

@@ -59,6 +59,8 @@ def _own_cluster(options: Options, folder: Path) -> Iterator[config.Config]:
     try:
         control.up(cluster)
         yield cluster
+    except control.StartError as error:
+        raise UsageError(f"the cluster did not start: {error}") from None
     finally:
         control.down(cluster)
 

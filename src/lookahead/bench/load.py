@@ -5,11 +5,13 @@ from __future__ import annotations
 import multiprocessing
 import os
 import resource
+import signal
 import threading
 import time
 from collections.abc import Sequence
 from concurrent.futures import ProcessPoolExecutor, ThreadPoolExecutor
 from contextlib import suppress
+from multiprocessing.connection import Connection
 from typing import NamedTuple
 
 import msgspec
@@ -62,9 +64,23 @@ def drive(load: Load, arrivals: Sequence[Arrival]) -> tuple[float, list[Outcome]
     """The Unix time at which the load started, and each arrival's outcome in order."""
     began, name = time.time() + _LEAD_SECONDS, f"bench-{os.urandom(4).hex()}"
     numbered = list(enumerate(arrivals))
-    with ProcessPoolExecutor(load.workers, multiprocessing.get_context("spawn")) as pool:
+    context = multiprocessing.get_context("spawn")
+    watched, alive = context.Pipe(duplex=False)
+    with ProcessPoolExecutor(load.workers, context, _end_with, (watched,)) as pool, watched, alive:
         shares = [pool.submit(_work, load, name, began, numbered[n :: load.workers]) for n in range(load.workers)]
-        return began, sorted((outcome for share in shares for outcome in share.result()), key=lambda o: o.at)
+        outcomes = [outcome for share in shares for outcome in share.result()]
+    return began, sorted(outcomes, key=lambda outcome: outcome.at)
+
+
+def _end_with(parent: Connection) -> None:
+    """Have this worker exit when its parent closes the pipe or dies, rather than wait for runs that nobody wants."""
+
+    def watch() -> None:
+        parent.poll(None)
+        os._exit(0)
+
+    signal.signal(signal.SIGINT, signal.SIG_IGN)
+    threading.Thread(target=watch, daemon=True).start()
 
 
 def _work(load: Load, name: str, began: float, share: list[tuple[int, Arrival]]) -> list[Outcome]:

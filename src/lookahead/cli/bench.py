@@ -4,6 +4,7 @@ from __future__ import annotations
 
 import json
 import os
+import signal
 import sys
 from pathlib import Path
 from typing import IO, Any
@@ -54,6 +55,7 @@ def bench(watch: bool, json_file: IO[str] | None, **options: Any) -> None:
     """
     from lookahead.bench import campaign
 
+    signal.signal(signal.SIGTERM, signal.default_int_handler)  # So that a cluster started here is stopped.
     if watch and not options["cluster"]:
         raise click.UsageError("--watch needs --cluster")
     if watch:
