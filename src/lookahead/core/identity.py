@@ -62,6 +62,14 @@ class Ledger:
         self._rounds: dict[str, tuple[int, int]] = {}  # For each digest: its round, and the pauses when last asked.
         self.counts: dict[str, int] = {}  # Occurrences so far, by `DIGEST.WRITE.ROUND`.
 
+    def branch(self) -> Ledger:
+        """A ledger that goes on from here without changing this one. It shares `counts`, and must leave it alone."""
+        twin = Ledger()
+        twin.writes, twin._pauses, twin.counts = self.writes, self._pauses, self.counts
+        twin._written, twin._written_inside = dict(self._written), dict(self._written_inside)
+        twin._rounds = dict(self._rounds)
+        return twin
+
     def write(self, resources: Iterable[str]) -> int:
         """Note a side effect, and return its number."""
         self.writes += 1

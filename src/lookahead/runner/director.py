@@ -3,7 +3,6 @@
 from __future__ import annotations
 
 import asyncio
-import os
 import time
 from collections import Counter, defaultdict
 from collections.abc import Callable
@@ -14,9 +13,10 @@ from lookahead.core.identity import fences_of
 from lookahead.core.messages import Call, Leave, Notice, Offered, Part, Put, Snapshot, Wrote
 from lookahead.runner.guesses import Guesses
 from lookahead.runner.knowledge import Knowledge
+from lookahead.runner.passes import LocalWork, Passes
 from lookahead.runner.shadows import Door, Peer
 from lookahead.shadow.filters import compile_filters
-from lookahead.shadow.protocol import Computed, Facts, Failed, Found, Joined, Report, RunClosed, Step, StopClosed
+from lookahead.shadow.protocol import Computed, Failed, Found, Joined, Report, RunClosed, StopClosed
 
 Send = Callable[[Any], None]
 
@@ -46,23 +46,21 @@ class Director:
         self._incoming: defaultdict[str, list[Part]] = defaultdict(list)
 
         # Snapshots.
-        self._snapshot: Peer | None = None
+        self._passes: Passes | None = None
         self._asked_at: int | None = None  # The length of the path when a snapshot, which has yet to come, was asked for.
         self._is_lost = True
         self._megabytes = self._forking_cost = self._snapshot_cpu = 0.0
         self._next_snapshot = 0.0
-        self._told: tuple[set[Any], set[str]] = set(), set()
 
         # Passes.
         self._window = FIRST_WINDOW
-        self._passing: list[str] | None = None  # What was unforeseen when the pass in progress began.
-        self._reporting: Peer | None = None
+        self._checking: list[str] = []  # What was unforeseen when the pass in progress began.
+        self._may_reuse = True  # Whether undoing a pass has been seen to work for this script.
         self._report: Report | None = None
         self._foreseen: set[str] = set()
         self._stepped_at = 0
         self._reported_at = self._pass_cpu = self._cpu = 0.0
-        self._jobs: dict[Peer, tuple[set[str], int]] = {}
-        self._pieces: defaultdict[str, bytes] = defaultdict(bytes)
+        self._work = LocalWork()
         self._running: dict[str, Peer] = {}  # Closed functions, and the snapshot that runs each.
         self._notes: Counter[str] = Counter()
         self._stops: Counter[tuple[str, str, str]] = Counter()
@@ -110,7 +108,7 @@ class Director:
             {"line": line, "reason": reason, "remedy": remedy, "count": count}
             for (line, reason, remedy), count in self._stops.most_common(50)
         ]
-        return {"passes": 0, "snapshots": 0, **self._notes, "stops": stops, "shadow_cpu": self._cpu}
+        return {"passes": 0, "snapshots": 0, **self._notes, "stops": stops, "shadow_cpu": self._cpu + self._work.cpu}
 
     # Closed functions.
 
@@ -119,9 +117,9 @@ class Director:
         if key not in self._guesses.started:
             return  # It has been dropped, or the script has come to it and runs it itself.
         recipe = self._guesses.recipes.get(fences_of(key)[0])
-        if self._snapshot and type(recipe) is bytes:
-            self._running[key] = self._snapshot
-            self._snapshot.send(RunClosed(key, recipe))
+        if self._passes and type(recipe) is bytes:
+            self._running[key] = self._passes.snapshot
+            self._passes.snapshot.send(RunClosed(key, recipe))
             self._to_script(Offered(key))
         else:
             self._give_up(key)
@@ -140,10 +138,12 @@ class Director:
 
     def _from_shadow(self, peer: Peer, message: Any) -> None:
         kind = type(message)
+        if peer.role == "passes" and kind is not Joined and not (self._passes and peer is self._passes.process):
+            return None  # It belongs to an earlier snapshot.
         if kind is Found:
             return self._guesses.found(message, self._notes["snapshots"])
         if kind is Report:
-            self._take_report(peer, message)
+            self._take_report(message)
         elif kind is Joined:
             self._joined(peer, message)
         elif kind is Computed:
@@ -161,8 +161,8 @@ class Director:
             self._megabytes, self._asked_at = joined.megabytes, None
         elif joined.role == "snapshot":
             self._adopt(peer, joined)
-        elif joined.role == "pass":
-            self._reporting = peer
+        elif joined.role == "passes" and self._passes:
+            self._passes.joined(peer)
             self._cpu += max(0.0, joined.cpu - self._snapshot_cpu)
             self._snapshot_cpu = joined.cpu
 
@@ -177,15 +177,15 @@ class Director:
         asked = {key.partition(".")[0] for key in ahead}
         self._knowledge.restart(past, asked)
         self._guesses.recipes = {name: recipe for name, recipe in self._guesses.recipes.items() if name in asked}
-        self._snapshot, self._asked_at, self._is_lost, self._told = peer, None, False, (set(), set())
+        self._passes, self._asked_at, self._is_lost = Passes(peer, self._knowledge), None, False
         self._unforeseen, self._stepped_at, self._reported_at = [], 0, 0.0
         self._megabytes, self._snapshot_cpu = joined.megabytes, 0.0
         self._forking_cost += joined.megabytes * SECONDS_PER_MEGABYTE
         self._notes["snapshots"] += 1
         self._next_snapshot = time.monotonic() + (0.05 if self._has_credit() else min(5.0, 0.1 * 2 ** self._notes["snapshots"]))
 
-    def _take_report(self, peer: Peer, report: Report) -> None:
-        unforeseen, self._passing, self._reporting = self._passing or [], None, None
+    def _take_report(self, report: Report) -> None:
+        assert self._passes
         self._report, self._foreseen = report, set(report.reached)
         self._reported_at, self._pass_cpu = time.monotonic(), report.cpu
         self._cpu += report.cpu
@@ -194,16 +194,16 @@ class Director:
         knowledge.take_report(report)
         knowledge.functions.update(report.functions)
         knowledge.modules.update(dict.fromkeys(report.modules))
-        if report.workers:
-            self._jobs[peer] = set(report.jobs), report.workers
+        self._work.add(report, self._passes.snapshot)
         if report.cut_short and len(report.reached) < self._window and any(report.learnt[1:4]):
             knowledge.is_awake = True  # It ran out of time, and the next one has less to do.
         if self._guesses.follow(report, self._notes["snapshots"]) > 2:
             self._narrow()
+        self._passes.reported(report, self._may_reuse)
         for key in [key for key in self._running if key not in self._guesses.started and key not in self._path]:
             self._running.pop(key).send(StopClosed(key))
         self._unforeseen = [key for key in self._unforeseen if key not in self._foreseen]
-        if missed := [key for key in unforeseen if key not in self._foreseen]:
+        if missed := [key for key in self._checking if key not in self._foreseen]:
             self._lose_track(missed[0])
 
     def _computed(self, peer: Peer, computed: Computed) -> None:
@@ -212,33 +212,23 @@ class Director:
             if computed.value is not None and self._running.pop(name, None):
                 self._to_gateway(Put(Part(name, 0, computed.value, True)))
             return
-        if computed.more:
-            self._pieces[name] += computed.value or b""
-            return
-        self._jobs.get(peer, (set(), 0))[0].discard(name)
-        self._cpu += computed.cpu
-        self._notes["local_work_cpu"] += computed.cpu  # type: ignore[assignment]
-        if computed.reaches_tools:
-            self._knowledge.learn(Facts.none()._replace(weights={computed.reaches_tools: "calls"}))
-        self._knowledge.add_value(name, computed.value and self._pieces.pop(name, b"") + computed.value)
+        self._work.take(computed, self._knowledge)
+        self._knowledge.is_awake |= bool(self._report and self._report.jobs and not self._report.workers)
 
     def _gone(self, peer: Peer) -> None:
         if peer.role == "snapshot":
             for key in [key for key, snapshot in self._running.items() if snapshot is peer]:
                 del self._running[key]
                 self._give_up(key)
-        if peer is self._snapshot or peer is self._reporting:
-            if peer is self._reporting:
+        if self._passes and peer in (self._passes.snapshot, self._passes.process):
+            if peer.role == "passes":
                 self._stops["", "the shadow was ended by a signal or a limit", ""] += 1
-            self._snapshot = self._passing = self._reporting = None
-            self._is_lost = True
+            self._passes, self._is_lost = None, True
             self._next_snapshot = max(self._next_snapshot, time.monotonic() + 0.25)
         elif self._running.pop(peer.role, None):
             self._give_up(peer.role)
-        elif peer in self._jobs:
-            for name in self._jobs.pop(peer)[0]:
-                self._knowledge.add_value(name, None)
-            self._knowledge.is_awake |= bool(self._report and len(self._report.jobs) and not self._report.workers)
+        elif peer.role == "jobs" and not any(other.role == "jobs" for other in self._door.peers):
+            self._work.abandon()
 
     # Deciding.
 
@@ -256,12 +246,16 @@ class Director:
                 self._narrow()
 
     def _narrow(self) -> None:
+        """Sure calls were wrong. The cause may be a change that library code made unseen, and so was not undone."""
+        if self._may_reuse and self._passes and self._passes.reuses:
+            self._may_reuse = False
+            return
         self._window = max(2, min(self._window, len(self._foreseen) * 2) // 2)
 
     def _has_credit(self) -> bool:
         """Whether looking ahead has so far been worth the CPU that it took."""
         earned = 0.15 + 0.02 * self._guesses.count + 0.2 * self._guesses.saved
-        return self._cpu - self._notes["local_work_cpu"] < earned
+        return self._cpu < earned
 
     def _consider(self) -> None:
         if self._is_off:
@@ -269,8 +263,8 @@ class Director:
         knowledge, report = self._knowledge, self._report
         if report and report.cut_short and (self._unforeseen or len(self._path) - self._stepped_at > self._window // 4):
             knowledge.is_awake = True
-        is_idle = self._passing is None and not knowledge.is_awake
-        if self._unforeseen and is_idle and (not self._jobs or len(self._unforeseen) > 3):
+        is_idle = self._passes and not self._passes.is_running and not knowledge.is_awake
+        if self._unforeseen and is_idle and (not self._work.busy() or len(self._unforeseen) > 3):
             self._lose_track(self._unforeseen[0])
         self._retire_snapshots()
         due = [self._ask_for_snapshot(), self._step()]
@@ -296,32 +290,22 @@ class Director:
     def _step(self) -> float:
         """Returns the seconds after which to try again, if any."""
         knowledge = self._knowledge
-        if not self._snapshot or self._passing is not None or not knowledge.is_awake:
+        if not self._passes or self._passes.is_running or not knowledge.is_awake:
             return 0
         # While the real thread has work of its own, a little delay ahead of it costs nothing.
         rest = self._pass_cpu * ((0.5 if self._waiting_for else 4) if self._has_credit() else 150)
         if (wait := self._reported_at + min(rest, 5.0) - time.monotonic()) > 0.001:
             return wait
-        functions, modules = knowledge.functions - self._told[0], [m for m in knowledge.modules if m not in self._told[1]]
-        self._told[0].update(functions)
-        self._told[1].update(modules)
-        busy = [name for names, _ in self._jobs.values() for name in names]
-        working = sum(min(workers, len(names)) for names, workers in self._jobs.values())
-        workers = max(0, min(16, len(os.sched_getaffinity(0))) - working)
-        self._passing, self._stepped_at = list(self._unforeseen), len(self._path)
+        self._checking, self._stepped_at = list(self._unforeseen), len(self._path)
         self._notes["passes"] += 1
-        window = len(self._path) + self._window
-        self._snapshot.send(
-            Step(knowledge.take_news(), self._guesses.written, window, tuple(busy), workers, tuple(functions), tuple(modules))
-        )
+        self._passes.start(self._guesses.written, len(self._path) + self._window, self._work)
         return 0
 
     def _retire_snapshots(self) -> None:
         """An older snapshot stays until the work that it has forked is done."""
-        if not self._jobs and self._passing is None:
-            for peer in [peer for peer in self._door.peers if peer.role == "snapshot"]:
-                if peer is not self._snapshot and peer not in self._running.values():
-                    peer.close()
+        in_use = [self._passes and self._passes.snapshot, *self._work.snapshots(), *self._running.values()]
+        for peer in [peer for peer in self._door.peers if peer.role == "snapshot" and peer not in in_use]:
+            peer.close()
 
     def _switch_off(self, reason: str = "") -> None:
         if reason:

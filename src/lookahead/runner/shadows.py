@@ -17,7 +17,7 @@ class Peer(asyncio.Protocol):
     """A snapshot, a pass with its workers, or a closed function. It ends when its connection does."""
 
     def __init__(self, door: Door) -> None:
-        self.role = ""
+        self.role, self.snapshot = "", 0
         self._door, self._reader = door, wire.reader()
         self._transport: Any = None
 
@@ -29,7 +29,7 @@ class Peer(asyncio.Protocol):
         self._reader.feed(data)
         for message in self._reader:
             if type(message) is Joined:
-                self.role = message.role
+                self.role, self.snapshot = message.role, message.snapshot
             self._door.on_message(self, message)
 
     def connection_lost(self, exc: Exception | None) -> None:

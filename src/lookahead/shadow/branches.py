@@ -3,7 +3,7 @@
 from __future__ import annotations
 
 import operator
-import random
+from hashlib import shake_128
 from typing import Any
 
 from lookahead.shadow.heap import has_gaps, length, view
@@ -14,19 +14,20 @@ from lookahead.shadow.worlds import apply
 PRIOR_WEIGHT = 3.0
 """How many seen outcomes the shape of the code is worth."""
 _STEPS = 6
-_bits = random.Random(0).getrandbits
-_evaluations: dict[tuple[str, str], int] = {}
 
 
-def sample(share: float) -> int:
-    """A mask in which each world is set with this probability."""
+def sample(share: float, place: str) -> int:
+    """A mask in which each world is set with this probability. It is the same in every pass."""
     scaled = round(share * (1 << _STEPS))
     if scaled >= 1 << _STEPS:
         return ALL
+    nth = S.samples[place] = S.samples.get(place, 0) + 1
+    bits = int.from_bytes(shake_128(f"{place} {nth}".encode()).digest(_STEPS * WORLDS // 8))
     mask = 0
-    for place in range(_STEPS):
-        mask = mask | _bits(WORLDS) if scaled >> place & 1 else mask & _bits(WORLDS)
-    return mask
+    for step in range(_STEPS):
+        mask = mask | bits if scaled >> step & 1 else mask & bits
+        bits >>= WORLDS
+    return mask & ALL
 
 
 def _odds(site: Site) -> float:
@@ -39,7 +40,7 @@ def _odds(site: Site) -> float:
 def _count(site: Site, taken: bool) -> None:
     """Every pass sees this outcome again. The result just before it tells it from the branch's other outcomes."""
     place = site.id, S.last_key
-    nth = _evaluations[place] = _evaluations.get(place, 0) + 1
+    nth = S.evaluations[place] = S.evaluations.get(place, 0) + 1
     if nth <= 8:
         S.outcomes.append((site.id, f"{S.last_key}/{nth}", taken))
 
@@ -52,7 +53,7 @@ def truth(value: Any, site: Site) -> int:
         kind = type(value)
     if kind is Unknown:
         if value.truth is None or value.valid is not None:
-            value.truth = sample(_odds(site))
+            value.truth = sample(_odds(site), site.id)
         S.note_doubt(value.deps)
         return S.guard & value.truth  # type: ignore[no-any-return]
     if kind is Split:

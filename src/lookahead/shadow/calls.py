@@ -9,7 +9,7 @@ from collections.abc import Callable
 from types import BuiltinMethodType, CodeType, FunctionType, MethodDescriptorType, MethodType, SimpleNamespace
 from typing import Any
 
-from lookahead.shadow import memory
+from lookahead.shadow import memory, undo
 from lookahead.shadow.heap import fresh, spoil
 from lookahead.shadow.iteration import Generator, drain
 from lookahead.shadow.native import call_native, receiver_of
@@ -123,7 +123,9 @@ def try_call(function: Any, /, *args: Any, **kwargs: Any) -> Any:
 
 
 def _drained(value: Any) -> Any:
-    return drain(value) if type(value).__name__ in _LAZY else value
+    if type(value).__name__ in _LAZY:
+        return drain(value)
+    return undo.own_iterator(value) if type(value) not in ABSTRACT and hasattr(type(value), "__next__") else value
 
 
 def _for_library(value: Any) -> Any:

@@ -9,7 +9,7 @@ from collections.abc import Callable
 from types import CellType
 from typing import Any
 
-from lookahead.shadow import heap, tracebacks
+from lookahead.shadow import heap, tracebacks, undo
 from lookahead.shadow.branches import truth
 from lookahead.shadow.calls import call_at, make_function
 from lookahead.shadow.heap import MISSING, fresh, get_attribute, get_item, merged, view
@@ -128,12 +128,14 @@ class Expressions:
 
         def store_cell(f: Frame, value: Any) -> None:
             cell = f.vars.setdefault(name, CellType())
+            undo.before_attribute(cell, "cell_contents")
             try:
                 cell.cell_contents = merged(value, cell.cell_contents, f.entry if is_own else ALL)
             except ValueError:
                 cell.cell_contents = value
 
         def store_global(f: Frame, value: Any) -> None:
+            undo.before_store(f.globals, name)
             f.globals[name] = merged(value, f.globals.get(name, MISSING), ALL)
 
         if written in self.renamed:

@@ -9,10 +9,14 @@ import os
 import stat
 import sys
 from collections.abc import Callable
-from typing import Any, NamedTuple
 
 from lookahead.core import wire
 from lookahead.core.identity import Ledger
+from lookahead.core.tuples import NamedTuple
+
+TYPE_CHECKING = False
+if TYPE_CHECKING:
+    from typing import Any
 
 _QUIET: Any = ("ignore", None, DeprecationWarning, None, 0)  # Python warns of a fork in a process with threads.
 
@@ -25,6 +29,7 @@ class Scene(NamedTuple):
     key: str | None  # The key of the exchange or closed function that it waits on, if any.
     routes: tuple[str, ...]  # The --prefetch patterns.
     detach: Callable[[], None]  # Called first in the fork: stop recording, auditing and talking to the agent.
+    draws: dict[Any, int]  # The counters of the script's seeded randomness.
 
 
 def unsupported() -> str | None:

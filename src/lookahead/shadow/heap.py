@@ -7,10 +7,11 @@ behind. A change that cannot be written down in that way spoils the object, whic
 from __future__ import annotations
 
 import operator
-from collections import deque
+from collections import defaultdict, deque
 from collections.abc import Iterable
 from typing import Any
 
+from lookahead.shadow import undo
 from lookahead.shadow.state import S
 from lookahead.shadow.values import ABSTRACT, ALL, ATOMS, GAPS, Blocked, Maybe, Rest, Split, Unknown, choice, identity
 from lookahead.shadow.worlds import Survey, apply, by_case, deps_of, spread
@@ -32,9 +33,8 @@ def view(value: Any) -> Any:
 
 
 def fresh(value: Any) -> Any:
-    """Note that only the current worlds can reach this new object, so their changes to it are certain."""
-    if S.guard != ALL:
-        S.born[identity(value)] = S.guard, value
+    """Note a new object: only the current worlds can reach it, and changes to it need no undoing."""
+    S.born[identity(value)] = S.guard, value
     return value
 
 
@@ -120,6 +120,7 @@ def set_attribute(target: Any, name: str, value: Any) -> None:
         try:
             if S.guard != ALL:
                 value = merged(value, getattr(target, name, MISSING), scope_of(target))
+            undo.before_attribute(target, name)
             setattr(target, name, value)
         except Blocked as blocked:
             spoil(target, blocked.deps, done=False)
@@ -156,6 +157,9 @@ def get_item(target: Any, key: Any) -> Any:
     if kind is not dict and has_gaps(target) and not issubclass(kind, dict) and not _before_gaps(target, key):
         return spread(lambda known: known[key], target, Survey(target))
     try:
+        if kind is defaultdict and key not in target:
+            undo.before_store(target, key)
+            return target[key]
         value = target[key]
     except Blocked as blocked:
         return Unknown(blocked.deps | deps_of(key))
@@ -179,8 +183,10 @@ def set_item(target: Any, key: Any, value: Any) -> None:
     else:
         try:
             if issubclass(kind, dict):
+                undo.before_store(target, key)
                 target[key] = _dict_value(target, key, value)
             elif kind is list and type(key) is int:
+                undo.before_change(target)
                 target[key] = merged(value, target[key], scope_of(target))
             else:
                 _store_in_library_object(target, key, value)
@@ -208,6 +214,7 @@ def _store_in_library_object(target: Any, key: Any, value: Any) -> None:
     found = Survey(value)
     known = not (found.dark or found.cuts)
     if known:
+        undo.before_change(target)
         target[key] = value
     spoil(target, found.deps, done=known)
 
@@ -215,6 +222,7 @@ def _store_in_library_object(target: Any, key: Any, value: Any) -> None:
 def delete_item(target: Any, key: Any) -> None:
     known = ABSTRACT.isdisjoint((type(target), type(key))) and not has_gaps(target)
     if known:
+        undo.before_change(target)
         apply(operator.delitem, target, key)
     if type(target) is not Split:
         spoil(target, deps_of(key), done=known)

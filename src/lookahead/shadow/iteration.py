@@ -9,9 +9,10 @@ from typing import Any
 
 from greenlet import getcurrent, greenlet
 
+from lookahead.shadow import undo
 from lookahead.shadow.heap import LISTS, get_item, has_gaps, item_for, rest, view
 from lookahead.shadow.state import S
-from lookahead.shadow.values import ABSTRACT, NEVER, Blocked, Maybe, Rest, Split, Unknown
+from lookahead.shadow.values import ABSTRACT, NEVER, Blocked, Maybe, Rest, Split, Unknown, identity
 from lookahead.shadow.worlds import deps_of
 
 LONGEST = 20_000
@@ -28,7 +29,8 @@ class Generator:
     def __init__(self, run: Callable[[], Any]) -> None:
         self._body = greenlet(run)
         self._path: tuple[Any, ...] = (S.guard, S.murky, S.body, [])
-        S.kept_alive.append(self)  # Collecting it would unwind its stack in the middle of other work.
+        self._body.gr_context = getcurrent().gr_context
+        S.stacks.append(self._body)  # Collecting it would unwind its stack in the middle of other work.
 
     def __iter__(self) -> Generator:
         return self
@@ -78,9 +80,12 @@ def iterate(value: Any) -> Iterator[Any]:
     mapping = value if issubclass(kind, dict) else value.mapping if kind in _VIEWS else None
     if mapping is not None and S.gaps and has_gaps(values := list(mapping.values())):
         return _entries(zip(mapping, values, strict=True), _VIEWS.get(kind, 0))
-    if kind in takeovers and (taken := takeovers[kind](value)) is not None:
-        return iterate(taken)
-    return _guarded(value)
+    key = identity(value)
+    if kind in takeovers and key not in S.twins and (taken := takeovers[kind](value)) is not None:
+        S.twins[key] = value, taken
+    if key in S.twins or hasattr(kind, "__next__"):
+        value = S.twins[key][1] if key in S.twins else undo.own_iterator(value)
+    return value if type(value) is Generator else _guarded(value)
 
 
 def _each_case(value: Split) -> Iterator[Any]:

@@ -83,7 +83,7 @@ def _murky_turn(f: Frame, turn: Turn, deps: int) -> None:
     """One turn that stands for any number. Whatever it changes becomes unknown."""
     guard, outer = S.guard, S.murky
     S.note_doubt(deps)
-    S.guard &= sample(ENTERED)
+    S.guard &= sample(ENTERED, "loop")
     skipped = guard & ~S.guard
     S.murky = Unknown(deps)
     try:

@@ -68,12 +68,15 @@ def remember(name: str, value: Any) -> None:
 
 
 def recall(name: str) -> tuple[bool, Any]:
-    """Whether there is a value, and a copy of it that the script may change."""
-    if name in S.objects:
-        return True, S.objects.pop(name)
+    """Whether there is a value, and the value. One object serves every pass, since their changes are undone."""
+    is_first = name not in S.recalled_names
+    S.recalled_names.add(name)
+    if is_first and name in S.objects:
+        return True, S.objects[name]
     if data := S.facts.values.get(name):
         with contextlib.suppress(Exception):
-            return True, pickle.loads(data)
+            value = pickle.loads(data)
+            return True, S.objects.setdefault(name, value) if is_first else value
     return False, None
 
 
@@ -102,6 +105,7 @@ def local_work(owner: str, name: str, run: Callable[[], Any], changes_things: bo
         return awaited(name)
     if S.facts.weights.get(owner) != "heavy":
         started = cpu_time()
+        S.is_last |= changes_things
         try:
             with time_limit(SLOW * (8 if changes_things else 1)):
                 value = run()

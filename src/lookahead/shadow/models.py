@@ -14,7 +14,7 @@ from collections import OrderedDict, defaultdict, deque
 from collections.abc import Callable, Iterator
 from typing import Any
 
-from lookahead.shadow import heap, memory
+from lookahead.shadow import heap, memory, undo
 from lookahead.shadow.branches import truth
 from lookahead.shadow.calls import call, models, try_call
 from lookahead.shadow.expressions import as_bool, as_dict
@@ -58,7 +58,7 @@ for _function in (
     isinstance, hasattr, callable, reversed, copy.copy, copy.deepcopy, functools.partial, functools.wraps,
     defaultdict, OrderedDict, super,
 ):  # fmt: skip
-    model(_function)(functools.partial(try_call, _function))
+    model(_function)(functools.partial(lambda function, /, *a, **k: fresh(try_call(function, *a, **k)), _function))
 for _method in (str.format, str.format_map, list.copy, dict.copy, dict.items, dict.keys, dict.values):
     model((_method.__objclass__, _method.__name__))(  # type: ignore[attr-defined]
         functools.partial(lambda name, it, /, *a, **k: fresh(try_call(getattr(it, name), *a, **k)), _method.__name__)
@@ -111,6 +111,7 @@ def _dict(source: Any = (), /, **more: Any) -> Any:
 
 @model((list, "append"), (deque, "append"))
 def _append(target: Any, value: Any) -> None:
+    undo.before_change(target)
     target.append(item_for(scope_of(target), value))
 
 
@@ -123,6 +124,7 @@ def extend(target: Any, items: Any) -> None:
 @model((list, "insert"))
 def _insert(target: list[Any], index: Any, value: Any) -> None:
     if type(index) is int and (index == 0 or not has_gaps(target)):
+        undo.before_change(target)
         target.insert(index, item_for(scope_of(target), value))
     else:
         spoil(target, deps_of((target, index, value)), done=False)
@@ -139,6 +141,7 @@ def _pop(target: Any, index: Any = -1) -> Any:
         if index is None:
             return Unknown(item.deps)
         item = target[index]
+    undo.before_change(target)
     del target[index]
     spoil(target, 0, done=True)
     if type(item) is Maybe:
@@ -181,7 +184,7 @@ def _update(target: dict[Any, Any], other: Any = (), /, **more: Any) -> None:
 
 @model(iter)
 def _iter(source: Any, *sentinel: Any) -> Any:
-    return natively(iter, source, *sentinel) if sentinel else iterate(source)
+    return natively(iter, source, *sentinel) if sentinel else fresh(iterate(source))
 
 
 @model(next)
@@ -233,7 +236,7 @@ def _starmap(function: Any, rows: Any) -> Generator:
 @model(map)
 def map_(function: Any, *sources: Any) -> Generator:
     if len(sources) > 1:
-        return _starmap(function, _zip(*sources))  # type: ignore[no-any-return]
+        return _starmap(function, fresh(_zip(*sources)))  # type: ignore[no-any-return]
     return _lazily(sources[0], lambda item, scope: emit(call(function, (item,), {}), scope))
 
 
@@ -261,8 +264,10 @@ def _enumerate(iterable: Any, start: Any = 0) -> Generator:
     return _lazily(iterable, turn)
 
 
-@model(zip)
-def _zip(*sources: Any, strict: bool = False) -> Iterator[Any]:
+model(zip)(lambda *sources, strict=False: fresh(_zip(*sources)))
+
+
+def _zip(*sources: Any) -> Iterator[Any]:
     """After a gap in one source, its items are unknown, and the other sources set the length."""
     iterators = [iterate(source) for source in sources]
     while iterators:
@@ -282,7 +287,7 @@ def _zip(*sources: Any, strict: bool = False) -> Iterator[Any]:
 
 
 model(itertools.chain)(lambda *sources: _chain(sources))
-model(itertools.islice)(lambda source, *bounds: try_call(itertools.islice, iterate(source), *bounds))
+model(itertools.islice)(lambda source, *bounds: fresh(try_call(itertools.islice, iterate(source), *bounds)))
 
 
 @model((type, "from_iterable"))
@@ -291,7 +296,7 @@ def _chain(*args: Any) -> Generator:
 
 
 for _kind, _stand_in in ((map, map_), (filter, _filter), (enumerate, _enumerate), (zip, _zip)):
-    takeovers[_kind] = functools.partial(lambda stand_in, live: stand_in(*live.__reduce__()[1]), _stand_in)
+    takeovers[_kind] = functools.partial(lambda stand_in, live: fresh(stand_in(*live.__reduce__()[1])), _stand_in)
 
 
 def _ranked(function: Callable[..., Any], *args: Any, key: Any = None, **options: Any) -> Any:
@@ -320,6 +325,7 @@ for _function in (sorted, min, max):
 def _sort(target: list[Any], **options: Any) -> None:
     ordered = _ranked(sorted, target, **options)
     if type(ordered) is list:
+        undo.before_change(target)
         target[:] = ordered
     spoil(target, deps_of(ordered), done=type(ordered) is list)
 
@@ -336,15 +342,13 @@ def _reduce(function: Any, source: Any, *initial: Any) -> Any:
 def _cached(function: Any, /, *args: Any, **kwargs: Any) -> Any:
     """A call that has no answer yet is not in the real cache, and must not be asked for a second time."""
     name = memory.fingerprint(function, args, kwargs)
-    if name in _unanswered:
-        return Unknown(_unanswered[name])
-    value = natively(function, *args, **kwargs)
+    if name in S.unanswered:
+        return Unknown(S.unanswered[name])
+    calls, value = S.calls, natively(function, *args, **kwargs)
+    S.is_last |= S.calls > calls and type(value) is not Unknown  # The real cache would hide the call from now on.
     if type(value) is Unknown:
-        _unanswered[name] = value.deps
+        S.unanswered[name] = value.deps
     return value
-
-
-_unanswered: dict[str, int] = {}
 
 
 @model(sys.exit, getattr(builtins, "exit", None), getattr(builtins, "quit", None))

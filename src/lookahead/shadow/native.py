@@ -3,13 +3,14 @@
 from __future__ import annotations
 
 import errno
+import functools
 import gc
 import io
 import sys
 from types import BuiltinMethodType, MethodType, ModuleType
 from typing import Any
 
-from lookahead.shadow import memory
+from lookahead.shadow import memory, undo
 from lookahead.shadow.heap import fresh, spoil
 from lookahead.shadow.occurrences import reach
 from lookahead.shadow.source import CLIENTS
@@ -59,6 +60,10 @@ def call_native(function: Any, args: tuple[Any, ...], kwargs: dict[str, Any], si
     known = not found.dark and not found.cuts
     for target in changed:
         spoil(target, found.deps, done=known)
+        if known:
+            undo.before_change(target)
+    if known and receiver is not None and _has_hidden_state(type(receiver)):
+        undo.before_change(receiver)
     if known:
         return _run(function, args, kwargs, site)
     if changed:
@@ -71,6 +76,12 @@ def call_native(function: Any, args: tuple[Any, ...], kwargs: dict[str, Any], si
         return _run(method, known[1], known[2], site)
 
     return spread(run, (receiver, args, kwargs), found, WORTH_BUILDING)
+
+
+@functools.cache
+def _has_hidden_state(kind: type) -> bool:
+    """Whether any of its methods may move it on."""
+    return hasattr(kind, "__next__") or kind.__module__.startswith(("random", "numpy.random", "sqlite3", "_hashlib"))
 
 
 def _may_ask(function: Any, site: Site) -> bool:
@@ -106,7 +117,7 @@ def _run(function: Any, args: tuple[Any, ...], kwargs: dict[str, Any], site: Sit
             return _no_answer(first.deps)
         found, value = memory.recall(f"{name}/{first.key}")
         if found:
-            return fresh(value)
+            return value
         S.recalled = first
     return _watch(function, args, kwargs, site, name)
 

@@ -10,7 +10,6 @@ from lookahead.shadow.values import ALL, NEVER, WORLDS
 
 EARLY = "0.0.early"
 """Ends the key of a read that is sent before the writes that it must follow. Only the shadow uses its result."""
-_levels: dict[str, list[int]] = {}
 
 
 def reach(
@@ -75,7 +74,7 @@ def _want(found: Found) -> None:
 
 def _next_key(series: str) -> tuple[str, float]:
     """The likeliest K and its odds. Worlds differ in how often they have made this call before."""
-    levels = _levels.setdefault(series, [])  # The worlds that have made it at least once, twice, ...
+    levels = S.levels.setdefault(series, [])
     worlds = unplaced = S.guard & S.limit
     best = most = 0
     for k in range(len(levels) + 1):

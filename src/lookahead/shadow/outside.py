@@ -63,6 +63,9 @@ def _open(file: Any, mode: Any = "r", *args: Any, **kwargs: Any) -> Any:
     if mode in ("w", "wt"):
         _note_write(file, written := fresh(_Written()))
         return written
+    if mode in ("a", "at"):
+        _note_write(file, Unknown(NEVER))
+        return Unknown(NEVER)
     if mode in ("r", "rt") and (content := S.files.get(os.path.abspath(file))) is not None:
         content = view(content)
         return Unknown(content.deps) if type(content) in ABSTRACT else fresh(io.StringIO(content.getvalue()))

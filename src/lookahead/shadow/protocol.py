@@ -10,7 +10,7 @@ from lookahead.core.wire import record
 
 @record
 class Facts(NamedTuple):
-    """What has been learnt since the snapshot was last told. It outlives snapshots, in the agent."""
+    """What has been learnt since a process was last told. It outlives snapshots, in the agent."""
 
     results: dict[str, tuple[Part, ...]]  # Whole results, by key.
     values: dict[str, bytes | None]  # Pickles of side effects' values and of local work. None: there will be none.
@@ -38,16 +38,23 @@ class Filters(NamedTuple):
 
 
 @record
+class Renew(NamedTuple):
+    """To a snapshot: fork a fresh process for passes."""
+
+    facts: Facts
+    functions: tuple[tuple[str, int, str], ...]  # File, line and name of what earlier passes had to compile.
+    modules: tuple[str, ...]  # Libraries that they had to import.
+
+
+@record
 class Step(NamedTuple):
-    """To a snapshot: fork a pass."""
+    """To that process: run a pass."""
 
     facts: Facts
     written: int  # Writes that the real thread has finished.
     window: int  # Calls to look at, counted from the snapshot.
     busy: tuple[str, ...]  # Local work that is being computed.
     workers: int  # Processes that the pass may start for more.
-    functions: tuple[tuple[str, int, str], ...]  # File, line and name of what earlier passes had to compile.
-    modules: tuple[str, ...]  # Libraries that they had to import.
 
 
 @record
@@ -67,9 +74,10 @@ class StopClosed(NamedTuple):
 class Joined(NamedTuple):
     """The first message on a connection."""
 
-    role: str  # "snapshot", "pass", "declined" if the script was too big to fork, or the key of a closed function.
+    role: str  # "snapshot", "passes", "jobs", a closed function's key, or "declined" by a script too big to fork.
     cpu: float = 0.0
     megabytes: float = 0.0  # Of the script's own memory.
+    snapshot: int = 0  # The process id of the snapshot that it is, or comes from.
 
 
 @record
@@ -101,6 +109,7 @@ class Report(NamedTuple):
     modules: tuple[str, ...]
     stops: tuple[tuple[str, str, str], ...]  # Line, reason, remedy.
     cut_short: bool  # There is more beyond the window or the time limit.
+    is_last: bool  # It made a change that cannot be undone, so its process ends.
     cpu: float
 
 

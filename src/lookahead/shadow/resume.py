@@ -16,18 +16,18 @@ from lookahead.shadow import source
 from lookahead.shadow.calls import run, tool_of
 from lookahead.shadow.expressions import Expression, Given
 from lookahead.shadow.frames import Live
-from lookahead.shadow.heap import rest
+from lookahead.shadow.heap import fresh, rest
 from lookahead.shadow.iteration import Generator, iterate, takeovers
 from lookahead.shadow.routines import Routine, routine_of
 from lookahead.shadow.source import COMPREHENSIONS, Emit, bound_by, covers, loops_of, span
 from lookahead.shadow.state import Body, Frame, S
 from lookahead.shadow.statements import Compiler, variable_of
 from lookahead.shadow.tools import closed_value, effect_value, resources, run_body
-from lookahead.shadow.values import NEVER, Unknown
+from lookahead.shadow.values import NEVER, Unknown, identity
 
 Rest = Callable[[], Any]
 _running: dict[FrameType, Rest] = {}  # What is left of each generator that the real thread is inside.
-_taken: dict[Any, Generator] = {}
+_suspended: dict[FrameType, Rest] = {}
 
 
 class Inner(NamedTuple):
@@ -39,7 +39,7 @@ class Inner(NamedTuple):
     direct: bool = True  # No library's frames lie in between.
 
 
-def remainder(innermost: FrameType) -> Rest:
+def remainder(innermost: FrameType, in_flight: str | None) -> Rest:
     """A function that runs the rest of the script, from the call that the real thread waits on."""
     frames: list[FrameType] = []
     frame: FrameType | None = innermost
@@ -56,7 +56,7 @@ def remainder(innermost: FrameType) -> Rest:
                 _running[frame] = finish
             inner = Inner(finish, frame, (code,))
         elif marked := _tool_in(frame):
-            inner = _through_tool(inner, *marked)
+            inner = _through_tool(inner, in_flight, *marked)
         elif not frame.f_globals.get("__name__", "").startswith("lookahead."):
             inner = inner._replace(direct=False)
     if not inner.finish:
@@ -71,12 +71,12 @@ def _tool_in(frame: FrameType) -> tuple[Tool, tuple[Any, ...], dict[str, Any]] |
     return variables["marked"], variables["args"], variables["kwargs"]
 
 
-def _through_tool(inner: Inner, tool: Tool, args: tuple[Any, ...], kwargs: dict[str, Any]) -> Inner:
+def _through_tool(inner: Inner, in_flight: str | None, tool: Tool, args: tuple[Any, ...], kwargs: dict[str, Any]) -> Inner:
     codes = (getattr(tool.function, "__code__", None), *inner.codes)
     if not tool.prefetch:
         return Inner(_arrival(lambda: effect_value(tool)), None, codes)
-    if S.in_flight and closed.is_closed(tool):
-        return Inner(_arrival(functools.partial(_closed_in_flight, S.in_flight)), None, codes)
+    if in_flight and closed.is_closed(tool):
+        return Inner(_arrival(functools.partial(_closed_in_flight, in_flight)), None, codes)
     if finish := inner.finish:
         return Inner(lambda: run_body(Body(tool, resources(tool, args, kwargs)), finish), None, codes)
     return Inner()  # The tool is a library's function: call it again.
@@ -130,7 +130,7 @@ class _Residual:
             self._locate(ast.Module(statements, []))
             statements = self.block(statements)
         body, variables, namespace = self.compiler.block(statements), self.variables, self.live.globals
-        return lambda: run(body, Frame(variables, namespace), must_return=not self.routine.is_generator)
+        return lambda: run(body, Frame(dict(variables), namespace), must_return=not self.routine.is_generator)
 
     def _own_comprehension(self, node: Any) -> Rest:
         """A generator expression has a frame of its own, and before 3.12 so has every comprehension."""
@@ -145,13 +145,13 @@ class _Residual:
             first, loops = self.compiler.comprehension(twin)
 
             def finish() -> None:
-                frame = Frame(self.variables, self.live.globals)
+                frame = Frame(dict(self.variables), self.live.globals)
                 frame.vars[".0"] = first(frame)
                 loops(frame)
 
             return finish
         value = self.compiler.expression(twin)
-        return lambda: value(Frame(self.variables, self.live.globals))
+        return lambda: value(Frame(dict(self.variables), self.live.globals))
 
     # Finding the place.
 
@@ -375,7 +375,7 @@ class _Residual:
             wraps_it = type(iterator) in takeovers and (type(iterator) is not GeneratorType or routine_of(iterator.gi_code))
             return iterator if wraps_it else _take(inner.frame, inner.finish)
         if inner.finish and type(iterator) is map:
-            return itertools.chain([inner.finish()], iterate(iterator))
+            return fresh(itertools.chain([inner.finish()], iterate(iterator)))
         if type(iterator) is GeneratorType and not iterator.gi_running:
             return iterator
         return [rest(self._unknown().deps)] if inner.finish or self.live.operation == "FOR_ITER" else iterator
@@ -398,19 +398,32 @@ def _simple_arguments(node: Any) -> list[Any]:
 
 
 def _take(frame: FrameType, finish: Rest) -> Generator:
-    if frame not in _taken:
-        _taken[frame] = Generator(finish)
-    return _taken[frame]
+    if identity(frame) not in S.twins:
+        body, S.body = S.body, _body_of(frame) or S.body
+        S.twins[identity(frame)] = frame, Generator(finish)
+        S.body = body
+    generator: Generator = S.twins[identity(frame)][1]
+    return generator
+
+
+def _body_of(frame: FrameType) -> Body | None:
+    """If this running generator is a tool's body. Its driver, further up, knows the tool."""
+    driver = frame.f_back
+    while driver and driver.f_globals.get("__name__", "").startswith("lookahead."):
+        if (tool := getattr(body := driver.f_locals.get("body"), "tool", None)) and tool.prefetch:
+            return Body(tool, body.resources)  # type: ignore[union-attr]
+        driver = driver.f_back
+    return None
 
 
 def _take_over(generator: Any) -> Generator | None:
     """Go on with one of the script's generators in the interpreter."""
     routine, frame = routine_of(generator.gi_code), generator.gi_frame
-    if routine is None or frame is None:
+    if routine is None or frame is None or identity(generator) in S.born:
         return None
-    if frame in _taken:
-        return _taken[frame]
-    return _take(frame, _running.get(frame) or _Residual(routine, frame, Inner()).compile())
+    if frame not in _running and frame not in _suspended:
+        _suspended[frame] = _Residual(routine, frame, Inner()).compile()
+    return _take(frame, _running.get(frame) or _suspended[frame])
 
 
 takeovers[GeneratorType] = _take_over

@@ -1,7 +1,7 @@
-"""A frozen copy of the script, which forks a pass whenever the agent asks for one.
+"""A frozen copy of the script, which forks a process for passes whenever the agent needs a fresh one.
 
-It never runs the script's code. It keeps what passes would otherwise each work out again: results, compiled
-functions and imported libraries.
+It never runs the script's code. It keeps what those processes would otherwise each work out again: facts,
+compiled functions and imported libraries.
 """
 
 from __future__ import annotations
@@ -10,48 +10,45 @@ import contextlib
 import gc
 import importlib
 import os
-import pickle
 import signal
 import sys
-from collections.abc import Iterator
-from typing import Any
 
-from lookahead.core import closed, marks, wire
+from lookahead.core import closed, marks
 from lookahead.core.identity import fences_of
-from lookahead.shadow import one_pass, outside, routines, sandbox
+from lookahead.shadow import outside, passes, routines, sandbox
 from lookahead.shadow.calls import call_back
 from lookahead.shadow.fork import Scene, connect, reopen
-from lookahead.shadow.protocol import Computed, Failed, Filters, Joined, RunClosed, Step, StopClosed
+from lookahead.shadow.links import describe, receive, send
+from lookahead.shadow.protocol import Computed, Failed, Filters, Joined, Renew, RunClosed, StopClosed
 from lookahead.shadow.resume import remainder
 from lookahead.shadow.state import S, cpu_time
 from lookahead.shadow.tools import ShadowRuntime
 
 
 def serve(address: str, scene: Scene, reading: dict[int, int], megabytes: float) -> None:
+    """`reading` has the offset of each file that the script has open."""
     gc.disable()
     sys.settrace(None)
     sys.setprofile(None)
     sys.dont_write_bytecode = True
     sys.setrecursionlimit(10_000)
-    link = connect(address, Joined("snapshot", cpu_time(), megabytes))
-    messages = _messages(link)
+    link = connect(address, Joined("snapshot", cpu_time(), megabytes, os.getpid()))
+    messages = receive(link)
     filters: Filters = next(messages)
     try:
         sandbox.confine_snapshot()
         sandbox.load(filters.snapshot)
     except OSError as error:
-        return one_pass.send(link, Failed(f"the sandbox is not available ({error})", for_good=True))
-    S.ledger, S.effects, S.in_flight, S.replaying = scene.ledger, scene.effects, scene.key, True
+        return send(link, Failed(f"the sandbox is not available ({error})", for_good=True))
     if scene.key and scene.key.startswith("effect."):
-        S.in_flight = None
+        scene = scene._replace(key=None)
     try:
-        rest = remainder(sys._getframe())
+        rest = remainder(sys._getframe(), scene.key)
     except Exception as error:
-        return one_pass.send(link, Failed(f"the shadow cannot start here ({one_pass.describe(error)})", for_good=False))
+        return send(link, Failed(f"the shadow cannot start here ({describe(error)})", for_good=False))
     marks.runtime = ShadowRuntime(scene.routes, call_back)
     outside.model_loaded_libraries()
     sys.addaudithook(outside.audit)
-    routines.compiled.clear()
 
     children: dict[int, str] = {}
     try:
@@ -60,23 +57,26 @@ def serve(address: str, scene: Scene, reading: dict[int, int], megabytes: float)
             if type(message) is StopClosed:
                 _kill({pid: key for pid, key in children.items() if key == message.key})
                 continue
-            if type(message) is Step:
+            if type(message) is Renew:
                 _learn(message)
-            role = "pass" if type(message) is Step else message.key
-            own = connect(address, Joined(role, cpu_time()))
+            roles = ["passes", "jobs"] if type(message) is Renew else [message.key]
+            links = [connect(address, Joined(role, cpu_time(), 0.0, os.getpid())) for role in roles]
             if child := sandbox.fork():
-                children[child] = role
-                os.close(own)
+                children[child] = roles[0]
+                for own in links:
+                    os.close(own)
                 continue
             try:
                 os.close(link)
                 if type(message) is RunClosed:
-                    _run_closed(message, own, filters)
+                    _run_closed(message, links[0], filters)
                 else:
                     for fd, offset in reading.items():
                         reopen(fd, offset)
                     sandbox.load(filters.passes)
-                    one_pass.run(rest, message, own)
+                    passes.serve(rest, scene, receive(links[0]), *links)
+            except BaseException as error:
+                send(links[0], Failed(f"the shadow failed ({describe(error)})", for_good=False))
             finally:
                 os._exit(0)
     finally:
@@ -84,29 +84,18 @@ def serve(address: str, scene: Scene, reading: dict[int, int], megabytes: float)
         _reap(children, 0)
 
 
-def _messages(link: int) -> Iterator[Any]:
-    reader = wire.reader()
-    while data := os.read(link, 1 << 18):
-        reader.feed(data)
-        yield from reader
-
-
-def _learn(step: Step) -> None:
-    S.facts.absorb(step.facts)
-    for name in step.modules:
+def _learn(renew: Renew) -> None:
+    S.facts.absorb(renew.facts)
+    for name in renew.modules:
         with contextlib.suppress(BaseException):
             importlib.import_module(name)
-    for name, data in step.facts.values.items():
-        with contextlib.suppress(BaseException):
-            if data and b"__main__" not in data:  # Loading the script's own classes might run its code.
-                S.objects[name] = pickle.loads(data)
-    routines.warm(step.functions)
+    routines.warm(renew.functions)
 
 
 def _run_closed(order: RunClosed, link: int, filters: Filters) -> None:
     marks.runtime = None
     sandbox.load(filters.closed)
-    one_pass.send(link, Computed(order.key, closed.run_packed(order.call, fences_of(order.key)[0]), 0.0))
+    send(link, Computed(order.key, closed.run_packed(order.call, fences_of(order.key)[0]), 0.0))
 
 
 def _kill(children: dict[int, str]) -> None:

@@ -1,4 +1,4 @@
-"""Where one pass stands, and what it has found. A pass is a fork, so it starts from the snapshot's copy."""
+"""Where one pass stands, and what it has found."""
 
 from __future__ import annotations
 
@@ -59,10 +59,10 @@ class Frame:
 class Body:
     """A call of a tool that may be prefetched, in progress."""
 
-    __slots__ = ("asked", "reads", "tool", "waits")
+    __slots__ = ("asked", "depth", "reads", "tool", "waits")
 
     def __init__(self, tool: Tool, reads: tuple[str, ...] | None) -> None:
-        self.tool, self.reads = tool, reads
+        self.tool, self.reads, self.depth = tool, reads, len(S.stack)
         self.asked = False
         self.waits = 0  # What its request, or the arguments of that, wait on.
 
@@ -79,6 +79,21 @@ class Reached(NamedTuple):
 
 class State:
     def __init__(self) -> None:
+        self.facts = Facts.none()
+        self.objects: dict[str, Any] = {}  # `facts.values`, unpickled.
+        self.spoilt: dict[int, Unknown] = {}  # Objects that missed a change.
+        self.undo: list[Callable[[], object]] = []
+        self.stacks: list[Any] = []  # The greenlets of this pass.
+        self.is_last = False  # A change has been made that cannot be undone.
+        self.watching = False  # Whether the script is what is running.
+        self.send: Callable[[object], None]
+        self.finish: Callable[[bool], NoReturn]
+
+    def begin(self, ledger: Ledger, effects: dict[str, int], in_flight: str | None, written: int, window: int) -> None:
+        """Start a pass."""
+        self.written, self.window = written, window
+        self.deadline = cpu_time() + PASS_SECONDS
+
         # The path.
         self.guard = ALL  # The worlds that run the current statement.
         self.limit = ALL  # In a generator: the worlds that asked it for an item.
@@ -94,8 +109,13 @@ class State:
         self.left_body = False  # The last library call was a tool's request, and has no answer yet.
 
         # The heap.
-        self.born: dict[int, tuple[int, Any]] = {}  # Objects that exist in some worlds only.
-        self.spoilt: dict[int, Unknown] = {}  # Objects that missed a change.
+        self.born: dict[int, tuple[int, Any]] = {}  # Objects made in this pass, and the worlds that have them.
+        self.saved: dict[int, Any] = {}  # Older objects whose content can be put back.
+        self.twins: dict[int, tuple[Any, Any]] = {}  # Older iterators, and what stands in for each.
+        self.spoilt.clear()
+        self.recalled_names: set[str] = set()
+        self.unanswered: dict[str, int] = {}  # Calls of cached functions that wait on something.
+        self.passed: dict[int, tuple[BaseException, list[Any]]] = {}  # The calls that each error has come out of.
         self.kept_alive: list[Any] = []
         self.gaps = False
         self.leaks: list[int] = []  # For each abstract value that library code was handed, what it waits on.
@@ -103,20 +123,14 @@ class State:
         self.files: dict[str, Any] = {}
 
         # Identity.
-        self.ledger = Ledger()
-        self.effects: dict[str, int] = {}
-        self.replaying = False  # Doing again what the real thread did on its way to the snapshot.
-        self.in_flight: str | None = None
+        self.ledger, self.effects, self.in_flight = ledger.branch(), dict(effects), in_flight
+        self.levels: dict[str, list[int]] = {}  # For each series of calls: the worlds that have made one, two, ...
+        self.uncounted: set[str] = set()  # Side effects that only some worlds have called.
+        self.replaying = True  # Doing again what the real thread did on its way to the snapshot.
         self.last_key = ""
         self.dozed = 0  # Worlds that slept when the others did not.
         self.exchanges: list[Reached] = []  # Of the library call in progress.
         self.recalled: Reached | None = None  # Its first, if that was counted before the call was made.
-
-        # What the agent said.
-        self.facts = Facts.none()
-        self.objects: dict[str, Any] = {}  # `facts.values`, unpickled.
-        self.written = 0
-        self.window = 0
 
         # Findings.
         self.calls = 0
@@ -131,9 +145,8 @@ class State:
         self.probes: list[tuple[str, str, str]] = []
         self.jobs: dict[str, tuple[str, Callable[[], Any]]] = {}
         self.stops: set[tuple[str, str, str]] = set()
-        self.watching = False  # Whether the script is what is running.
-        self.send: Callable[[object], None]
-        self.finish: Callable[[bool], NoReturn]
+        self.evaluations: dict[tuple[str, str], int] = {}
+        self.samples: dict[str, int] = {}
 
     def odds(self) -> float:
         return (self.guard & self.limit).bit_count() / WORLDS
@@ -172,12 +185,13 @@ class State:
                     raise Heavy(frame)
 
     def check_time(self) -> None:
-        if cpu_time() > PASS_SECONDS:
+        if cpu_time() > self.deadline:
             self.finish(True)
 
     def line(self) -> str:
-        """The line that a user would blame: the innermost in the script itself, outside a tool if possible."""
-        return next((site.line for site in reversed(self.stack) if site.in_script), self.stack[-1].line)
+        """The line that a user would blame: the innermost outside a tool's body, in the script itself if possible."""
+        stack = self.stack[: self.body.depth] if self.body else self.stack
+        return next((site.line for site in reversed(stack) if site.in_script), stack[-1].line)
 
     def stop(self, reason: str, remedy: str = "") -> Unknown:
         """A value that no result will settle, with the reason for the run's report."""

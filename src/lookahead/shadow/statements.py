@@ -13,11 +13,12 @@ import copy
 import functools
 import operator
 import threading
+from collections import deque
 from collections.abc import Callable
 from types import CellType, CodeType, FunctionType
 from typing import Any
 
-from lookahead.shadow import heap, tracebacks
+from lookahead.shadow import heap, tracebacks, undo
 from lookahead.shadow.branches import truth
 from lookahead.shadow.calls import call_at
 from lookahead.shadow.expressions import OPERATORS, Expression, Expressions, Given, Store, as_dict
@@ -104,8 +105,11 @@ class Compiler(Expressions):
             old, value = load(f), produce(f)
             if type(old) is list and name == "add":
                 extend(old, value)
+            elif S.guard == ALL and issubclass(type(old), set | dict | deque):
+                undo.before_change(old)
+                store(f, apply(in_place, old, value))
             else:
-                store(f, apply(in_place if S.guard == ALL else plain, old, value))
+                store(f, apply(plain, old, value))
 
         return run
 
@@ -149,6 +153,7 @@ class Compiler(Expressions):
         def run(f: Frame) -> None:
             namespace = _namespace(f) if f.vars and isinstance(node, ast.ClassDef) else f.globals
             made = namespace if "*" in names or namespace is not f.globals else {}
+            S.is_last |= "*" in names
             S.stack.append(site)
             try:
                 exec(compiled(), namespace, made)

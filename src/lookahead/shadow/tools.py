@@ -23,7 +23,6 @@ if TYPE_CHECKING:
     from lookahead.core.marks import Exchange
 
 Invoke = Callable[[Any, tuple[Any, ...], dict[str, Any]], Any]
-_uncounted: set[str] = set()  # Side effects that only some worlds have called.
 
 
 def resources(tool: Tool, args: tuple[Any, ...], kwargs: dict[str, Any]) -> tuple[str, ...] | None:
@@ -92,14 +91,14 @@ def _side_effect(tool: Tool, args: tuple[Any, ...], kwargs: dict[str, Any]) -> A
     S.ledger.write(resources(tool, args, kwargs) or ANYTHING)
     S.effects[tool.name] = S.effects.get(tool.name, 0) + 1
     if S.guard & S.limit != ALL:
-        _uncounted.add(tool.name)
+        S.uncounted.add(tool.name)
     return effect_value(tool)
 
 
 def effect_value(tool: Tool) -> Any:
     """The value of the last call of this side effect."""
     name = f"{tool.name}#{S.effects.get(tool.name, 0) - 1}"
-    if tool.name in _uncounted:
+    if tool.name in S.uncounted:
         return Unknown(S.pending(name) | S.doubt)
     S.reached.append(name)
     if name in S.facts.values:

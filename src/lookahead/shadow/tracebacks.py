@@ -11,19 +11,17 @@ from lookahead.core.marks import without_runtime_frames
 from lookahead.shadow.routines import Routine
 from lookahead.shadow.state import Dead, S
 
-_passed: dict[int, tuple[BaseException, list[tuple[Routine, Any]]]] = {}
-
 
 def note(error: BaseException, raised: int, routine: Routine, node: Any) -> None:
     """`error` has come out of `node`. If it is `Dead`, that goes for each error set aside since there were `raised`."""
     for one in [aside for _, aside in S.raised[raised:]] if type(error) is Dead else [error]:
-        _passed.setdefault(id(one), (one, []))[1].append((routine, node))
+        S.passed.setdefault(id(one), (one, []))[1].append((routine, node))
 
 
 def restore(error: BaseException) -> TracebackType | None:
     """The library's own frames, under one made-up frame for each interpreted call that the error passed."""
     traceback: TracebackType | None = without_runtime_frames(error.__traceback__)
-    for routine, node in _passed.get(id(error), (None, ()))[1]:
+    for routine, node in S.passed.get(id(error), (None, ()))[1]:
         stand_in = ast.Expression(ast.Call(ast.Name("here", ast.Load()), [], []))
         for part in ast.walk(stand_in.body):
             ast.copy_location(part, node)
@@ -34,7 +32,7 @@ def restore(error: BaseException) -> TracebackType | None:
 
 
 def line_of(error: BaseException) -> str:
-    passed = _passed.get(id(error), (None, ()))[1]
+    passed = S.passed.get(id(error), (None, ()))[1]
     return next((f"{routine.source.name}:{node.lineno}" for routine, node in passed), "")
 
 

@@ -1,0 +1,31 @@
+"""A shadow process's connections to the agent. They block, as the process has nothing else to do."""
+
+from __future__ import annotations
+
+import os
+from collections.abc import Iterator
+from typing import Any
+
+from lookahead.core import wire
+
+
+def send(link: int, message: object) -> None:
+    data = memoryview(wire.pack(message))
+    while data:
+        data = data[os.write(link, data) :]
+
+
+def receive(link: int) -> Iterator[Any]:
+    reader = wire.reader()
+    while data := os.read(link, 1 << 16):
+        reader.feed(data)
+        yield from reader
+
+
+def describe(error: BaseException) -> str:
+    """Reports are stored, and an error's text may hold a secret, so it is left out unless asked for."""
+    if not os.environ.get("LOOKAHEAD_DEBUG"):
+        return type(error).__name__
+    import traceback
+
+    return "".join(traceback.format_exception(error, limit=-3))

@@ -1,0 +1,93 @@
+"""Putting the heap back after a pass, so that the next one needs no fork. A fork's page faults cost more than a pass.
+
+The interpreter notes each change that it makes to an object older than the pass. A change that cannot be undone
+makes the pass the last of its process.
+"""
+
+from __future__ import annotations
+
+import copy
+from collections import deque
+from collections.abc import Callable
+from typing import Any
+
+from lookahead.shadow.state import S
+from lookahead.shadow.values import identity
+
+_LARGEST = 100_000
+_ABSENT: Any = object()
+_COPYABLE = frozenset(
+    """list_iterator list_reverseiterator tuple_iterator range_iterator str_iterator str_ascii_iterator set_iterator
+    dict_keyiterator dict_valueiterator dict_itemiterator odict_iterator reversed _deque_iterator""".split()
+)
+
+
+def later(restore: Callable[[], object]) -> None:
+    S.undo.append(restore)
+
+
+def before_change(target: Any) -> None:
+    """Call before a change of any kind."""
+    key, kind = identity(target), type(target)
+    if key in S.born or key in S.saved:
+        return
+    S.saved[key] = target
+    if issubclass(kind, dict) and len(target) < _LARGEST:
+        pairs = list(target.items())
+        later(lambda: _refill_dict(target, pairs))
+    elif issubclass(kind, list | deque | set | bytearray) and len(target) < _LARGEST:
+        items = list(target)
+        later(lambda: (target.clear(), target.update(items) if issubclass(kind, set) else target.extend(items)))
+    elif kind.__module__ == "random":
+        state = target.getstate()
+        later(lambda: target.setstate(state))
+    else:
+        S.is_last = True
+
+
+def _refill_dict(target: dict[Any, Any], pairs: list[tuple[Any, Any]]) -> None:
+    target.clear()
+    for key, value in pairs:
+        target[key] = value
+
+
+def before_store(target: dict[Any, Any], key: Any) -> None:
+    """Call before one entry of a dict is set."""
+    if identity(target) not in S.born:
+        old = dict.get(target, key, _ABSENT)
+        later(lambda: target.pop(key, None) if old is _ABSENT else target.__setitem__(key, old))
+
+
+def before_attribute(target: Any, name: str) -> None:
+    if identity(target) in S.born:
+        return
+    if type(fields := getattr(target, "__dict__", None)) is dict:
+        return before_change(fields)
+    try:
+        old = getattr(target, name)
+    except (AttributeError, ValueError):  # An empty slot or cell.
+        later(lambda: delattr(target, name))
+    else:
+        later(lambda: setattr(target, name, old))
+
+
+def own_iterator(items: Any) -> Any:
+    """An iterator that this pass may advance: the same copy each time, if it is older than the pass."""
+    key = identity(items)
+    if key in S.born:
+        return items
+    if key not in S.twins:
+        if type(items).__name__ in _COPYABLE:
+            twin = copy.copy(items)
+        elif type(items).__name__ == "count":
+            twin = eval(repr(items), {"count": type(items)})
+        else:
+            twin, S.is_last = items, True
+        S.twins[key] = items, twin
+        S.born[identity(twin)] = S.guard, twin
+    return S.twins[key][1]
+
+
+def roll_back() -> None:
+    while S.undo:
+        S.undo.pop()()
