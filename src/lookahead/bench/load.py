@@ -19,6 +19,7 @@ import msgspec
 from lookahead.bench.arrivals import Arrival
 from lookahead.bench.judge import judge, without_trace
 from lookahead.client import Client, Result
+from lookahead.client.describe import describe
 from lookahead.core.errors import UsageError
 from lookahead.report.summary import used
 from lookahead.sim.client import SimClient
@@ -137,8 +138,7 @@ class _Worker:
         outcome.refused = sum(entry["status"] == "refused" for entry in log)
         stdout, stderr = result.stdout.decode(errors="replace"), result.stderr.decode(errors="replace")
         if result.code or not log:
-            park = result.run.ending and result.run.ending.park
-            reason = park.reason if park else without_trace(stderr)[-300:]
+            reason = describe(result.run)["reason"] or without_trace(stderr)[-300:]
             outcome.faults.append(f"{result.run.state} with code {result.code}: {reason}")
             return
         outcome.first_call = log[0]["start"] - zero - arrival.at
