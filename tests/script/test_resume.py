@@ -370,3 +370,25 @@ def test_credentials_are_in_no_state_file(attempts):
     assert attempts.cli("show", "r").code == 0
     stored = b"".join(path.read_bytes() for path in attempts.scripts.state.rglob("*") if path.is_file())
     assert b"hello" in stored and b"sk-very-secret" not in stored and b"hunter2222" not in stored
+
+
+def test_trifling_calls_shift_nothing(attempts):
+    attempts.write(
+        """
+        from agent_tools import ask
+
+        @tool(prefetch=True)
+        def square(n):
+            time.sleep(0.05 if n == 1500 else 0)
+            return n * n
+
+        for n in range(2000):
+            total = square(n if n == 1500 else n % 3)
+            if n % 500 == 499:
+                print(total, time.time(), tool(os.getpid)(), flush=True)
+        print(ask("last", temperature=1), sum(map(square, range(99))), time.time(), flush=True)
+        crash()
+        """
+    )
+    assert attempts.crash().stdout == attempts.finish()
+    assert attempts.cli("verify", "r").code == 0

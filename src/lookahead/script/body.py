@@ -2,6 +2,7 @@
 
 from __future__ import annotations
 
+import sys
 from _thread import get_ident
 from collections import deque
 from time import monotonic
@@ -29,19 +30,21 @@ if TYPE_CHECKING:
 RETURNED, YIELDED, RAISED = range(3)
 LAZY = (GeneratorType, CoroutineType, AsyncGeneratorType)
 
-_QUICK = 0.01  # The agent hears late of a tool that takes less than this: waking it would cost more than the call.
+QUICK = 0.01  # The agent hears late of a tool that takes less than this: waking it would cost more than the call.
+STREAK = 16  # Quick calls in a row, after which a tool that only computes is run as plain code.
 _LARGEST_WROTE = 1 << 16
 
 
 class Habits:
     """What has been seen of a tool so far."""
 
-    __slots__ = ("connections", "http", "quick", "reruns")
+    __slots__ = ("connections", "http", "quick", "reruns", "streak")
 
     def __init__(self) -> None:
         self.http = self.connections = False  # As in `Reach`.
         self.reruns = False  # Its last call needed nothing saved but its exchanges.
         self.quick = False
+        self.streak = 0
 
 
 class Body:
@@ -126,7 +129,8 @@ class Body:
         runtime = self._runtime
         if runtime.detached:
             return
-        self._habits.quick = monotonic() - self._started < _QUICK
+        self._habits.quick = monotonic() - self._started < QUICK
+        self._count_streak()
         if not self._closed_key:
             runtime.turn(self.scope.parent)
             runtime.streams.unwatch()
@@ -317,6 +321,12 @@ class Body:
         held, self._held = self._held, None
         self._runtime.link.inboxes.pop(part.key, None)
         self._runtime.tell(Put(part), late=self._habits.quick and not held)
+
+    def _count_streak(self) -> None:
+        habits = self._habits
+        habits.streak = habits.streak + 1 if habits.quick and self._closed_key and not self._held else 0
+        if habits.streak == STREAK and not self._survey().libraries <= sys.stdlib_module_names - {"socket"}:
+            habits.streak = 0
 
     def _survey(self) -> Reach:
         if self._reach is None:

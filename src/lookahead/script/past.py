@@ -7,7 +7,7 @@ from collections import deque
 from lookahead.core.errors import UsageError
 from lookahead.core.identity import Ledger
 from lookahead.script import trail
-from lookahead.script.trail import Content, End, Input, Settled, Spent, Start, Step, Tally, Touch
+from lookahead.script.trail import Content, End, Input, Passed, Settled, Spent, Start, Step, Tally, Touch
 
 TYPE_CHECKING = False
 if TYPE_CHECKING:
@@ -43,6 +43,7 @@ class Past:
         self.ledger = Ledger()
         self.effects: dict[str, int] = {}  # Calls begun of each side-effecting tool.
         self.settled: dict[str, Any] = {}
+        self.passed: dict[int, int] = {}
         self.contents: dict[str, Any] = {}
         self.versions: dict[str, set[str]] = {}  # For each file, the digest of every state that a tool left it in.
         self.steps = {0: self.root}
@@ -73,6 +74,8 @@ class Past:
                     self.versions.setdefault(path, set()).add(digest)
         elif kind is Input:
             self.steps[entry.step].inputs.setdefault((entry.stretch, entry.kind), deque()).append(entry.value)
+        elif kind is Passed:
+            self.passed[entry.stretch] = entry.calls
         elif kind is Touch:
             self.steps[entry.step].touched.add(entry.outside)
         elif kind is Content:

@@ -44,6 +44,7 @@ class Reach:
     def __init__(self, function: Any, args: tuple[Any, ...], kwargs: dict[str, Any]) -> None:
         self.http = False  # It has an HTTP client to hand.
         self.connections = False  # It has something to hand through which it could act outside, unseen.
+        self.libraries: set[str] = set()
         self.objects: dict[Path, Any] = {}
         self.paths: dict[int, Path] = {}
         self.watched: dict[Path, tuple[state.Kind, Any]] = {}
@@ -145,6 +146,7 @@ class Reach:
         if isinstance(module, str):
             self._draws()
             package = module.partition(".")[0]
+            self.libraries.add(package)
             self.http |= package in _HTTP or module in _HTTP or package.startswith("langchain")
             self.connections |= package in _DRIVERS
 

@@ -16,7 +16,7 @@ from lookahead.core.messages import Exit, Need, Park, Request, Wrote
 from lookahead.core.settings import Settings, run_folder
 from lookahead.script import audit, drivers, exchanges, inputs, origin, trail
 from lookahead.script.arguments import Describer
-from lookahead.script.body import LAZY, Body, Habits
+from lookahead.script.body import LAZY, QUICK, STREAK, Body, Habits
 from lookahead.script.folder import Folder
 from lookahead.script.journal import Journal
 from lookahead.script.link import Link
@@ -25,6 +25,7 @@ from lookahead.script.scope import Diverged, Scope
 from lookahead.script.spool import Spool
 from lookahead.script.streams import Print, Streams
 from lookahead.script.trail import Input, Spent, Step
+from lookahead.script.trifles import Trifles
 from lookahead.script.writes import Writes, has_children, is_open
 from lookahead.transport.routes import Routes
 
@@ -66,6 +67,7 @@ class Runtime:
         self._habits: dict[object, Habits] = {}
         self._quotas_seen: set[str | None] = {None}
         self.writes = Writes(self.journal, past.unfinished_writes())
+        self._trifles = Trifles(self.journal, self.root, past.passed)
         self._settled = 0  # What the agent was last told of them.
         self._repeats: set[str] = set()
         self._told = self._stamped = 0.0
@@ -74,6 +76,13 @@ class Runtime:
     # What `marks.Runtime` asks for.
 
     def call(self, tool: Tool, args: tuple[Any, ...], kwargs: dict[str, Any]) -> Any:
+        if tool.prefetch and self._is_trifle(tool):
+            started = monotonic()
+            try:
+                return tool.function(*args, **kwargs)
+            finally:
+                if monotonic() - started > QUICK:
+                    self.habits_of(tool).streak = 0
         function = partial(tool.function, *args, **kwargs)
         if getattr(getattr(tool.function, "__code__", None), "co_flags", 0) & _LAZY_CODE:
             made = function()
@@ -134,6 +143,7 @@ class Runtime:
             saved: T = values.popleft()
             return saved
         value = produce()
+        self._trifles.note()
         self.journal.add(Input(scope.number, stretch, kind, value))
         if kind == "stdin":
             self.journal.flush()
@@ -151,7 +161,8 @@ class Runtime:
             self.writes.before_step(reads)
             if self.journal.ledger.writes != self._settled != self.writes.settled():
                 self.wrote(Wrote(0))
-        elif step.write and not (scope.body and step.kind == trail.HTTP and scope.body.write):
+            return None
+        if step.write and not (scope.body and step.kind == trail.HTTP and scope.body.write):
             self.writes.resume(earlier.step.write)
         return earlier
 
@@ -165,7 +176,8 @@ class Runtime:
     def add_step(self, step: Any, key: str, write: int) -> Any:
         with self.journal.lock:
             self._steps += 1
-            step = Step._make((self._steps, *step[1:-2], key, write))
+            step = step._replace(number=self._steps, key=key, write=write)
+            self._trifles.note()
             self.journal.add(step)
         return step
 
@@ -229,7 +241,9 @@ class Runtime:
             with self.audit:
                 from lookahead.shadow import fork
 
-                scene = fork.Scene(self.journal.ledger, self.effects, key, self.settings.routes, self._become_shadow)
+                scene = fork.Scene(
+                    self.journal.ledger, self.effects, key, self.settings.routes, self._become_shadow, inputs.draws()
+                )
                 fork.snapshot(address, scene)
 
     # Ends.
@@ -245,6 +259,7 @@ class Runtime:
             self._diverged(error)
         self.streams.flush()
         inputs.flush()
+        self._trifles.note()
         self.journal.flush()
         if self._local:
             self.link.send(Exit(code, {}))
@@ -365,6 +380,11 @@ class Runtime:
     def _become_shadow(self) -> None:
         self.detach()
         inputs.detach()
+
+    def _is_trifle(self, tool: Tool) -> bool:
+        if get_ident() != self.main_thread or self.scope.get() is not self.root:
+            return False
+        return self._trifles.passes(tool, self.habits_of(tool).streak >= STREAK and not self.shadowed)
 
     def _replaying(self) -> bool:
         return self.root.replaying or self.scope.get().replaying

@@ -85,6 +85,13 @@ class Input(NamedTuple):
     value: object
 
 
+class Passed(NamedTuple):
+    """So many calls of trifling tools were run as plain code after the script's first `stretch` steps."""
+
+    stretch: int
+    calls: int
+
+
 class Tally(NamedTuple):
     """A change to the ledger."""
 
@@ -105,7 +112,7 @@ class Spent(NamedTuple):
     key: str
 
 
-_KINDS: tuple[Any, ...] = (Start, Step, Touch, End, Content, Input, Tally, Settled, Spent)
+_KINDS: tuple[Any, ...] = (Start, Step, Touch, End, Content, Input, Tally, Settled, Spent, Passed)
 _TAGS = {kind: tag for tag, kind in enumerate(_KINDS)}
 _pack = msgpack.Packer(unicode_errors="surrogatepass").pack
 

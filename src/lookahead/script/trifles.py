@@ -1,0 +1,38 @@
+"""Tools that are quick and only compute. Running one again on replay costs less than recording it."""
+
+from __future__ import annotations
+
+from lookahead.core import closed
+from lookahead.script.trail import Passed
+
+TYPE_CHECKING = False
+if TYPE_CHECKING:
+    from lookahead.core.marks import Tool
+    from lookahead.script.journal import Journal
+    from lookahead.script.scope import Scope
+
+
+class Trifles:
+    """Which calls were passed over depends on their timing, so the trail has their number between each two steps."""
+
+    def __init__(self, journal: Journal, root: Scope, recorded: dict[int, int]) -> None:
+        self._journal, self._root, self._recorded = journal, root, recorded
+        self._stretch = self._calls = 0
+
+    def passes(self, tool: Tool, trifling: bool) -> bool:
+        """Whether to run this call of the script's as plain code."""
+        if self._stretch != self._root.stretch:
+            self._stretch, self._calls = self._root.stretch, 0
+        if self._calls < self._recorded.get(self._stretch, 0):
+            trifling = closed.is_closed(tool)
+        elif self._root.replaying:
+            return False
+        self._calls += trifling
+        return trifling
+
+    def note(self) -> None:
+        """Call before anything is recorded that may have come after them."""
+        stretch, calls = self._stretch, self._calls
+        if calls and calls > self._recorded.get(stretch, 0):
+            self._recorded[stretch] = calls
+            self._journal.add(Passed(stretch, calls))
