@@ -11,10 +11,13 @@ import marshal
 import sys
 import time
 from types import CodeType, FunctionType, ModuleType
-from typing import Any
 
 from lookahead.core.identity import digest
 from lookahead.core.marks import Tool
+
+TYPE_CHECKING = False
+if TYPE_CHECKING:
+    from typing import Any
 
 REMEDY = "make its request over HTTP, or have it use only its arguments and constants"
 

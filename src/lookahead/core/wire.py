@@ -6,11 +6,14 @@ it has a default. Sequences always come back as tuples.
 
 from __future__ import annotations
 
-from typing import Any, TypeVar
-
 import msgpack
 
-_R = TypeVar("_R", bound=type)
+TYPE_CHECKING = False
+if TYPE_CHECKING:
+    from typing import Any, TypeVar
+
+    _R = TypeVar("_R", bound=type)
+
 _TAG = b""
 _RECORDS: dict[str, Any] = {}
 MAX_MESSAGE = 128 << 20
@@ -33,14 +36,18 @@ def _flatten(value: Any) -> object:
 
 def _revive(mapping: dict[Any, Any]) -> object:
     fields = mapping.get(_TAG)
-    return mapping if fields is None else _RECORDS[fields[0]](*fields[1:])
+    if fields is None:
+        return mapping
+    kind = _RECORDS[fields[0]]
+    return kind(*fields[1 : len(kind._fields) + 1])  # A newer writer may know more fields.
 
 
 _READING = {"object_hook": _revive, "use_list": False, "strict_map_key": False, "unicode_errors": "surrogatepass"}
 
 
 def pack(value: object) -> bytes:
-    data: bytes = msgpack.packb(value, default=_flatten, strict_types=True, unicode_errors="surrogatepass")
+    packer = msgpack.Packer(default=_flatten, strict_types=True, unicode_errors="surrogatepass", buf_size=1024)
+    data: bytes = packer.pack(value)
     return data
 
 

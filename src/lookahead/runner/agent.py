@@ -10,6 +10,7 @@ from typing import Any
 from lookahead.core.identity import may_be_early
 from lookahead.core.messages import Arrived, Began, Granted, Kept, Leave, Need, Part, Put, Revoked, Wrote
 from lookahead.runner.director import Director
+from lookahead.runner.forks import Forks
 from lookahead.shadow.fork import unsupported
 
 Send = Callable[[Any], None]
@@ -24,9 +25,12 @@ class Agent:
         self._held: defaultdict[str, list[Part]] = defaultdict(list)
         self._kept: dict[str, int] = {}
         self._needed: set[str] = set()
+        self._forks = Forks(to_gateway)
         self._director = None if sequential or unsupported() else Director(to_script, to_gateway, cache)
 
     def from_script(self, message: Any) -> None:
+        if self._forks.take(message):
+            return
         kind, director = type(message), self._director
         if kind is Need:
             self._needed.add(message.key)
@@ -50,6 +54,8 @@ class Agent:
             director.arrived(message.part)
 
     def from_gateway(self, message: Any) -> None:
+        if self._forks.take(message):
+            return
         kind, director = type(message), self._director
         if kind is Arrived:
             self._held[message.part.key].append(message.part)
@@ -67,6 +73,7 @@ class Agent:
 
     def close(self) -> dict[str, Any]:
         """End the shadow's processes. Returns the notes for `Exit`."""
+        self._forks.close()
         return self._director.close() if self._director else {}
 
     def _release(self, key: str) -> None:

@@ -9,7 +9,7 @@ from collections.abc import Callable
 from types import BuiltinMethodType, CodeType, FunctionType, MethodDescriptorType, MethodType, SimpleNamespace
 from typing import Any
 
-from lookahead.shadow import memory, undo
+from lookahead.shadow import memory, shortcuts, undo
 from lookahead.shadow.heap import fresh, spoil
 from lookahead.shadow.iteration import Generator, drain
 from lookahead.shadow.native import call_native, receiver_of
@@ -94,9 +94,14 @@ def _wrapped(function: FunctionType) -> FunctionType | None:
 
 def _call_function(function: FunctionType, args: Args, kwargs: Kwargs) -> Any:
     if routine := routine_of(function.__code__):
-        return _invoke(routine, function, args, kwargs)
+        if routine.makes_one_call:
+            return shortcuts.through(routine.id, function, args, kwargs, lambda: _invoke(routine, function, args, kwargs))
+        before = len(S.trace) + S.blocked
+        value = _invoke(routine, function, args, kwargs)
+        routine.makes_one_call = len(S.trace) + S.blocked == before + 1
+        return value
     if tool := tool_of(function):
-        return call_tool(tool, args, kwargs, call)
+        return shortcuts.through(tool.name, function, args, kwargs, lambda: call_tool(tool, args, kwargs, call))
     if model := models.get(identity(function)):
         return model(*args, **kwargs)
     if inner := _wrapped(function):

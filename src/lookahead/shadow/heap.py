@@ -34,7 +34,7 @@ def view(value: Any) -> Any:
 
 def fresh(value: Any) -> Any:
     """Note a new object: only the current worlds can reach it, and changes to it need no undoing."""
-    S.born[identity(value)] = S.guard, value
+    S.born[identity(value)] = S.guard, len(S.born), value
     return value
 
 
@@ -81,6 +81,7 @@ def has_gaps(value: Any) -> bool:
 
 def spoil(target: Any, deps: int, done: bool) -> None:
     """The current worlds change `target`. If the change is `done` it is right for them alone, else for the rest."""
+    undo.is_new(target)
     if type(target) is Unknown:
         if target.valid is not None:
             target.deps |= deps

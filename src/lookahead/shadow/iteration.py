@@ -10,7 +10,7 @@ from typing import Any
 from greenlet import getcurrent, greenlet
 
 from lookahead.shadow import undo
-from lookahead.shadow.heap import LISTS, get_item, has_gaps, item_for, rest, view
+from lookahead.shadow.heap import LISTS, fresh, get_item, has_gaps, item_for, rest, view
 from lookahead.shadow.state import S
 from lookahead.shadow.values import ABSTRACT, NEVER, Blocked, Maybe, Rest, Split, Unknown, identity
 from lookahead.shadow.worlds import deps_of
@@ -29,6 +29,7 @@ class Generator:
     def __init__(self, run: Callable[[], Any]) -> None:
         self._body = greenlet(run)
         self._path: tuple[Any, ...] = (S.guard, S.murky, S.body, [])
+        fresh(self)
         self._body.gr_context = getcurrent().gr_context
         S.stacks.append(self._body)  # Collecting it would unwind its stack in the middle of other work.
 
@@ -41,6 +42,7 @@ class Generator:
     def send(self, value: Any) -> Any:
         if self._body.dead:
             raise StopIteration
+        undo.is_new(self)
         outer = S.guard, S.limit, S.murky, S.body, S.raised
         S.limit &= S.guard
         S.guard, S.murky, S.body, S.raised = self._path

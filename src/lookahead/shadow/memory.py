@@ -28,12 +28,14 @@ def _outline(value: Any, depth: int) -> Any:
     kind = type(value)
     if kind in ATOMS:
         return value if kind is str else repr(value) if kind is not bytes else (0, value)
+    if value is ...:
+        return 8
     if depth and issubclass(kind, (list, tuple, set, frozenset)) and len(value) < 2_000:
         return 1, *[item if type(item) is str else _outline(item, depth - 1) for item in value]
     if depth and issubclass(kind, dict) and len(value) < 2_000:
         return 2, _outline(list(value), 1), _outline(list(value.values()), depth)
     if kind is FunctionType:
-        cells = [cell.cell_contents for cell in value.__closure__ or ()] if depth > 6 else ()
+        cells = [cell.cell_contents for cell in value.__closure__] if value.__closure__ and depth > 6 else None
         return 3, value.__qualname__, _outline(cells, 2)
     if kind is MethodType:
         return 4, value.__func__.__qualname__, _outline(value.__self__, depth - 1)
@@ -72,6 +74,7 @@ def recall(name: str) -> tuple[bool, Any]:
     is_first = name not in S.recalled_names
     S.recalled_names.add(name)
     if is_first and name in S.objects:
+        S.last_recalled = [S.objects[name]]
         return True, S.objects[name]
     if data := S.facts.values.get(name):
         with contextlib.suppress(Exception):
@@ -105,7 +108,8 @@ def local_work(owner: str, name: str, run: Callable[[], Any], changes_things: bo
         return awaited(name)
     if S.facts.weights.get(owner) != "heavy":
         started = cpu_time()
-        S.is_last |= changes_things
+        if changes_things:
+            S.is_last, S.oldest_change = True, -1
         try:
             with time_limit(SLOW * (8 if changes_things else 1)):
                 value = run()
@@ -115,5 +119,5 @@ def local_work(owner: str, name: str, run: Callable[[], Any], changes_things: bo
             if not changes_things and cpu_time() - started > QUICK and dumps(value):
                 remember(name, value)
             return value
-    S.jobs[name] = owner, run
+    S.jobs[name], S.oldest_change = (owner, run), -1
     return awaited(name)

@@ -112,14 +112,18 @@ def _run(function: Any, args: tuple[Any, ...], kwargs: dict[str, Any], site: Sit
     if weight == "heavy":
         return memory.local_work(site.id, name, lambda: function(*args, **kwargs), changes_things=False)
     if name in S.facts.asks:
-        first = reach(*S.facts.asks[name])
+        asked, call, reads = S.facts.asks[name]
+        first = reach(asked, call._replace(line=S.line()), reads)
         if first.key is None:
             return _no_answer(first.deps)
         found, value = memory.recall(f"{name}/{first.key}")
         if found:
             return value
-        S.recalled = first
-    return _watch(function, args, kwargs, site, name)
+        S.recalled = S.trace.pop()
+    try:
+        return _watch(function, args, kwargs, site, name)
+    finally:
+        S.recalled = None
 
 
 def _name(function: Any, args: tuple[Any, ...], kwargs: dict[str, Any], site: Site) -> str:
@@ -135,7 +139,8 @@ def _no_answer(deps: int) -> Unknown:
 
 def _watch(function: Any, args: tuple[Any, ...], kwargs: dict[str, Any], site: Site, name: str | None) -> Any:
     """Make the call, and learn from what it does."""
-    outer, S.exchanges = S.exchanges, []
+    exchanges: list[Reached] = []
+    outer, S.exchanges = S.exchanges, exchanges
     leaks, callbacks, modules, started = len(S.leaks), S.callbacks, len(sys.modules), cpu_time()
     failure: BaseException | None = None
     try:
@@ -143,7 +148,7 @@ def _watch(function: Any, args: tuple[Any, ...], kwargs: dict[str, Any], site: S
     except (Blocked, Exception) as error:
         failure = error
     finally:
-        exchanges, S.exchanges, S.recalled = S.exchanges, outer, None
+        S.exchanges = outer
     alone = callbacks == S.callbacks
     if exchanges and alone:
         name = name or _name(function, args, kwargs, site)

@@ -13,22 +13,34 @@ EARLY = "0.0.early"
 
 
 def reach(
-    asked: str, call: Call, reads: tuple[str, ...], request: Request | None = None, closed: bytes | None = None
+    asked: str,
+    call: Call,
+    reads: tuple[str, ...],
+    request: Request | None = None,
+    closed: bytes | None = None,
+    place: str = "",
 ) -> Reached:
     """Count an occurrence. `request` or `closed` tells the agent how to make it, unless it has been told before."""
+    recalled, S.recalled = S.recalled, None
+    if recalled and recalled.asked == asked:
+        S.trace.append(recalled)
+        return recalled
+    if reads and not place:
+        place = digest(*(site.id.encode() for site in S.stack))
     S.note_call()
     S.calls += 1
     if S.calls > S.window:
         S.finish(True)
     S.check_time()
-    key, deps = _result(asked, call, reads, request, closed)
+    key, deps = _result(asked, call, reads, request, closed, place)
     if key:
         S.last_key = key
-    return Reached(asked, call, reads, key, deps)
+    S.trace.append(Reached(asked, call, reads, key, deps, place))
+    return S.trace[-1]
 
 
 def _result(
-    asked: str, call: Call, reads: tuple[str, ...], request: Request | None, closed: bytes | None
+    asked: str, call: Call, reads: tuple[str, ...], request: Request | None, closed: bytes | None, place: str
 ) -> tuple[str | None, int]:
     repeated = S.ledger.round_of(asked) is not None
     if S.replaying and (key := _replayed(asked, reads)):
@@ -40,7 +52,6 @@ def _result(
     S.reached.append(key)
     write = fences_of(key)[1]
     early = f"{asked}.{EARLY}"
-    place = digest(*(site.id.encode() for site in S.stack)) if write else ""
     if write and _arrived(early):
         S.probes.append((place, early, key))
     if _arrived(key):

@@ -45,7 +45,7 @@ def audit(event: str, args: tuple[Any, ...]) -> None:
 def _note_write(path: Any, content: Any) -> None:
     if S.body is None:
         S.ledger.write(ANYTHING)
-    path = os.path.abspath(path)
+    path, S.oldest_change = os.path.abspath(path), -1
     S.files[path] = merged(content, S.files.get(path, Unknown(S.doubt)), ALL)
 
 

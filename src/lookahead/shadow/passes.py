@@ -30,7 +30,7 @@ def serve(rest: Callable[[], Any], scene: Scene, steps: Iterator[Step], link: in
     """`job_link` is for the values of local work."""
     gc.freeze()
     S.send = lambda message: send(link, message)
-    spent = 0.0
+    S.draws, spent = scene.draws, 0.0
     for step in steps:
         S.facts.absorb(step.facts)
         S.begin(scene.ledger, scene.effects, scene.key, step.written, step.window)

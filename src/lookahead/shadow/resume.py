@@ -296,6 +296,8 @@ class _Residual:
             return ast.YieldFrom(_given(lambda f: self._items(source_of_items), node))
         if inner.finish is None:
             again = self.compiler_for(node)
+            if isinstance(self.path[-2], ast.withitem):  # The request may come from `__enter__`, which is still to do.
+                return _given(again, node)
             return _given(lambda f: self._again(again, f), node)
         finish, is_generator = inner.finish, inner.frame in _running
         if isinstance(node, COMPREHENSIONS):

@@ -28,6 +28,7 @@ class Routine:
         self.code, self.source, self.node = code, source, node
         self.id = f"{source.version}:{code.co_firstlineno}:{code.co_name}"
         self.is_generator = bool(code.co_flags & _GENERATOR)
+        self.makes_one_call = False  # It has been seen to.
         simple = not code.co_flags & _VARIADIC and not code.co_kwonlyargcount
         self._positional = code.co_varnames[: code.co_argcount] if simple else None
 

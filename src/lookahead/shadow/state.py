@@ -75,6 +75,7 @@ class Reached(NamedTuple):
     reads: tuple[str, ...]
     key: str | None  # Under which its result has arrived, if it has.
     deps: int
+    place: str  # Where in the script, with all the calls that led there.
 
 
 class State:
@@ -84,6 +85,7 @@ class State:
         self.spoilt: dict[int, Unknown] = {}  # Objects that missed a change.
         self.undo: list[Callable[[], object]] = []
         self.stacks: list[Any] = []  # The greenlets of this pass.
+        self.draws: dict[Any, int] = {}
         self.is_last = False  # A change has been made that cannot be undone.
         self.watching = False  # Whether the script is what is running.
         self.send: Callable[[object], None]
@@ -109,10 +111,12 @@ class State:
         self.left_body = False  # The last library call was a tool's request, and has no answer yet.
 
         # The heap.
-        self.born: dict[int, tuple[int, Any]] = {}  # Objects made in this pass, and the worlds that have them.
+        self.born: dict[int, tuple[int, int, Any]] = {}  # Objects made in this pass: in which worlds, in what order.
+        self.oldest_change = 0  # The lowest place in that order to have been changed; -1 for anything else.
         self.saved: dict[int, Any] = {}  # Older objects whose content can be put back.
         self.twins: dict[int, tuple[Any, Any]] = {}  # Older iterators, and what stands in for each.
         self.spoilt.clear()
+        self.last_recalled: list[Any] = []
         self.recalled_names: set[str] = set()
         self.unanswered: dict[str, int] = {}  # Calls of cached functions that wait on something.
         self.passed: dict[int, tuple[BaseException, list[Any]]] = {}  # The calls that each error has come out of.
@@ -129,10 +133,13 @@ class State:
         self.replaying = True  # Doing again what the real thread did on its way to the snapshot.
         self.last_key = ""
         self.dozed = 0  # Worlds that slept when the others did not.
-        self.exchanges: list[Reached] = []  # Of the library call in progress.
-        self.recalled: Reached | None = None  # Its first, if that was counted before the call was made.
+        self.exchanges: list[Reached] | None = None  # Of the library call in progress.
+        self.recalled: Reached | None = None  # The next call, if it has been counted in the hope of skipping it.
 
         # Findings.
+        self.trace: list[Reached] = []
+        self.occurrences: dict[Any, int] = {}
+        self.doubts = 0
         self.calls = 0
         self.blocked = 0
         self.foreseen = 0.0
@@ -159,6 +166,7 @@ class State:
         """The worlds are about to part ways, until `deps` arrive."""
         if self.guard & self.limit == ALL:
             self.open, self.doubt = [], 0
+        self.doubts += 1
         self.open.append(deps)
         self.doubt |= deps
 
@@ -195,6 +203,7 @@ class State:
 
     def stop(self, reason: str, remedy: str = "") -> Unknown:
         """A value that no result will settle, with the reason for the run's report."""
+        self.oldest_change = -1
         self.stops.add((self.line(), reason, remedy))
         return Unknown(NEVER)
 

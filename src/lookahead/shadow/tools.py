@@ -86,6 +86,7 @@ def closed_value(key: str) -> Any:
 def _side_effect(tool: Tool, args: tuple[Any, ...], kwargs: dict[str, Any]) -> Any:
     """Its body never runs here. Its value is the real thread's, found by counting."""
     S.quiet_since = S.clock = S.clock + 1
+    S.oldest_change = -1
     if S.replaying:
         return effect_value(tool)
     S.ledger.write(resources(tool, args, kwargs) or ANYTHING)
@@ -139,9 +140,9 @@ class ShadowRuntime:
         if S.exchanges and S.exchanges[-1].key is None:
             raise Blocked(S.exchanges[-1].deps)  # A retry loop has swallowed the first one.
         call, reads = self._marks(request)
-        asked, recalled, S.recalled = transport.digest_of(request), S.recalled, None
-        reached = recalled if recalled and recalled.asked == asked else reach(asked, call, reads, request)
-        S.exchanges.append(reached)
+        reached = reach(transport.digest_of(request), call, reads, request)
+        if S.exchanges is not None:
+            S.exchanges.append(reached)
         if reached.key is None:
             raise Blocked(reached.deps)
         return _Parts(S.facts.results[reached.key])
@@ -168,6 +169,7 @@ class ShadowRuntime:
             raise Dead
         if S.replaying or (S.body and not S.body.asked):
             return
+        S.oldest_change = -1
         if S.guard & S.limit == ALL:
             S.ledger.pause()
         else:

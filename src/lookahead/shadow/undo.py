@@ -26,10 +26,17 @@ def later(restore: Callable[[], object]) -> None:
     S.undo.append(restore)
 
 
+def is_new(target: Any) -> bool:
+    """Note that `target` is about to change. Returns whether this pass made it."""
+    entry = S.born.get(identity(target))
+    S.oldest_change = min(S.oldest_change, entry[1] if entry else -1)
+    return entry is not None
+
+
 def before_change(target: Any) -> None:
     """Call before a change of any kind."""
     key, kind = identity(target), type(target)
-    if key in S.born or key in S.saved:
+    if is_new(target) or key in S.saved:
         return
     S.saved[key] = target
     if issubclass(kind, dict) and len(target) < _LARGEST:
@@ -53,13 +60,13 @@ def _refill_dict(target: dict[Any, Any], pairs: list[tuple[Any, Any]]) -> None:
 
 def before_store(target: dict[Any, Any], key: Any) -> None:
     """Call before one entry of a dict is set."""
-    if identity(target) not in S.born:
+    if not is_new(target):
         old = dict.get(target, key, _ABSENT)
         later(lambda: target.pop(key, None) if old is _ABSENT else target.__setitem__(key, old))
 
 
 def before_attribute(target: Any, name: str) -> None:
-    if identity(target) in S.born:
+    if is_new(target):
         return
     if type(fields := getattr(target, "__dict__", None)) is dict:
         return before_change(fields)
@@ -74,7 +81,7 @@ def before_attribute(target: Any, name: str) -> None:
 def own_iterator(items: Any) -> Any:
     """An iterator that this pass may advance: the same copy each time, if it is older than the pass."""
     key = identity(items)
-    if key in S.born:
+    if is_new(items):
         return items
     if key not in S.twins:
         if type(items).__name__ in _COPYABLE:
@@ -84,7 +91,7 @@ def own_iterator(items: Any) -> Any:
         else:
             twin, S.is_last = items, True
         S.twins[key] = items, twin
-        S.born[identity(twin)] = S.guard, twin
+        S.born[identity(twin)] = S.guard, -1, twin
     return S.twins[key][1]
 
 

@@ -1,0 +1,90 @@
+"""Skipping functions that do nothing but make one call, such as the wrapper around a model. They are most of a pass.
+
+What a function did in one pass it will do in the next, since later passes only know more. So if it changed
+nothing and met no unknown branch, the next pass need only count its call and take its value.
+"""
+
+from __future__ import annotations
+
+import contextlib
+import marshal
+from collections.abc import Callable
+from typing import Any
+
+from lookahead.shadow import memory
+from lookahead.shadow.heap import fresh
+from lookahead.shadow.native import WORTH_BUILDING, note_blocked_call
+from lookahead.shadow.occurrences import reach
+from lookahead.shadow.state import Reached, S
+from lookahead.shadow.values import ABSTRACT, ATOMS, Unknown, identity
+from lookahead.shadow.worlds import Survey
+
+_firsts: dict[Any, Reached] = {}
+_waiting: set[Any] = set()  # Those that give an Unknown while their call has no result.
+_values: dict[Any, Callable[[], Any]] = {}
+_blocked: dict[Any, bool] = {}  # Those that cannot make their call for an unknown argument, and if it has a quota.
+
+
+def through(routine: str, function: Any, args: tuple[Any, ...], kwargs: dict[str, Any], run: Callable[[], Any]) -> Any:
+    """`run()`, or what it gave the last time."""
+    if S.replaying or S.body or S.murky is not None or S.odds() < WORTH_BUILDING:
+        return run()
+    values, deps = [*args, *kwargs.values()], 0
+    for index, value in enumerate(values):
+        if type(value) is Unknown and value.valid is None:
+            values[index], deps = ..., deps | value.deps
+        elif type(value) not in ATOMS and ((found := Survey(value)).dark or found.cuts):
+            return run()
+    name: Any = routine, S.stack[-1].id, memory.fingerprint(function, values, *kwargs)
+    if deps:
+        if name not in _blocked:
+            return _observe(name, deps, run)
+        note_blocked_call(deps, 0)
+        S.foreseen += S.odds() * _blocked[name]
+        return Unknown(deps)
+    # Equal arguments may meet other globals, so each occurrence is run once for itself.
+    nth = S.occurrences[name] = S.occurrences.get(name, 0) + 1
+    name += (nth,)
+    if first := _firsts.get(name):
+        reached = reach(first.asked, first.call, first.reads, place=first.place)
+        if reached.key is None and name in _waiting:
+            return Unknown(reached.deps)
+        if value := _values.get((name, reached.key)):
+            return value()
+        S.recalled = S.trace.pop()
+    try:
+        return _observe(name, 0, run)
+    finally:
+        S.recalled = None
+
+
+def _observe(name: Any, deps: int, run: Callable[[], Any]) -> Any:
+    traced, blocked, foreseen, born, guard = len(S.trace), S.blocked, S.foreseen, len(S.born), S.guard
+    others = S.doubts, len(S.raised), sum(S.draws.values())
+    outer, S.oldest_change = S.oldest_change, born
+    try:
+        value = run()
+    finally:
+        is_clean = S.oldest_change >= born
+        S.oldest_change = min(outer, S.oldest_change)
+    if not is_clean or S.guard != guard or others != (S.doubts, len(S.raised), sum(S.draws.values())):
+        return value
+    calls, blocked = S.trace[traced:], S.blocked - blocked
+    if deps and not calls and blocked == 1 and type(value) is Unknown and value.deps == deps:
+        _blocked[name] = S.foreseen > foreseen
+    elif not deps and len(calls) == 1 and not blocked:
+        first = _firsts[name] = calls[0]
+        if first.key is None and type(value) is Unknown and value.deps == first.deps:
+            _waiting.add(name)
+        elif first.key and type(value) not in ABSTRACT:
+            _keep((name, first.key), value)
+    return value
+
+
+def _keep(name: Any, value: Any) -> None:
+    if type(value) in ATOMS or any(value is kept for kept in S.last_recalled):
+        _values[name] = lambda: value
+    elif identity(value) in S.born:
+        with contextlib.suppress(ValueError):
+            data = marshal.dumps(value)
+            _values[name] = lambda: fresh(marshal.loads(data))
