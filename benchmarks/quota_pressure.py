@@ -16,7 +16,7 @@ import statistics
 import time
 from concurrent.futures import ProcessPoolExecutor
 
-from lookahead.core.messages import Call, Exit, Guess, Kept, Need, Plan, Request
+from lookahead.core.messages import Arrived, Call, Exit, Guess, Kept, Need, Plan, Request
 from lookahead.gateway import tokens
 from lookahead.gateway.hub import Hub
 from lookahead.gateway.session import Session
@@ -68,10 +68,12 @@ def request(url, key):
 
 async def script(hub, url, name, looks_ahead):
     """Returns the seconds from its arrival to its end."""
-    began, kept, heard = time.monotonic(), set(), asyncio.Event()
+    began, last, kept, heard = time.monotonic(), {}, set(), asyncio.Event()
 
     def hear(message):
-        if type(message) is Kept:
+        if type(message) is Arrived and message.part.last:
+            last[message.part.key] = message.part.number
+        elif type(message) is Kept and last.get(message.key) == message.number:
             kept.add(message.key)
             heard.set()
 

@@ -1,5 +1,6 @@
 """The quota's state machine, against a model of the server, on a virtual clock."""
 
+import itertools
 import random
 
 import pytest
@@ -58,6 +59,7 @@ class World:
             del self.needs[run]
             quota.leave(run)
         elif roll < 0.35 and self.needs[run] is None:
+            quota.reached(self.now)
             flying = [holder for holder in mine if holder in self.running]
             if flying and rng.random() < 0.5:
                 del self.guesses[flying[0]]
@@ -247,3 +249,45 @@ def test_flags():
 def test_a_wrong_flag_shows_the_right_form(flag):
     with pytest.raises(UsageError, match="NAME=N"):
         parse_quotas([flag])
+
+
+@pytest.mark.parametrize("load", [0.3, 0.8])
+def test_under_a_rate_a_stream_of_runs_is_not_held_up_by_guesses(load):
+    """Each script makes 16 calls of half a second, and wants three wrong guesses beside each right one."""
+    quota, rng = Quota(Limit(requests=3000), newcomers=2), random.Random(1)
+    arrives, born, at, ends, done, early = 0.0, {}, {}, {}, set(), 0
+    for tick in range(4000):
+        now = tick / 20
+        while arrives <= now:
+            quota.join(run := str(len(born)))
+            born[run], arrives = now, arrives + rng.expovariate(load * 50 / 16)
+        for holder in [holder for holder, end in ends.items() if end <= now]:
+            del ends[holder]
+            done.add(holder)
+            quota.release(holder, now, tokens=0)
+        for run in [run for run, step in at.items() if step < 0 or (run, step, 0) in done]:
+            at[run] += 1
+            for wrong in [(run, at[run] - 1, arm) for arm in (1, 2, 3) if at[run]]:
+                if wrong not in ends and wrong not in done:
+                    quota.release(wrong, now)
+            if at[run] == 16:
+                del at[run]
+                quota.leave(run)
+                continue
+            quota.reached(now)
+            if (holder := (run, at[run], 0)) in ends:
+                quota.promote(holder)
+            elif holder not in done:
+                quota.release(holder, now)
+                quota.need(holder, run, now)
+        for todo in quota.step(now):
+            if isinstance(todo, Seated):
+                assert now == born[todo.run]
+                at[todo.run] = -1
+                for step, arm in itertools.product(range(16), range(4)):
+                    quota.guess((todo.run, step, arm), todo.run, now, 0.25)
+            else:
+                assert not todo.waited
+                ends[todo.holder] = now + 0.5
+                early += todo.holder[2] > 0
+    assert early > (1000 if load < 0.5 else 0)

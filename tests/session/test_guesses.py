@@ -264,3 +264,12 @@ def test_the_usage_in_a_response_is_read(encoding, pieces):
     for number, data in enumerate(pieces):
         meter.read(Part("a", number, data, False, None if number else head))
     assert meter.tokens == 900
+
+
+async def test_a_guess_that_never_ends_does_not_hold_up_a_needed_call_that_failed(attempt, start_sim):
+    sim = start_sim()
+    sim.script(["hold"] * 20)
+    script = await attempt(url=sim.url)
+    script.guess("endless")
+    await until(sim.log)
+    assert (await script.get("a", timeout=0.2))[0].failure.kind == "read_timeout"

@@ -79,4 +79,5 @@ def test_a_store_that_fills_up_parks_the_run_and_a_resume_finishes_it(scripts):
         resource.setrlimit(resource.RLIMIT_FSIZE, limits)
     stdout, stderr = process.communicate(timeout=60)
     assert (process.returncode, stdout) == (75, "") and "cannot be saved" in stderr
-    assert scripts.ahead(path, options=["--run-id", "r"]).stdout == "3000000\n"
+    resumed = scripts.ahead(path, options=["--run-id", "r"])
+    assert resumed.stdout == "3000000\n", resumed.stderr

@@ -54,6 +54,9 @@ class Gate:
         self._end_wait(run)
         self.stir()
 
+    def reached(self) -> None:
+        self.quota.reached(self._loop.time())
+
     def stir(self) -> None:
         """Step once the events at hand are all in, so that a plan's guesses are ranked together."""
         if not self._stirred:

@@ -7,13 +7,12 @@ have failed because of them is sent again once they are out of its way.
 from __future__ import annotations
 
 import asyncio
-import contextlib
 import math
 import time
-from collections.abc import Callable, Hashable
+from collections.abc import Callable
 from typing import NamedTuple
 
-from lookahead.gateway.gate import Gate
+from lookahead.gateway.gate import Gate, Holder
 from lookahead.quota.limit import Limit
 
 _MEMORY = 60.0  # Seconds for which strain, and a call that was hung up on, are remembered.
@@ -33,7 +32,7 @@ class Host:
     def __init__(self, may_send: Callable[[], bool]) -> None:
         self.gate = Gate(Limit(), may_send)  # For guesses alone.
         self.users = 0
-        self._guesses: dict[Hashable, bool] = {}  # Those in flight, and whether each has outlasted its timeout.
+        self._guesses: dict[Holder, bool] = {}  # Those in flight, and whether each has outlasted its timeout.
         self._answered = self._guesses_ended = self._pauses = 0
         self._ghosts = 0  # Guesses that were hung up on, which the server may still be working through.
         self._haunted_at = self._strained_at = -math.inf
@@ -41,18 +40,21 @@ class Host:
         self._refusals = 0.0  # Halved by each answer.
         self._progress = asyncio.Event()
 
+    def is_strained(self) -> bool:
+        return self._limit < math.inf
+
     def is_forgettable(self) -> bool:
         return not self.users and time.monotonic() - max(self._haunted_at, self._strained_at) > _MEMORY
 
-    def sent(self, call: Hashable, guess: bool) -> Stamp:
+    def sent(self, call: Holder, guess: bool) -> Stamp:
         if guess:
             self._guesses[call] = False
         return Stamp(time.monotonic(), self._answered, self._guesses_ended)
 
-    def overdue(self, guess: Hashable) -> None:
+    def overdue(self, guess: Holder) -> None:
         self._guesses[guess] = True
 
-    def ended(self, call: Hashable, hung_up: bool = False) -> None:
+    def ended(self, call: Holder, hung_up: bool = False) -> None:
         """A call has ended, or a guess has become needed."""
         if self._guesses.pop(call, None) is None:
             return
@@ -67,7 +69,7 @@ class Host:
         self._refusals /= 2
         if stamp.at > self._haunted_at:
             self._ghosts = 0
-        if self._limit < math.inf and now - stamp.at < (timeout or math.inf) / 2:
+        if self.is_strained() and now - stamp.at < (timeout or math.inf) / 2:
             self._resize(math.inf if now - self._strained_at > _MEMORY else self._limit + _GROWTH)
 
     def timed_out(self, stamp: Stamp) -> None:
@@ -77,7 +79,7 @@ class Host:
     def refused(self, too_many: bool) -> None:
         """With guesses beside it. A refusal now and then is no strain, unless it says so and a limit is being tried."""
         self._refusals += 1
-        if self._refusals >= _REFUSALS or (too_many and self._limit < math.inf):
+        if self._refusals >= _REFUSALS or (too_many and self.is_strained()):
             self._cut(len(self._guesses) - 1)
 
     def _cut(self, fits: int) -> None:
@@ -100,16 +102,21 @@ class Host:
         self._resize(self._limit)
 
     async def wait_for_room(self, until_empty: bool, patience: float) -> bool:
-        """Wait for one guess to end, or all. False if the server has stopped answering them."""
+        """Wait for one guess to end, or all. False if the server has stopped answering them.
+
+        Guesses of which none ends for `patience` seconds, such as endless streams, are hung up on.
+        """
         while self._guesses:
             self._progress.clear()
-            with contextlib.suppress(TimeoutError):
+            try:
                 await asyncio.wait_for(self._progress.wait(), patience)
-                if not until_empty:
-                    break
-                continue
-            if all(self._guesses.values()):
-                return False
+            except TimeoutError:
+                alive = [guess for guess, overdue in self._guesses.items() if not overdue]
+                for guess in alive:
+                    guess.preempt()
+                return bool(alive)
+            if not until_empty:
+                break
         return True
 
     def _resize(self, limit: float) -> None:

@@ -21,6 +21,7 @@ _STREAM_ERRORS = (b"event: error\n", b'data: {"error":')  # How model APIs refus
 _TIMEOUTS = frozenset({"read_timeout", "connect_timeout"})
 _BACK_OFF = (0.05, 0.4, 2.0, 8.0)  # A guess that fails once more than this waits for the script.
 _RESENDS = 12
+_PATIENCE = 30.0  # Seconds to wait for any guess to end, unless the script's own timeout is shorter.
 _GENTLE_RESENDS = 4  # After these, a refused needed call waits for all the guesses to go, not just one.
 
 
@@ -79,6 +80,8 @@ class Occurrence:
             self._retire()
             return
         self.call, self.effect, self.needed_at = call, effect, time.time()
+        if call.quota is not None and (gate := self.session.hub.gates.get(call.quota)):
+            gate.reached()
         if self.done:
             self.session.waste(call.quota).claimed(self)
             self._retire()
@@ -214,15 +217,19 @@ class Occurrence:
             return False
         host = flight.host
         crowded = bool(host and _shows_strain(part) and host.was_crowded(flight.stamp, flight.began_early))
+        too_many = part.head is not None and part.head.status == 429
         if host and crowded and _is_timeout(part):
             host.timed_out(flight.stamp)
         elif host and crowded:
-            host.refused(part.head is not None and part.head.status == 429)
+            host.refused(too_many)
         if flight.began_early:
             return True
         if host is None or self._resends >= _RESENDS:
             return False
-        return crowded or (_is_timeout(part) and host.blame_ghosts())
+        if _is_timeout(part):
+            return crowded or host.blame_ghosts()
+        # Any other failure is more often the call's own, so it gets one more try unless the host shows strain.
+        return crowded and (too_many or not self._resends or host.is_strained())
 
     def _try_again(self, flight: Flight, part: Part) -> None:
         self.stop("failed")
@@ -247,7 +254,7 @@ class Occurrence:
             self.launch()
 
     async def _resend(self, host: Host, until_empty: bool, timeout: float | None) -> None:
-        if not await host.wait_for_room(until_empty, timeout or 60.0):
+        if not await host.wait_for_room(until_empty, min(timeout or _PATIENCE, _PATIENCE)):
             self._resends = _RESENDS
         self.launch()
 

@@ -240,14 +240,14 @@ class Session:
             self._record.parts[key] = parts
             self._replay(key)
         elif key in record.intents:
-            self._park(Park(_UNKNOWN, need.call.line, key))
+            self._park(Park(_UNKNOWN, need.call.line, key, call_id=need.call_id))
         else:
             self._start(need)
 
     def _restart_stream(self, need: Need) -> None:
         """Only the start of this answer is saved. Its rest cannot be had, and another answer would not match it."""
         if self._record.marks.get(need.key, self._resumed_at) != self._resumed_at:
-            self._park(Park(_CUT, need.call.line, need.key))
+            self._park(Park(_CUT, need.call.line, need.key, call_id=need.call_id))
         else:
             self.recorder.forget(need.key, lambda: self._start(need))
 

@@ -29,7 +29,6 @@ COOLING = 0.1
 """Seconds for which a slot stays taken after a hang-up, so that the server sees that before the next request."""
 
 _TICK = 0.05
-_MARGIN = 1.5  # On the rate at which the seated scripts could make needed calls.
 
 
 class State(Enum):
@@ -139,6 +138,11 @@ class Quota(Generic[H]):
         self._seats.pop(run, None)
         self._reserved += self._reserved_for(run)
 
+    def reached(self, now: float) -> None:
+        """A script has reached a call, be it done, in flight or still to send. This measures the true demand."""
+        if self._has_rates():
+            self._rates.note_reached(now)
+
     def need(self, holder: H, run: str, now: float, tokens: int = 0) -> None:
         self._claims[holder] = self._asking[holder] = claim = _Claim(run, State.ASKING, tokens, now)
         self._unblocked.append(claim)
@@ -192,7 +196,7 @@ class Quota(Generic[H]):
             if tokens is not None:
                 self._typical = took if self._typical is None else 0.9 * self._typical + 0.1 * took
                 if claim.charge:
-                    self._rates.amend(claim.charge, tokens, now)
+                    claim.charge.amend(tokens, now)
         del self._claims[holder]
 
     # Instructions.
@@ -201,8 +205,8 @@ class Quota(Generic[H]):
         """What to do now. Call it after any events, after changing `limit`, and at `wake_at`."""
         while self._cooling and self._cooling[0][0] <= now:
             self._free(self._cooling.popleft()[1])
-        self._rates.expire(now)
-        self._rates.note_seats(self._reserved, now)
+        if has_rates := self._has_rates():
+            self._rates.advance(now, self._reserved)
         slots = math.inf if self.limit.slots is None else self.limit.slots
         todo: list[Start[H] | Preempt[H] | Seated] = []
         while self._asking and self._busy < slots:
@@ -221,13 +225,14 @@ class Quota(Generic[H]):
             self._seats[run] = _Seat(next(self._ages))
             self._reserved += self._reserved_for(run)
             todo.append(Seated(run))
+            if has_rates:
+                self._rates.note_run(now)
         if self.limit.cancellable:
             todo += self._preempt(self._committed() + len(self._joining) - self._leaving - len(self._cooling) - slots)
         while self._may_guess() and self._committed() < slots:
             holder = self._hoping.best()
             claim = self._claims[holder]
-            kept = self._needed_calls(max(1, self._rates.most_seats) * _MARGIN + self._newcomers, now)
-            if self._has_rates() and not self._rates.admits_guess(self.limit, claim.tokens, kept):
+            if has_rates and not self._rates.admits_guess(self.limit, claim.tokens, self._pace(now), self._newcomers):
                 break
             self._hoping.discard(holder)
             self._start(claim, State.GUESSING, now)
@@ -238,12 +243,12 @@ class Quota(Generic[H]):
 
     def wake_at(self, now: float) -> float | None:
         """When the passing of time alone may next give `step` something to say."""
-        times = [self._cooling[0][0] if self._cooling else None]
+        times = [self._cooling[0][0] if self._cooling else math.inf]
         if self._has_rates() and self.is_short():
             times.append(self._rates.next_expiry())
             if self._typical is None and self._busy:
                 times.append(now + _TICK)
-        return min((time for time in times if time is not None), default=None)
+        return min(times) if min(times) < math.inf else None
 
     def _start(self, claim: _Claim, state: State, now: float) -> None:
         claim.state, claim.since = state, now
@@ -280,8 +285,7 @@ class Quota(Generic[H]):
     def _has_seat(self, slots: float, now: float) -> bool:
         if self._speculative and self._committed() >= slots:
             return False
-        seats = max(self._reserved + 1, self._rates.most_seats)
-        return self._rates.admits_run(self.limit, self._needed_calls(seats, now))
+        return self._rates.admits_run(self.limit, self._pace(now), self._reserved + 1)
 
     def _may_guess(self) -> bool:
         return bool(self._hoping) and not (self._asking or self._joining or self.hold_guesses)
@@ -289,10 +293,10 @@ class Quota(Generic[H]):
     def _has_rates(self) -> bool:
         return self.limit.requests is not None or self.limit.tokens is not None
 
-    def _needed_calls(self, seats: float, now: float) -> float:
-        """How many these seats can make in a minute. Until a call has ended, go by the age of the first."""
+    def _pace(self, now: float) -> float:
+        """How many calls one script can make in a minute. Until a call has ended, go by the age of the first."""
         seconds = now - self._first_start if self._typical is None else self._typical
-        return seats * (1 + WINDOW / max(seconds, 0.001))
+        return 1 + WINDOW / max(seconds, 0.001)
 
     def _committed(self) -> int:
         """Slots that are in use or kept for needed calls."""
@@ -321,7 +325,7 @@ class Quota(Generic[H]):
         return {holder: claim.state for holder, claim in self._claims.items()}
 
     def demand(self, now: float) -> Demand:
-        self._rates.expire(now)
+        self._rates.advance(now, self._reserved)
         used = self._rates.used()
         return Demand(
             busy=self._busy,
