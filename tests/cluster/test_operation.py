@@ -64,6 +64,18 @@ def test_each_role_dies_whole_and_starts_again_and_down_leaves_nothing(start_clu
     assert Client(cluster.config).logs("kept")[0] == b"0\n"
 
 
+def test_after_a_power_loss_nodes_may_be_started_one_by_one_in_any_order(start_cluster, scripts):
+    cluster = start_cluster("--gateways=1", "--runners=1")
+    assert scripts.submit(cluster, scripts.write(CHAIN), "1", options=["--run-id=kept"]).code == 0
+    for node in cluster.nodes():
+        os.killpg(node["pid"], signal.SIGKILL)
+    cluster.command("start", "store1", "store2", "etcd1", "etcd2", "runner1")
+    wait_until(lambda: [node["state"] for node in cluster.nodes("store")] == ["waiting for store3"] * 2 + ["down"])
+    for name in ("gateway1", "store3", "etcd3"):
+        cluster.command("start", name)
+    assert Client(cluster.config).logs("kept")[0] == b"0\n"
+
+
 def test_a_rolling_restart_and_a_change_of_runners_lose_no_run(start_cluster, scripts):
     cluster = start_cluster("--gateways=2", "--runners=1", "--quota=model=4", "--tls")
     before = {node["name"]: node["pid"] for node in cluster.nodes()}

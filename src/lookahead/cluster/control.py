@@ -19,7 +19,7 @@ from typing import Any
 import psutil
 
 from lookahead.cluster import programs
-from lookahead.cluster.health import Health, survey
+from lookahead.cluster.health import SILENT, Health, survey
 from lookahead.cluster.node import pid_of, run_file
 from lookahead.cluster.peers import open_session
 from lookahead.core.config import Config, Node
@@ -178,7 +178,7 @@ def _wait_until_ready(
                 late = [node for node in nodes if not health[node.name].ready]
                 waited = time.monotonic() - began
                 if may_be_blocked and waited > _BLOCKED_SECONDS:
-                    late = [node for node in late if not _is_blocked(config, node, health[node.name], absent)]
+                    late = [node for node in late if not _is_blocked(config, node, health)]
                 if not late:
                     return {node.name: health[node.name] for node in nodes}
                 for node in late:
@@ -192,18 +192,30 @@ def _wait_until_ready(
     return asyncio.run(poll())
 
 
-def _is_blocked(config: Config, node: Node, health: Health, absent: set[str]) -> bool:
-    """Whether a node may be waiting for others that nobody has started yet."""
+def _is_blocked(config: Config, node: Node, health: dict[str, Health]) -> bool:
+    """Whether a node is waiting for others that are not running, or for a person."""
 
-    def missing(role: str) -> int:
-        return sum(other.name in absent for other in config.of_role(role))
+    def lacking(*roles: str) -> bool:
+        return any(
+            other.name not in health or (health[other.name] == SILENT and not is_here(other))
+            for other in config.nodes
+            if other.role in roles
+        )
 
-    if node.role == "etcd":
-        return health.state.startswith("waiting") and missing("etcd") > 0
-    if node.role == "store":
-        return health.state.startswith(("waiting", "held up", "holds another")) or missing("etcd") > 1
-    no_gateway = missing("gateway") == len(config.of_role("gateway"))
-    return missing("store") > 1 or missing("etcd") > 1 or no_gateway
+    def serving(role: str) -> bool:
+        return any(health.get(other.name, SILENT).ready for other in config.of_role(role))
+
+    state = health[node.name].state
+    if node.role == "runner":
+        return not serving("gateway") and lacking("gateway", "store", "etcd")
+    if node.role == "gateway":
+        return not serving("store") and lacking("store", "etcd")
+    return (
+        state.startswith("holds another database")
+        or "No space left" in state
+        or (state.startswith("waiting") and lacking(node.role))
+        or (not serving("etcd") and lacking("etcd"))
+    )
 
 
 def _log_tail(config: Config, node: Node) -> str:

@@ -98,6 +98,10 @@ class Supervisor(ABC, Generic[_S]):
 
     async def run(self) -> None:
         """Until SIGTERM or SIGINT."""
+        async with self.session:
+            await self._run()
+
+    async def _run(self) -> None:
         await self.stop()  # A server from before, if its supervisor was killed and it was not.
         self._check_ports()
         self.app.router.add_post("/status", self._answer_status)
@@ -117,7 +121,6 @@ class Supervisor(ABC, Generic[_S]):
         finally:
             await self.stop()
             await server.cleanup()
-            await self.session.close()
 
     def _check_ports(self) -> None:
         """Fail now and clearly, or a taken port would look like a server that keeps crashing."""
