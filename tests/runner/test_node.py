@@ -10,7 +10,7 @@ from support.stand_in_gateway import StandInGateway
 from support.waiting import wait_until
 
 from lookahead.core.job import MAX_OUTPUT
-from lookahead.core.messages import Exit, Granted, Need, Output, Park, Put, Trail
+from lookahead.core.messages import Exit, Granted, Need, Output, Park, Plan, Put, Trail
 from lookahead.core.nodes import Beat, Ended, Fetch, Hello, Outcome, OutcomeKept, Revoke
 
 FAMILY = """
@@ -66,7 +66,7 @@ async def test_a_script_gets_its_arguments_input_environment_and_a_fresh_folder(
         assert attempt.text() == "['a b', 'é'] typed x=y yes ['data.txt', 'script.py']\n"
         assert attempt.text(2) == "to stderr\n"
     assert len(gateway.messages[Fetch]) == 1
-    await eventually(lambda: not os.listdir(gateway.data / "runs"))
+    await eventually(lambda: not os.listdir(gateway.data.parent / ".runs"))
 
 
 async def test_a_script_sees_neither_the_secret_nor_another_runs_variables(gateway):
@@ -141,6 +141,16 @@ async def test_a_draining_runner_finishes_its_scripts_and_takes_no_more(gateway,
     assert await gateway.runner.wait() == 0
 
 
+async def test_a_run_has_the_same_path_on_another_runner_unless_that_could_be_written_to(gateway, tmp_path):
+    source = "import os, time; print(__file__, os.listdir()); open('mess', 'w').close(); time.sleep(600)"
+    first = await gateway.start(source, run="one").line()
+    async with StandInGateway(tmp_path, "runner2") as other:
+        os.killpg(gateway.runner.pid, signal.SIGSTOP)
+        assert await other.start(source, run="one", epoch=2).line() != first
+        os.killpg(gateway.runner.pid, signal.SIGKILL)
+        assert await other.start(source, run="one", epoch=3).line() == first
+
+
 async def test_a_full_runner_turns_runs_away(tmp_path):
     async with StandInGateway(tmp_path, capacity=1) as gateway:
         gateway.start(FAMILY)
@@ -148,7 +158,7 @@ async def test_a_full_runner_turns_runs_away(tmp_path):
 
 
 async def test_a_runner_that_cannot_write_its_folders_says_that_it_is_full(gateway):
-    (gateway.data / "runs").touch()
+    (gateway.data.parent / ".runs").touch()
     assert not (await gateway.start("pass").first(Ended)).blame
     await gateway.until(lambda: gateway.messages[Beat][-1].running == gateway.messages[Hello][0].capacity)
 
@@ -237,3 +247,18 @@ async def test_a_side_effect_in_flight_is_finished_and_handed_to_the_next_gatewa
     assert not (tmp_path / "after").exists()
     gateway.channel.send(OutcomeKept(outcome.run, need.key))
     await gateway.until(lambda: not gateway.messages[Beat][-1].finishing)
+
+
+@pytest.mark.parametrize("kill", [os.kill, os.killpg])
+async def test_a_shadow_dies_with_its_runner(gateway, sim, kill):
+    source = """
+        import httpx, os, lookahead
+        ask = lookahead.tool(prefetch=True)(lambda n: httpx.get(f"{os.environ['URL']}/{n}", timeout=600))
+        for n in range(3):
+            ask(n)
+    """
+    await gateway.start(source, env={"URL": sim.url}, sequential=False).first(Plan)
+    processes = psutil.Process(gateway.runner.pid).children(recursive=True)
+    assert len(processes) > 3  # The zygote, the keeper, the script and its shadow.
+    kill(gateway.runner.pid, signal.SIGKILL)
+    await all_gone(processes)

@@ -17,12 +17,12 @@ from lookahead.core.nodes import Assign, Bundle, Ended, Envelope, Fetch, Hello
 
 SECRET = "a-secret-for-these-tests-only"
 _RUNNER = """
-import sys
+import os, sys
 from lookahead.core.config import Config, Node
 from lookahead.runner.node import main
 gateway = Node("gateway1", "gateway", "127.0.0.1", "127.0.0.1", {"channel": int(sys.argv[1])}, "")
-runner = Node("runner1", "runner", "127.0.0.1", "127.0.0.1", {}, sys.argv[2], int(sys.argv[3]))
-main(Config("", sys.stdin.read(), (gateway, runner), {}), "runner1")
+runner = Node(os.path.basename(sys.argv[2]), "runner", "127.0.0.1", "127.0.0.1", {}, sys.argv[2], int(sys.argv[3]))
+main(Config("", sys.stdin.read(), (gateway, runner), {}), runner.name)
 """
 
 
@@ -58,8 +58,9 @@ class Attempt:
 
 
 class StandInGateway:
-    def __init__(self, root, capacity=8, env=None):
-        self.root, self.data, self._capacity, self._env = root, root / "data", capacity, env or {}
+    def __init__(self, root, name="runner1", capacity=8, env=None):
+        self.root, self.data, self._capacity, self._env = root, root / "data" / name, capacity, env or {}
+        self.data.mkdir(parents=True)
         self.messages, self._attempts, self._bundles = defaultdict(list), {}, {}
         self._news = asyncio.Event()
 

@@ -52,7 +52,7 @@ class Client:
         """Read a script's folder now, to submit it many times. The cluster's own files are left out."""
         private = [state_folder()]
         if self.config:
-            own = (os.path.join(self.config.folder, name) for name in ("logs", "run"))
+            own = (os.path.join(self.config.folder, name) for name in ("logs", "run", "data/.runs"))
             private += [self.config.path, self.config.folder, *own, *(node.data for node in self.config.nodes)]
         return folder.pack(script, private)
 

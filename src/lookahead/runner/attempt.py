@@ -57,8 +57,9 @@ class Attempt:
         return self.over and bool(self._sending)
 
     async def run(self, workshop: Workshop, fetch: Fetch) -> None:
-        folder = workshop.new_folder()
+        folder = None
         try:
+            folder = await workshop.folders.claim(self.assign.run, self.assign.epoch)
             if self.over:
                 return
             self._starting = asyncio.create_task(workshop.start(self.assign, folder, fetch))
@@ -82,7 +83,8 @@ class Attempt:
             self._fail(error)
         finally:
             self._close()
-            await workshop.discard(folder)
+            if folder:
+                await workshop.folders.release(folder)
 
     def receive(self, message: Any) -> None:
         """Take a message from the run's session."""

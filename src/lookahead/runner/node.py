@@ -10,7 +10,6 @@ import resource
 import signal
 import time
 from functools import partial
-from pathlib import Path
 from typing import Any
 
 from lookahead.core import machine
@@ -66,7 +65,7 @@ class Runner:
     def __init__(self, config: Config, node: Node) -> None:
         self._config, self._node = config, node
         self._capacity = node.capacity or _default_capacity()
-        self._workshop = Workshop(config, Path(node.data))
+        self._workshop = Workshop(config, node)
         self._links: set[Link] = set()
         self._attempts: dict[Attempt, asyncio.Task[None]] = {}
         self._outcomes: dict[tuple[str, str], tuple[Outcome, float]] = {}  # Not yet saved, and when to send each.
@@ -194,7 +193,7 @@ class Runner:
 
     async def _prune(self) -> None:
         while True:
-            await asyncio.sleep(PRUNE_SECONDS)
+            await asyncio.sleep(random.uniform(0.5, 1.5) * PRUNE_SECONDS)
             try:
                 await asyncio.to_thread(self._workshop.prune)
             except OSError as error:

@@ -3,7 +3,6 @@
 from __future__ import annotations
 
 import asyncio
-import itertools
 import os
 import shutil
 import socket
@@ -15,10 +14,11 @@ from pathlib import Path
 from typing import NamedTuple
 
 from lookahead.core import bundle, wire
-from lookahead.core.config import Config, Quota
+from lookahead.core.config import Config, Node, Quota
 from lookahead.core.job import MIB, Job
 from lookahead.core.nodes import Assign
 from lookahead.runner import dependencies, imports
+from lookahead.runner.folders import Folder, Folders
 from lookahead.runner.launch import Descriptors, Launch, search_path
 from lookahead.runner.warm import CannotStart, Interpreters
 
@@ -37,23 +37,19 @@ class Process(NamedTuple):
 
 
 class Workshop:
-    def __init__(self, config: Config, data: Path) -> None:
-        self._runs, self._bundles, self._packages = data / "runs", data / "bundles", data / "packages"
+    def __init__(self, config: Config, node: Node) -> None:
+        data, self.folders = Path(node.data), Folders(node)
+        self._bundles, self._packages = data / "bundles", data / "packages"
         self.branch_counts = data / "branches"
-        shutil.rmtree(self._runs, ignore_errors=True)
         for folder in (self._bundles, self.branch_counts):
             folder.mkdir(0o700, parents=True, exist_ok=True)
-        self._names = (f"{os.getpid()}-{number}" for number in itertools.count(1))
         self._base_env = _without_secrets(config) | {"PYTHONHASHSEED": "0"}
         self._installer = dependencies.Installer(self._packages, self._base_env)
         self.interpreters = Interpreters(self._base_env)
 
-    def new_folder(self) -> Path:
-        """A name for `start` to use and `discard` to delete."""
-        return self._runs / next(self._names)
-
-    async def start(self, assign: Assign, folder: Path, fetch: Fetch) -> Process:
+    async def start(self, assign: Assign, claimed: Folder, fetch: Fetch) -> Process:
         """Raises `CannotStart`, `CannotInstall`, `BadBundle` or `OSError`."""
+        folder = claimed.path
         job, env = assign.job, assign.env | {"PWD": str(folder)}
         if env.get("PYTHONHASHSEED") in ("", "random"):  # Every attempt must have the same.
             env["PYTHONHASHSEED"] = str(zlib.crc32(assign.run.encode()))
@@ -78,15 +74,15 @@ class Workshop:
                 theirs.enter_context(far)
             out, err = _pipe(ours, theirs), _pipe(ours, theirs)
             told, stdin = _memory_file(wire.pack(launch), theirs), _memory_file(job.stdin, theirs)
-            await interpreter.fork(Descriptors(told, keeper[1].fileno(), agent[1].fileno(), stdin, out[1], err[1]))
+            await interpreter.fork(
+                Descriptors(told, claimed.lock, keeper[1].fileno(), agent[1].fileno(), stdin, out[1], err[1])
+            )
             ours.pop_all()
         return Process(keeper[0], agent[0], {1: out[0], 2: err[0]})
 
-    async def discard(self, folder: Path) -> None:
-        await asyncio.to_thread(shutil.rmtree, folder, ignore_errors=True)
-
     def prune(self) -> None:
         """Keep the caches within their limits. It blocks."""
+        self.folders.sweep()
         kept = 0
         for status, path in _newest_first(self._bundles):
             kept += status.st_size
@@ -94,7 +90,7 @@ class Workshop:
                 path.unlink(missing_ok=True)
         for status, path in _newest_first(self._packages):
             if time.time() - status.st_mtime > UNUSED_SECONDS:
-                shutil.rmtree(path.rename(self.new_folder()), ignore_errors=True)
+                shutil.rmtree(path.rename(path.with_name(f"old-{path.name}")), ignore_errors=True)
 
     async def _unpack(self, job: Job, folder: Path, fetch: Fetch) -> None:
         name, cached = job.bundle, self._bundles / job.bundle
@@ -109,7 +105,6 @@ class Workshop:
                 await asyncio.to_thread(cached.write_bytes, data)
         if (os.fsencode(job.script), True) not in ((entry.path, entry.data is not None) for entry in entries):
             raise CannotStart(f"{job.script} is not in the folder that was shipped")
-        self._runs.mkdir(0o700, parents=True, exist_ok=True)
         writing = asyncio.ensure_future(asyncio.to_thread(bundle.unpack, entries, str(folder)))
         try:
             await asyncio.shield(writing)

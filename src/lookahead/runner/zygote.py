@@ -50,7 +50,7 @@ def _warm(modules: list[str], at_start: set[str]) -> Warmed:
     gc.disable()  # What it freed would leave holes in shared pages for the forks to fill.
     with _variables_read() as variables:
         boot.preload()
-        for name in modules:
+        for name in ("?lookahead.shadow.snapshot", *modules):
             try:
                 importlib.import_module(name.removeprefix("?"))
             except Exception:
@@ -96,7 +96,7 @@ def _attempt(fds: Descriptors) -> NoReturn:
         os.dup2(fd, target)
         os.close(fd)
     keeper.fork(fds.keeper, (fds.agent, 0, 1, 2), launch.job.time_limit, launch.job.memory_limit)
-    os.set_inheritable(fds.agent, False)
+    os.close(fds.folder_lock)
     _settle_in(launch)
     boot.execute(fds.agent, launch.job.script, launch.job.args, launch.settings, launch.trail)
 
