@@ -2,6 +2,7 @@
 
 import json
 import shutil
+import signal
 from pathlib import Path
 
 import pytest
@@ -84,6 +85,20 @@ def test_a_planted_bug_is_caught(chaos, tmp_path, bug):
     (source / name).write_text(original.replace(text, replacement, 1))
     violations = chaos(options, env={"PYTHONPATH": str(source.parent)})
     assert promise in {violation["promise"] for violation in violations}, violations
+
+
+def test_load_under_faults_from_outside_is_recorded_and_checked_apart(scripts, start_sim, nodes, tmp_path):
+    sim, record, elsewhere = start_sim(quota=10), tmp_path / "record", tmp_path / "runner-disk"
+    options = ["--sim", sim.url, "--seconds", 6, "--clients", 3, "--traces", elsewhere, "--out", record]
+    load = scripts.start("chaos", "load", "--cluster", nodes.config, *options)
+    sim.wait_for(lambda log: len(log) > 20)
+    nodes.signal(["runner1"], signal.SIGKILL)
+    _, stderr = load.communicate(timeout=400)
+    assert load.returncode == 0, stderr
+    assert scripts.cli("chaos", "check", record).code == 1, "with no traces, nothing can be shown to hold"
+    shutil.copytree(elsewhere, record / "traces" / "machine1")
+    verdict = scripts.cli("chaos", "check", record)
+    assert verdict.code == 0, verdict.stdout
 
 
 def test_a_misspelt_fault_is_named(scripts):

@@ -16,13 +16,13 @@ import msgspec
 from lookahead.chaos.check import EFFECTS
 from lookahead.chaos.controls import LOOKAHEAD
 from lookahead.chaos.record import Answer, Record, Run, Served
-from lookahead.client import Client
+from lookahead.client import Client, Unreachable
 from lookahead.core.errors import PARKED, UsageError
 from lookahead.sim.client import SimClient
 
 WORKLOAD = Path(__file__).with_name("workload")
 SCRIPT, STEPS = "errand.py", 3
-UNREACHABLE = 2
+UNREACHABLE = Unreachable.exit_code
 PATIENCE_SECONDS = 180.0
 """How long a cluster with no fault in force has to get going again, and to finish its runs."""
 
