@@ -108,3 +108,14 @@ def test_tools_without_http_keep_to_the_quota_however_they_end(scripts):
         """
     )
     assert scripts.ahead(path, options=["--quota", "box=1"]).stdout == "[1, 1, 1, 1, 1, 1]\n"
+
+
+def test_a_resource_function_that_fails_is_named_and_changes_nothing(scripts):
+    path = scripts.write(
+        """
+        from lookahead import tool
+        save = tool(writes=lambda path: path)(lambda path, text: len(text))
+        print(save("a", "text"), save("b", ""))
+        """
+    )
+    assert scripts.same(path).stderr.count("writes=") == 1

@@ -392,3 +392,59 @@ def test_trifling_calls_shift_nothing(attempts):
     )
     assert attempts.crash().stdout == attempts.finish()
     assert attempts.cli("verify", "r").code == 0
+
+
+def test_a_side_effect_with_a_request_and_a_database_write_repeats_neither(attempts):
+    attempts.write(
+        """
+        import sqlite3, httpx
+        db = sqlite3.connect("sent.db", isolation_level=None)
+        db.execute("create table if not exists sent (text)")
+        client = httpx.Client(base_url=os.environ["AGENT_URL"], headers={"x-api-key": os.environ["AGENT_RUN"]})
+
+        class Mailer:
+            def __init__(self):
+                self.db, self.count = db, 0
+
+            @tool
+            def send(self, text):
+                self.count += 1
+                client.post("/tools/notify", json={"channel": "a", "text": text})
+                self.db.execute("insert into sent values (?)", [text])
+
+        mailer = Mailer()
+        for n in range(3):
+            mailer.send(str(n))
+            crash(n)
+        print(mailer.count, db.execute("select * from sent").fetchall())
+        """
+    )
+    attempts.crash(1)
+    assert attempts.finish() == "3 [('0',), ('1',), ('2',)]\n"
+    assert len(attempts.calls("notify")) == 3
+
+
+def test_streams_and_async_clients_replay(attempts):
+    attempts.write(
+        """
+        import asyncio, functools, openai
+        request = {"model": "sim", "temperature": 1, "messages": [{"role": "user", "content": "hi"}]}
+
+        @tool(prefetch=True, quota="model")
+        def pieces():
+            for chunk in openai.OpenAI().chat.completions.create(stream=True, **request):
+                yield chunk.choices[0].delta.content
+
+        async def main():
+            create = tool(prefetch=True, quota="model")(openai.AsyncOpenAI().chat.completions.create)
+            replies = await asyncio.gather(*(create(seed=n, **request) for n in range(3)))
+            print([reply.choices[0].message.content for reply in replies], flush=True)
+
+        print(list(pieces()), next(pieces()))
+        asyncio.run(main())
+        crash()
+        """
+    )
+    before = attempts.run("--quota", "model=1", env={"CRASH": ""})
+    assert before.code == -9, before.stderr
+    assert attempts.finish("--quota", "model=1") == before.stdout

@@ -43,3 +43,43 @@ def test_an_unfinished_run_is_refused(attempts):
     attempts.crash()
     outcome = attempts.cli("verify", "r")
     assert outcome.code == 2 and "resume" in outcome.stderr
+
+
+def test_a_cluster_run_replays_in_a_fresh_folder(scripts, cluster, tmp_path):
+    path = scripts.write(
+        """
+        import os, shutil, sqlite3, subprocess, sys
+        from pathlib import Path
+        from agent_tools import ask
+        from lookahead import tool
+        db = sqlite3.connect("notes.db")
+        db.execute("create table notes (text)")
+
+        @tool
+        def shell(command):
+            with open(sys.argv[1], "a") as file:
+                print("ran", file=file)
+            return subprocess.run(command, shell=True, capture_output=True, text=True).stdout
+
+        @tool
+        def remember(text):
+            db.execute("insert into notes values (?)", [text])
+            db.commit()
+
+        @tool
+        def tidy(folder):
+            shutil.rmtree(folder / "build/old")
+            os.rename("build/pid", "build/kept")
+
+        print(shell("mkdir -p build/old; touch build/old/x; echo $$ > build/pid; ln -s kept build/link; date +%N"))
+        remember(ask("a note", temperature=1))
+        tidy(Path(__file__).parent)
+        print(sorted(os.listdir("build")), Path("build/link").read_text(), db.execute("select * from notes").fetchall())
+        """
+    )
+    log = tmp_path / "log"
+    ran = scripts.submit(cluster, path, log, options=["--run-id", tmp_path.name])
+    assert ran.code == 0, ran.stderr
+    outcome = scripts.cli("verify", "--cluster", cluster.config, tmp_path.name, run=ran.run)
+    assert outcome.code == 0, outcome.stdout + outcome.stderr
+    assert log.read_text() == "ran\n"

@@ -18,6 +18,7 @@ if TYPE_CHECKING:
 
 _SHOWN = 60
 _CREDENTIALS = ("api_key", "apikey", "secret", "password", "credential", "auth", "authorization", "headers", "cookies")
+_ANY_DATA = {"strict_map_key": False, "unicode_errors": "surrogatepass"}
 _BY_TEXT = frozenset({"pathlib", "datetime", "decimal", "fractions", "uuid"})
 
 
@@ -45,7 +46,7 @@ def _pack(value: object) -> bytes:
     try:
         data: bytes = msgpack.Packer(default=_canonical, unicode_errors="surrogatepass", buf_size=1024).pack(value)
     except Exception:  # It contains itself, or has a property that raises.
-        return type(value).__name__.encode()
+        return _pack(type(value).__name__)
     return data
 
 
@@ -56,6 +57,7 @@ def fingerprint(value: object) -> str:
 class Describer:
     def __init__(self) -> None:
         """Values that are in the environment now are shown by their variable's name."""
+        self._folder = os.getcwd().rstrip("/")
         secrets = [(value, f"${name}") for name, value in os.environ.items() if len(value) >= 6]
         self._secrets = sorted(secrets, key=lambda secret: -len(secret[0]))
         self._reach = _SHOWN + max((len(value) for value, _ in secrets), default=0)
@@ -67,13 +69,22 @@ class Describer:
         shown = [self._show(value) for value in values]
         named = {name: value for name, value in kwargs.items() if not _is_credential(name)}
         shown += [f"{name}={self._show(value)}" for name, value in named.items()]
-        return fingerprint((values, named)), f"{tool.name}({', '.join(shown[:8])})"
+        data = _pack((values, named))
+        if self._folder and os.fsencode(self._folder) in data:
+            data = _pack(self._without_folder(msgpack.unpackb(data, object_pairs_hook=list, **_ANY_DATA)))
+        return digest(data), f"{tool.name}({', '.join(shown[:8])})"
 
     def request(self, request: Request) -> str:
         scheme, _, rest = request.url.partition("?")[0].partition("://")
         host, slash, path = rest.partition("/")
         address = self._without_secrets(f"{scheme}://{host.rpartition('@')[2]}{slash}{path}")
         return f"{request.method} {address} ({len(request.body)} bytes)"
+
+    def _without_folder(self, value: Any) -> Any:
+        """Each attempt on a cluster has its folder in another place."""
+        if isinstance(value, list | tuple):
+            return [self._without_folder(item) for item in value]
+        return value.replace(self._folder, "\0") if isinstance(value, str) else value
 
     def _show(self, value: object) -> str:
         kind = type(value)

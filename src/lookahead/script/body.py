@@ -18,6 +18,7 @@ from lookahead.script.reach import Path, Reach
 from lookahead.script.scope import Diverged, Scope
 from lookahead.script.state import Unsaveable
 from lookahead.script.streams import Print
+from lookahead.script.tools import QUICK, STREAK
 from lookahead.script.trail import LOST, RERUN, SKIP, End, Leg, Spent, Step, Touch
 
 TYPE_CHECKING = False
@@ -30,21 +31,7 @@ if TYPE_CHECKING:
 RETURNED, YIELDED, RAISED = range(3)
 LAZY = (GeneratorType, CoroutineType, AsyncGeneratorType)
 
-QUICK = 0.01  # The agent hears late of a tool that takes less than this: waking it would cost more than the call.
-STREAK = 16  # Quick calls in a row, after which a tool that only computes is run as plain code.
 _LARGEST_WROTE = 1 << 16
-
-
-class Habits:
-    """What has been seen of a tool so far."""
-
-    __slots__ = ("connections", "http", "quick", "reruns", "streak")
-
-    def __init__(self) -> None:
-        self.http = self.connections = False  # As in `Reach`.
-        self.reruns = False  # Its last call needed nothing saved but its exchanges.
-        self.quick = False
-        self.streak = 0
 
 
 class Body:
@@ -76,14 +63,14 @@ class Body:
         parent = runtime.scope.get()
         self._async = type(made) in (CoroutineType, AsyncGeneratorType)
         ordered = parent.thread == get_ident() and not self._async
-        self.resources = tool.resources(self._args, self._kwargs)
+        self.resources = runtime.tools.resources(tool, self._args, self._kwargs)
         asked, shown = runtime.describer.call(tool, self._args, self._kwargs)
         step = Step(
             0, parent.number, ordered, trail.TOOL, tool.name, asked, shown, origin.line(), "", not tool.prefetch
         )
         quota = tool.quota or (parent.body.call.quota if parent.body else None)
         self.call = Call(tool.name, quota, step.line)
-        self._habits = runtime.habits_of(tool)
+        self._habits = runtime.tools.habits_of(tool)
         self._main = ordered and get_ident() == runtime.main_thread
         if parent.earlier:
             yield from parent.await_others(step)
@@ -260,7 +247,6 @@ class Body:
 
     def _start(self) -> Iterator[None]:
         runtime, habits, link = self._runtime, self._habits, self._runtime.link
-        runtime.check_quota(self.tool)
         if self.scope.replaying:
             return
         if not (habits.reruns or self._closed_key):
@@ -298,7 +284,7 @@ class Body:
 
     def _ask_slot(self) -> bool:
         quota = self.call.quota
-        if not self._runtime.is_limited(quota) or self.scope.replaying:
+        if quota not in self._runtime.tools.limited or self.scope.replaying:
             return False
         if any(body.holds_slot and body.call.quota == quota for body in self.scope.bodies()):
             return False

@@ -76,7 +76,7 @@ def execute(
 
 
 def _follow_forks(runtime: Runtime) -> None:
-    limited = {*runtime.settings.quotas, *runtime.settings.rates}
+    limited = runtime.tools.limited
     listeners: dict[int, Any] = {}  # By forking thread.
 
     def before() -> None:
@@ -113,7 +113,9 @@ def run_as_main(script: str, args: Sequence[str]) -> None:
     if not sys.flags.safe_path:
         sys.path[0] = os.path.dirname(os.path.realpath(path))
     loader = sys.modules["_frozen_importlib_external"].SourceFileLoader("__main__", path)
-    main.__dict__.update(__file__=path, __cached__=None, __loader__=loader, __builtins__=builtins)
+    main.__dict__.update(__file__=path, __loader__=loader, __builtins__=builtins)
+    if sys.version_info < (3, 15):
+        main.__dict__["__cached__"] = None
     if sys.version_info < (3, 14):
         main.__annotations__ = {}
     with open(path, "rb") as file:

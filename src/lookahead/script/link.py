@@ -85,6 +85,7 @@ class Link:
         with self._sending, suppress(OSError):
             self._socket.setblocking(True)
             self._socket.sendall(self._unsent)
+            self._unsent.clear()
 
     def await_end(self, seconds: float) -> None:
         with suppress(OSError):

@@ -16,7 +16,7 @@ from lookahead.core.messages import Exit, Need, Park, Request, Wrote
 from lookahead.core.settings import Settings, run_folder
 from lookahead.script import audit, drivers, exchanges, inputs, origin, trail
 from lookahead.script.arguments import Describer
-from lookahead.script.body import LAZY, QUICK, STREAK, Body, Habits
+from lookahead.script.body import LAZY, Body
 from lookahead.script.folder import Folder
 from lookahead.script.journal import Journal
 from lookahead.script.link import Link
@@ -24,6 +24,7 @@ from lookahead.script.past import Earlier, Past
 from lookahead.script.scope import Diverged, Scope
 from lookahead.script.spool import Spool
 from lookahead.script.streams import Print, Streams
+from lookahead.script.tools import QUICK, STREAK, Tools
 from lookahead.script.trail import Input, Spent, Step
 from lookahead.script.trifles import Trifles
 from lookahead.script.writes import Writes, has_children, is_open
@@ -64,8 +65,7 @@ class Runtime:
         self.streams = Streams(self._printed, self._release, run_folder(settings.run_id) if spool else None)
         self._id = digest(past.start.seed)[:20]
         self._steps = len(past.steps) - 1
-        self._habits: dict[object, Habits] = {}
-        self._quotas_seen: set[str | None] = {None}
+        self.tools = Tools(settings)
         self.writes = Writes(self.journal, past.unfinished_writes())
         self._trifles = Trifles(self.journal, self.root, past.passed)
         self._settled = 0  # What the agent was last told of them.
@@ -82,7 +82,7 @@ class Runtime:
                 return tool.function(*args, **kwargs)
             finally:
                 if monotonic() - started > QUICK:
-                    self.habits_of(tool).streak = 0
+                    self.tools.habits_of(tool).streak = 0
         function = partial(tool.function, *args, **kwargs)
         if getattr(getattr(tool.function, "__code__", None), "co_flags", 0) & _LAZY_CODE:
             made = function()
@@ -188,27 +188,6 @@ class Runtime:
                 self._stamped = monotonic()
             inputs.step(scope.stream, stamp)
 
-    def habits_of(self, tool: Tool) -> Habits:
-        identity = tool.name, getattr(tool.function, "__code__", None)
-        return self._habits.get(identity) or self._habits.setdefault(identity, Habits())
-
-    def is_limited(self, quota: str | None) -> bool:
-        return quota in self.settings.quotas or quota in self.settings.rates
-
-    def check_quota(self, tool: Tool) -> None:
-        if tool.quota in self._quotas_seen:
-            return
-        self._quotas_seen.add(tool.quota)
-        unused = {*self.settings.quotas, *self.settings.rates} - self._quotas_seen
-        if tool.quota and unused and not self.is_limited(tool.quota):
-            from lookahead.script.options import likeliest
-
-            if meant := likeliest(tool.quota, unused):
-                say(
-                    f"{tool.name} has quota={tool.quota!r}, which has no limit, while {meant!r} has one. "
-                    "If they are meant to be the same, correct the mark or the --quota flag."
-                )
-
     def tell(self, message: object, late: bool = False) -> None:
         """Send news for which no answer is awaited."""
         self.link.queue(message)
@@ -261,10 +240,10 @@ class Runtime:
         inputs.flush()
         self._trifles.note()
         self.journal.flush()
-        if self._local:
-            self.link.send(Exit(code, {}))
-        self.link.drain()
         self._finished = self.detached = True
+        if self._local:
+            self.link.queue(Exit(code, {}))
+        self.link.abandon()
         marks.runtime = None
         self.audit.stop()
         if self._local and os.isatty(2):
@@ -384,7 +363,7 @@ class Runtime:
     def _is_trifle(self, tool: Tool) -> bool:
         if get_ident() != self.main_thread or self.scope.get() is not self.root:
             return False
-        return self._trifles.passes(tool, self.habits_of(tool).streak >= STREAK and not self.shadowed)
+        return self._trifles.passes(tool, self.tools.habits_of(tool).streak >= STREAK and not self.shadowed)
 
     def _replaying(self) -> bool:
         return self.root.replaying or self.scope.get().replaying

@@ -1,0 +1,68 @@
+"""What the run knows of each tool: how its mark fits the settings, and how its calls have gone."""
+
+from __future__ import annotations
+
+from lookahead.core.errors import say
+from lookahead.core.marks import ANYTHING
+
+TYPE_CHECKING = False
+if TYPE_CHECKING:
+    from typing import Any
+
+    from lookahead.core.marks import Tool
+    from lookahead.core.settings import Settings
+
+QUICK = 0.01  # The agent hears late of a tool that takes less than this: waking it would cost more than the call.
+STREAK = 16  # Quick calls in a row, after which a tool that only computes is run as plain code.
+
+
+class Habits:
+    __slots__ = ("connections", "http", "quick", "reruns", "streak")
+
+    def __init__(self) -> None:
+        self.http = self.connections = False  # As in `Reach`.
+        self.reruns = False  # Its last call needed nothing saved but its exchanges.
+        self.quick = False
+        self.streak = 0
+
+
+class Tools:
+    def __init__(self, settings: Settings) -> None:
+        self.limited = {*settings.quotas, *settings.rates}
+        self._habits: dict[object, Habits] = {}
+        self._quotas: set[str] = set()
+        self._faulty: set[str] = set()
+
+    def habits_of(self, tool: Tool) -> Habits:
+        identity = tool.name, getattr(tool.function, "__code__", None)
+        if identity not in self._habits:
+            self._check_quota(tool)
+            self._habits.setdefault(identity, Habits())
+        return self._habits[identity]
+
+    def resources(self, tool: Tool, args: tuple[Any, ...], kwargs: dict[str, Any]) -> tuple[str, ...]:
+        """Plain Python never calls a mark's function, so its failure must not reach the script."""
+        try:
+            return tool.resources(args, kwargs)
+        except Exception as error:
+            if tool.name not in self._faulty:
+                self._faulty.add(tool.name)
+                say(
+                    f"the function given as {'reads' if tool.prefetch else 'writes'}= for {tool.name} failed "
+                    f"({type(error).__name__}: {error}), so the call counts as touching everything. "
+                    "It must take the tool's arguments, and return a name or several."
+                )
+            return ANYTHING
+
+    def _check_quota(self, tool: Tool) -> None:
+        if tool.quota is None or tool.quota in self._quotas:
+            return
+        self._quotas.add(tool.quota)
+        if tool.quota not in self.limited and (unused := self.limited - self._quotas):
+            from lookahead.script.options import likeliest
+
+            if meant := likeliest(tool.quota, sorted(unused)):
+                say(
+                    f"{tool.name} has quota={tool.quota!r}, which has no limit, while {meant!r} has one. "
+                    "If they are meant to be the same, correct the mark or the --quota flag."
+                )
