@@ -2,6 +2,7 @@
 
 from __future__ import annotations
 
+import gc
 import os
 import sys
 
@@ -50,6 +51,7 @@ def _run(script: str, args: list[str], options: dict[str, Any]) -> None:
 
         print(f"lookahead: {sys.platform} cannot fork, so the script runs in order, unrecorded", file=sys.stderr)
         sys.exit(subprocess.call([sys.executable, script, *args]))
+    gc.disable()  # Until the script starts: imports make no garbage.
     from lookahead.local.launch import launch
     from lookahead.script.options import settings_for
 

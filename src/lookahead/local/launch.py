@@ -4,6 +4,7 @@ from __future__ import annotations
 
 import _socket
 import fcntl
+import gc
 import os
 import sys
 import time
@@ -90,6 +91,8 @@ def _start_sidecar(folder: str, lock: int, settings: Settings, script: str, args
 
             with Turn(theirs):
                 from lookahead.local import sidecar
+            gc.freeze()
+            gc.enable()
             sidecar.serve(theirs, settings, script, args, terminal)
     except BaseException:
         sys.excepthook(*sys.exc_info())

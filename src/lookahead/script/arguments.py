@@ -55,9 +55,9 @@ def fingerprint(value: object) -> str:
 
 
 class Describer:
-    def __init__(self) -> None:
+    def __init__(self, fresh: bool) -> None:
         """Values that are in the environment now are shown by their variable's name."""
-        self._folder = os.getcwd().rstrip("/")
+        self._folder = os.getcwd() if fresh else ""
         secrets = [(value, f"${name}") for name, value in os.environ.items() if len(value) >= 6]
         self._secrets = sorted(secrets, key=lambda secret: -len(secret[0]))
         self._reach = _SHOWN + max((len(value) for value, _ in secrets), default=0)

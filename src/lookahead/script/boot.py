@@ -4,6 +4,7 @@ from __future__ import annotations
 
 import atexit
 import builtins
+import gc
 import os
 import sys
 import time
@@ -63,6 +64,8 @@ def execute(
     inputs.install(runtime, past.start.seed)
     time.sleep = Sleep().sleep  # type: ignore[assignment]
     del past, saved
+    gc.freeze()  # The script's collections need not walk the runtime.
+    gc.enable()
     try:
         run_as_main(script, args)
     except SystemExit as error:

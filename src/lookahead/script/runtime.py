@@ -61,7 +61,7 @@ class Runtime:
         self.scope = ContextVar("lookahead.scope", default=self.root)
         self.settled, self.effects = past.settled, past.effects
         self.in_flight: dict[str, str | None] = {}  # The call id of each exchange.
-        self.routes, self.describer = Routes(settings.routes), Describer()
+        self.routes, self.describer = Routes(settings.routes), Describer(fresh)
         self.streams = Streams(self._printed, self._release, run_folder(settings.run_id) if spool else None)
         self._id = digest(past.start.seed)[:20]
         self._steps = len(past.steps) - 1
