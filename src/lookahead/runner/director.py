@@ -16,7 +16,7 @@ from lookahead.runner.knowledge import Knowledge
 from lookahead.runner.passes import LocalWork, Passes
 from lookahead.runner.shadows import Door, Peer
 from lookahead.shadow.filters import compile_filters
-from lookahead.shadow.protocol import Computed, Failed, Found, Joined, Report, RunClosed, StopClosed
+from lookahead.shadow.protocol import Computed, Failed, Joined, Recipe, Report, RunClosed, StopClosed, Sure
 
 Send = Callable[[Any], None]
 
@@ -140,8 +140,11 @@ class Director:
         kind = type(message)
         if peer.role == "passes" and kind is not Joined and not (self._passes and peer is self._passes.process):
             return None  # It belongs to an earlier snapshot.
-        if kind is Found:
-            return self._guesses.found(message, self._notes["snapshots"])
+        if kind is Recipe:
+            self._guesses.recipes[message.asked] = message.request or message.closed
+            return None
+        if kind is Sure:
+            return self._guesses.sure(message.key, message.call, self._notes["snapshots"])
         if kind is Report:
             self._take_report(message)
         elif kind is Joined:
@@ -203,7 +206,8 @@ class Director:
         for key in [key for key in self._running if key not in self._guesses.started and key not in self._path]:
             self._running.pop(key).send(StopClosed(key))
         self._unforeseen = [key for key in self._unforeseen if key not in self._foreseen]
-        if missed := [key for key in self._checking if key not in self._foreseen]:
+        missed = [key for key in self._checking if key not in self._foreseen]
+        if len(missed) > (3 if self._work.busy() else 0):
             self._lose_track(missed[0])
 
     def _computed(self, peer: Peer, computed: Computed) -> None:
@@ -293,7 +297,7 @@ class Director:
         if not self._passes or self._passes.is_running or not knowledge.is_awake:
             return 0
         # While the real thread has work of its own, a little delay ahead of it costs nothing.
-        rest = self._pass_cpu * ((0.5 if self._waiting_for else 4) if self._has_credit() else 150)
+        rest = self._pass_cpu * ((1 if self._waiting_for else 4) if self._has_credit() else 150)
         if (wait := self._reported_at + min(rest, 5.0) - time.monotonic()) > 0.001:
             return wait
         self._checking, self._stepped_at = list(self._unforeseen), len(self._path)

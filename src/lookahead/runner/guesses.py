@@ -9,7 +9,7 @@ from typing import Any, NamedTuple
 from lookahead.core.identity import fences_of
 from lookahead.core.messages import Call, Guess, Plan, Request
 from lookahead.runner.policy import SURE, Policy
-from lookahead.shadow.protocol import Found, Report
+from lookahead.shadow.protocol import Report
 
 _MOST_CLOSED = 64
 """Closed functions at once. Each is a process."""
@@ -54,10 +54,8 @@ class Guesses:
             self._ended[key] = now = time.monotonic()
             self._seconds[guess.call.tool] = 0.8 * self._seconds.get(guess.call.tool, now - guess.at) + 0.2 * (now - guess.at)
 
-    def found(self, found: Found, snapshot: int) -> None:
-        """A call that is sure starts before its pass has ended."""
-        self.recipes[fences_of(found.key)[0]] = found.request or found.closed or b""
-        if found.odds >= SURE and found.request and (guess := self._start(found.key, found.call, found.odds, snapshot)):
+    def sure(self, key: str, call: Call, snapshot: int) -> None:
+        if guess := self._start(key, call, 1.0, snapshot):
             self._to_gateway(Plan((guess,), {}, ()))
 
     def follow(self, report: Report, snapshot: int) -> int:

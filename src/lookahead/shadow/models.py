@@ -299,37 +299,6 @@ for _kind, _stand_in in ((map, map_), (filter, _filter), (enumerate, _enumerate)
     takeovers[_kind] = functools.partial(lambda stand_in, live: fresh(stand_in(*live.__reduce__()[1])), _stand_in)
 
 
-def _ranked(function: Callable[..., Any], *args: Any, key: Any = None, **options: Any) -> Any:
-    """Every key is asked for before any is compared. Items are not looked at, so they may hold unknowns."""
-    items = drain(args[0]) if len(args) == 1 else list(args)
-    if key is None or has_gaps(items):
-        if key is not None:
-            drain(map_(key, items))
-        return natively(function, items, **options) if key is None else Unknown(deps_of(items))
-    keys = [call(key, (item,), {}) for item in items]
-    if not items:
-        return function(items, **options)
-    order = natively(_order, function, keys, options.get("reverse", False))
-    return fresh(apply(lambda order: [items[i] for i in order] if function is sorted else items[order], order))
-
-
-def _order(function: Callable[..., Any], keys: list[Any], reverse: bool) -> Any:
-    return function(range(len(keys)), key=keys.__getitem__, **({"reverse": reverse} if function is sorted else {}))
-
-
-for _function in (sorted, min, max):
-    model(_function)(functools.partial(_ranked, _function))
-
-
-@model((list, "sort"))
-def _sort(target: list[Any], **options: Any) -> None:
-    ordered = _ranked(sorted, target, **options)
-    if type(ordered) is list:
-        undo.before_change(target)
-        target[:] = ordered
-    spoil(target, deps_of(ordered), done=type(ordered) is list)
-
-
 @model(functools.reduce)
 def _reduce(function: Any, source: Any, *initial: Any) -> Any:
     items = [*initial, *drain(source)]

@@ -66,7 +66,10 @@ def call_native(function: Any, args: tuple[Any, ...], kwargs: dict[str, Any], si
         undo.before_change(receiver)
     if known:
         return _run(function, args, kwargs, site)
-    if changed:
+    buffers = [arg for arg in (*args, *kwargs.values()) if issubclass(type(arg), io.StringIO | io.BytesIO)]
+    for target in buffers:  # What is made here, such as a CSV writer, will write to it.
+        spoil(target, found.deps, done=False)
+    if changed or buffers:
         return Unknown(found.deps)
     if found.dark and _may_ask(function, site):
         note_blocked_call(found.deps, found.dark)

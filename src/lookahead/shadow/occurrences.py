@@ -4,12 +4,13 @@ from __future__ import annotations
 
 from lookahead.core.identity import digest, fences_of
 from lookahead.core.messages import Call, Request
-from lookahead.shadow.protocol import Found
+from lookahead.shadow.protocol import Recipe, Sure
 from lookahead.shadow.state import UNLIKELY, Reached, S
 from lookahead.shadow.values import ALL, NEVER, WORLDS
 
 EARLY = "0.0.early"
 """Ends the key of a read that is sent before the writes that it must follow. Only the shadow uses its result."""
+_announced: set[str] = set()
 
 
 def reach(
@@ -32,16 +33,16 @@ def reach(
     if S.calls > S.window:
         S.finish(True)
     S.check_time()
-    key, deps = _result(asked, call, reads, request, closed, place)
+    if request or closed:
+        S.send(Recipe(asked, request, closed))
+    key, deps = _result(asked, call, reads, place)
     if key:
         S.last_key = key
     S.trace.append(Reached(asked, call, reads, key, deps, place))
     return S.trace[-1]
 
 
-def _result(
-    asked: str, call: Call, reads: tuple[str, ...], request: Request | None, closed: bytes | None, place: str
-) -> tuple[str | None, int]:
+def _result(asked: str, call: Call, reads: tuple[str, ...], place: str) -> tuple[str | None, int]:
     repeated = S.ledger.round_of(asked) is not None
     if S.replaying and (key := _replayed(asked, reads)):
         S.reached.append(key)
@@ -57,7 +58,7 @@ def _result(
     if _arrived(key):
         return key, 0
     if write <= S.written:
-        _want(Found(key, call, odds, request, closed))
+        _want(key, call, odds)
     else:
         S.wakes.add(S.pending(f"write {write}"))
     if write and call.quota is None and S.facts.trust.get(place, not repeated):
@@ -65,10 +66,8 @@ def _result(
             S.wakes.add(S.pending(key))
             return early, 0
         if write > S.written:
-            _want(Found(early, call, odds, request, closed))
+            _want(early, call, odds)
             return None, S.pending(early)
-    elif write > S.written and (request or closed):
-        S.send(Found(key, call, 0.0, request, closed))
     return None, S.pending(key)
 
 
@@ -76,11 +75,12 @@ def _arrived(key: str) -> bool:
     return key in S.facts.results
 
 
-def _want(found: Found) -> None:
-    if found.request or found.closed:
-        S.send(found)
-    if found.odds >= UNLIKELY:
-        S.wanted[found.key] = found.call, max(found.odds, S.wanted.get(found.key, (None, 0.0))[1])
+def _want(key: str, call: Call, odds: float) -> None:
+    if odds >= UNLIKELY:
+        S.wanted[key] = call, max(odds, S.wanted.get(key, (None, 0.0))[1])
+    if odds == 1 and key not in _announced:
+        _announced.add(key)
+        S.send(Sure(key, call))
 
 
 def _next_key(series: str) -> tuple[str, float]:

@@ -12,6 +12,7 @@ from lookahead.core.marks import ANYTHING
 from lookahead.shadow.calls import call
 from lookahead.shadow.heap import fresh, merged, view
 from lookahead.shadow.models import model, natively
+from lookahead.shadow.ranking import model_heapq
 from lookahead.shadow.state import S
 from lookahead.shadow.tools import unmarked_effect
 from lookahead.shadow.values import ABSTRACT, ALL, NEVER, Blocked, Unknown
@@ -97,6 +98,8 @@ def model_loaded_libraries() -> None:
         model(pathlib.Path.open)(_open)
         model(pathlib.Path.read_text)(_read_text)
         model(pathlib.Path.write_text)(lambda path, text, *args, **kwargs: _write(_open(path, "w"), text))
+    if heapq := sys.modules.get("heapq"):
+        model_heapq(heapq)
     if logging := sys.modules.get("logging"):
         logging.disable(logging.CRITICAL)
     if tqdm := sys.modules.get("tqdm.std"):

@@ -81,14 +81,20 @@ class Joined(NamedTuple):
 
 
 @record
-class Found(NamedTuple):
-    """From a pass, as soon as it is built: how to make the call with this digest."""
+class Recipe(NamedTuple):
+    """From a pass: how to make the calls with this digest."""
+
+    asked: str
+    request: Request | None
+    closed: bytes | None
+
+
+@record
+class Sure(NamedTuple):
+    """From a pass, so that it can start before the pass ends: every world reaches this call."""
 
     key: str
     call: Call
-    odds: float
-    request: Request | None
-    closed: bytes | None = None
 
 
 @record
