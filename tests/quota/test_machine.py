@@ -184,6 +184,14 @@ def test_reported_tokens_count_and_an_outsize_call_goes_alone():
     assert started(quota.step(WINDOW)) == [2]
 
 
+def test_a_call_larger_than_a_share_waits_for_a_larger_share():
+    quota = seated(Limit(tokens=1000, partial=True), "a")
+    quota.need(1, "a", 0, tokens=1500)
+    assert quota.step(0) == [] and quota.demand(0).next_tokens == 1500
+    quota.limit = Limit(tokens=1500, partial=True)
+    assert started(quota.step(1)) == [1]
+
+
 def test_guesses_go_by_odds_then_by_the_age_of_their_run():
     quota = seated(Limit(5), "old", "young")
     for holder, run, odds in [("a", "young", 0.5), ("b", "old", 0.5), ("c", "young", 0.9), ("d", "old", 0.1)]:

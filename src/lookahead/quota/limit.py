@@ -17,6 +17,7 @@ class Limit(NamedTuple):
     requests: int | None = None  # A minute.
     tokens: int | None = None  # A minute.
     cancellable: bool = False  # The server frees a slot when its client hangs up.
+    partial: bool = False  # This is only a share, so a call with more tokens than it has waits for a larger one.
 
 
 def parse_quotas(flags: Iterable[str]) -> tuple[dict[str, int], dict[str, tuple[int | None, int | None]]]:

@@ -74,6 +74,7 @@ class Demand(NamedTuple):
     runs_waiting: int
     requests: int  # Sent in the last minute. This and `tokens` are counted only under a limit on either.
     tokens: int
+    next_tokens: int  # The estimate for the needed call that has waited longest.
     longest_call: float
 
     @property
@@ -326,12 +327,12 @@ class Quota(Generic[H]):
 
     def demand(self, now: float) -> Demand:
         self._rates.advance(now, self._reserved)
-        used = self._rates.used()
+        used, oldest = self._rates.used(), next(iter(self._asking.values()), None)
         return Demand(
             busy=self._busy,
             needed=self._needed,
             waiting=len(self._asking),
-            oldest_wait=now - next(iter(self._asking.values())).since if self._asking else 0.0,
+            oldest_wait=now - oldest.since if oldest else 0.0,
             seats=len(self._seats),
             empty_seats=self._reserved - self._needed,
             guessing=self._speculative,
@@ -339,5 +340,6 @@ class Quota(Generic[H]):
             runs_waiting=len(self._joining),
             requests=used.requests,
             tokens=used.tokens,
+            next_tokens=oldest.tokens if oldest else 0,
             longest_call=self._longest,
         )

@@ -100,7 +100,8 @@ class Rates:
         if limit.requests is not None and requests >= limit.requests:
             return False
         # A call that is larger than the whole limit goes alone, and the server gives the verdict.
-        return limit.tokens is None or used + tokens <= limit.tokens or (not requests and limit.tokens > 0)
+        goes_alone = not requests and not limit.partial and bool(limit.tokens)
+        return limit.tokens is None or used + tokens <= limit.tokens or goes_alone
 
     def admits_guess(self, limit: Limit, tokens: int, pace: float, newcomers: int) -> bool:
         """`pace` is how many calls one script can make in a minute, one after another."""
