@@ -3,7 +3,7 @@
 **Problem.** Patroni fails over when its leader key expires, and the key's `ttl` cannot go below 20 s. Every script
 waits for a save before it sees a result, so a dead primary stops them all for that long.
 
-All figures are from `benchmarks/failover.py`: one 32-core machine with a load average of 30 to 60 from other work, a
+All figures are from `benchmarks/failover.py`: one 32-core machine with a load average of 20 to 60 from other work, a
 network namespace for each node, TLS, PostgreSQL 15. They are the median seconds from the fault to a commit on the new
 primary.
 
@@ -55,5 +55,5 @@ last column above: the silence allowed went from 2 s to 2.5 s. That run also had
 ## As a script sees it
 
 A script printing every 50 ms through a gateway, on loopback, with no restart of the run: the longest gap in its output
-was 0.72 to 0.98 s with the primary killed, and 3.5 to 3.7 s with it frozen (three tries each). That is within one model
-call, so the leaderless rival to PostgreSQL was not built.
+was 0.72 to 0.98 s with the primary killed, and 3.5 to 3.7 s with it frozen (three tries each). That is about one model
+call. The leaderless rival to PostgreSQL has not been built.

@@ -42,4 +42,8 @@ disk: it rejoins as a new member, or all three found a new cluster. A member was
 | `benchmarks/failover.py --mix 200`, PostgreSQL 15: 26 random pairs of kills, freezes, cuts and wipes | 45,092 commits, none lost, no operator |
 | `--mix 240 --seed 1`, PostgreSQL 18 | 26 pairs, 42,583 commits, none lost, no operator |
 
+The chaos command's full disks never reached PostgreSQL, whose log segment was already allocated. With forced segment
+switches on a full 700 MB tmpfs (the primary, then all six nodes, then two nodes restarted on full disks), 42,888 commits
+were acknowledged and none lost, and all nodes were ready within 1.5 s of getting room.
+
 The cost is availability: with one replica down, restarting the primary stops commits until the third is running.
