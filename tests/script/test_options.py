@@ -1,3 +1,5 @@
+import fcntl
+
 import pytest
 from support.scripts import overlap
 
@@ -119,3 +121,12 @@ def test_a_resource_function_that_fails_is_named_and_changes_nothing(scripts):
         """
     )
     assert scripts.same(path).stderr.count("writes=") == 1
+
+
+def test_with_no_core_to_spare_needed_calls_go_out_and_every_run_is_listed(scripts):
+    scripts.state.mkdir()
+    with (scripts.state / "turns").open("w") as turns:
+        fcntl.lockf(turns, fcntl.LOCK_EX)
+        for run, source in ("idle", "pass"), ("asks", "from agent_tools import ask\nask('a')"):
+            assert scripts.ahead(scripts.write(source + "\nraise SystemExit(3)"), options=["--run-id", run]).code == 3
+            assert scripts.cli("verify", run).code == 0

@@ -4,7 +4,6 @@ from __future__ import annotations
 
 import _socket
 import fcntl
-import gc
 import os
 import sys
 import time
@@ -76,7 +75,9 @@ def _lock(folder: str, run_id: str) -> int:
 
 
 def _start_sidecar(folder: str, lock: int, settings: Settings, script: str, args: tuple[str, ...]) -> int:
-    ours, theirs = (end.detach() for end in _socket.socketpair())
+    pair = _socket.socketpair()
+    pair[0].setsockopt(_socket.SOL_SOCKET, _socket.SO_SNDBUF, 1 << 20)
+    ours, theirs = (end.detach() for end in pair)
     if child := os.fork():
         os.close(theirs)
         with suppress(ChildProcessError):  # SIGCHLD is being ignored.
@@ -87,13 +88,9 @@ def _start_sidecar(folder: str, lock: int, settings: Settings, script: str, args
         if os.fork() == 0:
             terminal = os.dup(2) if os.isatty(2) else None
             _isolate(os.path.join(folder, "sidecar.log"), sorted({lock, theirs, terminal or lock}))
-            from lookahead.local.standby import Turn
+            from lookahead.local.standby import stand_by
 
-            with Turn(theirs):
-                from lookahead.local import sidecar
-            gc.freeze()
-            gc.enable()
-            sidecar.serve(theirs, settings, script, args, terminal)
+            stand_by(theirs, settings, script, args, terminal)
     except BaseException:
         sys.excepthook(*sys.exc_info())
         sys.stderr.flush()
