@@ -30,9 +30,7 @@ _BARRED = frozenset(
     """breakpoint compile copyright credits delattr dir eval exec exit globals hash help id input license locals
     memoryview open print quit setattr getattr vars super type""".split()
 )
-_CHANGES = frozenset(
-    "add append clear discard extend insert pop popitem remove reverse setdefault sort update".split()
-)
+_CHANGES = frozenset("add append clear discard extend insert pop popitem remove reverse setdefault sort update".split())
 _ATOMS = frozenset({str, int, float, bool, bytes, type(None)})
 _LARGEST = 256 << 10
 
@@ -58,7 +56,9 @@ class _Code:
             pending += [constant for constant in one.co_consts if type(constant) is CodeType]
             self.fingerprint += [one.co_code, one.co_names, repr([c for c in one.co_consts if type(c) is not CodeType])]
         self.digest = digest(repr(self.fingerprint).encode(errors="backslashreplace"))
-        self.catches = "CHECK_EXC_MATCH" in operations or ("PUSH_EXC_INFO" in operations and "WITH_EXCEPT_START" not in operations)
+        self.catches = "CHECK_EXC_MATCH" in operations or (
+            "PUSH_EXC_INFO" in operations and "WITH_EXCEPT_START" not in operations
+        )
         self.changes = not _CHANGES.isdisjoint(self.names) or any(
             name.startswith(("STORE_SUBSCR", "STORE_SLICE", "DELETE_SUBSCR")) for name in operations
         )
@@ -133,7 +133,9 @@ class _Inputs:
         elif package in _PURE or package in _NETWORK:
             self._network |= package in _NETWORK
             self.parts.append(getattr(value, "__name__", name))
-        elif kind is FunctionType and not hasattr(value, "__lookahead_tool__") and package not in sys.stdlib_module_names:
+        elif (
+            kind is FunctionType and not hasattr(value, "__lookahead_tool__") and package not in sys.stdlib_module_names
+        ):
             self._function(value)
         elif value is not time.sleep:
             self.parts.append(self._data(value, name))

@@ -47,7 +47,9 @@ class Director:
 
         # Snapshots.
         self._passes: Passes | None = None
-        self._asked_at: int | None = None  # The length of the path when a snapshot, which has yet to come, was asked for.
+        self._asked_at: int | None = (
+            None  # The length of the path when a snapshot, which has yet to come, was asked for.
+        )
         self._is_lost = True
         self._megabytes = self._forking_cost = self._snapshot_cpu = 0.0
         self._next_snapshot = 0.0
@@ -185,7 +187,9 @@ class Director:
         self._megabytes, self._snapshot_cpu = joined.megabytes, 0.0
         self._forking_cost += joined.megabytes * SECONDS_PER_MEGABYTE
         self._notes["snapshots"] += 1
-        self._next_snapshot = time.monotonic() + (0.05 if self._has_credit() else min(5.0, 0.1 * 2 ** self._notes["snapshots"]))
+        self._next_snapshot = time.monotonic() + (
+            0.05 if self._has_credit() else min(5.0, 0.1 * 2 ** self._notes["snapshots"])
+        )
 
     def _take_report(self, report: Report) -> None:
         assert self._passes
@@ -229,7 +233,8 @@ class Director:
                 self._stops["", "the shadow was ended by a signal or a limit", ""] += 1
             self._passes, self._is_lost = None, True
             self._next_snapshot = max(self._next_snapshot, time.monotonic() + 0.25)
-        elif self._running.pop(peer.role, None):
+        elif peer.role in self._running:
+            del self._running[peer.role]
             self._give_up(peer.role)
         elif peer.role == "jobs" and not any(other.role == "jobs" for other in self._door.peers):
             self._work.abandon()

@@ -52,7 +52,9 @@ class Guesses:
         self._taken.add(key)
         if guess := self.started.get(key):
             self._ended[key] = now = time.monotonic()
-            self._seconds[guess.call.tool] = 0.8 * self._seconds.get(guess.call.tool, now - guess.at) + 0.2 * (now - guess.at)
+            self._seconds[guess.call.tool] = 0.8 * self._seconds.get(guess.call.tool, now - guess.at) + 0.2 * (
+                now - guess.at
+            )
 
     def sure(self, key: str, call: Call, snapshot: int) -> None:
         if guess := self._start(key, call, 1.0, snapshot):
@@ -74,7 +76,7 @@ class Guesses:
                 drop += [key] * (guess.snapshot == snapshot or guess.odds < SURE)
         retracted = sum(self.started[key].odds == 1 and not key.endswith("early") for key in drop)
         self._forget(drop)
-        add = [guess for key, p in chosen.items() if (guess := self._start(key, wanted[key][0], p, snapshot))]
+        add = [new for key, p in chosen.items() if (new := self._start(key, wanted[key][0], p, snapshot))]
         if add or odds or drop:
             self._to_gateway(Plan(tuple(add), odds, tuple(drop)))
         return retracted

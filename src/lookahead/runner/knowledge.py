@@ -79,7 +79,7 @@ class Knowledge:
         self._news.asks.clear()
 
     def restart(self, past: list[str], asked: set[str]) -> None:
-        """A new snapshot has been told nothing. It will not come to the keys in `past`, nor need digests not `asked`."""
+        """A new snapshot knows nothing. It will not come to the keys in `past`, and needs only the digests `asked`."""
         facts, gone = self.all, set(past)
         for key in gone:
             facts.results.pop(key, None)

@@ -33,14 +33,18 @@ class Policy:
         """A guess was wrong, after running for this share of a call's usual time."""
         self._wasted += share * self.is_costly(call)
 
-    def choose(self, wanted: dict[str, tuple[Call, float]], foreseen: float, started: Container[str]) -> dict[str, float]:
+    def choose(
+        self, wanted: dict[str, tuple[Call, float]], foreseen: float, started: Container[str]
+    ) -> dict[str, float]:
         """The calls to have under way, in program order. `foreseen` more are expected, but cannot start yet."""
         costly = {key: odds for key, (call, odds) in wanted.items() if self.is_costly(call)}
         room = WASTE * (self._needed + sum(costly.values()) + foreseen) - self._wasted
         chosen = set()
         for key in sorted(costly, key=lambda key: (key not in started, -costly[key])):
             risk = 1 - costly[key]
-            if costly[key] >= (KEEP_FLOOR if key in started else SURE) or (costly[key] >= COSTLY_FLOOR and risk <= room):
+            if costly[key] >= (KEEP_FLOOR if key in started else SURE) or (
+                costly[key] >= COSTLY_FLOOR and risk <= room
+            ):
                 chosen.add(key)
                 room -= risk
         return {

@@ -20,7 +20,8 @@ from lookahead.shadow.tools import call_tool
 from lookahead.shadow.values import ABSTRACT, ATOMS, NEVER, Blocked, Split, Unknown, choice, identity
 from lookahead.shadow.worlds import Survey, apply, by_case, deps_of, spread
 
-Args, Kwargs = tuple[Any, ...], dict[str, Any]
+Args = tuple[Any, ...]
+Kwargs = dict[str, Any]
 DEEPEST = 100
 
 models: dict[Any, Callable[..., Any]] = {}
@@ -80,7 +81,9 @@ def _method_model(receiver: Any, name: str) -> Callable[..., Any] | None:
 
 
 def _is_followed(function: FunctionType) -> bool:
-    return bool(routine_of(function.__code__) or tool_of(function) or identity(function) in models or _wrapped(function))
+    return bool(
+        routine_of(function.__code__) or tool_of(function) or identity(function) in models or _wrapped(function)
+    )
 
 
 def _wrapped(function: FunctionType) -> FunctionType | None:
@@ -95,7 +98,9 @@ def _wrapped(function: FunctionType) -> FunctionType | None:
 def _call_function(function: FunctionType, args: Args, kwargs: Kwargs) -> Any:
     if routine := routine_of(function.__code__):
         if routine.makes_one_call:
-            return shortcuts.through(routine.id, function, args, kwargs, lambda: _invoke(routine, function, args, kwargs))
+            return shortcuts.through(
+                routine.id, function, args, kwargs, lambda: _invoke(routine, function, args, kwargs)
+            )
         before = len(S.trace) + S.blocked
         value = _invoke(routine, function, args, kwargs)
         routine.makes_one_call = len(S.trace) + S.blocked == before + 1

@@ -257,7 +257,9 @@ class Expressions:
     # Containers.
 
     def items(self, nodes: list[ast.expr]) -> Callable[[Frame], list[Any]]:
-        parts = [(isinstance(n, ast.Starred), self.expression(n.value if isinstance(n, ast.Starred) else n)) for n in nodes]
+        parts = [
+            (isinstance(n, ast.Starred), self.expression(n.value if isinstance(n, ast.Starred) else n)) for n in nodes
+        ]
         if not any(starred for starred, _ in parts):
             produce = [part for _, part in parts]
             return lambda f: [part(f) for part in produce]
@@ -276,7 +278,9 @@ class Expressions:
         return lambda f: fresh(apply(set, items(f)))
 
     def mapping(self, keys: list[Any], values: list[ast.expr]) -> Expression:
-        parts = [(key and self.expression(key), self.expression(value)) for key, value in zip(keys, values, strict=True)]
+        parts = [
+            (key and self.expression(key), self.expression(value)) for key, value in zip(keys, values, strict=True)
+        ]
 
         def run(f: Frame) -> Any:
             pairs: list[Any] = []
@@ -380,7 +384,9 @@ class Expressions:
 
     def function(self, node: ast.Lambda | ast.FunctionDef) -> Expression:
         source = self.routine.source
-        code = next((c for c in nested_code(self.routine.code) if source.node_of(c) is getattr(node, "was", node)), None)
+        code = next(
+            (c for c in nested_code(self.routine.code) if source.node_of(c) is getattr(node, "was", node)), None
+        )
         if code is None:
             return lambda f: Unknown(NEVER)
         shared = [(self.renamed.get(name, name), name in self.renamed) for name in code.co_freevars]

@@ -59,8 +59,9 @@ for _function in (
     defaultdict, OrderedDict, super,
 ):  # fmt: skip
     model(_function)(functools.partial(lambda function, /, *a, **k: fresh(try_call(function, *a, **k)), _function))
+_method: Any
 for _method in (str.format, str.format_map, list.copy, dict.copy, dict.items, dict.keys, dict.values):
-    model((_method.__objclass__, _method.__name__))(  # type: ignore[attr-defined]
+    model((_method.__objclass__, _method.__name__))(
         functools.partial(lambda name, it, /, *a, **k: fresh(try_call(getattr(it, name), *a, **k)), _method.__name__)
     )
 for _lock in (_thread.LockType, _thread.RLock):
@@ -92,6 +93,7 @@ def _bool(value: Any = False) -> Any:
 # Containers.
 
 
+_kind: Any
 for _kind in (list, tuple, deque):
     model(_kind)(
         functools.partial(lambda kind, items=(), /, *a, **k: _collect(kind, items, *a, **k), _kind),

@@ -3,7 +3,6 @@
 from __future__ import annotations
 
 import errno
-import functools
 import gc
 import io
 import sys
@@ -22,9 +21,43 @@ WORTH_BUILDING = 0.1
 """Library code is not run for a variant of its arguments that has lower odds."""
 MOST_BLOCKED = 1500
 _MUTATORS = frozenset(
-    ["add", "append", "appendleft", "clear", "difference_update", "discard", "extend", "extendleft", "insert", "intersection_update", "move_to_end", "pop", "popitem", "popleft", "put", "put_nowait", "remove", "reverse", "rotate", "setdefault", "sort", "subtract", "update", "write", "writeheader", "writelines", "writerow", "writerows", "add_message", "add_user_message", "add_ai_message"]
+    [
+        "add",
+        "append",
+        "appendleft",
+        "clear",
+        "difference_update",
+        "discard",
+        "extend",
+        "extendleft",
+        "insert",
+        "intersection_update",
+        "move_to_end",
+        "pop",
+        "popitem",
+        "popleft",
+        "put",
+        "put_nowait",
+        "remove",
+        "reverse",
+        "rotate",
+        "setdefault",
+        "sort",
+        "subtract",
+        "update",
+        "write",
+        "writeheader",
+        "writelines",
+        "writerow",
+        "writerows",
+        "add_message",
+        "add_user_message",
+        "add_ai_message",
+    ]
 )
-_CHANGE_FIRST_ARGUMENT = frozenset(["heapify", "heappop", "heappush", "heappushpop", "heapreplace", "insort_right", "shuffle"])
+_CHANGE_FIRST_ARGUMENT = frozenset(
+    ["heapify", "heappop", "heappush", "heappushpop", "heapreplace", "insort_right", "shuffle"]
+)
 _REFUSALS = (errno.EPERM, errno.EBADF, errno.EROFS)
 
 
@@ -81,7 +114,6 @@ def call_native(function: Any, args: tuple[Any, ...], kwargs: dict[str, Any], si
     return spread(run, (receiver, args, kwargs), found, WORTH_BUILDING)
 
 
-@functools.cache
 def _has_hidden_state(kind: type) -> bool:
     """Whether any of its methods may move it on."""
     return hasattr(kind, "__next__") or kind.__module__.startswith(("random", "numpy.random", "sqlite3", "_hashlib"))

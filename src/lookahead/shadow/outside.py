@@ -21,7 +21,19 @@ from lookahead.shadow.worlds import deps_of
 _WRITING = os.O_WRONLY | os.O_RDWR | os.O_CREAT | os.O_TRUNC | os.O_APPEND
 _PROCESSES = frozenset({"subprocess.Popen", "os.system", "os.posix_spawn", "os.exec", "socket.connect"})
 _OUT_OF_SIGHT = frozenset(
-    ["os.fork", "os.forkpty", "socket.__new__", "socket.getaddrinfo", "os.mkdir", "os.remove", "os.rename", "os.rmdir", "shutil.rmtree", "shutil.copyfile", "shutil.move"]
+    [
+        "os.fork",
+        "os.forkpty",
+        "socket.__new__",
+        "socket.getaddrinfo",
+        "os.mkdir",
+        "os.remove",
+        "os.rename",
+        "os.rmdir",
+        "shutil.rmtree",
+        "shutil.copyfile",
+        "shutil.move",
+    ]
 )
 
 

@@ -35,7 +35,7 @@ def serve(rest: Callable[[], Any], scene: Scene, steps: Iterator[Step], link: in
         S.facts.absorb(step.facts)
         S.begin(scene.ledger, scene.effects, scene.key, step.written, step.window)
         undo.before_change(scene.draws)
-        undo.before_change(random._inst)  # type: ignore[attr-defined]
+        undo.before_change(random._inst)
         routines.compiled.clear()
         modules = len(sys.modules)
         sandbox.limit_cpu(int(spent) + _CPU_SECONDS)

@@ -45,7 +45,11 @@ def ranked(function: Callable[..., Any], *args: Any, key: Any = None, **options:
 
 def _order(function: Callable[..., Any], reverse: bool, keys: list[Any]) -> list[int]:
     places = range(len(keys))
-    return sorted(places, key=keys.__getitem__, reverse=reverse) if function is sorted else [function(places, key=keys.__getitem__)]
+    return (
+        sorted(places, key=keys.__getitem__, reverse=reverse)
+        if function is sorted
+        else [function(places, key=keys.__getitem__)]
+    )
 
 
 def _guess(items: list[Any], keys: list[Any], order: Callable[[list[Any]], list[int]], deps: int) -> list[Any] | None:
@@ -60,7 +64,9 @@ def _guess(items: list[Any], keys: list[Any], order: Callable[[list[Any]], list[
         groups = [part for group in groups for part in (group & half, group & ~half) if part]
     draw, places = random.Random(0), []
     for group in groups:
-        shuffled = draw.sample(range(len(keys)), len(keys))  # So that a tie with the key that it copies goes either way.
+        shuffled = draw.sample(
+            range(len(keys)), len(keys)
+        )  # So that a tie with the key that it copies goes either way.
         guessed = [draw.choice(known) if index in missing else keys[index] for index in shuffled]
         places.append([(group, items[shuffled[place]]) for place in order(guessed)])
     S.note_doubt(deps)

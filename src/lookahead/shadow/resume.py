@@ -71,7 +71,9 @@ def _tool_in(frame: FrameType) -> tuple[Tool, tuple[Any, ...], dict[str, Any]] |
     return variables["marked"], variables["args"], variables["kwargs"]
 
 
-def _through_tool(inner: Inner, in_flight: str | None, tool: Tool, args: tuple[Any, ...], kwargs: dict[str, Any]) -> Inner:
+def _through_tool(
+    inner: Inner, in_flight: str | None, tool: Tool, args: tuple[Any, ...], kwargs: dict[str, Any]
+) -> Inner:
     codes = (getattr(tool.function, "__code__", None), *inner.codes)
     if not tool.prefetch:
         return Inner(_arrival(lambda: effect_value(tool)), None, codes)
@@ -216,12 +218,21 @@ class _Residual:
             twin.body = self.block(node.body)
             return [twin]
         if isinstance(child, ast.stmt):
-            left = self.block(next(b for name in ("body", "orelse", "finalbody") if child in (b := getattr(node, name))))
-            return [ast.Try(left, [], [], node.finalbody)] if child in getattr(node, "orelse", ()) and isinstance(node, ast.Try) else left
+            left = self.block(
+                next(b for name in ("body", "orelse", "finalbody") if child in (b := getattr(node, name)))
+            )
+            return (
+                [ast.Try(left, [], [], node.finalbody)]
+                if child in getattr(node, "orelse", ()) and isinstance(node, ast.Try)
+                else left
+            )
         if child is None and isinstance(node, Emit):
             return []
         if child is None:  # An import, or a `with`'s own methods: finish that, then do the statement again.
-            return [ast.Expr(_given(lambda f: self._unknown(), node)), *[node] * isinstance(node, ast.Import | ast.ImportFrom)]
+            return [
+                ast.Expr(_given(lambda f: self._unknown(), node)),
+                *[node] * isinstance(node, ast.Import | ast.ImportFrom),
+            ]
         return [self.expression(node)]
 
     def _loop(self, node: Any, twin: Any, child: Any) -> list[Any]:
@@ -266,7 +277,9 @@ class _Residual:
             return self.expression(node)
         if isinstance(node, ast.keyword):
             return ast.keyword(node.arg, self._operand(node.value, child))
-        if isinstance(node, ast.Call | ast.Subscript | ast.BinOp) and not isinstance(getattr(node, "ctx", 0), ast.Store):
+        if isinstance(node, ast.Call | ast.Subscript | ast.BinOp) and not isinstance(
+            getattr(node, "ctx", 0), ast.Store
+        ):
             slot = self.live.operand(span(node), isinstance(node, ast.Call))
             if slot is not None:
                 return _constant(self.live.slot(slot), node)
@@ -276,7 +289,7 @@ class _Residual:
         loops = loops_of(node)
         if self._next(loops) is not loops.iter:
             for name in bound_by(node):
-                value = self.variables.get(name)
+                value: Any = self.variables.get(name)
                 self.variables[variable_of(node, name)] = value.cell_contents if _is_set(value) else value
             outermost = self.live.loops[sum(isinstance(n, ast.For) for n in self.path[: self.path.index(node)])]
             if not isinstance(node, ast.GeneratorExp):
@@ -354,7 +367,11 @@ class _Residual:
             elif type(function) is Unknown or not hasattr(function, "__wrapped__"):
                 break
             else:
-                function = tool.function if type(function) is FunctionType and (tool := tool_of(function)) else function.__wrapped__
+                function = (
+                    tool.function
+                    if type(function) is FunctionType and (tool := tool_of(function))
+                    else function.__wrapped__
+                )
         return False
 
     def _again(self, again: Expression, f: Frame) -> Any:
@@ -374,7 +391,9 @@ class _Residual:
         inner = self.inner
         if inner.frame in _running:
             assert inner.frame and inner.finish
-            wraps_it = type(iterator) in takeovers and (type(iterator) is not GeneratorType or routine_of(iterator.gi_code))
+            wraps_it = type(iterator) in takeovers and (
+                type(iterator) is not GeneratorType or routine_of(iterator.gi_code)
+            )
             return iterator if wraps_it else _take(inner.frame, inner.finish)
         if inner.finish and type(iterator) is map:
             return fresh(itertools.chain([inner.finish()], iterate(iterator)))

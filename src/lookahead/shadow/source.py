@@ -12,11 +12,57 @@ from types import CodeType
 from typing import Any
 
 CLIENTS = frozenset(
-    ["aiohttp", "anthropic", "azure", "boto3", "botocore", "cohere", "google", "groq", "httpcore", "httpcore2", "httpx", "httpx2", "langchain", "langchain_anthropic", "langchain_core", "langchain_openai", "litellm", "mistralai", "ollama", "openai", "requests", "urllib", "urllib3"]
+    [
+        "aiohttp",
+        "anthropic",
+        "azure",
+        "boto3",
+        "botocore",
+        "cohere",
+        "google",
+        "groq",
+        "httpcore",
+        "httpcore2",
+        "httpx",
+        "httpx2",
+        "langchain",
+        "langchain_anthropic",
+        "langchain_core",
+        "langchain_openai",
+        "litellm",
+        "mistralai",
+        "ollama",
+        "openai",
+        "requests",
+        "urllib",
+        "urllib3",
+    ]
 )
 """Packages whose functions may well make a request."""
 _OPAQUE = CLIENTS | frozenset(
-    ["anyio", "backoff", "click", "ddtrace", "langfuse", "langgraph", "langsmith", "lookahead", "numpy", "opentelemetry", "pandas", "pluggy", "polars", "pydantic", "pydantic_core", "_pytest", "rich", "tenacity", "tqdm", "typer", "wrapt"]
+    [
+        "anyio",
+        "backoff",
+        "click",
+        "ddtrace",
+        "langfuse",
+        "langgraph",
+        "langsmith",
+        "lookahead",
+        "numpy",
+        "opentelemetry",
+        "pandas",
+        "pluggy",
+        "polars",
+        "pydantic",
+        "pydantic_core",
+        "_pytest",
+        "rich",
+        "tenacity",
+        "tqdm",
+        "typer",
+        "wrapt",
+    ]
 )
 """Packages that always run natively, even with the script's calls inside them."""
 _STDLIB = os.path.dirname(os.__file__) + os.sep
@@ -39,7 +85,7 @@ class Emit(ast.stmt):
     """The innermost statement of a comprehension's loops: add this item."""
 
     _fields = ("value",)
-    value: ast.expr
+    value: Any = None
 
 
 @functools.cache
@@ -134,7 +180,8 @@ def loops_of(node: Any) -> ast.For:
     """A comprehension as the `for` and `if` statements that it stands for."""
     if not hasattr(node, "loops"):
         item = node.elt if hasattr(node, "elt") else ast.copy_location(ast.Tuple([node.key, node.value]), node)
-        body: Any = ast.copy_location(Emit(item), item)  # type: ignore[call-arg]
+        body: Any = ast.copy_location(Emit(), item)
+        body.value = item
         for clause in reversed(node.generators):
             for test in reversed(clause.ifs):
                 body = ast.copy_location(ast.If(test, [body], []), test)

@@ -114,7 +114,9 @@ class Compiler(Expressions):
         return run
 
     def _Delete(self, node: ast.Delete) -> Block:
-        items = [(self.expression(t.value), self.expression(t.slice)) for t in node.targets if isinstance(t, ast.Subscript)]
+        items = [
+            (self.expression(t.value), self.expression(t.slice)) for t in node.targets if isinstance(t, ast.Subscript)
+        ]
 
         def run(f: Frame) -> None:
             for container, key in items:
@@ -141,7 +143,8 @@ class Compiler(Expressions):
     def _compile(self, *nodes: ast.stmt) -> CodeType:
         code = self.routine.code
         flags = code.co_flags & __future__.annotations.compiler_flag
-        return compile(ast.Module(list(nodes), []), code.co_filename, "exec", flags, dont_inherit=True)
+        compiled: CodeType = compile(ast.Module(list(nodes), []), code.co_filename, "exec", flags, dont_inherit=True)
+        return compiled
 
     def _natively(self, node: ast.stmt) -> Block:
         """Imports, classes and other definitions are left to CPython."""

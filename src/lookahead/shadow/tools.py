@@ -43,7 +43,7 @@ def call_tool(tool: Tool, args: tuple[Any, ...], kwargs: dict[str, Any], invoke:
         found = Survey((args, kwargs))
         if found.dark:
             note_blocked_call(found.deps, 0)
-        return spread(lambda known: _closed(tool, *known, invoke), (args, kwargs), found, WORTH_BUILDING)
+        return spread(lambda known: _closed(tool, known[0], known[1], invoke), (args, kwargs), found, WORTH_BUILDING)
     return run_body(Body(tool, resources(tool, args, kwargs)), lambda: invoke(tool.function, args, kwargs))
 
 

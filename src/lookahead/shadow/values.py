@@ -31,7 +31,7 @@ class Abstract:
     def __deepcopy__(self, memo: object) -> Abstract:
         return self
 
-    __class__ = property(_block)  # type: ignore[assignment]
+    __class__ = property(_block)
 
 
 _OPERATORS = "add sub mul matmul truediv floordiv mod divmod pow lshift rshift and xor or"

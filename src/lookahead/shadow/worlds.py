@@ -23,7 +23,7 @@ from lookahead.shadow.values import (
     identity,
 )
 
-_SEQUENCES = (list, tuple, deque, type({}.values()), type({}.items()))
+_SEQUENCES: tuple[type, ...] = (list, tuple, deque, type({}.values()), type({}.items()))
 _DEEPEST, _WIDEST, _MOST = 8, 20_000, 1_000
 _opener: dict[type, Callable[[Any], Collection[Any]] | None] = {}
 
