@@ -69,3 +69,6 @@ one call failing twice was taken for strain, which at a 5% failure rate is one c
 A limit that counts every unclaimed guess is truly hard, but makes every run start slowly, and most of the gain is in the
 first fan-out. So the default counts only guesses that were dropped or passed by, and the hard form is what `--max-waste`
 gives. The default's constants were reasoned, not tuned.
+
+The screening workload reaches the default limit on its searches, which have no quota. Giving such calls four times the
+allowance gained nothing (5.6, 7.4 and 5.9x on three seeds before; 3.9, 6.9 and 5.9x after, at load average 50), so it was not kept.
