@@ -1,0 +1,1 @@
+"""The rubric, and the prompts that apply it."""
