@@ -93,6 +93,8 @@ def unplug(lab: Lab, nodes: Nodes) -> Iterator[None]:
 def fill(lab: Lab, nodes: Nodes) -> Iterator[None]:
     for node in nodes:
         lab.disks[node].fill()
+    if set(nodes) & set(lab.named("store")):
+        lab.use_up_log()
     yield
     for node in nodes:
         lab.disks[node].make_room()

@@ -5,13 +5,17 @@ from __future__ import annotations
 import signal
 import time
 from collections.abc import Sequence
+from contextlib import suppress
 from pathlib import Path
+
+import psycopg
+from psycopg.conninfo import make_conninfo
 
 from lookahead.chaos.controls import Operator
 from lookahead.chaos.disk import make_disks
 from lookahead.chaos.machine import Machine, prepare_router
 from lookahead.cluster.layout import create
-from lookahead.core.config import REPLICAS, Quota
+from lookahead.core.config import REPLICAS, Quota, load
 
 
 class Lab(Operator):
@@ -28,6 +32,14 @@ class Lab(Operator):
 
     def _on(self, name: str, command: list[str]) -> list[str]:
         return self.machines[name].command(command)
+
+    def use_up_log(self) -> None:
+        """PostgreSQL writes into files that it made earlier, so a light load would not notice a full disk."""
+        options = {"target_session_attrs": "read-write", "options": "-c synchronous_commit=local"}
+        conninfo = make_conninfo(load(self.config).conninfo(), connect_timeout=2, tcp_user_timeout=2000, **options)
+        with suppress(psycopg.OperationalError, psycopg.InternalError), psycopg.connect(conninfo) as primary:
+            for _ in range(12):
+                primary.execute("SELECT pg_logical_emit_message(false, 'chaos', ''::text), pg_switch_wal()")
 
     def power_off(self, names: Sequence[str]) -> None:
         """Stop the machines at one moment, so that none sees another go. Writes that were not synced are lost."""

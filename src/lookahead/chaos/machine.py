@@ -18,7 +18,7 @@ import psutil
 
 from lookahead.core.errors import UsageError
 
-ROUTER = "10.77.0.1"
+ROUTER = "198.18.0.1"
 """Where the simulators listen. Every machine can always reach it."""
 
 
@@ -49,7 +49,7 @@ def prepare_router(folder: Path) -> None:
 
 class Machine:
     def __init__(self, name: str, number: int, folder: Path) -> None:
-        self.name, self.address = name, f"10.77.{number}.2"
+        self.name, self.address = name, f"198.18.{number}.2"
         self._losing: Counter[str] = Counter()
         self._holder = subprocess.Popen(
             ["unshare", "--net", "--uts", "sh", "-c", 'hostname "$0" && echo && exec sleep infinity', name],
@@ -59,7 +59,7 @@ class Machine:
         self._holder.stdout.readline()
         self._network = os.readlink(f"/proc/{self._holder.pid}/ns/net")
         self._enter = ["nsenter", "--target", str(self._holder.pid), "--net", "--uts"]
-        link, router = f"link{number}", f"10.77.{number}.1"
+        link, router = f"link{number}", f"198.18.{number}.1"
         _ip(
             f"link add name {link} type veth peer name wire netns {self._holder.pid}",
             f"address add {router}/24 dev {link}",
