@@ -1,4 +1,7 @@
-"""Gateway processes that are killed, paused and drained, seen from a runner, a client and the tool server."""
+"""Gateway processes that are killed, paused and drained, seen from a runner, a client and the tool server.
+
+The simulator starts first: starting it blocks the event loop, and the runner would fall silent meanwhile.
+"""
 
 import asyncio
 import signal
@@ -27,7 +30,7 @@ async def held_effect(rig, sim):
 
 
 async def test_a_run_submitted_everywhere_runs_once_and_is_followed_anywhere(start_rig, start_sim):
-    rig, sim = await start_rig(2), start_sim()
+    sim, rig = start_sim(), await start_rig(2)
     await asyncio.gather(*(rig.submit("run", at, env={"KEY": "value"}) for at in rig.names * 3))
     followers = asyncio.gather(*(rig.result("run", at) for at in rig.names))
     attempt = await rig.next_attempt()
@@ -57,8 +60,8 @@ async def test_runs_wait_in_the_queue_for_room(start_rig):
 
 @pytest.mark.parametrize("how", ["dead", "silent"])
 async def test_a_lost_runners_guesses_drop_and_its_run_goes_on_elsewhere(start_rig, start_sim, how):
-    rig = await start_rig(quotas={"model": {"slots": 10, "cancellable": True}})
     sim = start_sim(hang_up="at-once")
+    rig = await start_rig(quotas={"model": {"slots": 10, "cancellable": True}})
     first = await rig.begin("run")
     first.send(Trail(0, (b"entry",)))
     first.send(Output(1, 0, b"one "))
@@ -113,8 +116,8 @@ async def test_a_runner_that_cannot_start_a_run_does_not_get_it_again(start_rig)
 
 
 async def test_a_cancel_at_any_gateway_ends_the_script_and_frees_its_slot(start_rig, start_sim):
-    rig = await start_rig(2, quotas={"model": {"slots": 1, "cancellable": True}})
     sim = start_sim(hang_up="at-once", quota=1)
+    rig = await start_rig(2, quotas={"model": {"slots": 1, "cancellable": True}})
     sim.script(["hold"])
     attempt = await rig.begin("run")
     attempt.ask(sim.url, "key")
@@ -126,7 +129,7 @@ async def test_a_cancel_at_any_gateway_ends_the_script_and_frees_its_slot(start_
 
 
 async def test_a_killed_gateways_side_effect_parks_until_it_is_settled(start_rig, start_sim):
-    rig, sim = await start_rig(2), start_sim()
+    sim, rig = start_sim(), await start_rig(2)
     await held_effect(rig, sim)
     rig.processes["gateway1"].kill()
     assert type(await (await rig.next_attempt()).notify(sim.url)) is Park
@@ -138,7 +141,7 @@ async def test_a_killed_gateways_side_effect_parks_until_it_is_settled(start_rig
 
 
 async def test_a_paused_gateways_side_effect_is_waited_for_and_its_late_writes_are_fenced(start_rig, start_sim):
-    rig, sim = await start_rig(2), start_sim()
+    sim, rig = start_sim(), await start_rig(2)
     first = await held_effect(rig, sim)
     rig.processes["gateway1"].send_signal(signal.SIGSTOP)
     first.notify(sim.url, "effect.2.0")
@@ -158,7 +161,7 @@ async def test_a_paused_gateways_side_effect_is_waited_for_and_its_late_writes_a
 
 
 async def test_a_parked_run_goes_on_when_its_outcome_turns_up(start_rig, start_sim):
-    rig, sim = await start_rig(2, patch=IMPATIENT), start_sim()
+    sim, rig = start_sim(), await start_rig(2, patch=IMPATIENT)
     await held_effect(rig, sim)
     rig.processes["gateway1"].send_signal(signal.SIGSTOP)
     assert type(await (await rig.next_attempt()).notify(sim.url)) is Park
@@ -170,20 +173,20 @@ async def test_a_parked_run_goes_on_when_its_outcome_turns_up(start_rig, start_s
 
 
 async def test_an_outcome_from_a_runner_is_taken_by_any_gateway(start_rig, start_sim, replicas, database):
-    rig = await start_rig(2)
+    sim, rig = start_sim(), await start_rig(2)
     first = await rig.begin("run")
     first.send(Need("effect.1.0", Call("tool", None, "script.py:1"), None, effect=True))
     await until(lambda: replicas.sql("SELECT 1 FROM records WHERE kind = 3", database))
     rig.processes["gateway1"].kill()
     second = await rig.next_attempt()
-    effect = second.notify(start_sim().url)
+    effect = second.notify(sim.url)
     second.channel.send(Outcome("run", (Part("effect.1.0", 0, b"done", True, Head(200, "OK", ())),)))
     assert await effect == b"done"
     await until(lambda: OutcomeKept("run", "effect.1.0") in second.runner.messages)
 
 
 async def test_a_draining_gateway_hands_over_with_nothing_asked_twice(start_rig, start_sim):
-    rig, sim = await start_rig(2, quotas={"model": {"slots": 1}}), start_sim(quota=1)
+    sim, rig = start_sim(quota=1), await start_rig(2, quotas={"model": {"slots": 1}})
     sim.script(["hold"], tool="ask")
     first = await rig.begin("run")
     first.ask(sim.url, "key")
@@ -201,7 +204,7 @@ async def test_a_draining_gateway_hands_over_with_nothing_asked_twice(start_rig,
 
 @pytest.mark.parametrize("slots", [1, 2, 10])
 async def test_three_gateways_stay_within_the_quota_and_fill_it(start_rig, start_sim, slots):
-    rig, sim = await start_rig(3, quotas={"model": {"slots": slots}}), start_sim({"ask": 0.1}, quota=slots)
+    sim, rig = start_sim({"ask": 0.1}, quota=slots), await start_rig(3, quotas={"model": {"slots": slots}})
 
     async def script(attempt):
         keys = [f"key{number}" for number in range(2 * slots + 2)]
@@ -216,8 +219,8 @@ async def test_three_gateways_stay_within_the_quota_and_fill_it(start_rig, start
 
 
 async def test_one_script_gets_most_of_an_idle_quota_and_gives_way_to_needed_calls(start_rig, start_sim):
-    rig = await start_rig(3, quotas={"model": {"slots": 10, "cancellable": True}})
     sim = start_sim(hang_up="at-once", quota=10)
+    rig = await start_rig(3, quotas={"model": {"slots": 10, "cancellable": True}})
     sim.script(["hold"] * 100, run="greedy")
     (await rig.begin("greedy")).guess(sim.url, [f"key{number}" for number in range(30)])
     await until(lambda: running(sim) == 9)
@@ -229,8 +232,8 @@ async def test_one_script_gets_most_of_an_idle_quota_and_gives_way_to_needed_cal
 @pytest.mark.parametrize("cancellable", [True, False])
 async def test_a_killed_gateways_share_is_reused_once_its_calls_have_ended(start_rig, start_sim, cancellable):
     quotas = {"model": {"slots": 1, "cancellable": cancellable}}
-    rig = await start_rig(2, quotas=quotas, longest_call_seconds=600 if cancellable else 4)
     sim = start_sim(hang_up="at-once" if cancellable else "never", quota=1)
+    rig = await start_rig(2, quotas=quotas, longest_call_seconds=600 if cancellable else 4)
     sim.script([{"seconds": 4.0}])
     (await rig.begin("run")).ask(sim.url, "key")
     await until(sim.log)
@@ -240,7 +243,7 @@ async def test_a_killed_gateways_share_is_reused_once_its_calls_have_ended(start
 
 
 async def test_a_rate_moves_to_the_gateway_that_needs_it_but_not_what_is_spent(start_rig, start_sim):
-    rig, sim = await start_rig(2, quotas={"model": {"requests_per_minute": 10}}), start_sim({"ask": 0.01})
+    sim, rig = start_sim({"ask": 0.01}), await start_rig(2, quotas={"model": {"requests_per_minute": 10}})
     first, second = await rig.begin("first"), await rig.begin("second", "gateway2")
     for number in range(7):
         await first.ask(sim.url, f"key{number}")
@@ -250,8 +253,17 @@ async def test_a_rate_moves_to_the_gateway_that_needs_it_but_not_what_is_spent(s
     assert not (await asyncio.wait([second.ask(sim.url, "eleventh")], timeout=2))[0]
 
 
+async def test_calls_larger_than_a_share_of_tokens_do_not_pass_the_limit_together(start_rig, start_sim):
+    sim, rig = start_sim({"ask": 0.01}), await start_rig(2, quotas={"model": {"tokens_per_minute": 10_000}})
+    attempts = [await rig.begin(at, at) for at in rig.names]
+    answers = [attempt.ask(sim.url, "key", text="word " * 4500) for attempt in attempts]
+    await asyncio.wait(answers, timeout=30, return_when=asyncio.FIRST_COMPLETED)
+    await asyncio.sleep(2)
+    assert len(sim.log()) == 1
+
+
 async def test_a_store_stall_ends_no_run_and_stops_no_call(start_rig, start_sim, replicas):
-    rig, sim = await start_rig(2, quotas={"model": {"slots": 10}}), start_sim()
+    sim, rig = start_sim(), await start_rig(2, quotas={"model": {"slots": 10}})
     attempts = [await rig.begin(at, at) for at in rig.names]
     await asyncio.gather(*(attempt.ask(sim.url, "before") for attempt in attempts))
     replicas.stop("standby")

@@ -64,9 +64,9 @@ class StandInAttempt:
     def _question(self, url, text):
         return self._request(url, "/v1/chat/completions", {"messages": [{"role": "user", "content": text}]})
 
-    def ask(self, url, key):
+    def ask(self, url, key, text=None):
         """A future for the saved body."""
-        self.send(Need(key, Call("ask", "model", "script.py:1"), self._question(url, key)))
+        self.send(Need(key, Call("ask", "model", "script.py:1"), self._question(url, text or key)))
         return self._wait(key)
 
     def guess(self, url, keys):
@@ -166,7 +166,9 @@ class Rig:
 
     async def begin(self, run, at="gateway1"):
         await self.submit(run, at)
-        return await self.next_attempt()
+        attempt = await self.next_attempt()
+        assert attempt.gateway == at
+        return attempt
 
     async def next_attempt(self):
         return await asyncio.wait_for(self.attempts.get(), 60)

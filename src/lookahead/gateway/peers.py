@@ -140,7 +140,8 @@ class Peers:
             for share in shares:
                 share.plan(want_of(share.pool, demand), self._others, now())
             sizes = {share.pool.kind: share.size for share in shares}
-            part = Limit(sizes.get("slots"), sizes.get("requests"), sizes.get("tokens"), limit.cancellable)
+            tokens = sizes.get("tokens")
+            part = Limit(sizes.get("slots"), sizes.get("requests"), tokens, limit.cancellable, tokens != limit.tokens)
             hold = any(share.hold_guesses for share in shares)
             if (part, hold) != (gate.quota.limit, gate.quota.hold_guesses):
                 gate.resize(part, hold)

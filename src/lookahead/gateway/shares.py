@@ -56,7 +56,8 @@ def want_of(pool: Pool, demand: Demand) -> Want:
     steady = spent + spent // 4 + pool.total // 10 if scripts else 0
     first = pool.total if demand.waiting else steady if needed else 0
     guesses = pool.total if demand.guesses_waiting else max(first, steady)
-    return Want(first, max(first, steady), guesses, pool.total, waited, demand.longest_call, spent, 0, scripts)
+    lump = min(pool.total, spent + demand.next_tokens) if pool.kind == "tokens" and demand.waiting else 0
+    return Want(first, max(first, steady), guesses, pool.total, waited, demand.longest_call, spent, 0, scripts, lump)
 
 
 def _fill(amount: int, room: Sequence[int], weights: Sequence[int]) -> list[int]:
@@ -96,6 +97,8 @@ def divide(total: int, wants: Mapping[str, Want]) -> tuple[dict[str, int], dict[
         return dict(zip(names, parts, strict=True))
 
     scripts = [want.scripts for want in order]
+    # Two large calls could each wait for ever on half of the tokens, so the older gets its whole lump.
+    parts[0] = min(total, order[0].lump)
     meet([want.needed for want in order], [want.needed for want in order])
     firm = meet([want.seats for want in order], scripts)
     # A few empty seats let a new run start without waiting for another gateway's guesses to end.
@@ -134,8 +137,6 @@ class Share:
             if self.pool.cancellable:
                 size = min(size, max(self.target, total - sum(firm[boot] for boot in live)))
         self.size = min(size, self.held)
-        if self.pool.kind == "tokens" and not want.busy and self.size < self.target // 2:
-            self.size = 0  # A call that is larger than the share goes out if it is alone, so wait for a real share.
         self._waits = [other.waited for other in live.values()]
         self.hold_guesses = any(self._waits) or self.size > self.target
 

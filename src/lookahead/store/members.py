@@ -27,6 +27,7 @@ class Want(NamedTuple):
     busy: int = 0  # In use: calls in flight, or what was spent in the last minute.
     guessing: int = 0  # Guesses in flight.
     scripts: int = 0
+    lump: int = 0  # The least share with which its oldest waiting call can start, if that is more than one slot.
 
 
 @record
