@@ -54,6 +54,8 @@ def trouble(run: Run, flags: str) -> str | None:
         what = f"is parked at {park.line}"
         remedy = f"Remove the cause and run `lookahead resume {words}`, or start again under a new run id."
     lines = ": ".join(filter(None, [f"run {run.id} {what}", _reason(run)])).splitlines()
+    if park and park.call_id and park.call_id not in park.reason:
+        lines.append(f"Its call id is {park.call_id}.")
     return "\n".join(map(printable, [*lines, remedy]))
 
 

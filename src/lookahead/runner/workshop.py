@@ -3,6 +3,7 @@
 from __future__ import annotations
 
 import asyncio
+import ctypes
 import os
 import shutil
 import socket
@@ -24,6 +25,8 @@ from lookahead.runner.warm import CannotStart, Interpreters
 
 BUNDLE_CACHE_BYTES = 1024 * MIB
 UNUSED_SECONDS = 7 * 24 * 3600.0  # Bundles and packages that no script has used for this long are deleted.
+_MFD_CLOEXEC = 1
+_libc = ctypes.CDLL(None, use_errno=True)
 
 Fetch = Callable[[str], Awaitable[bytes | None]]
 
@@ -145,7 +148,9 @@ def _pipe(ours: ExitStack, theirs: ExitStack) -> tuple[int, int]:
 
 def _memory_file(data: bytes, stack: ExitStack) -> int:
     """A file that is on no disk, since a launch holds the run's secrets."""
-    fd = os.memfd_create("lookahead")
+    fd: int = _libc.memfd_create(b"lookahead", _MFD_CLOEXEC)  # conda's builds of Python leave it out of `os`.
+    if fd < 0:
+        raise OSError(ctypes.get_errno(), os.strerror(ctypes.get_errno()))
     stack.callback(os.close, fd)
     with open(fd, "wb", closefd=False) as file:
         file.write(data)
