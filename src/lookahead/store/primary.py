@@ -118,7 +118,6 @@ class Primary:
         self._complained = time.monotonic() - _COMPLAIN_SECONDS + 1
         self.address: Address | None = None
         self.troubles: dict[Address, Exception] = {}  # Why each server was last passed over.
-        self.retries = 0
 
     async def connect(self) -> _Link:
         if self.address is None:
@@ -129,7 +128,6 @@ class Primary:
 
     async def give_up(self, link: _Link | None, error: Exception) -> None:
         self.address = None
-        self.retries += 1
         self._complain(f"trying the store again after: {_first_line(error)}")
         if link is not None:
             await self._close(link)
