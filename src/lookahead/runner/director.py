@@ -217,7 +217,8 @@ class Director:
     def _computed(self, peer: Peer, computed: Computed) -> None:
         name = computed.name
         if peer.role == name:
-            if computed.value is not None and self._running.pop(name, None):
+            if computed.value is not None and name in self._running:
+                del self._running[name]
                 self._to_gateway(Put(Part(name, 0, computed.value, True)))
             return
         self._work.take(computed, self._knowledge)

@@ -132,9 +132,10 @@ def compile_filters() -> Filters:
         rules.add_rule(seccomp.ERRNO(errno.ENOSYS), "clone3")
         if "ioctl" not in names:
             rules.add_rule(seccomp.ERRNO(errno.ENOTTY), "ioctl")
-        with open(os.memfd_create("filter"), "w+b") as file:
+        source, sink = os.pipe()
+        with open(sink, "wb") as file:
             rules.export_bpf(file)
-            file.seek(0)
+        with open(source, "rb") as file:
             return file.read()
 
     refuse = seccomp.ERRNO(errno.EPERM)

@@ -1,0 +1,22 @@
+"""The shadow finds every independent call in ordinary Python, from wherever its snapshot is taken."""
+
+from pathlib import Path
+
+import pytest
+from support.waves import check_waves
+
+
+def constructs():
+    for entry in Path(__file__).with_name("constructs.txt").read_text().split("\n## ")[1:]:
+        heading, source = entry.split("\n", 1)
+        name, *numbers = heading.split()
+        waves = [int(number) for number in numbers if number[0] != "+"]
+        wasted = sum(int(number) for number in numbers if number[0] == "+")
+        yield pytest.param(source, waves, 0, wasted, id=name)
+        if len(waves) == 1:
+            yield pytest.param(source, [1, 1, 1, waves[0] - 3], 3, wasted, id=f"{name}-late")
+
+
+@pytest.mark.parametrize(("source", "waves", "snapshot_after", "wasted"), list(constructs()))
+def test_construct(scripts, source, waves, snapshot_after, wasted):
+    check_waves(scripts, source + "\n", waves, snapshot_after, wasted)

@@ -1,0 +1,98 @@
+"""A tool server that shows how far a script was overlapped, with no timing: it answers only whole waves of calls."""
+
+import json
+import threading
+from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
+
+PATIENCE = 20
+TOOLS = '''
+import json, os, urllib.request
+from lookahead import tool
+from lookahead.core import marks
+
+def post(path, prompt, reply):
+    data = json.dumps([prompt, reply]).encode()
+    with urllib.request.urlopen(os.environ["WAVES"] + path, data) as response:
+        return json.load(response)
+
+@tool(prefetch=True, quota="model")
+def ask(prompt, reply=None):
+    return post("/ask", prompt, reply)
+
+@tool(prefetch=True, reads=lambda path: path)
+def read(path):
+    return post("/read", path, None)
+
+@tool(writes=lambda path, text: path)
+def write(path, text):
+    return post("/write", path, text)
+
+if late := int(os.environ.get("SNAPSHOT_AFTER", 0)):
+    runtime = marks.runtime
+    runtime._replaying = lambda: sum(runtime.journal.ledger.counts.values()) <= late
+'''
+
+
+class Waves(ThreadingHTTPServer):
+    """`ask` is answered once as many calls wait as the next wave has. After the last wave, calls do not wait."""
+
+    request_queue_size = 512
+    daemon_threads = True
+
+    def __init__(self, waves=()):
+        super().__init__(("127.0.0.1", 0), _Handler)
+        self.url = f"http://127.0.0.1:{self.server_port}"
+        self.asked, self.files, self.stalled = [], {}, None
+        self._ends = [sum(waves[: index + 1]) for index in range(len(waves))]
+        self._changed = threading.Condition()
+        threading.Thread(target=self.serve_forever, args=(0.02,), daemon=True).start()
+
+    def __exit__(self, *details):
+        self.shutdown()
+        self.server_close()
+
+    def handle_error(self, request, address):
+        pass  # A dropped guess has hung up.
+
+    def ask(self, prompt, reply):
+        with self._changed:
+            self.asked.append(prompt)
+            end = next((end for end in self._ends if end >= len(self.asked)), 0)
+            self._changed.notify_all()
+            if not self._changed.wait_for(lambda: self.stalled or len(self.asked) >= end, PATIENCE):
+                self.stalled = f"waited for {end} calls, and got {self.asked}"
+                self._changed.notify_all()
+        return f"<{prompt}>" if reply is None else reply
+
+
+class _Handler(BaseHTTPRequestHandler):
+    def do_POST(self):
+        first, second = json.loads(self.rfile.read(int(self.headers["Content-Length"])))
+        if self.path == "/write":
+            self.server.files[first] = second
+        answer = self.server.ask(first, second) if self.path == "/ask" else self.server.files.get(first, first.upper())
+        body = json.dumps(answer).encode()
+        self.send_response(200)
+        self.send_header("Content-Length", str(len(body)))
+        self.end_headers()
+        self.wfile.write(body)
+
+    def log_message(self, *args):
+        pass
+
+
+def check_waves(scripts, source, waves, snapshot_after=0, wasted=0, stdin=""):
+    """The script prints what it does under plain Python, its calls come in these waves, and few others are made."""
+    scripts.write(TOOLS, "wave_tools.py")
+    script = scripts.write("from wave_tools import ask, read, write\n" + source)
+    with Waves() as plain_server:
+        plain = scripts.plain(script, env={"WAVES": plain_server.url}, stdin=stdin)
+    assert plain.code == 0, plain.stderr
+    with Waves(waves) as server:
+        env = {"WAVES": server.url, "SNAPSHOT_AFTER": str(snapshot_after), "LOOKAHEAD_DEBUG": "1"}
+        ahead = scripts.ahead(script, options=["--run-id=waves"], env=env, stdin=stdin)
+    assert (ahead.code, ahead.stdout) == (0, plain.stdout), ahead.stderr
+    unneeded = len(server.asked) - len(plain_server.asked)
+    if server.stalled or unneeded > wasted:
+        why = scripts.cli("explain", "waves").stdout
+        raise AssertionError(f"{server.stalled or server.asked}\n{why}")
