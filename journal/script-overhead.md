@@ -24,7 +24,7 @@ That was still too much for 1 ms calls:
 |---|---|---|
 | First version | not counted | 1.30x |
 | Fewer clock stamps, no messages for quick tools (commit 21e574b) | 308,000 | not timed |
-| Quick tools that only compute run as plain code (**chosen**) | 31,000 | 1.04x |
+| Quick tools that only compute run as plain code (**chosen**) | 31,000 | 0.96x to 1.11x in six runs, median 1.06x |
 | Plain Python | 3,000 | |
 
 No one function took more than a tenth of the 308,000, so trimming could not give the factor that was needed. Which
