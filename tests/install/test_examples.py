@@ -16,7 +16,9 @@ def test_an_example_is_right_and_overlaps_its_calls(scripts, start_sim, example)
 
 
 def test_the_demo_shows_both_times_and_compares_the_outputs(scripts):
-    outcome = scripts.plain(ROOT / "scripts" / "demo.py")
+    outcome = scripts.plain(
+        ROOT / "scripts" / "demo.py", scripts.write("import agent_tools\nprint(agent_tools.ask(''))")
+    )
     *_, plain, ahead, verdict = outcome.stdout.splitlines()
     assert (outcome.code, verdict) == (0, "The outputs are equal."), outcome.stderr
     assert plain.startswith("plain Python") and ahead.startswith("lookahead")
