@@ -61,7 +61,7 @@ class Director:
         self._report: Report | None = None
         self._foreseen: set[str] = set()
         self._stepped_at = 0
-        self._reported_at = self._pass_cpu = self._cpu = 0.0
+        self._reported_at = self._reconsidered_at = self._pass_cpu = self._cpu = 0.0
         self._work = LocalWork()
         self._running: dict[str, Peer] = {}  # Closed functions, and the snapshot that runs each.
         self._notes: Counter[str] = Counter()
@@ -146,7 +146,7 @@ class Director:
             self._guesses.recipes[message.asked] = message.request or message.closed
             return None
         if kind is Sure:
-            return self._guesses.sure(message.key, message.call, self._notes["snapshots"])
+            return self._guesses.sure(message.key, message.call)
         if kind is Report:
             self._take_report(message)
         elif kind is Joined:
@@ -186,7 +186,7 @@ class Director:
         self._unforeseen, self._stepped_at, self._reported_at = [], 0, 0.0
         self._megabytes, self._snapshot_cpu = joined.megabytes, 0.0
         self._forking_cost += joined.megabytes * SECONDS_PER_MEGABYTE
-        self._notes["snapshots"] += 1
+        self._guesses.snapshot = self._notes["snapshots"] = self._guesses.snapshot + 1
         self._next_snapshot = time.monotonic() + (
             0.05 if self._has_credit() else min(5.0, 0.1 * 2 ** self._notes["snapshots"])
         )
@@ -194,7 +194,8 @@ class Director:
     def _take_report(self, report: Report) -> None:
         assert self._passes
         self._report, self._foreseen = report, set(report.reached)
-        self._reported_at, self._pass_cpu = time.monotonic(), report.cpu
+        self._reported_at = time.monotonic()
+        self._pass_cpu = min(report.cpu, 1.5 * self._pass_cpu + 0.01)  # Building new requests is no waste.
         self._cpu += report.cpu
         self._stops.update(stop for stop in report.stops if stop not in self._stops)
         knowledge = self._knowledge
@@ -202,9 +203,9 @@ class Director:
         knowledge.functions.update(report.functions)
         knowledge.modules.update(dict.fromkeys(report.modules))
         self._work.add(report, self._passes.snapshot)
-        if report.cut_short and len(report.reached) < self._window and any(report.learnt[1:4]):
-            knowledge.is_awake = True  # It ran out of time, and the next one has less to do.
-        if self._guesses.follow(report, self._notes["snapshots"]) > 2:
+        ran_out_of_time = report.cut_short and len(report.reached) < self._window and any(report.learnt[1:4])
+        knowledge.is_awake |= ran_out_of_time or report.deferred
+        if self._guesses.follow(report) > 2:
             self._narrow()
         self._passes.reported(report, self._may_reuse)
         for key in [key for key in self._running if key not in self._guesses.started and key not in self._path]:
@@ -277,7 +278,7 @@ class Director:
         if self._unforeseen and is_idle and (not self._work.busy() or len(self._unforeseen) > 3):
             self._lose_track(self._unforeseen[0])
         self._retire_snapshots()
-        due = [self._ask_for_snapshot(), self._step()]
+        due = [self._ask_for_snapshot(), self._step(), self._reconsider()]
         if self._timer:
             self._timer.cancel()
         waits = [seconds for seconds in due if seconds]
@@ -310,6 +311,16 @@ class Director:
         self._notes["passes"] += 1
         self._passes.start(self._guesses.written, len(self._path) + self._window, self._work)
         return 0
+
+    def _reconsider(self) -> float:
+        """Returns the seconds after which to try again, if any."""
+        period, now = self._guesses.policy.look_again, time.monotonic()
+        if not period or self._knowledge.is_awake or not self._passes or self._passes.is_running:
+            return 0
+        if now >= self._reconsidered_at + period:
+            self._reconsidered_at = now
+            self._guesses.reconsider()
+        return max(0.002, self._reconsidered_at + period - now)
 
     def _retire_snapshots(self) -> None:
         """An older snapshot stays until the work that it has forked is done."""

@@ -1,4 +1,8 @@
-"""Which of the calls that a shadow has found are worth starting. No I/O."""
+"""Which of the calls that a shadow has found are worth starting. No I/O.
+
+A guess gains the time until its branch is decided. Most branches are decided soon, and a run ends with its
+slowest one. So a doubtful call is first left to wait, and needs lower odds the longer it stays undecided.
+"""
 
 from __future__ import annotations
 
@@ -7,12 +11,16 @@ from collections.abc import Container
 from lookahead.core.messages import Call
 
 SURE = 0.95
-CHEAP_FLOOR = 0.2
+FRESH_FLOOR = 0.6
+"""The least odds for a costly call that has just been found."""
+STALE_FLOOR = 0.1
+PATIENCE = 1.5
+"""In typical call times: how long it takes to get from the one floor to the other."""
+CHEAP_FLOOR = 0.15
 """The least odds for a call that counts against no quota, in a run whose costly calls do."""
-COSTLY_FLOOR = 0.3
-KEEP_FLOOR = 0.1
+KEEP_FLOOR = 0.07
 """A guess that is under way is dropped only below this."""
-WASTE = 0.2
+WASTE = 0.35
 """Wrong guesses may be expected to add this share to the time of the calls that the run needs."""
 
 
@@ -20,7 +28,10 @@ class Policy:
     def __init__(self) -> None:
         self._has_quotas = False
         self._needed = 0
-        self._wasted = 0.0  # In calls.
+        self._wasted = 0.0  # In seconds.
+        self._timed, self._seconds = 0, 0.0
+        self._found_at: dict[str, float] = {}
+        self.look_again: float | None = None  # In how many seconds a call that was passed over may be chosen.
 
     def is_costly(self, call: Call) -> bool:
         self._has_quotas |= call.quota is not None
@@ -29,24 +40,32 @@ class Policy:
     def needed(self, call: Call) -> None:
         self._needed += self.is_costly(call)
 
-    def wasted(self, call: Call, share: float) -> None:
-        """A guess was wrong, after running for this share of a call's usual time."""
-        self._wasted += share * self.is_costly(call)
+    def took(self, call: Call, seconds: float) -> None:
+        if self.is_costly(call):
+            self._timed += 1
+            self._seconds += seconds
+
+    def wasted(self, call: Call, seconds: float) -> None:
+        self._wasted += seconds * self.is_costly(call)
 
     def choose(
-        self, wanted: dict[str, tuple[Call, float]], foreseen: float, started: Container[str]
+        self, wanted: dict[str, tuple[Call, float]], foreseen: float, started: Container[str], now: float
     ) -> dict[str, float]:
-        """The calls to have under way, in program order. `foreseen` more are expected, but cannot start yet."""
+        """The calls to have under way, in program order. `foreseen` more are expected, but have not been wanted."""
         costly = {key: odds for key, (call, odds) in wanted.items() if self.is_costly(call)}
-        room = WASTE * (self._needed + sum(costly.values()) + foreseen) - self._wasted
-        chosen = set()
+        self._found_at = {key: self._found_at.get(key, now) for key in costly}
+        typical = self._seconds / self._timed if self._timed else None
+        room = WASTE * (self._needed + sum(costly.values()) + foreseen) - (self._wasted / typical if typical else 0)
+        chosen, self.look_again = set(), None
         for key in sorted(costly, key=lambda key: (key not in started, -costly[key])):
-            risk = 1 - costly[key]
-            if costly[key] >= (KEEP_FLOOR if key in started else SURE) or (
-                costly[key] >= COSTLY_FLOOR and risk <= room
-            ):
+            odds = costly[key]
+            waited = min(1.0, (now - self._found_at[key]) / (PATIENCE * typical)) if typical else 0.0
+            floor = FRESH_FLOOR + (STALE_FLOOR - FRESH_FLOOR) * waited
+            if odds >= (KEEP_FLOOR if key in started else SURE) or (odds >= floor and 1 - odds <= room):
                 chosen.add(key)
-                room -= risk
+                room -= 1 - odds
+            elif typical and STALE_FLOOR <= odds < floor:
+                self.look_again = max(0.02, typical / 8)
         return {
             key: odds
             for key, (_, odds) in wanted.items()

@@ -117,6 +117,7 @@ class Report(NamedTuple):
     cut_short: bool  # There is more beyond the window or the time limit.
     is_last: bool  # It made a change that cannot be undone, so its process ends.
     cpu: float
+    deferred: bool = False  # It had much to build, and left the doubtful calls to the next pass.
 
 
 @record
