@@ -3,22 +3,20 @@
 import itertools
 import os
 import shutil
-import socket
 import subprocess
 import tempfile
 from pathlib import Path
 
 import psycopg
 
+from lookahead.cluster.layout import _free_ports
 from lookahead.cluster.programs import postgres_folder
 
 _USER = "nobody" if os.getuid() == 0 else None
 _SETTINGS = "listen_addresses='127.0.0.1'\nunix_socket_directories=''\nsynchronous_standby_names='ANY 1 (*)'\n"
 
-
-def free_port():
-    with socket.create_server(("127.0.0.1", 0)) as listener:
-        return listener.getsockname()[1]
+# Outside the range that the kernel hands out, where another program could take a stopped server's port.
+free_port = _free_ports().__next__
 
 
 class Replicas:
