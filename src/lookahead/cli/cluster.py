@@ -3,6 +3,7 @@
 from __future__ import annotations
 
 import contextlib
+import shlex
 from collections.abc import Callable, Iterator
 from pathlib import Path
 from typing import Any
@@ -59,7 +60,7 @@ def up(folder: Path, sizes: tuple[str, ...], cancellable: tuple[str, ...], **opt
     with _start_errors():
         control.up(config)
     click.echo(f"The cluster is ready. Its web page is at {config.api_url(config.of_role('gateway')[0])}/")
-    click.echo(f"Run a script with: lookahead submit --cluster {config.path} --wait SCRIPT")
+    click.echo(f"Run a script with: lookahead submit --cluster {shlex.quote(config.path)} --wait SCRIPT")
 
 
 @cluster.command()

@@ -12,6 +12,7 @@ import ctypes
 import fcntl
 import os
 import signal
+import subprocess
 import sys
 
 import psutil
@@ -25,10 +26,11 @@ def main(lock_path: str, *command: str) -> None:
     fcntl.flock(os.open(lock_path, os.O_RDWR | os.O_CREAT, 0o600), fcntl.LOCK_EX)
     signal.alarm(0)
     ctypes.CDLL(None).prctl(_PR_SET_CHILD_SUBREAPER, 1, 0, 0, 0)
-    node = os.posix_spawn(command[0], command, os.environ, setsid=True, setsigdef=[signal.SIGINT, signal.SIGTERM])
-    signal.signal(signal.SIGTERM, lambda *_: os.kill(node, signal.SIGTERM))
+    signal.signal(signal.SIGINT, signal.SIG_DFL)  # A shell's background job ignores it, and would pass that on.
+    node = subprocess.Popen(command, start_new_session=True)
+    signal.signal(signal.SIGTERM, lambda *_: os.kill(node.pid, signal.SIGTERM))
     try:
-        _mirror(node)
+        _mirror(node.pid)
     finally:
         _signal_all(signal.SIGKILL)
         with contextlib.suppress(ChildProcessError):
