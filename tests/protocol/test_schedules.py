@@ -222,6 +222,20 @@ def test_with_a_seat_for_each_script_no_needed_call_waits_behind_a_guess(seed):
     assert (world.waits_behind_guesses, world.peak > 30) == (0, True)
 
 
+def test_gateways_that_begin_to_wait_together_agree_who_goes_first():
+    [(name, pool)] = pools_of({"model": Limit(tokens=100)}).items()
+    shares = {boot: Share(name, pool, boot) for boot in "ab"}
+    heard = {}
+    for second in range(1, 4):
+        for boot, share in shares.items():
+            others = [member for member in heard.values() if member.boot != boot]
+            share.plan(Want(100, 100, 100, waited=second, scripts=1, lump=80), others, second)
+        heard = {
+            boot: Member(boot, "live", second, 0, {}, Report(boot, None, {name: shares[boot].want})) for boot in shares
+        }
+    assert (shares["a"].target, shares["b"].target) == (90, 10)
+
+
 def test_a_silent_gateway_is_deposed_within_seconds():
     world = World(0, slots=10, gateways=2, scripts=1)
     world.run(20)

@@ -85,8 +85,8 @@ def divide(total: int, wants: Mapping[str, Want]) -> tuple[dict[str, int], dict[
     Each kind of demand is met at every gateway before the next kind is met at any. What nobody wants is left
     free, where it is quickest to get, and where no gateway's death can lock it up.
     """
-    # The longest wait breaks ties, so a quota smaller than the number of gateways goes round them in turn.
-    names = sorted(wants, key=lambda name: (-wants[name].waited, name))
+    # Those that wait go first, in turn, so a quota smaller than the number of gateways goes round them.
+    names = sorted(wants, key=lambda name: (not wants[name].waited, wants[name].turn, name))
     order = [wants[name] for name in names]
     parts = [0] * len(names)
 
@@ -97,7 +97,7 @@ def divide(total: int, wants: Mapping[str, Want]) -> tuple[dict[str, int], dict[
         return dict(zip(names, parts, strict=True))
 
     scripts = [want.scripts for want in order]
-    # Two large calls could each wait for ever on half of the tokens, so the older gets its whole lump.
+    # Two large calls could each wait for ever on half of the tokens, so the first gets its whole lump.
     parts[0] = min(total, order[0].lump)
     meet([want.needed for want in order], [want.needed for want in order])
     firm = meet([want.seats for want in order], scripts)
@@ -123,9 +123,13 @@ class Share:
         self._peaks: deque[tuple[float, int]] = deque()
 
     def plan(self, want: Want, others: Sequence[Member], now: float) -> None:
-        """`want.recent` is filled in here."""
-        self.want = want = want._replace(recent=max(want.recent, self._peak(want.guesses, now)))
+        """`want.recent` and `want.turn` are filled in here."""
         live = {other.boot: other.report.wants.get(self.name, Want()) for other in others if other.state == "live"}
+        # Lengths of waits cannot set the order: each gateway sees its own as longer than the others last heard.
+        turn = self.want.turn if want.waited else 0
+        if want.waited and not 0 < self.want.waited <= want.waited:
+            turn = 1 + max((other.turn for other in live.values()), default=0)
+        self.want = want = want._replace(recent=max(want.recent, self._peak(want.guesses, now)), turn=turn)
         total = max(
             0, self.pool.total - sum(other.held.get(self.name, 0) for other in others if other.boot not in live)
         )

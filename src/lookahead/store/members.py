@@ -28,6 +28,7 @@ class Want(NamedTuple):
     guessing: int = 0  # Guesses in flight.
     scripts: int = 0
     lump: int = 0  # The least share with which its oldest waiting call can start, if that is more than one slot.
+    turn: int = 0  # Its place in line, while it waits.
 
 
 @record
