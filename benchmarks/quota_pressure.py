@@ -114,7 +114,7 @@ async def fleet(url, limit, policy, options):
 def measure(policy, cancellable, options):
     machine.COOLING = options.cooling
     a_minute = round(options.slots * 60 / MEAN_SECONDS)
-    size = tokens.estimate(request("", "").body)
+    size = tokens.Meter(request("", "").body).estimate
     limit = Limit(cancellable=cancellable)._replace(
         **{options.limit: {"slots": options.slots, "requests": a_minute, "tokens": a_minute * size}[options.limit]}
     )

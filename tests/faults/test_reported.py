@@ -276,3 +276,13 @@ def test_a_result_past_the_limit_fails_once_and_says_so(place, start_sim):
     place.finish(1)
     assert f"{MAX_RESULT >> 20} MiB" in place.stderr
     assert place.scripts.sim.stats()["calls"] == 1
+
+
+def test_short_answers_do_not_wait_for_tokens_that_they_never_used(scripts, start_sim):
+    """Each call is estimated at about 300 tokens, and uses under 60."""
+    scripts.sim = start_sim(tokens_per_minute=3000, latency={"ask": 0.01})
+    path = scripts.write("from agent_tools import ask\nfor n in range(25):\n    ask(str(n), '<words 1>')")
+    outcome = scripts.ahead(path, options=["--quota", "model=3000tpm"], timeout=250)
+    starts = [call["start"] for call in scripts.calls(outcome)]
+    assert len(starts) == 25 and starts[-1] - starts[0] < 60, "a call waited for the minute to pass"
+    assert scripts.sim.stats()["refused"] == 0

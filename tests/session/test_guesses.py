@@ -260,7 +260,7 @@ async def test_guesses_that_share_a_cacheable_prefix_follow_the_first(attempt, s
     ],
 )
 def test_the_usage_in_a_response_is_read(encoding, pieces):
-    meter, head = Meter(), Head(200, "OK", (("Content-Encoding", encoding),))
+    meter, head = Meter(b""), Head(200, "OK", (("Content-Encoding", encoding),))
     for number, data in enumerate(pieces):
         meter.read(Part("a", number, data, False, None if number else head))
     assert meter.tokens == 900

@@ -50,8 +50,8 @@ class Flight:
         self._gate = declared or (self.host.gate if self.host and self.guess else hub.unlimited)
         limit = self._gate.quota.limit
         self._drains = declared is not None and limit.slots is not None and not limit.cancellable
-        self._meter = None if limit.tokens is None else tokens.Meter()
-        cost = tokens.estimate(self.request.body if self.request else b"") if self._meter else 0
+        self._meter = None if limit.tokens is None else tokens.Meter(self.request.body if self.request else b"")
+        cost = self._meter.estimate if self._meter else 0
         if self.guess:
             self._gate.quota.guess(self, self.run, self._loop.time(), self.odds, cost)
             session.waste(self.call.quota).open += 1

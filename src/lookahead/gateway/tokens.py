@@ -15,21 +15,21 @@ _USUAL_OUTPUT = 256
 _MOST_INFLATED = 8 << 20  # Of one part.
 
 
-def estimate(body: bytes) -> int:
-    most = _MOST_OUTPUT.search(body)
-    return len(body) // _BYTES_A_TOKEN + (int(most[1]) if most else _USUAL_OUTPUT)
-
-
 class Meter:
     """Reads the usage that a response states. A stream may state it several times, as running totals."""
 
-    def __init__(self) -> None:
+    def __init__(self, request: bytes) -> None:
+        most = _MOST_OUTPUT.search(request)
+        self._least = len(request) // _BYTES_A_TOKEN + (int(most[1]) if most else 0)
+        self.estimate = self._least + (0 if most else _USUAL_OUTPUT)
         self._usage: dict[bytes, int] = {}
         self._inflater: zlib._Decompress | None = None
 
     @property
     def tokens(self) -> int:
-        return self._usage.get(b"total") or sum(self._usage.values())
+        """Some servers go by the request alone, so only what was allowed for an answer of any length is refunded."""
+        stated = self._usage.get(b"total") or sum(self._usage.values())
+        return max(stated, self._least) if stated else self.estimate
 
     def read(self, part: Part) -> None:
         if part.head and framing.header(part.head.headers, "content-encoding") in ("gzip", "deflate"):

@@ -29,8 +29,8 @@ class Charge:
     tokens: int
 
     def amend(self, tokens: int, now: float) -> None:
-        """The server counted this many tokens. Some servers go by their own estimate, so nothing is refunded."""
-        if tokens > self.tokens and self.at + self.window.seconds > now:
+        """The server counted this many tokens, or with 0, nobody knows how many."""
+        if tokens and self.at + self.window.seconds > now:
             self.window.tokens += tokens - self.tokens
             self.tokens = tokens
 
