@@ -57,6 +57,9 @@ def test_a_small_load_with_its_baseline(scripts, cluster, start_sim, tmp_path):
     assert all(ahead[f"{role}_cpu_s"] > 0 and ahead[f"{role}_peak_mb"] > 0 for role in ("runner", "gateway", "store"))
     assert all(sim.stats()["calls"] and not sim.log() for sim in sims)
 
+    assert scripts.cli(*load, "--baseline=only", "--json", tmp_path / "report.json").code == 0
+    assert json.loads((tmp_path / "report.json").read_text()).keys() == {"version", "options", "sequential"}
+
     other_arrivals = scripts.cli(*load, "--seed=1", "--baseline", tmp_path / "report.json")
     assert other_arrivals.code == 2 and "other arrivals" in other_arrivals.stderr
 

@@ -26,6 +26,7 @@ from lookahead.sim.process import Simulator
 
 VERSION = 1
 _SLOT_SECONDS = 450  # For each script at scale 1: 5,000 slots for 40,000 scripts an hour.
+_SIDES = {"run": ["lookahead", "sequential"], "estimate": ["lookahead"], "only": ["sequential"]}  # By --baseline.
 
 
 class Options(NamedTuple):
@@ -76,7 +77,7 @@ def _saved_baseline(path: str, schedule: Sequence[Arrival]) -> dict[str, Any]:
             (arrival.at, arrival.script.stem, arrival.task) for arrival in schedule
         ]
     except (OSError, KeyError, TypeError, msgspec.DecodeError):
-        raise UsageError(f"--baseline takes run, estimate or a --json file with a sequential run, not {path}") from None
+        raise UsageError(f"--baseline takes {', '.join(_SIDES)} or a --json file with a baseline, not {path}") from None
     if saved.get("version") != VERSION or not same:
         raise UsageError(f"{path} has other arrivals: use its --rate, --seconds, --warm-up, --cool-down and --seed")
     return dict(saved["sequential"])
@@ -94,7 +95,7 @@ def run(options: Options, say: Callable[[str], None]) -> dict[str, Any]:
             raise UsageError(f"{options.scripts} holds no Python scripts")
         schedule = arrivals(scripts, options.rate, end + options.cool_down, options.seed)
         report: dict[str, Any] = {"version": VERSION, "options": options._asdict()}
-        if options.baseline not in ("run", "estimate"):
+        if options.baseline not in _SIDES:
             report["sequential"] = _saved_baseline(options.baseline, schedule)
 
         sims = [SimClient(url) for url in options.sim]
@@ -116,7 +117,7 @@ def run(options: Options, say: Callable[[str], None]) -> dict[str, Any]:
             time_limit=options.time_limit,
         )
         slots = cluster.quotas["model"].slots if "model" in cluster.quotas else None
-        for side in ("lookahead", "sequential")[: 1 + (options.baseline == "run")]:
+        for side in _SIDES.get(options.baseline, ["lookahead"]):
             say(f"{side}: {len(schedule)} runs arrive over {end + options.cool_down:.0f} s")
             before, clock = [sim.stats()["cpu"] for sim in sims], time.monotonic()
             with Sampler(cluster) as sampler:
@@ -128,12 +129,17 @@ def run(options: Options, say: Callable[[str], None]) -> dict[str, Any]:
                 outcome.model_calls, outcome.saving = [], []
             report[side] = {"figures": found, "began": began, "runs": outcomes, "usage": sampler.samples}
 
+    if "lookahead" in report:
+        report["speedup"] = _speedups(report, start, end)
+    return dict(msgspec.to_builtins(report, enc_hook=str))
+
+
+def _speedups(report: dict[str, Any], start: float, end: float) -> figures.Figures:
     ahead = report["lookahead"]["runs"]
     plain: list[float | None] = [outcome.latency for outcome in ahead]
     if "sequential" in report:
         plain = [None if o.faults else o.wait for o in msgspec.convert(report["sequential"]["runs"], list[Outcome])]
-    report["speedup"] = figures.of_speedups(ahead, plain, start, end)
-    return dict(msgspec.to_builtins(report, enc_hook=str))
+    return figures.of_speedups(ahead, plain, start, end)
 
 
 def watch(cluster: str, seconds: float) -> dict[str, Any]:

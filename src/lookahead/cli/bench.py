@@ -34,9 +34,9 @@ _POSITIVE, _NOT_NEGATIVE, _COUNT = click.FloatRange(0, min_open=True), click.Flo
 @click.option("--work", type=_NOT_NEGATIVE, default=1, help="Multiplies the scripts' local work.")
 @click.option(
     "--baseline",
-    metavar="run|estimate|FILE",
+    metavar="run|only|estimate|FILE",
     default="run",
-    help="Run the same arrivals with --sequential, add up each run's latencies, or reuse an earlier --json.",
+    help="Run the same arrivals with --sequential, run only that, add up each run's latencies, or reuse a --json.",
 )
 @click.option("--workers", type=_COUNT, default=max(1, min(8, (os.cpu_count() or 1) // 4)), help="Client processes.")
 @click.option("--time-limit", type=_POSITIVE, default=7200, help="Seconds after which a run is stopped, and is wrong.")
