@@ -6,12 +6,13 @@ run early as a whole, in another process. Every other tool's body runs on the re
 
 from __future__ import annotations
 
-import builtins
 import marshal
+import os
 import sys
 import time
 from types import CodeType, FunctionType, ModuleType
 
+from lookahead.core import chance
 from lookahead.core.identity import digest
 from lookahead.core.marks import Tool
 
@@ -30,7 +31,19 @@ _BARRED = frozenset(
     """breakpoint compile copyright credits delattr dir eval exec exit globals hash help id input license locals
     memoryview open print quit setattr getattr vars super type""".split()
 )
-_CHANGES = frozenset("add append clear discard extend insert pop popitem remove reverse setdefault sort update".split())
+_CHANCE = {
+    "os": {"urandom"},
+    "random": set("choice choices expovariate gauss getrandbits lognormvariate randint random randrange".split())
+    | {"normalvariate", "Random", "sample", "shuffle", "SystemRandom", "uniform"},
+    "secrets": {"choice", "randbelow", "randbits", "token_bytes", "token_hex", "token_urlsafe"},
+    "uuid": {"uuid4"},
+}
+_CHANGES = frozenset(
+    """add append clear delitem difference_update discard extend iadd iand iconcat imul insert intersection_update
+    ior isub ixor methodcaller pop popitem remove reverse setdefault setitem shuffle sort
+    symmetric_difference_update update""".split()
+)
+_FIRST_IN_PLACE, _LAST_IN_PLACE = 13, 25  # The arguments of BINARY_OP for `+=` and its kin.
 _ATOMS = frozenset({str, int, float, bool, bytes, type(None)})
 _LARGEST = 256 << 10
 
@@ -40,26 +53,35 @@ class _Open(Exception):
 
 
 class _Code:
-    """What a function's bytecode may touch. Attribute names count too, which errs on the side of running in order."""
+    """What a function's bytecode may touch. Any attribute is taken to be used on any module, which errs safely."""
 
     def __init__(self, code: CodeType) -> None:
         from opcode import opname
 
-        self.names: dict[str, None] = {}
+        self.globals: dict[str, None] = {}
+        self.attributes: dict[str, None] = {}
         self.fingerprint: list[Any] = []
         operations: set[str] = set()
         pending = [code]
         while pending:
             one = pending.pop()
-            self.names.update(dict.fromkeys(one.co_names))
-            operations.update(opname[op] for op in set(one.co_code[::2]))
+            high = 0
+            for op, low in zip(one.co_code[::2], one.co_code[1::2], strict=True):
+                operations.add(name := opname[op])
+                arg, high = high | low, (high | low) << 8 if name == "EXTENDED_ARG" else 0
+                if name in ("LOAD_GLOBAL", "LOAD_NAME"):
+                    self.globals[one.co_names[arg >> (name == "LOAD_GLOBAL")]] = None
+                elif name in ("LOAD_ATTR", "LOAD_METHOD"):
+                    self.attributes[one.co_names[arg >> (sys.version_info >= (3, 12))]] = None
+                elif name == "BINARY_OP" and _FIRST_IN_PLACE <= arg <= _LAST_IN_PLACE:
+                    operations.add("STORE_SUBSCR")
             pending += [constant for constant in one.co_consts if type(constant) is CodeType]
             self.fingerprint += [one.co_code, one.co_names, repr([c for c in one.co_consts if type(c) is not CodeType])]
         self.digest = digest(repr(self.fingerprint).encode(errors="backslashreplace"))
         self.catches = "CHECK_EXC_MATCH" in operations or (
             "PUSH_EXC_INFO" in operations and "WITH_EXCEPT_START" not in operations
         )
-        self.changes = not _CHANGES.isdisjoint(self.names) or any(
+        self.changes = not _CHANGES.isdisjoint(self.globals | self.attributes) or any(
             name.startswith(("STORE_SUBSCR", "STORE_SLICE", "DELETE_SUBSCR")) for name in operations
         )
         self.fault = ""
@@ -69,12 +91,13 @@ class _Code:
             self.fault = "it changes a global or an attribute"
         elif code.co_freevars and not operations.isdisjoint({"STORE_DEREF", "DELETE_DEREF"}):
             self.fault = "it changes a variable of the function around it"
-        elif "IMPORT_NAME" in operations or any(name.startswith("__") for name in self.names):
+        elif "IMPORT_NAME" in operations or any(name.startswith("__") for name in self.globals | self.attributes):
             self.fault = "it imports a module or uses a special attribute"
 
 
 _codes: dict[CodeType, _Code] = {}
 _faults: dict[Tool, str] = {}
+_kinds: dict[Tool, tuple[bool, bool]] = {}
 
 
 class _Inputs:
@@ -85,15 +108,19 @@ class _Inputs:
         self.globals: list[tuple[str, str, Any]] = []
         self.containers: set[int] = set()
         self._seen: set[Any] = set()
-        self._changes = self._catches = self._network = False
+        self.draws = self._changes = self._catches = self.connects = False
         self._function(function)
-        if self._network and self._catches:
+        if self.connects and self._catches:
             raise _Open("it catches errors, so an early attempt's failure could become its result")
 
     def digest(self, args: tuple[Any, ...], kwargs: dict[str, Any]) -> str:
         values = [self._data(arg, "an argument") for arg in (*args, *kwargs.values())]
         if self._changes and self.containers:
             raise _Open("it may change a list or dict that the script can see")
+        if self.draws and not chance.is_free():
+            raise _Open("it draws random numbers, whose order the script has fixed with a seed")
+        if self.connects:
+            values += [os.getcwd(), sorted(os.environ.items())]  # Clients find their servers there.
         data = marshal.dumps([self.parts, values, list(kwargs)], 2)  # Version 2 gives equal values equal bytes.
         if len(data) > _LARGEST:
             raise _Open("it reads too much data")
@@ -111,12 +138,13 @@ class _Inputs:
         self._changes |= code.changes
         self._catches |= code.catches
         self.parts.append(code.digest)
+        self.parts.append(self._data({k: v for k, v in vars(function).items() if k != "__wrapped__"} or None, "itself"))
         namespace = function.__globals__
-        for name in code.names:
+        for name in code.globals:
             if name in namespace:
                 if self._use(namespace[name], name, code):
                     self.globals.append((function.__module__, name, namespace[name]))
-            elif name in _BARRED and hasattr(builtins, name):
+            elif name in _BARRED:
                 raise _Open(f"it uses {name}")
         cells = [cell.cell_contents for cell in function.__closure__ or ()]
         for value in (*(function.__defaults__ or ()), *(function.__kwdefaults__ or {}).values(), *cells):
@@ -124,23 +152,32 @@ class _Inputs:
 
     def _use(self, value: Any, name: str, code: _Code) -> bool:
         """Returns whether it is data."""
-        kind = type(value)
-        package = (value.__name__ if kind is ModuleType else getattr(value, "__module__", None)) or ""
-        package = package.partition(".")[0] if kind is ModuleType or (callable(value) and kind not in _ATOMS) else ""
-        if value is time:
-            if others := [used for used in code.names if used not in ("sleep", name) and hasattr(time, used)]:
-                raise _Open(f"it reads the clock ({others[0]})")
-        elif package in _PURE or package in _NETWORK:
-            self._network |= package in _NETWORK
-            self.parts.append(getattr(value, "__name__", name))
-        elif (
-            kind is FunctionType and not hasattr(value, "__lookahead_tool__") and package not in sys.stdlib_module_names
-        ):
+        if type(value) is ModuleType:
+            for used in code.attributes:
+                if hasattr(value, used):
+                    self._member(value.__name__, used, getattr(value, used))
+            self._member(value.__name__, "", value)
+        elif origin := _origin(value):
+            self._member(*origin, value)
+        elif type(value) is FunctionType and not hasattr(value, "__lookahead_tool__"):
             self._function(value)
-        elif value is not time.sleep:
+        else:
             self.parts.append(self._data(value, name))
             return True
         return False
+
+    def _member(self, module: str, name: str, value: Any) -> None:
+        """The function uses this module, or something in it."""
+        package = module.partition(".")[0]
+        leads_out = type(value) is ModuleType and value.__name__.partition(".")[0] not in (package, *_PURE)
+        if package in _CHANCE and (not name or name in _CHANCE[package]):
+            self.draws |= bool(name)
+        elif package == "time" and name in ("", "sleep"):
+            pass
+        elif (package not in _PURE and package not in _NETWORK) or leads_out or name == "NormalDist":
+            raise _Open(f"it uses {module}.{name}".rstrip("."))
+        self.connects |= package in _NETWORK
+        self.parts.append((module, name))
 
     def _data(self, value: Any, name: str, depth: int = 0) -> Any:
         kind = type(value)
@@ -159,16 +196,38 @@ class _Inputs:
         return [kind.__name__, items if plain else [self._data(item, name, depth + 1) for item in items]]
 
 
+def _origin(value: Any) -> tuple[str, str] | None:
+    """The module and name of a library's function or class. A method of the script's own object has none."""
+    name = getattr(value, "__name__", None) if callable(value) else None
+    for module in ("time", "random", "os", getattr(value, "__module__", None)) if type(name) is str else ():
+        library = sys.modules.get(module or "")
+        is_known = module and module.partition(".")[0] in (*sys.stdlib_module_names, *_NETWORK)
+        if module and name and is_known and getattr(library, name, None) is value:
+            return module, name
+    return None
+
+
 def why_not(tool: Tool) -> str:
     """Why the function is not closed, whatever its arguments."""
     if tool not in _faults:
         try:
-            _Inputs(tool.function)
+            inputs = _Inputs(tool.function)
+            _kinds[tool] = inputs.draws, inputs.connects
         except (_Open, ValueError) as fault:
             _faults[tool] = str(fault)
         else:
             _faults[tool] = ""
     return _faults[tool]
+
+
+def draws(tool: Tool) -> bool:
+    """Whether a closed function uses randomness, which it must then take from `chance.Apart`."""
+    return _kinds[tool][0]
+
+
+def connects(tool: Tool) -> bool:
+    """Whether a closed function uses the network."""
+    return _kinds[tool][1]
 
 
 def is_closed(tool: Tool) -> bool:
@@ -178,7 +237,10 @@ def is_closed(tool: Tool) -> bool:
 def digest_of(tool: Tool, args: tuple[Any, ...], kwargs: dict[str, Any]) -> str | None:
     """What identifies this call as a whole, or None if its body has to run on the real thread."""
     try:
-        return None if why_not(tool) else _Inputs(tool.function).digest(args, kwargs)
+        if why_not(tool):
+            return None
+        inputs = _Inputs(tool.function)
+        return inputs.digest(args, kwargs) if inputs.draws == draws(tool) else None
     except (_Open, ValueError):
         return None
 
@@ -208,6 +270,7 @@ def run_packed(packed: bytes, expected: str) -> bytes | None:
     function.__kwdefaults__ = keyword_defaults
     if _Inputs(function).digest(args, kwargs) != expected:
         return None
+    chance.Apart()
     value = function(*args, **kwargs)
     inputs = _Inputs(function)
     if inputs.digest(args, kwargs) != expected or not _is_own(value, inputs.containers):

@@ -36,6 +36,8 @@ if TYPE_CHECKING:
 ANYTHING = ("",)
 """The resource that every other lies inside."""
 
+_COROUTINE = 0x80
+
 runtime: Runtime | None = None
 
 
@@ -73,8 +75,17 @@ def _wrap(marked: Tool) -> Callable[..., Any]:
             error.__traceback__ = without_runtime_frames(error.__traceback__)
             raise
 
+    @functools.wraps(marked.function)
+    async def awaiting(*args: Any, **kwargs: Any) -> Any:
+        try:
+            return await wrapper(*args, **kwargs)
+        except BaseException as error:
+            error.__traceback__ = without_runtime_frames(error.__traceback__)
+            raise
+
+    is_async = getattr(getattr(marked.function, "__code__", None), "co_flags", 0) & _COROUTINE  # Frameworks check.
     wrapper.__lookahead_tool__ = marked  # type: ignore[attr-defined]
-    return wrapper
+    return awaiting if is_async else wrapper
 
 
 def without_runtime_frames(traceback: Any) -> Any:

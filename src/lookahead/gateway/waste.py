@@ -7,7 +7,7 @@ from collections.abc import Hashable
 
 MOST_OPEN = 256  # Guesses in flight or waiting for quota.
 _MOST_UNCLAIMED = 4096
-_DEFAULT_SHARE = 0.5
+_DEFAULT_SHARE = 0.75
 _FREE_CALLS = 64  # By default, a young run is judged as if it had made this many calls.
 _STALE_MISSES = 8  # A finished guess is waste once the script has made this many calls that nobody foresaw.
 

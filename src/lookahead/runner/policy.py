@@ -11,10 +11,10 @@ from collections.abc import Container
 from lookahead.core.messages import Call
 
 SURE = 0.95
-FRESH_FLOOR = 0.6
+FRESH_FLOOR = 0.8
 """The least odds for a costly call that has just been found."""
 STALE_FLOOR = 0.1
-PATIENCE = 1.5
+PATIENCE = 2.0
 """In typical call times: how long it takes to get from the one floor to the other."""
 CHEAP_FLOOR = 0.15
 """The least odds for a call that counts against no quota, in a run whose costly calls do."""

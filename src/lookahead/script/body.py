@@ -8,7 +8,7 @@ from collections import deque
 from time import monotonic
 from types import AsyncGeneratorType, CoroutineType, GeneratorType
 
-from lookahead.core import closed
+from lookahead.core import chance, closed
 from lookahead.core.marks import Tool
 from lookahead.core.messages import Began, Call, Leave, Need, Part, Put, Wrote
 from lookahead.script import audit, origin, outcome, trail
@@ -31,6 +31,7 @@ if TYPE_CHECKING:
 RETURNED, YIELDED, RAISED = range(3)
 LAZY = (GeneratorType, CoroutineType, AsyncGeneratorType)
 
+_AGENT_STARTS_IN = 2.0
 _LARGEST_WROTE = 1 << 16
 
 
@@ -106,6 +107,7 @@ class Body:
         if not self._closed_key:  # A closed function reads no input and prints nothing.
             runtime.turn(self.scope)
             runtime.streams.watch()
+        self._apart = chance.Apart() if self._closed_key and closed.draws(self.tool) else None
         self._token = runtime.scope.set(self.scope)
         self.prints, self.paths, self._before, self._listing = [], set(), None, None
         if not (self._habits.reruns or self._closed_key or self._reruns(assume=False)):
@@ -116,6 +118,8 @@ class Body:
         runtime = self._runtime
         if runtime.detached:
             return
+        if self._apart:
+            self._apart.end()
         self._habits.quick = monotonic() - self._started < QUICK
         self._count_streak()
         if not self._closed_key:
@@ -258,6 +262,9 @@ class Body:
                 runtime.tell(Began(self.call, bool(self.write), self.key), late=habits.quick)
             if not (habits.http or habits.quick):
                 link.poll()
+                if self._closed_key and not runtime.shadowed and not habits.awaited and closed.connects(self.tool):
+                    habits.awaited = True  # A wait on a socket cannot be used for forking, as a sleep can.
+                    link.wait(lambda: link.snapshot, monotonic() + _AGENT_STARTS_IN)
                 runtime.serve_snapshot(self.key)
         if self._closed_key in link.offered:
             link.offered.remove(self._closed_key)

@@ -10,6 +10,7 @@ import os
 import sys
 from _thread import get_ident
 
+from lookahead.core import chance
 from lookahead.script.inputs_hooks import RUNTIME, package_of, replace
 from lookahead.transport.imports import when_imported
 
@@ -71,7 +72,7 @@ class Entropy:
         return bytes(shake_256(self._seed + f"\0{name[0]}\0{stream}\0{count}".encode()).digest(size))
 
     def _urandom(self, size: int, /) -> bytes:
-        if type(size) is not int or size < 0 or get_ident() != self._thread:
+        if type(size) is not int or size < 0 or chance.is_apart or get_ident() != self._thread:
             return self._real(size)
         frame = sys._getframe()
         while frame.f_globals.get("__name__") in _GO_BETWEENS and frame.f_back:
@@ -90,13 +91,22 @@ class Entropy:
 
         seed_from_run.__name__, seed_from_run.__qualname__, seed_from_run.__doc__ = "seed", "Random.seed", seed.__doc__
         random.Random.seed = seed_from_run
-        random.seed, random._urandom = random._inst.seed, os.urandom
-        random.seed(self._draw("random.seed", 32, ""))
-        self._random = random
+        random._urandom, self._random = os.urandom, random._inst
+        self._random.seed(self._draw("random.seed", 32, ""))
+        for name in "seed", "getstate", "setstate":
+            replace(random, name, _noting_seed(getattr(self._random, name)))
 
     def _record_uuid1(self, uuid: Any) -> None:
         if generate := uuid._generate_time_safe:
             uuid._generate_time_safe = lambda: self._recorder.recorded("uuid1", generate)
+
+
+def _noting_seed(method: Callable[..., Any]) -> Callable[..., Any]:
+    def call(*args: Any, **kwargs: Any) -> Any:
+        chance.is_seeded = True
+        return method(*args, **kwargs)
+
+    return call
 
 
 def _is_importing(frame: Any) -> bool:

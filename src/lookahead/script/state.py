@@ -104,7 +104,7 @@ def _whole(look: Callable[[Any], Any], apply: Callable[[Any, Any], object]) -> K
 
 
 def _shared_random(_: None) -> object:
-    getstate = getattr(sys.modules.get("random"), "getstate", None)
+    getstate = getattr(getattr(sys.modules.get("random"), "_inst", None), "getstate", None)
     return getstate and getstate()
 
 
@@ -190,7 +190,7 @@ MAPPING = Kind(
 SET = Kind(set, lambda items, before: None if items == before else (before - items, items - before), _set_apply)
 SLOT = Kind(peek, _slot_change, _slot_apply)
 RANDOM = _whole(lambda generator: generator.getstate(), lambda generator, state: generator.setstate(state))
-SHARED_RANDOM = _whole(_shared_random, lambda _, state: __import__("random").setstate(state))
+SHARED_RANDOM = _whole(_shared_random, lambda _, state: __import__("random")._inst.setstate(state))
 COUNT = _whole(repr, _count_apply)
 BYTES = _whole(lambda data: bytes(data[:_COPIED]), lambda data, start: data.__setitem__(slice(_COPIED), start))
 MEMORY_FILE = _whole(lambda file: None if file.closed else (file.getvalue(), file.tell()), _memory_apply)

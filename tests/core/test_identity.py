@@ -1,0 +1,72 @@
+"""Keys, against a model that remembers every write."""
+
+from hypothesis import given
+from hypothesis import strategies as st
+
+from lookahead.core import wire
+from lookahead.core.identity import Ledger, digest, fences_of
+from lookahead.core.messages import Call, Need, Request
+
+resources = st.lists(st.sampled_from(["a", "b", "ab"]), max_size=3).map("/".join)
+events = st.lists(
+    st.tuples(st.just("write"), resources)
+    | st.tuples(st.just("read"), resources, st.sampled_from("xy"))
+    | st.tuples(st.just("pause"))
+)
+
+
+def overlap(one, other):
+    return all(a == b for a, b in zip(one.split("/"), other.split("/"), strict=False)) or "" in (one, other)
+
+
+@given(events)
+def test_keys_are_distinct_and_follow_the_last_overlapping_write(script):
+    ledger, written, keys = Ledger(), [], []
+    for kind, *details in script:
+        if kind == "write":
+            written.append(details[0])
+            assert ledger.write(details) == len(written)
+        elif kind == "pause":
+            ledger.pause()
+        else:
+            keys.append(ledger.next_key(details[1], details[:1]))
+            fence = max((n for n, name in enumerate(written, 1) if overlap(name, details[0])), default=0)
+            assert fences_of(keys[-1])[1] == fence
+    assert len(set(keys)) == len(keys)
+
+
+def test_a_sleep_parts_equal_calls_only():
+    ledger = Ledger()
+    assert ledger.next_key("poll", ()) == "poll.0.0.0"
+    ledger.pause()
+    assert [ledger.next_key(asked, ()) for asked in ("other", "poll", "poll")] == [
+        "other.0.0.0",
+        "poll.0.1.0",
+        "poll.0.1.1",
+    ]
+
+
+def test_other_spellings_of_a_path_are_the_same_resource():
+    ledger = Ledger()
+    ledger.write(["work/./tmp/../a.txt"])
+    assert [ledger.last_write([name]) for name in ("work/a.txt", "work//", "work/tmp")] == [1, 1, 0]
+
+
+def test_a_branch_leaves_its_ledger_alone():
+    ledger = Ledger()
+    ledger.branch().write(["a"])
+    assert (ledger.writes, ledger.last_write(["a"])) == (0, 0)
+
+
+def test_digest_keeps_its_parts_apart():
+    assert digest(b"ab", b"c") != digest(b"a", b"bc")
+
+
+@given(st.text(), st.binary())
+def test_records_survive_the_wire(text, data):
+    need = Need(text, Call("tool", None, text), Request("POST", text, ((text, text),), data))
+    assert wire.unpack(wire.pack(need)) == need
+
+
+def test_fields_from_a_newer_writer_are_left_out():
+    assert wire.unpack(wire.pack({b"": ["Call", "tool", None, "a.py:1", "new"]})) == Call("tool", None, "a.py:1")

@@ -1,0 +1,51 @@
+"""Which guesses start, and the fences that hold whatever a shadow proposes."""
+
+from lookahead.core.messages import Call, Request
+from lookahead.runner import policy
+from lookahead.runner.guesses import Guesses
+from lookahead.runner.odds import BranchCounts
+
+MODEL, SEARCH = Call("ask", "model", "a.py:1"), Call("search", None, "a.py:2")
+
+
+def test_a_doubtful_call_starts_once_its_branch_is_slow():
+    chooser = policy.Policy()
+    chooser.took(MODEL, 1.0)
+    wanted = {"sure": (MODEL, 1.0), "doubtful": (MODEL, 0.25), "cheap": (SEARCH, 0.25), "remote": (MODEL, 0.05)}
+    assert list(chooser.choose(wanted, 20, (), now=0)) == ["sure", "cheap"]
+    assert chooser.look_again
+    assert list(chooser.choose(wanted, 20, (), now=policy.PATIENCE)) == ["sure", "doubtful", "cheap"]
+
+
+def test_expected_waste_stays_within_its_share():
+    chooser = policy.Policy()
+    chooser.took(MODEL, 1.0)
+    wanted = {f"k{n}": (MODEL, 0.5) for n in range(200)}
+    chooser.choose(wanted, 0, (), now=0)
+    assert 0 < len(chooser.choose(wanted, 0, (), now=10)) * 0.5 <= policy.WASTE * 100
+    chooser.wasted(MODEL, 100.0)
+    assert list(chooser.choose(wanted | {"sure": (MODEL, 1.0)}, 0, (), now=10)) == ["sure"]
+
+
+def test_nothing_starts_before_its_write_or_its_sleep():
+    plans = []
+    guesses = Guesses(plans.append)
+    guesses.recipes["d"] = Request("GET", "http://127.0.0.1/", (), b"")
+    for key in "d.1.0.0", "d.0.1.1":
+        guesses.sure(key, SEARCH)
+    assert not plans
+    guesses.written = 1
+    guesses.needed("d.0.1.0", SEARCH)
+    for key in "d.1.0.0", "d.0.1.1", "d.0.1.0", "d.1.0.0":
+        guesses.sure(key, SEARCH)
+    assert [plan.add[0].key for plan in plans] == ["d.1.0.0", "d.0.1.1"]
+
+
+def test_branch_counts_are_kept_between_runs_and_counted_once(tmp_path):
+    first = BranchCounts(tmp_path)
+    for occasion, taken in ("a", True), ("a", True), ("b", False), ("c", True):
+        first.add("0a1b:3:4", occasion, taken)
+    first.save()
+    assert BranchCounts(tmp_path).of("0a1b:3:4") == (2, 1)
+    (tmp_path / "0a1b").write_bytes(b"\xc1 damaged")
+    assert BranchCounts(tmp_path).of("0a1b:3:4") == (0, 0)
