@@ -20,7 +20,8 @@ requests. Rather than files to issue and copy, the authority's key is derived fr
 certificate. A machine needs `cluster.toml` and nothing else. The cost is that the secret cannot be rotated in place.
 
 **Ports.** Ports from `bind(0)` lie in the range that the kernel gives to outgoing connections, so a dead node's port can be
-taken before it restarts. They come from unused blocks of 32 below that range.
+taken before it restarts. They come from unused blocks of 32 below that range. At first a block was reserved only
+while the command ran, and two test clusters did collide; now it is noted for as long as the cluster's folder exists.
 
 A default cluster of 12 nodes was ready in 7.3 s on a busy 32-core machine, and in 16 s confined to two of its cores. Starting
 again from existing disks took 5.6 s.

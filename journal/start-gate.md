@@ -26,7 +26,8 @@ Traps, from the sources of PostgreSQL and Patroni unless marked as seen:
   copied whole at every failover. Removing history files beyond its own log lets it start, and `pg_rewind` then does the job.
 - Seen: `pg_stat_wal_receiver.conninfo` is not quoted, so a space in the folder's name made a healthy standby unreadable.
 - Seen: a woken primary called itself ready for a moment, from what its peers had said before it froze. `cluster ps` now
-  compares the promises of all three.
+  compares the promises of all three. Once Patroni had demoted it, it did so again as a standby with a diverged log; ready now
+  means on the primary's timeline.
 
 ## etcd
 

@@ -25,6 +25,14 @@ def test_a_new_config_is_private_and_on_loopback(path):
     assert config.secret not in repr(config) + config.conninfo()
 
 
+def test_stopped_clusters_do_not_share_ports(tmp_path, monkeypatch):
+    monkeypatch.setattr(layout.tempfile, "tempdir", str(tmp_path))
+    monkeypatch.setattr(layout, "_PORT_BLOCKS", layout._PORT_BLOCKS[:60])
+    configs = [layout.create(tmp_path / str(number)) for number in range(30)]
+    ports = [port for config in configs for node in config.nodes for port in node.ports.values()]
+    assert len(set(ports)) == len(ports)
+
+
 def test_a_host_beyond_loopback_turns_tls_on(tmp_path):
     assert layout.create(tmp_path, hosts={"runner2": "192.0.2.1"}).tls
 

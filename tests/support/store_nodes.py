@@ -89,8 +89,8 @@ class StoreNodes:
         if copy:
             shutil.copytree(copy, self.data(name))
 
-    def connect(self, name):
-        return psycopg.connect(self.config.conninfo(self.config.node(name)), autocommit=True, connect_timeout=2)
+    def connect(self, name, **options):
+        return psycopg.connect(self.config.conninfo(self.config.node(name)), autocommit=True, **options)
 
     def commit(self, timeout=120):
         """Commit one mark through whichever replica can. False if none has within `timeout`."""
@@ -98,7 +98,7 @@ class StoreNodes:
         deadline = time.monotonic() + timeout
 
         def attempt(name, number):
-            with suppress(psycopg.Error), self.connect(name) as connection:
+            with suppress(psycopg.Error), self.connect(name, connect_timeout=2) as connection:
                 warnings = []
                 connection.add_notice_handler(warnings.append)
                 if not connection.execute("select pg_is_in_recovery()").fetchone()[0]:

@@ -9,7 +9,7 @@ import socket
 import tempfile
 from collections.abc import Iterator, Mapping, Sequence
 from contextlib import contextmanager
-from itertools import count
+from itertools import chain, count
 from pathlib import Path
 from typing import Any
 
@@ -21,7 +21,6 @@ from lookahead.core.errors import UsageError
 RUNNERS = GATEWAYS = 3
 _PORT_BLOCK = 32
 _PORT_BLOCKS = range(10240, 32768, _PORT_BLOCK)  # Below the ports that the kernel hands out while a node is down.
-_reservations: list[socket.socket] = []
 
 
 def create(
@@ -49,7 +48,7 @@ def create(
     _set_quotas(document, quotas or {})
     document["nodes"] = tomlkit.table(is_super_table=True)
     replicas = 0 if postgres else REPLICAS
-    ports = _free_ports()
+    ports = _free_ports(path.parent)
     for role, number in {"etcd": replicas, "store": replicas, "gateway": gateways, "runner": runners}.items():
         for _ in range(number):
             _add(document, role, ports)
@@ -62,7 +61,7 @@ def create(
 
 
 def add_nodes(config: Config, role: str, number: int, host: str | None = None) -> Config:
-    ports = _free_ports()
+    ports = _free_ports(Path(config.folder))
     with _editing(config) as document:
         for _ in range(number):
             _add(document, role, ports, host)
@@ -111,19 +110,29 @@ def _save(document: Any, path: Path) -> None:
     os.replace(file.name, path)
 
 
-def _free_ports() -> Iterator[int]:
-    """Ports from wholly unused blocks. A block stays reserved while this process lives, as its nodes bind it later."""
-    for first in random.SystemRandom().sample(_PORT_BLOCKS, len(_PORT_BLOCKS)):
+def _free_ports(folder: Path) -> Iterator[int]:
+    """Ports from wholly unused blocks, which other clusters then avoid for as long as `folder` exists."""
+    blocks = random.SystemRandom().sample(_PORT_BLOCKS, len(_PORT_BLOCKS))
+    for first in chain((first for first in blocks if _reserve(first, folder)), blocks):
         block = range(first, first + _PORT_BLOCK)
-        reservation = socket.socket(socket.AF_UNIX)
         try:
-            reservation.bind(f"\0lookahead-ports-{first}")
             for port in block:
                 with socket.socket() as trial:
                     trial.bind(("127.0.0.1", port))
         except OSError:
-            reservation.close()
             continue
-        _reservations.append(reservation)
         yield from block
     raise UsageError("this machine has no free ports: stop some of its servers")
+
+
+def _reserve(first_port: int, folder: Path) -> bool:
+    """A stopped cluster's ports look free, so each block is noted by a link to its cluster's folder."""
+    link = Path(tempfile.gettempdir(), f"lookahead-ports-{os.getuid()}", str(first_port))
+    try:
+        link.parent.mkdir(mode=0o700, exist_ok=True)
+        if link.is_symlink() and not link.exists():
+            link.unlink()
+        link.symlink_to(folder)
+    except OSError:
+        return False
+    return True

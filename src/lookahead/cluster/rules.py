@@ -40,7 +40,7 @@ class Replica(msgspec.Struct, frozen=True):
     promised: int = 0
     trusted: bool = False
     managed: bool = False  # It has passed the gate, and Patroni runs it.
-    ready: bool = False  # Managed, and it is or follows the primary.
+    ready: bool = False  # Managed, and on the primary's timeline.
     promoting: bool = False
     sees_primary: bool = False
 

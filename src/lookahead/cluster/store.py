@@ -50,13 +50,14 @@ class StoreNode(Supervisor[Replica]):
             trusted=self._trusted,
             promoting=time.monotonic() < self._promoting_until,
         )
-        sees_primary = rules.current_primary([me, *self.others()]) is not None
+        primary = rules.current_primary([me, *self.others()])
+        in_step = primary is not None and (me.position or NOTHING).timeline == (primary.position or NOTHING).timeline
         return replace(
             me,
             disk="empty" if empty else "broken" if self._broken and me.position is None else "used",
             managed=programs.is_running(self._patroni),
-            ready=sees_primary and me.position is not None and self.state in ("primary", "standby"),
-            sees_primary=sees_primary,
+            ready=in_step and self.state in ("primary", "standby"),
+            sees_primary=primary is not None,
         )
 
     async def step(self) -> bool:
