@@ -8,7 +8,10 @@ from support.waves import check_waves
 from lookahead.core import chance, closed
 from lookahead.core.marks import Tool
 
-HEAD = "import collections, json, os, random, re, socket, statistics, time\nLIMIT, SEEN, counts = 3, [], collections.Counter()\n"
+HEAD = """
+import collections, json, os, random, re, socket, statistics, time
+LIMIT, SEEN, counts = 3, [], collections.Counter()
+"""
 BY_SOCKET = """
 import json, os, random, socket
 from lookahead import tool

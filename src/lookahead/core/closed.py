@@ -9,7 +9,6 @@ from __future__ import annotations
 import marshal
 import os
 import sys
-import time
 from types import CodeType, FunctionType, ModuleType
 
 from lookahead.core import chance

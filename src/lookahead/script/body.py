@@ -260,7 +260,7 @@ class Body:
         if self._main:
             if self.scope.parent is runtime.root and (runtime.shadowed or not habits.quick):
                 runtime.tell(Began(self.call, bool(self.write), self.key), late=habits.quick)
-            if not (habits.http or habits.quick):
+            if (self._closed_key and runtime.shadowed) or not (habits.http or habits.quick):
                 link.poll()
                 if self._closed_key and not runtime.shadowed and not habits.awaited and closed.connects(self.tool):
                     habits.awaited = True  # A wait on a socket cannot be used for forking, as a sleep can.
@@ -269,7 +269,7 @@ class Body:
         if self._closed_key in link.offered:
             link.offered.remove(self._closed_key)
             self._ask(self._closed_key)
-        elif (habits.http and not self._async) or not self._ask_slot():
+        elif (habits.http and not self._async and not self._closed_key) or not self._ask_slot():
             return
         try:
             while self._async and not self._granted():
