@@ -11,6 +11,7 @@ from collections import defaultdict
 from collections.abc import Callable, Sequence
 from concurrent.futures import ThreadPoolExecutor
 from itertools import pairwise, product
+from math import inf
 from pathlib import Path
 from typing import NamedTuple
 
@@ -38,6 +39,7 @@ class Stage:
 
     def __init__(self, cluster: Operator, sim: SimClient, folder: Path) -> None:
         self.cluster, self.sim, self.folder, self.client = cluster, sim, folder, Client(cluster.config)
+        self._old_traces: set[Path] = set()
 
     def names(self, kind: str, count: int) -> list[str]:
         batch = os.urandom(3).hex()
@@ -71,6 +73,23 @@ class Stage:
 
     def started(self, runs: Sequence[str]) -> None:
         _wait(lambda: set(runs) <= set(self.logs()), "each run's first call")
+
+    def restarted(self, runs: Sequence[str], since: float) -> float:
+        """Wait until each run has begun a trace after `since`, and return when the last one did."""
+        began: dict[str, float] = {}
+
+        def all_have() -> bool:
+            for path in set((self.folder / "traces").iterdir()) - self._old_traces:
+                if (written := path.stat().st_mtime) > since:
+                    began.setdefault(path.name.partition("@")[0], written)
+            return began.keys() >= set(runs)
+
+        _wait(all_have, "the runs to start again")
+        return max(began[run] for run in runs)
+
+    def hit(self, runners: Sequence[str], number: int) -> float:
+        self._old_traces = set((self.folder / "traces").iterdir())
+        return self.cluster.signal(runners, number)
 
     def traces(self) -> dict[str, list[list[Received]]]:
         return read_traces(self.folder / "traces")
@@ -136,8 +155,8 @@ def votes(stage: Stage, copies: int) -> tuple[int, list[str]]:
 
     _wait(in_place, "each run to reach its point in the loop")
     stage.cluster.start(others, wait=True)
-    killed = stage.cluster.signal([first], signal.SIGKILL)
-    _wait(lambda: all(len(attempts) > 1 for attempts in map(stage.traces().__getitem__, points)), "the resumes")
+    killed = stage.hit([first], signal.SIGKILL)
+    stage.restarted(list(points), killed)
     go.touch()
     outputs: dict[str, str] = {}
     with ThreadPoolExecutor(1) as pool:
@@ -179,16 +198,17 @@ def deaths(stage: Stage, scripts: int, width: int, chains: int, length: int, num
     for run in doomed:
         stage.sim.script(["hold"] * width, run=run)
     stage.submit(doomed, "wide.py", width, 1)
-    _wait(lambda: stage.sim.stats()["in_flight"] >= scripts * width, "every script's guesses")
+    _wait(lambda: stage.sim.stats()["calls"] >= scripts * width, "the scripts' guesses")
+    stage.started(doomed)
     stage.cluster.start(survivors, wait=True)
     stage.submit(timed, "chain.py", length)
     stage.started(timed)
-    died = stage.cluster.signal(victims, number)
-    _wait(lambda: all(len(attempts) > 1 for attempts in map(stage.traces().__getitem__, doomed)), "the resumes")
-    resumed = time.time() - died
+    died = stage.hit(victims, number)
+    resumed = stage.restarted(doomed, died) - died
     logs = stage.logs()
-    guesses = [entry for run in doomed for entry in logs[run][:width] if not entry["args"]["prompt"].endswith(" 0")]
-    freed = max(entry.get("hung_up", float("inf")) for entry in guesses) - died
+    held = [entry for run in doomed for entry in logs[run][:width] if entry["start"] < died < entry.get("end", inf)]
+    guesses = [entry for entry in held if not entry["args"]["prompt"].endswith(" 0")]
+    freed = max(entry.get("hung_up", inf) for entry in guesses) - died
     stage.sim.release()
     for run in doomed + timed:
         stage.output(run)
