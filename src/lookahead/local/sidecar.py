@@ -14,6 +14,7 @@ from collections.abc import Callable
 from pathlib import Path
 from typing import Any
 
+from lookahead.agent.relay import Agent
 from lookahead.core import wire
 from lookahead.core.errors import UsageError
 from lookahead.core.messages import Exit, Park
@@ -21,7 +22,6 @@ from lookahead.core.settings import Settings, run_folder, state_folder
 from lookahead.gateway.hub import Hub
 from lookahead.gateway.session import Session
 from lookahead.quota.limit import limits_of
-from lookahead.runner.agent import Agent
 from lookahead.store import sqlite
 
 _EFFECT_SECONDS = 600.0  # The longest that a side effect in flight keeps this process alive after the script.

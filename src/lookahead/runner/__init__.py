@@ -1,1 +1,1 @@
-"""Runs scripts: the agent beside each script, and the runner node."""
+"""The runner node: it runs the scripts that gateways give it, each in a fork of a warm interpreter."""

@@ -12,12 +12,12 @@ from collections.abc import Callable
 from contextlib import suppress
 from typing import Any
 
+from lookahead.agent.relay import Agent
 from lookahead.core import wire
 from lookahead.core.bundle import BadBundle
 from lookahead.core.job import MAX_OUTPUT, MIB
 from lookahead.core.messages import Exit, Granted, Kept, Leave, Need, Park, Part, Put
 from lookahead.core.nodes import Assign, Ended, Envelope, Outcome
-from lookahead.runner.agent import Agent
 from lookahead.runner.dependencies import CannotInstall
 from lookahead.runner.launch import Finished
 from lookahead.runner.output import Stream

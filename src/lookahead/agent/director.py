@@ -9,14 +9,14 @@ from collections.abc import Callable
 from pathlib import Path
 from typing import Any
 
-from lookahead.core.identity import fences_of
-from lookahead.core.messages import Call, Leave, Notice, Offered, Part, Put, Snapshot, Wrote
-from lookahead.runner.guesses import Guesses
-from lookahead.runner.knowledge import Knowledge
-from lookahead.runner.passes import LocalWork, Passes
-from lookahead.runner.shadows import Door, Peer
+from lookahead.agent.closed_calls import ClosedCalls
+from lookahead.agent.guesses import Guesses
+from lookahead.agent.knowledge import Knowledge
+from lookahead.agent.passes import LocalWork, Passes
+from lookahead.agent.peers import Door, Peer
+from lookahead.core.messages import Call, Notice, Part, Snapshot, Wrote
 from lookahead.shadow.filters import compile_filters
-from lookahead.shadow.protocol import Computed, Failed, Joined, Recipe, Report, RunClosed, StopClosed, Sure
+from lookahead.shadow.protocol import Computed, Failed, Joined, Recipe, Report, Sure
 
 Send = Callable[[Any], None]
 
@@ -31,10 +31,11 @@ _MISMATCH = "the script asked for something else than the shadow foresaw, so ear
 
 class Director:
     def __init__(self, to_script: Send, to_gateway: Send, cache: Path | None) -> None:
-        self._to_script, self._to_gateway = to_script, to_gateway
+        self._to_script = to_script
         self._loop = asyncio.get_running_loop()
         self._door = Door(self._from_shadow)
         self._knowledge, self._guesses = Knowledge(cache), Guesses(to_gateway)
+        self.closed = ClosedCalls(to_script, to_gateway, self._guesses)
         self._born = time.monotonic()
         self._timer: asyncio.TimerHandle | None = None
         self._is_off = False
@@ -63,7 +64,6 @@ class Director:
         self._stepped_at = 0
         self._reported_at = self._reconsidered_at = self._pass_cpu = self._cpu = 0.0
         self._work = LocalWork()
-        self._running: dict[str, Peer] = {}  # Closed functions, and the snapshot that runs each.
         self._notes: Counter[str] = Counter()
         self._stops: Counter[tuple[str, str, str]] = Counter()
 
@@ -77,6 +77,8 @@ class Director:
         self._waiting_for = None if key in self._knowledge.all.results else key
         if self._guesses.needed(key, call):
             self._window = min(WIDEST_WINDOW, self._window + 2)
+        if self._guesses.is_held_back and key in self._foreseen:
+            self._guesses.reconsider()
         if key not in self._foreseen:
             self._unforeseen.append(key)
         self._consider()
@@ -97,8 +99,9 @@ class Director:
     def arrived(self, part: Part) -> None:
         self._incoming[part.key].append(part)
         if part.last:
-            self._knowledge.add_result(part.key, tuple(self._incoming.pop(part.key)))
-            self._guesses.arrived(part.key)
+            parts = tuple(self._incoming.pop(part.key))
+            self._knowledge.add_result(part.key, parts)
+            self._guesses.arrived(part.key, sum(len(piece.data) for piece in parts))
             if part.key == self._waiting_for:
                 self._waiting_for = None
             self._consider()
@@ -112,29 +115,9 @@ class Director:
         ]
         return {"passes": 0, "snapshots": 0, **self._notes, "stops": stops, "shadow_cpu": self._cpu + self._work.cpu}
 
-    # Closed functions.
-
-    def run_closed(self, key: str) -> None:
-        """Use a slot that was granted for a guess."""
-        if key not in self._guesses.started:
-            return  # It has been dropped, or the script has come to it and runs it itself.
-        recipe = self._guesses.recipes.get(fences_of(key)[0])
-        if self._passes and type(recipe) is bytes:
-            self._running[key] = self._passes.snapshot
-            self._passes.snapshot.send(RunClosed(key, recipe))
-            self._to_script(Offered(key))
-        else:
-            self._give_up(key)
-
-    def stop_closed(self, key: str, leave: bool) -> None:
-        if snapshot := self._running.pop(key, None):
-            snapshot.send(StopClosed(key))
-        if leave:
-            self._to_gateway(Leave(key))
-
-    def _give_up(self, key: str) -> None:
-        self._to_gateway(Leave(key))
-        self._guesses.refuse(key)
+    def granted(self, key: str) -> None:
+        """The gateway holds a slot for a guess that is a closed function."""
+        self.closed.start(key, self._passes and self._passes.snapshot)
 
     # Messages from the shadow's processes.
 
@@ -208,36 +191,25 @@ class Director:
         if self._guesses.follow(report) > 2:
             self._narrow()
         self._passes.reported(report, self._may_reuse)
-        for key in [key for key in self._running if key not in self._guesses.started and key not in self._path]:
-            self._running.pop(key).send(StopClosed(key))
+        self.closed.stop_dropped(self._path)
         self._unforeseen = [key for key in self._unforeseen if key not in self._foreseen]
         missed = [key for key in self._checking if key not in self._foreseen]
         if len(missed) > (3 if self._work.busy() else 0):
             self._lose_track(missed[0])
 
     def _computed(self, peer: Peer, computed: Computed) -> None:
-        name = computed.name
-        if peer.role == name:
-            if computed.value is not None and name in self._running:
-                del self._running[name]
-                self._to_gateway(Put(Part(name, 0, computed.value, True)))
-            return
+        if peer.role == computed.name:
+            return self.closed.computed(computed.name, computed.value)
         self._work.take(computed, self._knowledge)
         self._knowledge.is_awake |= bool(self._report and self._report.jobs and not self._report.workers)
 
     def _gone(self, peer: Peer) -> None:
-        if peer.role == "snapshot":
-            for key in [key for key, snapshot in self._running.items() if snapshot is peer]:
-                del self._running[key]
-                self._give_up(key)
+        self.closed.gone(peer)
         if self._passes and peer in (self._passes.snapshot, self._passes.process):
             if peer.role == "passes":
                 self._stops["", "the shadow was ended by a signal or a limit", ""] += 1
             self._passes, self._is_lost = None, True
             self._next_snapshot = max(self._next_snapshot, time.monotonic() + 0.25)
-        elif peer.role in self._running:
-            del self._running[peer.role]
-            self._give_up(peer.role)
         elif peer.role == "jobs" and not any(other.role == "jobs" for other in self._door.peers):
             self._work.abandon()
 
@@ -286,7 +258,8 @@ class Director:
 
     def _ask_for_snapshot(self) -> float:
         """Returns the seconds after which to try again, if any."""
-        if self._asked_at is not None or not (self._is_lost or len(self._path) > REFRESH_AFTER + RECENT):
+        is_stale = len(self._path) > REFRESH_AFTER + RECENT
+        if self._asked_at is not None or not (self._is_lost or is_stale):
             return 0
         now = time.monotonic()
         allowed = 0.15 + 0.02 * (now - self._born) + 0.25 * self._guesses.saved - self._forking_cost
@@ -324,7 +297,7 @@ class Director:
 
     def _retire_snapshots(self) -> None:
         """An older snapshot stays until the work that it has forked is done."""
-        in_use = [self._passes and self._passes.snapshot, *self._work.snapshots(), *self._running.values()]
+        in_use = [self._passes and self._passes.snapshot, *self._work.snapshots(), *self.closed.running.values()]
         for peer in [peer for peer in self._door.peers if peer.role == "snapshot" and peer not in in_use]:
             peer.close()
 

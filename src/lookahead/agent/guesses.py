@@ -6,13 +6,15 @@ import time
 from collections.abc import Callable
 from typing import Any, NamedTuple
 
+from lookahead.agent.policy import SURE, Policy
 from lookahead.core.identity import fences_of
 from lookahead.core.messages import Call, Guess, Plan, Request
-from lookahead.runner.policy import SURE, Policy
 from lookahead.shadow.protocol import Report
 
 _MOST_CLOSED = 64
 """Closed functions at once. Each is a process."""
+_MOST_BYTES = 64 << 20
+"""Of results that wait for the script."""
 
 
 class Started(NamedTuple):
@@ -31,6 +33,8 @@ class Guesses:
         self.written = 0
         self.snapshot = 0
         self.count = 0
+        self.is_held_back = False  # A chosen call has to wait until the script has taken some others.
+        self._typical_size = 0.0
         self.saved = 0.0  # Seconds that the script did not have to wait.
         self._flying: dict[str, tuple[Call, float]] = {}  # Calls with no result yet, needed ones too, and since when.
         self._took: dict[str, float] = {}
@@ -51,7 +55,8 @@ class Guesses:
         self._taken.add(key)
         return guess is not None
 
-    def arrived(self, key: str) -> None:
+    def arrived(self, key: str, size: int) -> None:
+        self._typical_size += (size - self._typical_size) / 8
         self._taken.add(key)
         if key in self._flying:
             call, since = self._flying.pop(key)
@@ -108,6 +113,7 @@ class Guesses:
             guess = self.started.pop(key)
             self._flying.pop(key, None)
             self.policy.wasted(guess.call, self._took.pop(key, time.monotonic() - guess.at))
+        self.is_held_back = False
         add = [new for key, chance in chosen.items() if (new := self._start(key, wanted[key][0], chance))]
         if add or odds or drop:
             self._to_gateway(Plan(tuple(add), odds, tuple(drop)))
@@ -121,7 +127,9 @@ class Guesses:
         if key in self.started or key in self._taken or not self._may_start(key):
             return None
         recipe = self.recipes[fences_of(key)[0]]
-        if type(recipe) is bytes and len(self._flying) >= _MOST_CLOSED:
+        is_full = type(recipe) is bytes and len(self._flying) >= _MOST_CLOSED
+        if is_full or len(self.started) * self._typical_size > _MOST_BYTES:
+            self.is_held_back = True
             return None
         self.started[key] = Started(call, odds, time.monotonic(), self.snapshot)
         self._flying[key] = call, time.monotonic()

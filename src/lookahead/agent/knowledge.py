@@ -5,11 +5,12 @@ from __future__ import annotations
 from collections.abc import Iterable
 from pathlib import Path
 
+from lookahead.agent.odds import BranchCounts
 from lookahead.core.messages import Part
-from lookahead.runner.odds import BranchCounts
 from lookahead.shadow.protocol import Facts, Report
 
 _MOST_VALUES = 4000
+_LARGE, _MOST_LARGE_BYTES = 128 << 10, 24 << 20
 
 
 class Knowledge:
@@ -22,7 +23,7 @@ class Knowledge:
         self._news = Facts.none()
         self._bits: dict[str, int] = {}
         self._wakes: list[int] = []
-        self._arrived = 0
+        self._arrived = self._large_bytes = 0
         self._since_step: list[str] = []
 
     def learn(self, facts: Facts) -> None:
@@ -30,6 +31,10 @@ class Knowledge:
         self._news.absorb(facts)
 
     def add_result(self, key: str, parts: tuple[Part, ...]) -> None:
+        size = sum(len(part.data) for part in parts)
+        if size > _LARGE and self._large_bytes + size > _MOST_LARGE_BYTES:
+            return  # Every shadow process would hold a copy. A later snapshot will see what the script made of it.
+        self._large_bytes += size * (size > _LARGE)
         self.all.results[key] = self._news.results[key] = parts
         self.arrive(key)
 
@@ -82,7 +87,8 @@ class Knowledge:
         """A new snapshot knows nothing. It will not come to the keys in `past`, and needs only the digests `asked`."""
         facts, gone = self.all, set(past)
         for key in gone:
-            facts.results.pop(key, None)
+            size = sum(len(part.data) for part in facts.results.pop(key, ()))
+            self._large_bytes -= size * (size > _LARGE)
         values = [name for name in facts.values if name.rpartition("/")[2] not in gone]
         self.all = facts._replace(
             values={name: facts.values[name] for name in values[-_MOST_VALUES:]},

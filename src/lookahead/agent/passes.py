@@ -5,8 +5,8 @@ from __future__ import annotations
 import os
 from collections import defaultdict
 
-from lookahead.runner.knowledge import Knowledge
-from lookahead.runner.shadows import Peer
+from lookahead.agent.knowledge import Knowledge
+from lookahead.agent.peers import Peer
 from lookahead.shadow.protocol import Computed, Facts, Renew, Report, Step
 
 _MOST_WORKERS = 16

@@ -1,9 +1,9 @@
 """Which guesses start, and the fences that hold whatever a shadow proposes."""
 
+from lookahead.agent import policy
+from lookahead.agent.guesses import Guesses
+from lookahead.agent.odds import BranchCounts
 from lookahead.core.messages import Call, Request
-from lookahead.runner import policy
-from lookahead.runner.guesses import Guesses
-from lookahead.runner.odds import BranchCounts
 
 MODEL, SEARCH = Call("ask", "model", "a.py:1"), Call("search", None, "a.py:2")
 

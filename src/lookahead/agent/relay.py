@@ -7,10 +7,10 @@ from collections.abc import Callable
 from pathlib import Path
 from typing import Any
 
+from lookahead.agent.director import Director
+from lookahead.agent.forks import Forks
 from lookahead.core.identity import may_be_early
 from lookahead.core.messages import Arrived, Began, Granted, Kept, Leave, Need, Part, Put, Revoked, Wrote
-from lookahead.runner.director import Director
-from lookahead.runner.forks import Forks
 from lookahead.shadow.fork import unsupported
 
 Send = Callable[[Any], None]
@@ -50,7 +50,7 @@ class Agent:
         elif kind is Began:
             director.began()
         elif kind is Put and may_be_early(message.part.key):
-            director.stop_closed(message.part.key, leave=False)
+            director.closed.stop(message.part.key)
             director.arrived(message.part)
 
     def from_gateway(self, message: Any) -> None:
@@ -65,9 +65,10 @@ class Agent:
             self._kept[message.key] = message.number
             self._release(message.key)
         elif kind is Revoked and director:
-            director.stop_closed(message.key, leave=True)
+            director.closed.stop(message.key)
+            self._to_gateway(Leave(message.key))
         elif kind is Granted and director and message.key not in self._needed:
-            director.run_closed(message.key)
+            director.granted(message.key)
         else:
             self._to_script(message)
 
