@@ -43,9 +43,12 @@ def scripts(tmp_path, sim):
         yield running
 
 
-@pytest.fixture(scope="session")
+@pytest.fixture(scope="module")
 def cluster(tmp_path_factory):
-    """Two runners and two gateways with no quota, shared by a worker's tests. Do not harm it."""
+    """Two runners and two gateways with no quota, shared by a module's tests. Do not harm it.
+
+    It is not kept for longer, because idle clusters take much of a small machine.
+    """
     with running_cluster(tmp_path_factory.mktemp("cluster"), "--runners=2", "--gateways=2") as running:
         yield running
 

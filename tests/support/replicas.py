@@ -16,7 +16,8 @@ _USER = "nobody" if os.getuid() == 0 else None
 _SETTINGS = "listen_addresses='127.0.0.1'\nunix_socket_directories=''\nsynchronous_standby_names='ANY 1 (*)'\n"
 
 # Outside the range that the kernel hands out, where another program could take a stopped server's port.
-free_port = _free_ports().__next__
+_reservation = tempfile.TemporaryDirectory(prefix="ports-")  # The ports are this process's for as long as it exists.
+free_port = _free_ports(Path(_reservation.name)).__next__
 
 
 class Replicas:

@@ -6,7 +6,7 @@ import subprocess
 import sys
 from contextlib import suppress
 
-import tomli_w
+import tomlkit
 
 from lookahead.client.gateways import Gateways
 from lookahead.core import bundle, config, machine
@@ -135,7 +135,7 @@ class Rig:
         self.folder, self.names = folder, [f"gateway{n}" for n in range(1, gateways + 1)]
         nodes = {n: {"role": "gateway", "api_port": free_port(), "channel_port": free_port()} for n in self.names}
         document = {"version": 1, "secret": "s" * 32, "postgres": conninfo, "nodes": nodes, **settings}
-        (folder / "cluster.toml").write_text(tomli_w.dumps(document))
+        (folder / "cluster.toml").write_text(tomlkit.dumps(document))
         self.config = config.load(folder)
         self.processes, self.runners = {}, []
         self.attempts = asyncio.Queue()
