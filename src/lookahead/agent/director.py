@@ -117,7 +117,7 @@ class Director:
 
     def granted(self, key: str) -> None:
         """The gateway holds a slot for a guess that is a closed function."""
-        self.closed.start(key, self._passes and self._passes.snapshot)
+        self.closed.start(key, self._passes.snapshot if self._passes else None)
 
     # Messages from the shadow's processes.
 

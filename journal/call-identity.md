@@ -1,0 +1,31 @@
+# Call identity
+
+## The problem
+The real thread must pick up exactly the result that was started for its call. Seven equal votes are seven calls, a
+wrong guess must shift nothing, a read must not see state from before a write, and a resumed run must find its results.
+
+## Options
+| Key | What goes wrong |
+|---|---|
+| A sequence number | One unknown branch shifts every later number. |
+| Tool and pickled arguments | Equal values pickle differently: a prototype sent 23 calls for 12 on an SDK's default sentinels, and `self` with a client in it does not pickle at all. |
+| Tool, canonical arguments, writes so far, and occurrence; then the request's digest inside that | Right, and the starting design. But it still needs a canonical form for any argument, and an unknown argument that the body never uses hides the call. |
+| **The request's digest, the last write that it reads, its round, and its occurrence** | Chosen. |
+
+The request already holds all that the answer can depend on, so the arguments add only ways to miss. Arguments matter
+for a tool that makes no request: there the digest covers its code, its arguments and every global that it reads.
+[request-identity.md](request-identity.md) has what counts as the same request.
+
+## The fences are in the key, and the agent enforces them
+A shadow that miscounts must cost a miss and no more. So a key names the write that it follows, and the agent, which
+runs no script code, starts nothing until the real thread has said that all writes up to that one have ended.
+
+A sleep between equal calls was first a flag on the key. That is unsafe: in poll, sleep, poll, poll, the last poll has
+no sleep before it, and would take a guess made before the sleep. So each such sleep starts a new round with its own
+occurrence numbers, and the agent starts nothing in a round that the real thread has not begun.
+
+## Reads behind writes
+A fenced read is also sent at once under a key that the real thread never computes. The shadow builds on that value,
+and the real thread still reads after the write. If the two agree, the calls built on it are already done. A place in
+the script where they have once differed is not probed again. On the repair workload this is why lookahead passes the
+referee's "ideal", which lets reads wait: 1.67x with no guesses at all and 2.1x with them, against an ideal of 1.21x.

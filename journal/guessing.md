@@ -1,0 +1,47 @@
+# Which guesses to start
+
+## The problem
+Sure calls give most of the gain. Doubtful ones give the rest, and may cost at most 20% extra model time.
+
+## A fixed floor on the odds, within a budget
+Eleven workloads (all but the pure chain), three seeds each, scale 0.25, one 8-core virtual machine for each row. The
+machines differ by several percent.
+
+| Budget, floor | Speedup | Extra | Screening | Ticket triage |
+|---|---|---|---|---|
+| No doubtful calls | 5.20x | 0.3% | 5.27x | 9.03x |
+| 20%, 0.3 | 5.42x | 6% | 7.80x | 8.98x |
+| 40%, 0.3 | 5.51x | 8% | 6.74x | 9.32x |
+| 40%, 0.2 | 5.54x | 10% | 6.65x | 10.08x |
+| 80%, 0.2 | 5.01x | 16% | 5.78x | 6.55x |
+| None, 0.1 | 5.20x | 20% | 5.07x | 5.35x |
+
+I expected more guessing to be faster but dearer. It was slower: the run reached the gateway's hard limit on waste,
+which then held back its sure calls too.
+
+A timeline showed where guesses do pay. Of 25 labels, 23 were in after 3.2 s. The next came at 3.7 s and led to a
+4.6 s call that had stood at odds of 0.25 all along. A run ends with its slowest branch, and a guess behind a branch
+that is decided quickly gains nothing.
+
+## A floor that falls while a branch stays undecided
+The four workloads with doubtful calls, six seeds each, with local work off. Patience is in typical call times.
+
+| Budget | Floor, at first and at last | Patience | Speedup | Extra | Screening | Ticket triage |
+|---|---|---|---|---|---|---|
+| 35% | 0.3, 0.3 (fixed) | | 5.33x | 24% | 7.90x | 10.79x |
+| 35% | 0.45, 0.1 | 1.5 | 5.52x | 28% | 9.45x | 10.38x |
+| 35% | 0.6, 0.1 | 1.5 | 5.39x | 26% | 9.04x | 10.34x |
+| **35%** | **0.8, 0.1** | **2** | **5.60x** | **25%** | 9.81x | 10.71x |
+| 50% | 0.6, 0.1 | 1 | 5.00x | 32% | 6.58x | 10.21x |
+| 50% | 0.45, 0.1 | 2 | 5.32x | 31% | 8.14x | 10.27x |
+| 50% | 0.8, 0.1 | 1 | 5.17x | 33% | 7.00x | 10.46x |
+
+Waiting longest was fastest, for the same waste as the fixed floor. The gain is 5%, nearly all on one script, and the
+top three rows are within the noise of each other. The 50% rows again ran into the hard limit, so that was raised from
+a half to three quarters of the needed time: it is there for when the odds are wrong, not to steer.
+
+The fixed floor is in the history up to commit 5b2fe1b. The settings were tuned on these workloads only.
+
+## Not tried
+Sending a slow call twice and taking the first answer would cut the same tails. It would also favour short answers,
+which changes results.

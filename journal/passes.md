@@ -1,0 +1,31 @@
+# What a pass costs
+
+## The problem
+A pass runs the rest of the script again whenever a result arrives that something waits on. The first version spent
+1 to 5 s of CPU on a script of 100 calls, and a pass took 30 to 200 ms, which is added to every step of every chain.
+
+All figures are single runs on a machine that was shared with other work (load average 25 to 60), so they are high.
+
+## Steps
+| Version | A late pass of the beam search (38 calls) | A late pass of ticket triage (120 calls) | Shadow CPU for ticket triage |
+|---|---|---|---|
+| A fork for each pass | 41 to 67 ms, 2,300 page faults | | 2.97 s |
+| No `id()` and no recorded clocks in the interpreter (02bf205) | 32 to 52 ms, 2,100 faults | | 2.48 s |
+| One process, which undoes each pass (9a10a3f) | 26 to 44 ms | 70 to 99 ms, 150 faults | |
+| Functions that only make one call are skipped (b318ec0) | | 19 to 40 ms | 1.73 s |
+
+**The wrong guess** was that page faults were the cost: 2,000 of them on a virtual machine should be 20 ms. Undoing
+removed nine tenths of them and a quarter of the time. The profile then showed no hot spot, only 14 interpreted calls
+for each tool call, nearly all inside the script's own `ask` wrapper and the tool's body.
+
+Later passes only know more than earlier ones. So a function that changed nothing, met no unknown branch and made one
+call will do the same again, and the next pass just counts the call. That needs memory which outlives a pass, and so
+the undoing stayed. A pass that makes a change that cannot be undone is the last of its process, which is the first
+design again. If sure calls turn out wrong after a reuse, the run goes back to a fork for each pass.
+
+What is left is mostly building each request once and parsing each response once, at about 1.5 ms each with httpx.
+
+## When to run one
+A pass reports the sets of results that would let it get further, and the next runs only when one set is whole. After
+a pass the agent rests for as long as it took, or four times that while the real thread is busy. A script that has not
+earned its passes with early calls gets a rest of 150 times.
