@@ -1,11 +1,12 @@
 """A tool server that shows how far a script was overlapped, with no timing: it answers only whole waves of calls."""
 
 import json
+import os
 import threading
 from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
 
-PATIENCE = 20
-TOOLS = '''
+PATIENCE = float(os.environ.get("WAVE_PATIENCE", 20))
+TOOLS = """
 import json, os, urllib.request
 from lookahead import tool
 from lookahead.core import marks
@@ -30,7 +31,7 @@ def write(path, text):
 if late := int(os.environ.get("SNAPSHOT_AFTER", 0)):
     runtime = marks.runtime
     runtime._replaying = lambda: sum(runtime.journal.ledger.counts.values()) <= late
-'''
+"""
 
 
 class Waves(ThreadingHTTPServer):

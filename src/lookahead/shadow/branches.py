@@ -3,38 +3,23 @@
 from __future__ import annotations
 
 import operator
-from hashlib import shake_128
 from typing import Any
 
+from lookahead.shadow.chance import sample
 from lookahead.shadow.heap import has_gaps, length, view
 from lookahead.shadow.state import S, Site
-from lookahead.shadow.values import ALL, ATOMS, GAPS, WORLDS, Split, Unknown
+from lookahead.shadow.values import ATOMS, GAPS, Split, Unknown
 from lookahead.shadow.worlds import apply
 
 PRIOR_WEIGHT = 3.0
 """How many seen outcomes the shape of the code is worth."""
-_STEPS = 6
 
 
-def sample(share: float, place: str) -> int:
-    """A mask in which each world is set with this probability. It is the same in every pass."""
-    scaled = round(share * (1 << _STEPS))
-    if scaled >= 1 << _STEPS:
-        return ALL
-    nth = S.samples[place] = S.samples.get(place, 0) + 1
-    bits = int.from_bytes(shake_128(f"{place} {nth}".encode()).digest(_STEPS * WORLDS // 8))
-    mask = 0
-    for step in range(_STEPS):
-        mask = mask | bits if scaled >> step & 1 else mask & bits
-        bits >>= WORLDS
-    return mask & ALL
-
-
-def _odds(site: Site) -> float:
+def _odds(site: Site, prior: float) -> float:
     if site.id not in S.facts.odds:
         S.facts.odds[site.id] = S.learnt.odds[site.id] = (0.0, 0.0)  # From now on its outcomes are counted.
     taken, passed = S.facts.odds[site.id]
-    return (taken + PRIOR_WEIGHT * site.prior) / (taken + passed + PRIOR_WEIGHT)
+    return (taken + PRIOR_WEIGHT * prior) / (taken + passed + PRIOR_WEIGHT)
 
 
 def _count(site: Site, taken: bool) -> None:
@@ -53,7 +38,7 @@ def truth(value: Any, site: Site) -> int:
         kind = type(value)
     if kind is Unknown:
         if value.truth is None or value.valid is not None:
-            value.truth = sample(_odds(site), site.id)
+            value.truth = sample(_odds(site, site.prior if value.odds is None else value.odds), site.id)
         S.note_doubt(value.deps)
         return S.guard & value.truth  # type: ignore[no-any-return]
     if kind is Split:

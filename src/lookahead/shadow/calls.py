@@ -9,9 +9,10 @@ from collections.abc import Callable
 from types import BuiltinMethodType, CodeType, FunctionType, MethodDescriptorType, MethodType, SimpleNamespace
 from typing import Any
 
-from lookahead.shadow import memory, shortcuts, undo
+from lookahead.shadow import entries, memory, shortcuts, undo
 from lookahead.shadow.heap import fresh, spoil
-from lookahead.shadow.iteration import Generator, drain
+from lookahead.shadow.iteration import Generator, drain, takeovers
+from lookahead.shadow.loops import murky_turn
 from lookahead.shadow.native import call_native, receiver_of
 from lookahead.shadow.routines import Routine, routine_of
 from lookahead.shadow.source import is_users_class
@@ -25,8 +26,9 @@ Kwargs = dict[str, Any]
 DEEPEST = 100
 
 models: dict[Any, Callable[..., Any]] = {}
-"""Stand-ins that know about unknowns: by `id` of a function, or by a method's class and name."""
-_LAZY = frozenset({"generator", "Generator", "map", "filter", "zip", "enumerate", "chain", "islice", "starmap"})
+"""Stand-ins that know about unknowns: by `identity` of a function, or by a method's class and name.
+
+One that is filed under the `identity` of a code object serves all its functions, and is given the function first."""
 _CALLABLE = frozenset({FunctionType, MethodType, functools.partial})
 _MARKS = "lookahead.core.marks"
 
@@ -47,11 +49,12 @@ def call(function: Any, args: Args, kwargs: Kwargs) -> Any:
         return model(*args, **kwargs) if model else _call_library(function, args, kwargs)
     if kind is MethodType:
         inner = function.__func__
-        if type(inner) is FunctionType and not _is_followed(inner):
+        if type(inner) is FunctionType and not is_followed(inner):
             return _call_library(function, args, kwargs)
         return call(inner, (function.__self__, *args), kwargs)
     if kind is Unknown:
         deps = deps_of([drain(arg) if type(arg) is Generator else arg for arg in (*args, *kwargs.values())])
+        _foresee_callbacks(args, kwargs, function.deps | deps)
         spoil(function, deps, done=False)
         if function.valid is not None or deps:
             return Unknown(function.deps | deps)
@@ -68,11 +71,26 @@ def call(function: Any, args: Args, kwargs: Kwargs) -> Any:
         return call(function.__get__(args[0]), args[1:], kwargs)
     if issubclass(kind, type):
         return _construct(function, args, kwargs)
-    if type(kind.__call__) is FunctionType and _is_followed(kind.__call__):
+    if is_followed(kind.__call__):
         return call(kind.__call__, (function, *args), kwargs)
     if model := _method_model(function, "__call__"):
         return model(function, *args, **kwargs)
     return _call_library(function, args, kwargs)
+
+
+def _foresee_callbacks(args: Args, kwargs: Kwargs, deps: int) -> None:
+    """A library call that has to wait will call these functions back, so find out whether they lead to calls."""
+    for function in (*args, *kwargs.values()):
+        if is_followed(function):
+            count = max(1, function.__code__.co_argcount - len(function.__defaults__ or ()))
+            guard, raised = S.guard, len(S.raised)
+            murky_turn(Frame({}, {}), functools.partial(_call_with_each, function, count), deps)
+            S.guard = guard
+            del S.raised[raised:]
+
+
+def _call_with_each(function: FunctionType, count: int, f: Frame, argument: Unknown) -> None:
+    call(function, (argument,) * count, {})
 
 
 def _method_model(receiver: Any, name: str) -> Callable[..., Any] | None:
@@ -80,16 +98,19 @@ def _method_model(receiver: Any, name: str) -> Callable[..., Any] | None:
     return models.get((kind, name)) or (models.get((dict, name)) if issubclass(kind, dict) else None)
 
 
-def _is_followed(function: FunctionType) -> bool:
-    return bool(
-        routine_of(function.__code__) or tool_of(function) or identity(function) in models or _wrapped(function)
-    )
+def is_followed(function: Any) -> bool:
+    """Whether this is a function that the interpreter goes into."""
+    if type(function) is not FunctionType:
+        return False
+    if identity(function) in models or identity(function.__code__) in models:
+        return True
+    return bool(routine_of(function.__code__) or tool_of(function) or _wrapped(function))
 
 
-def _wrapped(function: FunctionType) -> FunctionType | None:
+def _wrapped(function: FunctionType) -> Any:
     """The user's function inside a library's decorator for retries, traces and the like, which is skipped."""
     inner = getattr(function, "__wrapped__", None)
-    if type(inner) is not FunctionType or not _is_followed(inner):
+    if not is_followed(inner):
         return None
     package = function.__globals__.get("__name__", "").partition(".")[0]
     return None if package in sys.stdlib_module_names or package in ("click", "pydantic") else inner
@@ -107,8 +128,8 @@ def _call_function(function: FunctionType, args: Args, kwargs: Kwargs) -> Any:
         return value
     if tool := tool_of(function):
         return shortcuts.through(tool.name, function, args, kwargs, lambda: call_tool(tool, args, kwargs, call))
-    if model := models.get(identity(function)):
-        return model(*args, **kwargs)
+    if model := models.get(identity(function)) or models.get(identity(function.__code__)):
+        return model(function, *args, **kwargs) if identity(function) not in models else model(*args, **kwargs)
     if inner := _wrapped(function):
         return _call_function(inner, args, kwargs)
     return _call_library(function, args, kwargs)
@@ -116,7 +137,7 @@ def _call_function(function: FunctionType, args: Args, kwargs: Kwargs) -> Any:
 
 def _construct(cls: Any, args: Args, kwargs: Kwargs) -> Any:
     plain = type(cls) in (type, ABCMeta) and cls.__new__ is object.__new__
-    if plain and type(cls.__init__) is FunctionType and _is_followed(cls.__init__):
+    if plain and is_followed(cls.__init__):
         instance = fresh(object.__new__(cls))
         call(cls.__init__, (instance, *args), kwargs)
         return instance
@@ -133,27 +154,27 @@ def try_call(function: Any, /, *args: Any, **kwargs: Any) -> Any:
 
 
 def _drained(value: Any) -> Any:
-    if type(value).__name__ in _LAZY:
+    if type(value) is Generator or type(value) in takeovers:
         return drain(value)
     return undo.own_iterator(value) if type(value) not in ABSTRACT and hasattr(type(value), "__next__") else value
 
 
 def _for_library(value: Any) -> Any:
     kind = type(value)
-    if kind in _CALLABLE and (kind is not FunctionType or _is_followed(value)):
+    if kind in _CALLABLE and (kind is not FunctionType or is_followed(value)):
         return Callback(value)
     return _drained(value)
 
 
 def _call_library(function: Any, args: Args, kwargs: Kwargs) -> Any:
-    if not ATOMS.issuperset(map(type, args)):
-        args = tuple(map(_for_library, args))
-    elif not kwargs and type(receiver_of(function)) is str:
+    if not kwargs and ATOMS.issuperset(map(type, args)) and type(receiver_of(function)) is str:
         value = function(*args)
         return value if type(value) in ATOMS else fresh(value)
-    if kwargs:
-        kwargs = {name: _for_library(value) for name, value in kwargs.items()}
-    return call_native(function, args, kwargs, S.stack[-1])
+    callbacks, named = S.callbacks, {name: _for_library(value) for name, value in kwargs.items()}
+    value = call_native(function, tuple(map(_for_library, args)), named, S.stack[-1])
+    if type(value) is Unknown and callbacks == S.callbacks:
+        _foresee_callbacks(args, kwargs, value.deps)
+    return value
 
 
 class Callback:
@@ -166,16 +187,23 @@ class Callback:
         return getattr(self.__wrapped__, name)
 
     def __call__(self, *args: Any, **kwargs: Any) -> Any:
-        value = call_back(self.__wrapped__, args, kwargs)
-        if type(value) not in ATOMS and ((found := Survey(value)).dark or found.cuts):
-            S.leaks.append(found.deps)
-        return value
+        return _for_native_caller(self.__wrapped__, args, kwargs)
+
+
+def _for_native_caller(function: Any, args: Args, kwargs: Kwargs) -> Any:
+    value = S.handed_back = call_back(function, args, kwargs)
+    if type(value) not in ATOMS and ((found := Survey(value)).dark or found.cuts):
+        S.leaks.append(found.deps)
+    return value
+
+
+S.interpret = _for_native_caller
 
 
 def call_back(function: Any, args: Args, kwargs: Kwargs) -> Any:
     """A call from library code, which knows nothing of worlds: all return, or all raise."""
     inner = function.__func__ if type(function) is MethodType else function
-    if type(inner) is FunctionType and not _is_followed(inner):
+    if type(inner) is FunctionType and not is_followed(inner):
         return function(*args, **kwargs)
     guard, raised, leaks = S.guard, len(S.raised), len(S.leaks)
     S.callbacks += 1
@@ -191,7 +219,7 @@ def call_back(function: Any, args: Args, kwargs: Kwargs) -> Any:
 def _invoke(routine: Routine, function: FunctionType, args: Args, kwargs: Kwargs) -> Any:
     weight = S.facts.weights.get(routine.id)
     if weight in ("light", "heavy"):
-        return _local_work(routine, function, args, kwargs)
+        return local_work(routine.id, routine.changes_things, function, args, kwargs)
     frame = Frame(routine.bind(function, args, kwargs), function.__globals__)
     if routine.is_generator:
         return Generator(lambda: run(routine.body, frame, must_return=False))
@@ -214,7 +242,7 @@ def _invoke(routine: Routine, function: FunctionType, args: Args, kwargs: Kwargs
     for outer in S.frames:  # These steps are accounted for.
         outer.clock += S.clock - frame.clock
     S.weigh(routine.id, "light")
-    return _local_work(routine, function, args, kwargs)
+    return local_work(routine.id, routine.changes_things, function, args, kwargs)
 
 
 def run(body: Callable[[Frame], None], frame: Frame, must_return: bool = True) -> Any:
@@ -233,17 +261,20 @@ def run(body: Callable[[Frame], None], frame: Frame, must_return: bool = True) -
     return choice(returned, S.doubt) if returned else None
 
 
-def _local_work(routine: Routine, function: FunctionType, args: Args, kwargs: Kwargs) -> Any:
+def local_work(owner: str, changes_things: bool, function: Any, args: Args, kwargs: Kwargs) -> Any:
+    """Run a function that seems to make no calls natively, now or in another process."""
+
     def work(known: tuple[Args, Kwargs]) -> Any:
-        name = f"{routine.id}/{memory.fingerprint(function, *known)}"
-        since = S.quiet_since
+        name = f"{owner}/{memory.fingerprint(function, *known)}"
+        since, outer, S.natively = S.quiet_since, S.natively, True
         try:
-            return memory.local_work(routine.id, name, lambda: function(*known[0], **known[1]), routine.changes_things)
+            return memory.local_work(owner, name, lambda: function(*known[0], **known[1]), changes_things)
         except Blocked as blocked:
             return Unknown(blocked.deps)
         finally:
+            S.natively = outer
             if S.quiet_since != since:
-                S.weigh(routine.id, "calls")
+                S.weigh(owner, "calls")
 
     return spread(work, (args, kwargs), Survey((args, kwargs)), 0.3)
 
@@ -251,7 +282,14 @@ def _local_work(routine: Routine, function: FunctionType, args: Args, kwargs: Kw
 def make_function(code: CodeType, frame: Frame, cells: Args, defaults: Args, keyword_defaults: Kwargs) -> Any:
     function = FunctionType(code, frame.globals, code.co_name, defaults or None, cells or None)
     function.__kwdefaults__ = keyword_defaults or None
+    adopt([function])
     return function
+
+
+def adopt(functions: list[FunctionType]) -> None:
+    """These functions were made in this pass."""
+    entries.arm(functions)
+    undo.later(lambda: list(map(entries.forget, functions)))
 
 
 def call_at(site: Site, function: Any, args: Args, kwargs: Kwargs) -> Any:

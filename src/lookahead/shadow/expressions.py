@@ -18,7 +18,7 @@ from lookahead.shadow.routines import Routine
 from lookahead.shadow.shapes import leaf_prior
 from lookahead.shadow.source import nested_code
 from lookahead.shadow.state import Dead, Frame, S, Site
-from lookahead.shadow.values import ABSTRACT, ALL, ATOMS, GAPS, NEVER, Maybe, Split, Unknown, choice, identity
+from lookahead.shadow.values import ABSTRACT, ALL, ATOMS, GAPS, NEVER, AtLeast, Maybe, Split, Unknown, choice, identity
 from lookahead.shadow.worlds import apply, by_case, deps_of
 
 Expression = Callable[[Frame], Any]
@@ -47,7 +47,7 @@ def _comparison(op: ast.cmpop) -> Callable[[Any, Any], Any]:
     if isinstance(op, ast.In):
         return lambda item, container: heap.contains(container, item)
     if isinstance(op, ast.NotIn):
-        return lambda item, container: apply(operator.not_, heap.contains(container, item))
+        return lambda item, container: heap.negation(heap.contains(container, item))
     is_identity = isinstance(op, ast.Is | ast.IsNot)
     name = ("is_" if isinstance(op, ast.Is) else "is_not") if is_identity else f"__{OPERATORS[type(op)]}__"
     compare = getattr(operator, name)
@@ -56,6 +56,8 @@ def _comparison(op: ast.cmpop) -> Callable[[Any, Any], Any]:
         if type(left) in ATOMS and type(right) in ATOMS:
             return compare(left, right)
         if type(left) is Unknown and type(right) in ATOMS:
+            if type(left.about) is AtLeast and type(right) is int and right < left.about.least and not is_identity:
+                return compare(left.about.least, right)
             return left.part((name, right))
         if is_identity and (type(left) is Split or type(right) is Split):
             split, other = (left, right) if type(left) is Split else (right, left)

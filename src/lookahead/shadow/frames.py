@@ -8,6 +8,7 @@ from __future__ import annotations
 
 import ctypes
 import dis
+import gc
 import sys
 from types import CodeType, FrameType
 from typing import Any
@@ -21,7 +22,7 @@ _SEND_HAS_INDEX = "GET_YIELD_FROM_ITER" not in dis.opmap
 _ENDS = ("RETURN_VALUE", "RETURN_CONST", "RAISE_VARARGS", "RERAISE", "JUMP_FORWARD", "JUMP_BACKWARD")
 _PRODUCERS = ("CALL", "BINARY_", "BUILD_")
 _REPLACERS = ("LOAD_ATTR", "LOAD_METHOD", "UNARY", "COMPARE", "CONTAINS", "IS_OP", "CONVERT", "FORMAT", "GET_ITER")
-_ITERATOR = "iterator"
+_ITERATOR, _MANAGER = "iterator", "manager"
 _EMPTY: Any = object()
 
 Label = Position | str | None
@@ -75,6 +76,10 @@ def _after(op: dis.Instruction, stack: tuple[Label, ...], jump: bool) -> tuple[L
     after = list(stack[: len(stack) + effect]) + [None] * effect
     if op.opname.startswith(_PRODUCERS):
         after[-1] = tuple(op.positions or ())  # type: ignore[assignment]
+    elif op.opname == "BEFORE_WITH":
+        after[-2] = _MANAGER
+    elif op.opname == "LOAD_SPECIAL" and op.argrepr == "__exit__":
+        after[-1] = _MANAGER
     elif op.opname == "SWAP" and op.arg:
         after[-1], after[-op.arg] = after[-op.arg], after[-1]
     elif op.opname.startswith(_REPLACERS):
@@ -93,6 +98,8 @@ class Live:
         at = max((i for i, op in enumerate(listing) if op.offset <= frame.f_lasti), default=0)
         if listing[at].opname == "RESUME" and at:
             at -= 1
+        if listing[at].opname == "CALL" and listing[at - 1].opname == "PRECALL":
+            at -= 1
         self.operation = listing[at].opname
         self.started = "RETURN_GENERATOR" not in (self.operation, listing[at - 1].opname)
         self.position: Position = tuple(listing[at].positions or ())  # type: ignore[assignment]
@@ -100,6 +107,12 @@ class Live:
         self._names = [*dict.fromkeys(code.co_varnames + code.co_cellvars), *code.co_freevars]
         self._address = _data_of(frame) + _find_slots(object(), object())
         self.loops = [slot for slot, label in enumerate(self._labels) if label is _ITERATOR]
+        self.managers = [slot for slot, label in enumerate(self._labels) if label is _MANAGER]
+        if self.operation == "CALL" and listing[at - 1].opname == "LOAD_SPECIAL":
+            self.operation, self.managers = "BEFORE_WITH", self.managers[:-1]
+        elif self.operation in ("CALL", "PRECALL") and self._labels[-4:] == (_MANAGER, None, None, None):
+            is_exit = all(op.positions == listing[at].positions for op in listing[at - 3 : at])
+            self.operation = "WITH_EXCEPT_START" if is_exit else self.operation
 
     def _read(self, index: int) -> Any:
         bits = _word(self._address + index * _WORD)
@@ -122,6 +135,11 @@ class Live:
             source.__setstate__(index)
         return source
 
+    def manager(self, slot: int) -> Any:
+        """The stack holds its `__exit__`, bound to it until 3.13 and beside it since."""
+        held = self.slot(slot)
+        return held if "LOAD_SPECIAL" in dis.opmap else getattr(held, "__self__", None)
+
     def delegate(self) -> Any:
         """What a `yield from` in progress takes its items from."""
         below = len(self._labels) - 2
@@ -133,3 +151,11 @@ class Live:
             if isinstance(label, tuple) and (label == position or (is_call and label[1::2] == position[1::2])):
                 return slot
         return None
+
+
+def fields(value: Any, layout: str) -> list[Any]:
+    """The first fields of a C object: "n" is a number, and "o" an object or None, if the collector vouches for it."""
+    held = {id(part): part for part in gc.get_referents(value)}
+    start = id(value) + object.__basicsize__
+    words = [ctypes.c_ssize_t.from_address(start + index * _WORD).value for index in range(len(layout))]
+    return [held.get(word) if kind == "o" else word for kind, word in zip(layout, words, strict=True)]

@@ -12,12 +12,30 @@ from collections.abc import Iterable
 from typing import Any
 
 from lookahead.shadow import undo
+from lookahead.shadow.chance import MOST_OPTIONS, one_of
+from lookahead.shadow.source import has_own
 from lookahead.shadow.state import S
-from lookahead.shadow.values import ABSTRACT, ALL, ATOMS, GAPS, Blocked, Maybe, Rest, Split, Unknown, choice, identity
-from lookahead.shadow.worlds import Survey, apply, by_case, deps_of, spread
+from lookahead.shadow.values import (
+    ABSTRACT,
+    ALL,
+    ATOMS,
+    GAPS,
+    AtLeast,
+    Blocked,
+    Maybe,
+    Rest,
+    Split,
+    Spoilt,
+    Unknown,
+    choice,
+    identity,
+)
+from lookahead.shadow.worlds import Survey, apply, by_case, deps_of, is_known, spread
 
 MISSING: Any = object()
 LISTS = (list, deque)
+SEEN_BEFORE = 0.15
+"""The odds that a container which is still being filled already holds an item."""
 
 
 def view(value: Any) -> Any:
@@ -49,17 +67,21 @@ def merged(new: Any, old: Any, scope: int) -> Any:
     if not others:
         return new
     if S.murky is not None:
-        return Unknown(S.murky.deps | deps_of(new) | deps_of(old))
+        new = Unknown(S.murky.deps | deps_of(new) | deps_of(old))
+        others = scope & ~S.murky.mask
+        return new if old is MISSING or not others else choice([(S.murky.mask, new), (others, old)], S.doubt)
     return new if old is MISSING else choice([(S.guard, new), (others, old)], S.doubt)
 
 
 def item_for(scope: int, value: Any) -> Any:
     """What the current worlds add to a list that exists in `scope`."""
-    if not scope & ~S.guard or type(value) is Rest:
+    if not scope & ~S.guard:
         return value
     S.gaps = True
     if S.murky is not None:
-        return Rest(S.murky.deps | deps_of(value))
+        return Rest(S.murky.deps | deps_of(value), S.murky.mask)
+    if type(value) is Rest:
+        return Rest(value.deps | S.doubt, value.mask & S.guard)
     if type(value) is Maybe:
         return Maybe(value.mask & S.guard, value.value, value.deps | S.doubt)
     return Maybe(S.guard, value, S.doubt)
@@ -86,21 +108,44 @@ def spoil(target: Any, deps: int, done: bool) -> None:
         if target.valid is not None:
             target.deps |= deps
             target.valid &= ~S.guard
+            target.about.vague |= S.guard
         return
     if done and not scope_of(target) & ~S.guard:
         return
     stand_in = S.spoilt.get(identity(target))
     if stand_in is None:
         stand_in = S.spoilt[identity(target)] = Unknown(0)
-        stand_in.valid = ALL
-        S.kept_alive.append(target)
+        stand_in.valid, stand_in.about = ALL, Spoilt(target)
+    stand_in.about.vague |= S.murky.mask if S.murky is not None else ALL & ~S.guard if done else S.guard
     stand_in.deps |= deps | (S.doubt if S.guard != ALL else 0)
-    stand_in.valid = 0 if S.murky is not None else (stand_in.valid or 0) & (S.guard if done else ~S.guard)
+    if S.murky is not None:
+        stand_in.valid = 0 if done else (stand_in.valid or 0) & ~S.murky.mask
+    else:
+        stand_in.valid = (stand_in.valid or 0) & (S.guard if done else ~S.guard)
+
+
+def add_member(target: set[Any], item: Any) -> None:
+    """`target.add(item)`. Where that spoils the set, tests of membership still work."""
+    if type(item) is Split:
+        by_case(item.cases, item.deps, lambda one: add_member(target, one))
+    elif not is_known(item) or S.murky is not None:
+        spoil(target, deps_of(item), done=False)
+    elif not scope_of(target) & ~S.guard:
+        undo.before_change(target)
+        target.add(item)
+    elif item not in target:
+        stand_in = S.spoilt.get(identity(target))
+        vague = 0 if stand_in is None else stand_in.about.vague
+        spoil(target, 0, done=False)
+        about = S.spoilt[identity(target)].about
+        about.vague, about.added[item] = vague, about.added.get(item, 0) | S.guard
 
 
 def get_attribute(target: Any, name: str) -> Any:
     kind = type(target)
     if kind is Unknown:
+        if name == "add" and target.valid is not None and type(target.about.target) is set:
+            return target.about.target.add
         return target.part(name)
     if kind is Split:
         return by_case(target.cases, target.deps, lambda one: get_attribute(view(one), name))
@@ -151,6 +196,8 @@ def get_item(target: Any, key: Any) -> Any:
     if type(key) is Split:
         return by_case(key.cases, key.deps, lambda one: get_item(target, one))
     if type(key) is Unknown:
+        if type(option := option_in(target, key)) is Split:
+            return get_item(target, view(option))
         if issubclass(kind, dict) and hasattr(kind, "__missing__") and getattr(target, "default_factory", None):
             spoil(target, key.deps, done=False)  # As in groups[label].append(item).
             return view(target)
@@ -169,12 +216,21 @@ def get_item(target: Any, key: Any) -> Any:
     return view(value) if type(value) is Split or identity(value) in S.spoilt else value
 
 
+def option_in(target: Any, key: Unknown, assume: bool = True) -> Any:
+    """An unknown key of a small table is taken to be each of its keys in some worlds."""
+    if type(target) is not dict or len(target) > MOST_OPTIONS or has_gaps(target):
+        return key
+    return one_of(key, tuple(target), assume)
+
+
 def _unknown(*values: Any) -> Unknown:
     return Unknown(deps_of(values))
 
 
 def set_item(target: Any, key: Any, value: Any) -> None:
     kind = type(target)
+    if type(key) is Unknown:
+        key = option_in(target, key, assume=False)
     if kind is Split:
         by_case(target.cases, target.deps, lambda one: set_item(one, key, value))
     elif type(key) is Split:
@@ -189,6 +245,8 @@ def set_item(target: Any, key: Any, value: Any) -> None:
             elif kind is list and type(key) is int:
                 undo.before_change(target)
                 target[key] = merged(value, target[key], scope_of(target))
+            elif has_own(kind, "__setitem__"):
+                target[key] = value
             else:
                 _store_in_library_object(target, key, value)
         except Blocked as blocked:
@@ -212,12 +270,14 @@ def _dict_value(target: dict[Any, Any], key: Any, value: Any) -> Any:
 
 
 def _store_in_library_object(target: Any, key: Any, value: Any) -> None:
-    found = Survey(value)
+    found = Survey((key, value))
     known = not (found.dark or found.cuts)
     if known:
         undo.before_change(target)
         target[key] = value
     spoil(target, found.deps, done=known)
+    if type(target).__module__ == "pandas.core.indexing":
+        spoil(target.obj, found.deps, done=known)
 
 
 def delete_item(target: Any, key: Any) -> None:
@@ -230,28 +290,68 @@ def delete_item(target: Any, key: Any) -> None:
 
 
 def contains(container: Any, item: Any) -> Any:
-    if type(container) is dict and type(item) in ATOMS and type(entry := container.get(item)) is Maybe:
+    kind = type(container)
+    if kind is dict and type(item) in ATOMS and type(entry := container.get(item)) is Maybe:
         return choice([(entry.mask, True), (ALL & ~entry.mask, False)], entry.deps)
-    if type(item) is Unknown and type(container) in (set, list, dict) and not container:
+    if type(item) is Unknown and kind in (set, list, dict) and not container:
         return False
-    return apply(operator.contains, container, item)
+    if kind is Unknown and container.valid is not None and type(container.about.target) in (set, list, dict):
+        return _contains_spoilt(container, item)
+    if kind is list and type(item) in ATOMS and any(type(one) is type(item) and one == item for one in container):
+        return True
+    verdict = apply(operator.contains, container, item)
+    return _unlikely(verdict.deps) if kind is list and type(verdict) is Unknown and deps_of(container) else verdict
+
+
+def _unlikely(deps: int) -> Unknown:
+    verdict = Unknown(deps)
+    verdict.odds = SEEN_BEFORE
+    return verdict
+
+
+def _contains_spoilt(stand_in: Unknown, item: Any) -> Any:
+    """Members are taken to stay, and the unknown ones to be others than `item`, probably."""
+    about = stand_in.about
+    if type(item) is Split:
+        return by_case(item.cases, item.deps, lambda one: _contains_spoilt(stand_in, one))
+    if not is_known(item):
+        return _unlikely(stand_in.deps | deps_of(item))
+    if contains(about.target, item) is True:
+        return True
+    added = about.added.get(item, 0) if about.added else 0
+    cases = [(added, True), (about.vague & ~added, _unlikely(stand_in.deps)), (ALL & ~about.vague & ~added, False)]
+    return choice([(mask, value) for mask, value in cases if mask & S.guard], stand_in.deps)
+
+
+def negation(value: Any) -> Any:
+    if type(value) is Split:
+        return by_case(value.cases, value.deps, negation)
+    if type(value) is not Unknown:
+        return not value
+    opposite = Unknown(value.deps)
+    opposite.odds = value.odds and 1 - value.odds
+    return opposite
 
 
 def length(container: Any) -> Any:
     """`len` of a container with gaps: in each world, the count of the items that are there."""
     items: Iterable[Any] = dict.values(container) if issubclass(type(container), dict) else container
-    certain, deps, worlds_with = 0, 0, [S.guard]
+    certain, deps, dark, worlds_with = 0, 0, 0, [S.guard]
     for item in items:
-        if type(item) is Rest:
-            return _unknown(container)
-        if type(item) is not Maybe:
+        if type(item) not in GAPS:
             certain += 1
             continue
         deps |= item.deps
+        if type(item) is Rest:
+            dark |= item.mask & S.guard
+            continue
         there = item.mask
         worlds_with = [
             (same & ~there) | (fewer & there) for same, fewer in zip([*worlds_with, 0], [0, *worlds_with], strict=True)
         ]
         if not worlds_with[-1]:
             worlds_with.pop()
-    return choice([(mask, certain + extra) for extra, mask in enumerate(worlds_with) if mask], deps)
+    more = Unknown(deps)
+    more.about, more.truth = AtLeast(certain), ALL if certain else None
+    cases: list[tuple[int, Any]] = [(mask & ~dark, certain + extra) for extra, mask in enumerate(worlds_with)]
+    return choice([case for case in [*cases, (dark, more)] if case[0]], deps)

@@ -10,12 +10,14 @@ from typing import Any
 from greenlet import getcurrent, greenlet
 
 from lookahead.shadow import undo
+from lookahead.shadow.chance import partition
 from lookahead.shadow.heap import LISTS, fresh, get_item, has_gaps, item_for, rest, view
 from lookahead.shadow.state import S
-from lookahead.shadow.values import ABSTRACT, NEVER, Blocked, Maybe, Rest, Split, Unknown, identity
-from lookahead.shadow.worlds import deps_of
+from lookahead.shadow.values import ABSTRACT, NEVER, Blocked, Maybe, Rest, Shuffled, Split, Unknown, choice, identity
+from lookahead.shadow.worlds import deps_of, excuse
 
 LONGEST = 20_000
+_ORDERS = 4
 _PLAIN = frozenset({list, tuple, range, str, set, frozenset})
 _VIEWS = {type({}.keys()): 0, type({}.values()): 1, type({}.items()): slice(2)}
 
@@ -39,7 +41,10 @@ class Generator:
     def __next__(self) -> Any:
         return self.send(None)
 
-    def send(self, value: Any) -> Any:
+    def throw(self, error: BaseException, *_: Any) -> Any:
+        return self.send(None, error)
+
+    def send(self, value: Any, error: BaseException | None = None) -> Any:
         if self._body.dead:
             raise StopIteration
         undo.is_new(self)
@@ -48,7 +53,7 @@ class Generator:
         S.guard, S.murky, S.body, S.raised = self._path
         self._body.parent = getcurrent()
         try:
-            item = self._body.switch(value) if self._body else self._body.switch()
+            item = self._body.switch(value, error) if self._body else self._body.switch()
         finally:
             self._path = S.guard, S.murky, S.body, S.raised
             S.guard, S.limit, S.murky, S.body, S.raised = outer
@@ -56,9 +61,9 @@ class Generator:
             if type(item) in ABSTRACT:
                 S.leaks.append(item.deps)
             return item
-        for worlds, error in self._path[-1]:
+        for worlds, raised in self._path[-1]:
             if not S.guard & ~worlds:
-                raise error
+                raise raised
         raise StopIteration(item)
 
     def close(self) -> None:
@@ -68,7 +73,10 @@ class Generator:
 def emit(value: Any, scope: int) -> Any:
     """`yield`, in a generator that was made in the worlds of `scope`."""
     parent: Any = getcurrent().parent
-    return parent.switch(item_for(scope & S.limit, value))
+    sent, error = parent.switch(item_for(scope & S.limit, value))
+    if error:
+        raise error
+    return sent
 
 
 def iterate(value: Any) -> Iterator[Any]:
@@ -76,14 +84,14 @@ def iterate(value: Any) -> Iterator[Any]:
     if kind in _PLAIN or kind is Generator:
         return iter(value)  # type: ignore[no-any-return]
     if kind is Unknown:
-        return iter([rest(value.deps)])
+        return _in_any_order(value) if type(value.about) is Shuffled else iter([rest(value.deps)])
     if kind is Split:
         return _each_case(value)
     mapping = value if issubclass(kind, dict) else value.mapping if kind in _VIEWS else None
     if mapping is not None and S.gaps and has_gaps(values := list(mapping.values())):
         return _entries(zip(mapping, values, strict=True), _VIEWS.get(kind, 0))
     key = identity(value)
-    if kind in takeovers and key not in S.twins and (taken := takeovers[kind](value)) is not None:
+    if kind in takeovers and key not in S.twins and key not in S.born and (taken := takeovers[kind](value)) is not None:
         S.twins[key] = value, taken
     if key in S.twins or hasattr(kind, "__next__"):
         value = S.twins[key][1] if key in S.twins else undo.own_iterator(value)
@@ -97,7 +105,20 @@ def _each_case(value: Split) -> Iterator[Any]:
             if type(item) is Maybe:
                 yield Maybe(mask & item.mask, item.value, item.deps | value.deps)
             else:
-                yield item if type(item) is Rest else Maybe(mask, item, value.deps)
+                yield (
+                    Rest(item.deps | value.deps, mask & item.mask)
+                    if type(item) is Rest
+                    else Maybe(mask, item, value.deps)
+                )
+
+
+def _in_any_order(value: Unknown) -> Iterator[Any]:
+    """Every world gets every item, so calls that do not depend on the order are sure."""
+    items = value.about.items
+    parts = partition(min(_ORDERS, len(items)), "order")
+    shifts = [len(items) * part // len(parts) for part in range(len(parts))]
+    for place in range(len(items)):
+        yield choice([(mask, items[place - shift]) for mask, shift in zip(parts, shifts, strict=True)], value.deps)
 
 
 def _entries(pairs: Iterator[tuple[Any, Any]], part: Any) -> Iterator[Any]:
@@ -107,19 +128,23 @@ def _entries(pairs: Iterator[tuple[Any, Any]], part: Any) -> Iterator[Any]:
 
 def _guarded(value: Any) -> Iterator[Any]:
     """A library's iterator, which may come up against an unknown or a call."""
+    leaks = len(S.leaks)
     try:
         if type(value) is GeneratorType and value.gi_running:
             raise Blocked(NEVER)
-        for item in value:  # noqa: UP028  (`yield from` would close it when a loop breaks.)
+        for item in value:
             yield item
-    except Blocked as blocked:
-        yield rest(blocked.deps)
+            leaks = len(S.leaks)
+    except (Blocked, Exception) as error:
+        yield rest(excuse(error, leaks).deps)
 
 
 def drain(value: Any) -> list[Any]:
     """All the items, gaps included."""
     if type(value) in LISTS or type(value) is tuple:
         return list(value)
+    if type(value) is Unknown:
+        return [rest(value.deps)]
     items = list(itertools.islice(iterate(value), None if hasattr(type(value), "__len__") else LONGEST))
     if len(items) == LONGEST:
         items.append(rest(NEVER))

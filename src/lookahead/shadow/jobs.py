@@ -6,7 +6,7 @@ import os
 from typing import Any, NoReturn
 
 from lookahead.core import marks
-from lookahead.shadow import memory, sandbox
+from lookahead.shadow import entries, memory, sandbox
 from lookahead.shadow.links import send
 from lookahead.shadow.protocol import Computed
 from lookahead.shadow.state import S, cpu_time
@@ -32,8 +32,10 @@ def start(names: list[str], workers: int, link: int) -> None:
         try:
             marks.runtime, S.watching = _Tripwire(), True
             sandbox.limit_cpu(None)
-            for name in names[worker::workers]:
-                _compute(name, link)
+            S.natively = True
+            with entries.disarmed():
+                for name in names[worker::workers]:
+                    _compute(name, link)
         finally:
             os._exit(0)
 

@@ -6,15 +6,17 @@ import itertools
 from collections.abc import Callable, Iterator
 from typing import Any
 
-from lookahead.shadow.branches import sample
+from lookahead.shadow.chance import sample
 from lookahead.shadow.state import SCRIPT_ERRORS, UNLIKELY, Frame, S
-from lookahead.shadow.values import NEVER, Maybe, Rest, Unknown
+from lookahead.shadow.values import ALL, NEVER, Maybe, Rest, Unknown
 
 Block = Callable[[Frame], None]
 Turn = Callable[[Frame, Any], None]
 
 LONGEST_QUIET = 30_000
 """Steps after which a loop that reaches no call is left."""
+LONG = 3_000
+"""Steps after which a loop that has reached no call at all is better run natively."""
 BARREN_TURNS = 3
 """A loop that may end at any turn is left after this many in which every call had unknown arguments."""
 ENTERED = 0.75
@@ -25,14 +27,17 @@ def forever() -> Iterator[None]:
     return itertools.repeat(None)
 
 
-def run_loop(f: Frame, items: Iterator[Any], turn: Turn, head: Block | None, end: Block) -> None:
-    """`head` is the rest of a turn that the real thread was in the middle of. `end` runs before any `break` lands."""
+def run_loop(f: Frame, items: Iterator[Any], turn: Turn, head: Block | None, end: Block, name: str = "") -> None:
+    """`head` is the rest of a turn that the real thread was in the middle of. `end` runs before any `break` lands.
+
+    A loop with a `name` can be run natively, and will be from the next pass on if it proves long.
+    """
     outer, f.broke = (f.broke, f.continued), 0
     try:
         if head:
             _take(f, lambda f, _: head(f), None)
         if S.guard:
-            _turns(f, items, turn)
+            _turns(f, items, turn, name)
     except SCRIPT_ERRORS as error:
         S.throw(error)
     broke = f.broke
@@ -50,13 +55,13 @@ def _take(f: Frame, turn: Turn, item: Any) -> None:
     S.guard |= f.continued
 
 
-def _turns(f: Frame, items: Iterator[Any], turn: Turn) -> None:
+def _turns(f: Frame, items: Iterator[Any], turn: Turn, name: str) -> None:
     started, barren = S.clock, 0
     for item in items:
         guard, calls, blocked = S.guard, S.calls, S.blocked
         kind = type(item)
         if kind is Rest:
-            _murky_turn(f, turn, item.deps)
+            murky_turn(f, turn, item.deps, item.mask)
         elif kind is not Maybe:
             _take(f, turn, item)
         elif guard & item.mask:
@@ -70,22 +75,27 @@ def _turns(f: Frame, items: Iterator[Any], turn: Turn) -> None:
                 return
             barren = barren + 1 if S.calls == calls and S.blocked > blocked else 0
             if barren == BARREN_TURNS:
-                return _murky_turn(f, turn, S.doubt)
+                return murky_turn(f, turn, S.doubt)
         S.tick()
+        if name and S.quiet_since <= started < S.clock - LONG and name not in S.facts.weights:
+            S.weigh(name, "light")
+            S.finish(True)
         if S.clock - max(started, S.quiet_since) > LONGEST_QUIET:
             S.stop("this loop is long and makes no call", "move it into a function, so that it can run on the side")
-            _murky_turn(f, turn, NEVER)
+            murky_turn(f, turn, NEVER)
             S.quiet_since = S.clock
             return
 
 
-def _murky_turn(f: Frame, turn: Turn, deps: int) -> None:
+def murky_turn(f: Frame, turn: Turn, deps: int, worlds: int = ALL) -> None:
     """One turn that stands for any number. Whatever it changes becomes unknown."""
     guard, outer = S.guard, S.murky
+    if not guard & worlds:
+        return
     S.note_doubt(deps)
-    S.guard &= sample(ENTERED, "loop")
+    S.guard &= worlds & sample(ENTERED, "loop")
     skipped = guard & ~S.guard
-    S.murky = Unknown(deps)
+    S.murky = Rest(deps, guard & worlds) if outer is None else Rest(deps | outer.deps, outer.mask)
     try:
         if S.guard:
             _take(f, turn, Unknown(deps))

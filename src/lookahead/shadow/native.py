@@ -15,49 +15,18 @@ from lookahead.shadow.occurrences import reach
 from lookahead.shadow.source import CLIENTS
 from lookahead.shadow.state import Reached, S, Site, cpu_time
 from lookahead.shadow.values import ATOMS, Blocked, Unknown
-from lookahead.shadow.worlds import Survey, spread
+from lookahead.shadow.worlds import Survey, leaked, spread
 
 WORTH_BUILDING = 0.1
 """Library code is not run for a variant of its arguments that has lower odds."""
 MOST_BLOCKED = 1500
 _MUTATORS = frozenset(
-    [
-        "add",
-        "append",
-        "appendleft",
-        "clear",
-        "difference_update",
-        "discard",
-        "extend",
-        "extendleft",
-        "insert",
-        "intersection_update",
-        "move_to_end",
-        "pop",
-        "popitem",
-        "popleft",
-        "put",
-        "put_nowait",
-        "remove",
-        "reverse",
-        "rotate",
-        "setdefault",
-        "sort",
-        "subtract",
-        "update",
-        "write",
-        "writeheader",
-        "writelines",
-        "writerow",
-        "writerows",
-        "add_message",
-        "add_user_message",
-        "add_ai_message",
-    ]
+    """add append appendleft clear difference_update discard extend extendleft insert intersection_update move_to_end
+    pop popitem popleft put put_nowait remove reverse rotate setdefault sort subtract update write writeheader
+    writelines writerow writerows add_message add_user_message add_ai_message add_edge add_node done
+    get_ready prepare""".split()
 )
-_CHANGE_FIRST_ARGUMENT = frozenset(
-    ["heapify", "heappop", "heappush", "heappushpop", "heapreplace", "insort_right", "shuffle"]
-)
+_CHANGE_FIRST_ARGUMENT = frozenset("heapify heappushpop heapreplace insort_left insort_right".split())
 _REFUSALS = (errno.EPERM, errno.EBADF, errno.EROFS)
 
 
@@ -75,6 +44,9 @@ def _changed_by(function: Any, receiver: Any, args: tuple[Any, ...]) -> list[Any
     name = getattr(function, "__name__", "")
     if name in _CHANGE_FIRST_ARGUMENT:
         return list(args[:1])
+    if name.startswith("execute") and type(receiver).__module__ == "sqlite3":
+        reads = bool(args) and type(args[0]) is str and args[0].lstrip().lower().startswith(("select", "with"))
+        return [] if reads else [receiver, getattr(receiver, "connection", receiver)]
     if name == "dump":
         return [arg for arg in args[1:] if issubclass(type(arg), io.IOBase)]
     if name not in _MUTATORS or receiver is None or (_package(function) in CLIENTS and not name.startswith("add_")):
@@ -90,6 +62,8 @@ def call_native(function: Any, args: tuple[Any, ...], kwargs: dict[str, Any], si
     receiver = receiver_of(function)
     found = Survey((receiver, *args, *kwargs.values()))
     changed = _changed_by(function, receiver, args)
+    if type(receiver).__name__ == "Cursor":
+        found = Survey((receiver, getattr(receiver, "connection", None), *args, *kwargs.values()))
     known = not found.dark and not found.cuts
     for target in changed:
         spoil(target, found.deps, done=known)
@@ -191,10 +165,9 @@ def _watch(function: Any, args: tuple[Any, ...], kwargs: dict[str, Any], site: S
     if exchanges and exchanges[-1].key is None:
         return _no_answer(exchanges[-1].deps)
     if len(S.leaks) > leaks or type(failure) is Blocked:
-        deps = getattr(failure, "deps", 0)
-        for leaked in S.leaks[leaks:]:
-            deps |= leaked
-        return Unknown(deps)
+        if failure is None and S.callbacks == callbacks + 1 and value is S.handed_back:
+            return value
+        return Unknown(getattr(failure, "deps", 0) | leaked(leaks))
     if failure is not None:
         if getattr(failure, "errno", None) in _REFUSALS or type(failure).__name__ == "OperationalError":
             return S.stop(f"the sandbox refused this ({failure})", "mark the function that does it with @tool")

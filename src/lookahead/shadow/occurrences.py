@@ -38,6 +38,8 @@ def reach(
     key, deps = _result(asked, call, reads, place)
     if key:
         S.last_key = key
+    elif request:
+        S.built += 1
     S.trace.append(Reached(asked, call, reads, key, deps, place))
     return S.trace[-1]
 

@@ -9,10 +9,13 @@ import sys
 from typing import Any
 
 from lookahead.core.marks import ANYTHING
-from lookahead.shadow.calls import call
+from lookahead.shadow.calls import call, try_call
 from lookahead.shadow.heap import fresh, merged, view
-from lookahead.shadow.models import model, natively
-from lookahead.shadow.ranking import model_heapq
+from lookahead.shadow.models import plain  # noqa: F401  (Importing it registers its models.)
+from lookahead.shadow.models.ranking import model_heapq
+from lookahead.shadow.models.registry import model, natively, tolerate
+from lookahead.shadow.models.wrappers import patch_cached_property
+from lookahead.shadow.source import has_own
 from lookahead.shadow.state import S
 from lookahead.shadow.tools import unmarked_effect
 from lookahead.shadow.values import ABSTRACT, ALL, NEVER, Blocked, Unknown
@@ -21,19 +24,8 @@ from lookahead.shadow.worlds import deps_of
 _WRITING = os.O_WRONLY | os.O_RDWR | os.O_CREAT | os.O_TRUNC | os.O_APPEND
 _PROCESSES = frozenset({"subprocess.Popen", "os.system", "os.posix_spawn", "os.exec", "socket.connect"})
 _OUT_OF_SIGHT = frozenset(
-    [
-        "os.fork",
-        "os.forkpty",
-        "socket.__new__",
-        "socket.getaddrinfo",
-        "os.mkdir",
-        "os.remove",
-        "os.rename",
-        "os.rmdir",
-        "shutil.rmtree",
-        "shutil.copyfile",
-        "shutil.move",
-    ]
+    """os.fork os.forkpty socket.__new__ socket.getaddrinfo os.mkdir os.remove os.rename os.rmdir shutil.rmtree
+    shutil.copyfile shutil.move""".split()
 )
 
 
@@ -88,7 +80,24 @@ def _open(file: Any, mode: Any = "r", *args: Any, **kwargs: Any) -> Any:
 @model(builtins.print)
 def _print(*values: Any, file: Any = None, sep: Any = " ", end: Any = "\n", flush: Any = False) -> None:
     if type(file) is Unknown or issubclass(type(file), io.StringIO):
-        _write(file, natively(_line, values, sep, end))
+        return _write(file, try_call(_line, values, sep, end))  # type: ignore[no-any-return]
+    for value in values:
+        if has_own(type(value), "__str__"):
+            try_call(str, value)
+
+
+@model((io.TextIOWrapper, "write"), (io.TextIOWrapper, "writelines"), (io.TextIOWrapper, "flush"))
+def _write_to_real_file(file: Any, *text: Any) -> None:
+    if text and file not in (sys.stdout, sys.stderr) and type(getattr(file, "name", None)) is str:
+        S.files[os.path.abspath(file.name)] = Unknown(NEVER)
+
+
+@model(builtins.input)
+def _input(prompt: Any = "") -> Any:
+    line = natively(sys.stdin.readline)
+    if type(line) is str and not line:
+        raise EOFError
+    return line.removesuffix("\n") if type(line) is str else line
 
 
 def _line(values: tuple[Any, ...], sep: str, end: str) -> str:
@@ -106,6 +115,11 @@ def _read_text(path: Any, *args: Any, **kwargs: Any) -> Any:
 
 def model_loaded_libraries() -> None:
     """Models for parts of the standard library that the script has imported, and that are slow to import."""
+    patch_cached_property()
+    if dataclasses := sys.modules.get("dataclasses"):
+        tolerate(dataclasses.replace, dataclasses.asdict, dataclasses.astuple, dataclasses.fields)
+    if string := sys.modules.get("string"):
+        tolerate(string.Template.substitute, string.Template.safe_substitute)
     if pathlib := sys.modules.get("pathlib"):
         model(pathlib.Path.open)(_open)
         model(pathlib.Path.read_text)(_read_text)

@@ -13,7 +13,7 @@ from typing import Any, NoReturn
 
 from greenlet import getcurrent, greenlet
 
-from lookahead.shadow import jobs, routines, sandbox, undo
+from lookahead.shadow import entries, jobs, routines, sandbox, undo
 from lookahead.shadow.fork import Scene
 from lookahead.shadow.links import describe, send
 from lookahead.shadow.protocol import Report, Step
@@ -29,6 +29,7 @@ _CPU_SECONDS = 20
 def serve(rest: Callable[[], Any], scene: Scene, steps: Iterator[Step], link: int, job_link: int) -> None:
     """`job_link` is for the values of local work."""
     gc.freeze()
+    entries.arm(entries.found)
     S.send = lambda message: send(link, message)
     S.draws, spent = scene.draws, 0.0
     for step in steps:
@@ -61,7 +62,7 @@ def _run(rest: Callable[[], Any]) -> bool:
     home = getcurrent()
 
     def finish(cut_short: bool) -> NoReturn:
-        S.watching = False
+        S.watching = S.natively = False
         signal.setitimer(signal.ITIMER_REAL, 0)
         signal.setitimer(signal.ITIMER_VIRTUAL, 0)
         home.switch(cut_short)
@@ -118,4 +119,5 @@ def _report(cut_short: bool, wanted: list[str], workers: int, imported: list[tup
         cut_short=cut_short,
         is_last=S.is_last,
         cpu=cpu,
+        deferred=S.deferred,
     )

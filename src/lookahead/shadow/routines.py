@@ -4,13 +4,13 @@ from __future__ import annotations
 
 import ast
 import contextlib
-import copy
 import functools
 import sys
 from collections.abc import Callable
 from types import CellType, CodeType, FunctionType, ModuleType
 from typing import Any
 
+from lookahead.shadow import entries
 from lookahead.shadow.shapes import changes_things
 from lookahead.shadow.source import Source, is_interpreted, nested_code, source_of
 from lookahead.shadow.state import Frame
@@ -51,16 +51,11 @@ class Routine:
     @functools.cached_property
     def binder(self) -> CodeType:
         """Code with the same parameters that returns them in a dict, so that CPython does the binding."""
-        given = self.node.args
-        count = self.code.co_argcount + self.code.co_kwonlyargcount + bool(given.vararg) + bool(given.kwarg)
-        bare = copy.copy(given)
-        bare.defaults, bare.kw_defaults = [], [None] * len(given.kwonlyargs)
-        for kind in ("posonlyargs", "args", "kwonlyargs"):
-            setattr(bare, kind, [ast.arg(arg.arg) for arg in getattr(given, kind)])
-        bare.vararg, bare.kwarg = (arg and ast.arg(arg.arg) for arg in (given.vararg, given.kwarg))
-        names = self.code.co_varnames[:count]
+        code = self.code
+        count = code.co_argcount + code.co_kwonlyargcount + (code.co_flags & _VARIADIC).bit_count()
+        names = code.co_varnames[:count]
         pairs = ", ".join(f"{name!r}: {name}" for name in names)
-        binder: CodeType = eval(f"lambda {ast.unparse(bare)}: {{{pairs}}}").__code__
+        binder: CodeType = eval(f"lambda {entries.signature(code)[0]}: {{{pairs}}}").__code__
         return binder
 
     def bind(self, function: FunctionType, args: tuple[Any, ...], kwargs: dict[str, Any]) -> dict[str, Any]:
@@ -83,6 +78,8 @@ def routine_of(code: CodeType) -> Routine | None:
     try:
         return _routines[identity(code)][1]
     except KeyError:
+        if (original := entries.original(code)) is not code:
+            return _routines.setdefault(identity(code), (code, routine_of(original)))[1]
         source = source_of(code.co_filename) if is_interpreted(code) and not code.co_flags & _ASYNC else None
         node = source and source.node_of(code)
         routine = Routine(code, source, node) if source and node else None
@@ -94,7 +91,7 @@ def warm(wanted: tuple[tuple[str, int, str], ...]) -> None:
     """Compile the functions with these files, lines and names, as far as they exist in this process."""
     files = {filename for filename, _, _ in wanted}
     modules = [vars(m) for m in list(sys.modules.values()) if type(m) is ModuleType] if files else []
-    codes = [code for code, _ in _routines.values()]
+    codes = [code for code, _ in _routines.values()] + [function.__code__ for function in entries.found]
     for namespace in [namespace for namespace in modules if namespace.get("__file__") in files]:
         classes = [vars(value) for value in namespace.values() if issubclass(type(value), type)]
         for value in [value for members in (namespace, *classes) for value in members.values()]:

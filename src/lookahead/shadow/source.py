@@ -8,65 +8,24 @@ import os
 import sys
 import zlib
 from collections.abc import Iterator
-from types import CodeType
+from types import CodeType, FunctionType
 from typing import Any
 
 CLIENTS = frozenset(
-    [
-        "aiohttp",
-        "anthropic",
-        "azure",
-        "boto3",
-        "botocore",
-        "cohere",
-        "google",
-        "groq",
-        "httpcore",
-        "httpcore2",
-        "httpx",
-        "httpx2",
-        "langchain",
-        "langchain_anthropic",
-        "langchain_core",
-        "langchain_openai",
-        "litellm",
-        "mistralai",
-        "ollama",
-        "openai",
-        "requests",
-        "urllib",
-        "urllib3",
-    ]
+    """aiohttp anthropic azure boto3 botocore cohere google groq httpcore httpcore2 httpx httpx2 langchain
+    langchain_anthropic langchain_core langchain_openai litellm mistralai ollama openai requests urllib
+    urllib3""".split()
 )
 """Packages whose functions may well make a request."""
 _OPAQUE = CLIENTS | frozenset(
-    [
-        "anyio",
-        "backoff",
-        "click",
-        "ddtrace",
-        "langfuse",
-        "langgraph",
-        "langsmith",
-        "lookahead",
-        "numpy",
-        "opentelemetry",
-        "pandas",
-        "pluggy",
-        "polars",
-        "pydantic",
-        "pydantic_core",
-        "_pytest",
-        "rich",
-        "tenacity",
-        "tqdm",
-        "typer",
-        "wrapt",
-    ]
+    """anyio backoff click ddtrace langfuse langgraph langsmith lookahead numpy opentelemetry pandas pluggy polars
+    pydantic pydantic_core _pytest rich tenacity tqdm typer wrapt""".split()
 )
 """Packages that always run natively, even with the script's calls inside them."""
 _STDLIB = os.path.dirname(os.__file__) + os.sep
 _OWN = os.path.dirname(os.path.dirname(__file__)) + os.sep
+_AS_USERS = (f"{_OWN}bench/workloads/", f"{_OWN}shadow/models/recipes.py", f"{_STDLIB}queue.py")
+"""Files that are interpreted although they are not the user's."""
 _SCOPES = {
     "<lambda>": ast.Lambda,
     "<genexpr>": ast.GeneratorExp,
@@ -91,6 +50,8 @@ class Emit(ast.stmt):
 @functools.cache
 def package_of(filename: str) -> str | None:
     """The installed package that a file belongs to, "" for the user's own files, None if it is never interpreted."""
+    if filename.startswith(_AS_USERS):
+        return ""
     if filename.startswith(("<", _OWN)):
         return None
     _, installed, inside = filename.rpartition("-packages" + os.sep)
@@ -108,6 +69,12 @@ def is_interpreted(code: CodeType) -> bool:
 def is_users_class(kind: type) -> bool:
     package = package_of(getattr(sys.modules.get(kind.__module__), "__file__", None) or "<built in>")
     return package == "" or package in adopted
+
+
+def has_own(kind: type, method: str) -> bool:
+    """Whether the class has this method from the user's code."""
+    function = getattr(kind, method, None)
+    return type(function) is FunctionType and package_of(function.__globals__.get("__file__") or "<") == ""
 
 
 def is_library(module: Any) -> bool:

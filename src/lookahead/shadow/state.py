@@ -11,7 +11,7 @@ from lookahead.core.identity import Ledger
 from lookahead.core.marks import Tool
 from lookahead.core.messages import Call
 from lookahead.shadow.protocol import Facts
-from lookahead.shadow.values import ALL, NEVER, WORLDS, Unknown
+from lookahead.shadow.values import ALL, NEVER, WORLDS, Rest, Unknown
 
 SCRIPT_ERRORS = (Exception, SystemExit, KeyboardInterrupt)
 UNLIKELY = 0.04
@@ -31,6 +31,10 @@ class Heavy(BaseException):
 
     def __init__(self, frame: Frame) -> None:
         self.frame = frame
+
+
+class Entered(BaseException):
+    """One of the script's functions was called while `S.probing`."""
 
 
 class Site:
@@ -88,6 +92,9 @@ class State:
         self.draws: dict[Any, int] = {}
         self.is_last = False  # A change has been made that cannot be undone.
         self.watching = False  # Whether the script is what is running.
+        self.natively = False  # The script's functions run as they are, as local work.
+        self.probing = False  # They raise `Entered`, to show that a cache lacks a value.
+        self.interpret: Callable[[Any, tuple[Any, ...], dict[str, Any]], Any]  # For a caller that is native.
         self.send: Callable[[object], None]
         self.finish: Callable[[bool], NoReturn]
 
@@ -99,7 +106,7 @@ class State:
         # The path.
         self.guard = ALL  # The worlds that run the current statement.
         self.limit = ALL  # In a generator: the worlds that asked it for an item.
-        self.murky: Unknown | None = None  # In the one turn given to a loop of unknown length.
+        self.murky: Rest | None = None  # In the one turn given to a loop of unknown length.
         self.open: list[int] = []  # What each branch since all worlds were together waits on.
         self.doubt = 0  # All of those.
         self.raised: list[tuple[int, BaseException]] = []
@@ -115,15 +122,17 @@ class State:
         self.oldest_change = 0  # The lowest place in that order to have been changed; -1 for anything else.
         self.saved: dict[int, Any] = {}  # Older objects whose content can be put back.
         self.twins: dict[int, tuple[Any, Any]] = {}  # Older iterators, and what stands in for each.
+        self.unfinished: list[Any] = []  # Calls in progress that such iterators wait on.
         self.spoilt.clear()
         self.last_recalled: list[Any] = []
         self.recalled_names: set[str] = set()
-        self.unanswered: dict[str, int] = {}  # Calls of cached functions that wait on something.
+        self.cached: dict[str, tuple[int, Any]] = {}  # What this pass has added to caches, and in which worlds.
         self.passed: dict[int, tuple[BaseException, list[Any]]] = {}  # The calls that each error has come out of.
         self.kept_alive: list[Any] = []
         self.gaps = False
         self.leaks: list[int] = []  # For each abstract value that library code was handed, what it waits on.
         self.callbacks = 0  # Times that library code has called back into the interpreter.
+        self.handed_back: Any = None  # What the last of those returned.
         self.files: dict[str, Any] = {}
 
         # Identity.
@@ -142,6 +151,8 @@ class State:
         self.doubts = 0
         self.calls = 0
         self.blocked = 0
+        self.built = 0  # Requests that no earlier pass had built.
+        self.deferred = False  # Unlikely ones have been left to the next pass.
         self.foreseen = 0.0
         self.names: dict[str, int] = {"": NEVER}
         self.wakes: set[int] = set()

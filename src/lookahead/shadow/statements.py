@@ -18,14 +18,15 @@ from collections.abc import Callable
 from types import CellType, CodeType, FunctionType
 from typing import Any
 
-from lookahead.shadow import heap, tracebacks, undo
+from lookahead.shadow import entries, heap, tracebacks, undo
 from lookahead.shadow.branches import truth
-from lookahead.shadow.calls import call_at
+from lookahead.shadow.calls import adopt, call_at
 from lookahead.shadow.expressions import OPERATORS, Expression, Expressions, Given, Store, as_dict
 from lookahead.shadow.heap import fresh, get_attribute, item_for, view
+from lookahead.shadow.hot_loops import HotLoop, is_movable
 from lookahead.shadow.iteration import Generator, emit, iterate
 from lookahead.shadow.loops import Block, forever, run_loop
-from lookahead.shadow.models import extend
+from lookahead.shadow.models.containers import extend
 from lookahead.shadow.shapes import prior_of
 from lookahead.shadow.source import Emit, bound_by, loops_of
 from lookahead.shadow.state import SCRIPT_ERRORS, Dead, Frame, S
@@ -164,6 +165,7 @@ class Compiler(Expressions):
                 made = dict.fromkeys(names, Unknown(blocked.deps))
             finally:
                 S.stack.pop()
+            adopt(entries.discover(made[name] for name in stores))
             for name, store in stores.items():
                 store(f, made[name])
 
@@ -259,13 +261,20 @@ class Compiler(Expressions):
             if orelse and S.guard:
                 orelse(f)
 
-        return lambda f: run_loop(f, iterate(produce(f)), turn, head, end)
+        return self._loop(node, lambda f, name: run_loop(f, iterate(produce(f)), turn, head, end, name))
+
+    def _loop(self, node: ast.For | ast.While, interpret: Callable[[Frame, str], None]) -> Block:
+        if not is_movable(node):
+            return lambda f: interpret(f, "")
+        name = f"loop:{self.site(node).id}"
+        hot = functools.cache(lambda: HotLoop(node, name, self))
+        return lambda f: hot()(f) if S.facts.weights.get(name) in ("light", "heavy") else interpret(f, name)
 
     def _While(self, node: ast.While) -> Block:
         test, body = self.test(node.test, 0.6), self.block(node.body)
         head, orelse = self._optional(getattr(node, "head", None)), self._optional(node.orelse)
 
-        def run(f: Frame) -> None:
+        def run(f: Frame, name: str) -> None:
             ended = 0
 
             def turn(f: Frame, _: None) -> None:
@@ -280,9 +289,9 @@ class Compiler(Expressions):
                 if orelse and S.guard:
                     orelse(f)
 
-            run_loop(f, forever(), turn, head, end)
+            run_loop(f, forever(), turn, head, end, name)
 
-        return run
+        return self._loop(node, run)
 
     # Exceptions.
 
@@ -317,13 +326,13 @@ class Compiler(Expressions):
         item, *others = node.items
         body = self._With(ast.copy_location(ast.With(others, node.body), node)) if others else self.block(node.body)
         produce, store = self.expression(item.context_expr), item.optional_vars and self.target(item.optional_vars)
-        site = self.site(item.context_expr)
+        site, is_entered = self.site(item.context_expr), hasattr(item, "is_entered")
 
         def run(f: Frame) -> None:
             manager = produce(f)
             if issubclass(type(manager), _LOCKS):  # The shadow has one thread, and the real one may hold it.
                 return body(f)
-            value = call_at(site, get_attribute(manager, "__enter__"), (), {})
+            value = manager if is_entered else call_at(site, get_attribute(manager, "__enter__"), (), {})
             if store:
                 store(f, value)
             entered, before = S.guard, len(S.raised)
@@ -332,6 +341,9 @@ class Compiler(Expressions):
             except SCRIPT_ERRORS as failure:
                 S.throw(failure)
             going_on, S.guard = S.guard, entered
+            if type(manager) is contextlib.suppress:
+                S.guard = going_on | _suppress(manager, before)
+                return None
             worlds, error = S.raised[-1] if len(S.raised) > before and not going_on else (0, None)
             details = (type(error), error, None) if error else (None, None, None)
             if call_at(site, get_attribute(manager, "__exit__"), details, {}) is True and error:
@@ -400,6 +412,18 @@ class Compiler(Expressions):
             return Generator(lambda: loops(inner))
 
         return run
+
+
+def _suppress(manager: Any, since: int) -> int:
+    """The worlds whose errors it swallows."""
+    worlds, raised = 0, S.raised[since:]
+    del S.raised[since:]
+    for mask, error in raised:
+        if isinstance(error, manager._exceptions):
+            worlds |= mask
+        else:
+            S.raised.append((mask, error))
+    return worlds
 
 
 def _namespace(f: Frame) -> dict[str, Any]:

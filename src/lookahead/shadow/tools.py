@@ -2,6 +2,7 @@
 
 from __future__ import annotations
 
+import functools
 import pickle
 from collections.abc import Callable, Iterator
 from typing import TYPE_CHECKING, Any
@@ -10,19 +11,21 @@ from lookahead import transport
 from lookahead.core import closed
 from lookahead.core.marks import ANYTHING, Tool
 from lookahead.core.messages import Call, Part, Request
-from lookahead.shadow import memory
+from lookahead.shadow import entries, memory
 from lookahead.shadow.iteration import Generator
 from lookahead.shadow.native import WORTH_BUILDING, note_blocked_call
 from lookahead.shadow.occurrences import reach
-from lookahead.shadow.state import Body, Dead, S
+from lookahead.shadow.state import Body, Dead, Entered, S
 from lookahead.shadow.values import ABSTRACT, ALL, NEVER, Blocked, Unknown
-from lookahead.shadow.worlds import Survey, spread
+from lookahead.shadow.worlds import Survey, is_known, spread
 from lookahead.transport.routes import Routes, has_side_effects
 
 if TYPE_CHECKING:
     from lookahead.core.marks import Exchange
 
 Invoke = Callable[[Any, tuple[Any, ...], dict[str, Any]], Any]
+FIRST_BUILT, WORTH_HURRY = 8, 0.45
+"""A pass that has built so many new requests leaves those with lower odds than this to the next."""
 
 
 def resources(tool: Tool, args: tuple[Any, ...], kwargs: dict[str, Any]) -> tuple[str, ...] | None:
@@ -39,7 +42,11 @@ def call_tool(tool: Tool, args: tuple[Any, ...], kwargs: dict[str, Any], invoke:
     if S.odds() < WORTH_BUILDING / 2:
         S.note_call()
         return Unknown(S.doubt)
-    if closed.is_closed(tool):
+    if S.built >= FIRST_BUILT and S.odds() < WORTH_HURRY and not S.body:
+        S.note_call()
+        S.deferred = True
+        return Unknown(S.doubt)
+    if not _why_open(tool):
         found = Survey((args, kwargs))
         if found.dark:
             note_blocked_call(found.deps, 0)
@@ -47,10 +54,16 @@ def call_tool(tool: Tool, args: tuple[Any, ...], kwargs: dict[str, Any], invoke:
     return run_body(Body(tool, resources(tool, args, kwargs)), lambda: invoke(tool.function, args, kwargs))
 
 
+@functools.cache
+def _why_open(tool: Tool) -> str:
+    with entries.disarmed():
+        return closed.why_not(tool)
+
+
 def run_body(body: Body, run: Callable[[], Any]) -> Any:
     """Once a body waits on a request, its retries and errors are not guessed at: every world gets an Unknown."""
     outer, S.body = S.body, body
-    guard, raised, calls = S.guard, len(S.raised), S.calls
+    guard, raised, calls, doubts = S.guard, len(S.raised), S.calls, S.doubts
     S.note_call()
     try:
         value = run()
@@ -64,17 +77,21 @@ def run_body(body: Body, run: Callable[[], Any]) -> Any:
         S.guard = guard
         del S.raised[raised:]
         return Unknown(body.waits)
-    if not body.waits and not body.asked and type(value) not in (Generator, *ABSTRACT) and S.calls == calls:
-        S.stop(f"{body.tool.name} runs in order: {closed.why_not(body.tool)}", closed.REMEDY)
+    made_no_call = not body.waits and not body.asked and (S.calls, S.doubts) == (calls, doubts)
+    if made_no_call and type(value) is not Generator and is_known(value):
+        S.stop(f"{body.tool.name} runs in order: {_why_open(body.tool)}", closed.REMEDY)
     return value
 
 
 def _closed(tool: Tool, args: tuple[Any, ...], kwargs: dict[str, Any], invoke: Invoke) -> Any:
-    asked, reads = closed.digest_of(tool, args, kwargs), resources(tool, args, kwargs)
+    reads = resources(tool, args, kwargs)
+    with entries.disarmed():
+        asked = closed.digest_of(tool, args, kwargs)
+        packed = closed.pack_call(tool, args, kwargs) if asked else None
     if asked is None or reads is None:
         return run_body(Body(tool, reads), lambda: invoke(tool.function, args, kwargs))
     call = Call(tool.name, tool.quota, S.line())
-    reached = reach(asked, call, reads, closed=closed.pack_call(tool, args, kwargs))
+    reached = reach(asked, call, reads, closed=packed)
     return Unknown(reached.deps) if reached.key is None else closed_value(reached.key)
 
 
@@ -131,6 +148,8 @@ class ShadowRuntime:
         self._routes, self._call_back = Routes(routes), call_back
 
     def call(self, tool: Tool, args: tuple[Any, ...], kwargs: dict[str, Any]) -> Any:
+        if S.probing:
+            raise Entered
         value = call_tool(tool, args, kwargs, self._call_back)
         if type(value) in ABSTRACT:
             raise Blocked(value.deps)

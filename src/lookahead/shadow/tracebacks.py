@@ -8,6 +8,7 @@ from types import TracebackType
 from typing import Any
 
 from lookahead.core.marks import without_runtime_frames
+from lookahead.shadow import entries
 from lookahead.shadow.routines import Routine
 from lookahead.shadow.state import Dead, S
 
@@ -21,6 +22,8 @@ def note(error: BaseException, raised: int, routine: Routine, node: Any) -> None
 def restore(error: BaseException) -> TracebackType | None:
     """The library's own frames, under one made-up frame for each interpreted call that the error passed."""
     traceback: TracebackType | None = without_runtime_frames(error.__traceback__)
+    while traceback and traceback.tb_frame.f_code.co_filename == entries.FILENAME:
+        traceback = traceback.tb_next
     for routine, node in S.passed.get(id(error), (None, ()))[1]:
         stand_in = ast.Expression(ast.Call(ast.Name("here", ast.Load()), [], []))
         for part in ast.walk(stand_in.body):

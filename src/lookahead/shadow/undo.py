@@ -11,6 +11,7 @@ from collections import deque
 from collections.abc import Callable
 from typing import Any
 
+from lookahead.shadow.source import has_own
 from lookahead.shadow.state import S
 from lookahead.shadow.values import identity
 
@@ -81,7 +82,7 @@ def before_attribute(target: Any, name: str) -> None:
 def own_iterator(items: Any) -> Any:
     """An iterator that this pass may advance: the same copy each time, if it is older than the pass."""
     key = identity(items)
-    if is_new(items):
+    if is_new(items) or has_own(type(items), "__next__"):
         return items
     if key not in S.twins:
         if type(items).__name__ in _COPYABLE:

@@ -6,7 +6,7 @@ the share of worlds that reach it. `deps` is another bit mask: the pending resul
 
 from __future__ import annotations
 
-from typing import Any, NoReturn
+from typing import Any, NamedTuple, NoReturn
 
 from lookahead.core.errors import Blocked as Blocked
 
@@ -44,12 +44,14 @@ for _name in [*_PROTOCOLS.split(), *_OPERATORS.split(), *(f"r{name}" for name in
 class Unknown(Abstract):
     """A value that is not here yet."""
 
-    __slots__ = ("derived", "truth", "valid")
+    __slots__ = ("about", "derived", "odds", "truth", "valid")
 
     def __init__(self, deps: int) -> None:
         self.deps = deps
         self.truth: int | None = None  # The worlds in which it is true, once a branch has asked.
-        self.derived: dict[Any, Unknown] | None = None
+        self.odds: float | None = None  # That it is true, if more is known than the shape of the branch tells.
+        self.derived: dict[Any, Any] | None = None
+        self.about: Any = None  # What little is known: a `Shuffled`, an `AtLeast` or a `Spoilt`.
         self.valid: int | None = None  # If it stands for a spoilt object: the worlds in which that is still right.
 
     def part(self, how: Any) -> Unknown:
@@ -61,7 +63,30 @@ class Unknown(Abstract):
         found = self.derived.get(how)
         if found is None:
             found = self.derived[how] = Unknown(self.deps)
-        return found
+        return found  # type: ignore[no-any-return]
+
+
+class Shuffled(NamedTuple):
+    """About a list whose items are known, but not their order."""
+
+    items: list[Any]
+
+
+class AtLeast(NamedTuple):
+    """About the length of a list that may have more items."""
+
+    least: int
+
+
+class Spoilt:
+    """About an object that missed a change."""
+
+    __slots__ = ("added", "target", "vague")
+
+    def __init__(self, target: Any) -> None:
+        self.target = target
+        self.added: dict[Any, int] = {}  # For a set: the members that only some worlds have added.
+        self.vague = 0  # The worlds in which it may have changed in some other way.
 
 
 class Split(Abstract):
@@ -83,12 +108,12 @@ class Maybe(Abstract):
 
 
 class Rest(Abstract):
-    """An unknown number of unknown items of a list or an iterator."""
+    """An unknown number of unknown items of a list or an iterator, in the worlds of `mask`."""
 
-    __slots__ = ()
+    __slots__ = ("mask",)
 
-    def __init__(self, deps: int) -> None:
-        self.deps = deps
+    def __init__(self, deps: int, mask: int = ALL) -> None:
+        self.deps, self.mask = deps, mask
 
 
 ABSTRACT = frozenset({Unknown, Split, Maybe, Rest})

@@ -12,6 +12,7 @@ from lookahead.shadow.state import SCRIPT_ERRORS, Dead, S
 from lookahead.shadow.values import (
     ABSTRACT,
     ATOMS,
+    GAPS,
     MAX_CASES,
     WORLDS,
     Blocked,
@@ -75,8 +76,11 @@ class Survey:
     def _visit_abstract(self, value: Any, mask: int, depth: int) -> None:
         kind = type(value)
         if kind is Unknown or kind is Rest:
-            self.dark |= mask
-            self.deps |= value.deps
+            if dark := mask & value.mask if kind is Rest else mask:
+                self.dark |= dark
+                self.deps |= value.deps
+            if kind is Rest and dark != mask:
+                self.cuts.append(value.mask)
             return
         for worlds, one in value.cases if kind is Split else [(value.mask, value.value)]:
             self.cuts.append(worlds)
@@ -101,7 +105,7 @@ def deps_of(value: Any) -> int:
 
 
 def _present(item: Any) -> bool:
-    return type(item) is not Maybe or bool(item.mask & S.guard)
+    return type(item) not in GAPS or bool(item.mask & S.guard)
 
 
 def settle(value: Any, depth: int = _DEEPEST) -> Any:
@@ -166,9 +170,12 @@ def apply(operation: Callable[..., Any], *operands: Any) -> Any:
     """An operation with no side effect. It is simply tried, as it may not look at the unknown parts."""
     failure: BaseException | None = None
     if ABSTRACT.isdisjoint(map(type, operands)):
+        callbacks, leaks = S.callbacks, len(S.leaks)
         try:
             return operation(*operands)
         except (Blocked, Exception) as error:
+            if S.callbacks != callbacks:  # It has run the script's own methods, whose calls must not count twice.
+                return excuse(error, leaks)
             failure = error
     found = Survey(operands)
     if found.dark or found.cuts:
@@ -179,8 +186,31 @@ def apply(operation: Callable[..., Any], *operands: Any) -> Any:
     raise failure
 
 
+def leaked(since: int) -> int:
+    """What the abstract values wait on that library code has been handed since there were `since` of them."""
+    deps = 0
+    for one in S.leaks[since:]:
+        deps |= one
+    return deps
+
+
+def excuse(error: BaseException, leaks: int) -> Unknown:
+    """An error is the script's own, and is raised again, unless an abstract value may have caused it."""
+    if type(error) is Blocked:
+        return Unknown(error.deps | leaked(leaks))
+    if len(S.leaks) == leaks:
+        raise error
+    return Unknown(leaked(leaks))
+
+
+def is_known(value: Any) -> bool:
+    """Whether the current worlds all see one value, with nothing unknown in it."""
+    return type(value) in ATOMS or not ((found := Survey(value)).dark or found.cuts)
+
+
 def _once(operation: Callable[..., Any], operands: tuple[Any, ...]) -> Any:
+    leaks = len(S.leaks)
     try:
         return operation(*operands)
-    except Blocked as blocked:
-        return Unknown(blocked.deps)
+    except (Blocked, Exception) as error:
+        return excuse(error, leaks)

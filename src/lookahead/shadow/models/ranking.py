@@ -1,26 +1,31 @@
-"""`sorted`, `min` and `max` over keys of which some have not arrived."""
+"""`sorted`, `min`, `max` and heaps over keys of which some have not arrived."""
 
 from __future__ import annotations
 
 import functools
+import itertools
 import operator
 import random
 from collections.abc import Callable
 from typing import Any
 
 from lookahead.shadow import undo
-from lookahead.shadow.branches import sample
 from lookahead.shadow.calls import call
-from lookahead.shadow.heap import fresh, has_gaps, spoil
+from lookahead.shadow.chance import sample
+from lookahead.shadow.heap import fresh, has_gaps, item_for, scope_of, spoil
 from lookahead.shadow.iteration import drain
-from lookahead.shadow.models import map_, model, natively
+from lookahead.shadow.models.iterators import map_
+from lookahead.shadow.models.registry import model, natively
+from lookahead.shadow.source import has_own
 from lookahead.shadow.state import S
-from lookahead.shadow.values import Unknown, choice
-from lookahead.shadow.worlds import Survey, apply, deps_of
+from lookahead.shadow.values import ALL, GAPS, Shuffled, Unknown, choice
+from lookahead.shadow.worlds import apply, deps_of, is_known
 
-KNOWN_SHARE = 0.5
+KNOWN_SHARE = 0.3
 """Once this share of the keys is known, the leaders are likely to stay in the lead, and are worth guessing at."""
 _MOST_GUESSED = 64
+STAYS_ON_TOP = 0.7
+"""The odds that the least known item of a heap is taken out, though unknown ones have been put in."""
 _HALVINGS = 5
 
 
@@ -36,11 +41,21 @@ def ranked(function: Callable[..., Any], *args: Any, key: Any = None, **options:
         return fresh(function(items, **options))
     keys = items if key is None else [call(key, (item,), {}) for item in items]
     order = functools.partial(_order, function, bool(options.get("reverse")))
+    was_known = is_known(keys[0])
     found = apply(order, keys)
     if type(found) is Unknown:
+        if has_own(type(keys[0]), "__lt__") and not (was_known and is_known(keys[:2])):
+            found = Unknown(found.deps | _compare_each(keys))
+        if function is sorted and 2 < len(items) <= _MOST_GUESSED:
+            found.about = Shuffled(items)
         guessed = _guess(items, keys, order, found.deps)
         return found if guessed is None else fresh(guessed) if function is sorted else guessed[0]
     return fresh(apply(lambda places: [items[i] for i in places] if function is sorted else items[places[0]], found))
+
+
+def _compare_each(keys: list[Any]) -> int:
+    """Comparing has made these objects work out something of their own, so the others will have to as well."""
+    return deps_of([apply(operator.lt, left, right) for left, right in itertools.pairwise(keys)])
 
 
 def _order(function: Callable[..., Any], reverse: bool, keys: list[Any]) -> list[int]:
@@ -54,7 +69,7 @@ def _order(function: Callable[..., Any], reverse: bool, keys: list[Any]) -> list
 
 def _guess(items: list[Any], keys: list[Any], order: Callable[[list[Any]], list[int]], deps: int) -> list[Any] | None:
     """For each place, which item has it in which worlds. A missing key is taken to be like those that have arrived."""
-    missing = [index for index, key in enumerate(keys) if (found := Survey(key)).dark or found.cuts]
+    missing = [index for index, key in enumerate(keys) if not is_known(key)]
     known = [key for index, key in enumerate(keys) if index not in missing]
     if len(known) < max(2, KNOWN_SHARE * len(keys)) or len(keys) > _MOST_GUESSED:
         return None
@@ -64,9 +79,7 @@ def _guess(items: list[Any], keys: list[Any], order: Callable[[list[Any]], list[
         groups = [part for group in groups for part in (group & half, group & ~half) if part]
     draw, places = random.Random(0), []
     for group in groups:
-        shuffled = draw.sample(
-            range(len(keys)), len(keys)
-        )  # So that a tie with the key that it copies goes either way.
+        shuffled = draw.sample(range(len(keys)), len(keys))  # A tie with the key that it copies goes either way.
         guessed = [draw.choice(known) if index in missing else keys[index] for index in shuffled]
         places.append([(group, items[shuffled[place]]) for place in order(guessed)])
     S.note_doubt(deps)
@@ -91,6 +104,40 @@ for _function in (sorted, min, max):
     model(_function)(functools.partial(ranked, _function))
 
 
+def _push(push: Any, heap: Any, item: Any) -> None:
+    if type(heap) is not list:
+        return spoil(heap, deps_of(item), done=False)
+    undo.before_change(heap)
+    heap.append(item_for(scope_of(heap), item))
+    if is_known(heap):
+        push(heap, heap.pop())
+
+
+def _rank_of(item: Any) -> Any:
+    return item[0] if type(item) is tuple and item else item
+
+
+def _pop(pop: Any, heap: Any) -> Any:
+    if type(heap) is not list or is_known(heap):
+        spoil(heap, 0, done=type(heap) is list)
+        if type(heap) is not list:
+            return Unknown(heap.deps)
+        undo.before_change(heap)
+        return pop(heap)
+    places = [i for i, item in enumerate(heap) if type(item) not in GAPS and is_known(_rank_of(item))]
+    deps, is_sure = deps_of(heap), len(places) == len(heap)
+    if not places:
+        spoil(heap, deps, done=False)
+        return Unknown(deps)
+    undo.before_change(heap)
+    least = heap.pop(min(places, key=lambda place: _rank_of(heap[place])))
+    spoil(heap, 0, done=True)
+    worlds = ALL if is_sure else sample(STAYS_ON_TOP, "heap")
+    return least if is_sure else choice([(worlds, least), (ALL & ~worlds, Unknown(deps))], deps)
+
+
 def model_heapq(heapq: Any) -> None:
+    model(heapq.heappush)(functools.partial(_push, heapq.heappush))
+    model(heapq.heappop)(functools.partial(_pop, heapq.heappop))
     model(heapq.nlargest)(functools.partial(_top, True))
     model(heapq.nsmallest)(functools.partial(_top, False))

@@ -1,0 +1,153 @@
+"""Lists, deques, dicts and sets."""
+
+from __future__ import annotations
+
+import functools
+import random
+from collections import OrderedDict, defaultdict, deque
+from typing import Any
+
+from lookahead.shadow import heap, undo
+from lookahead.shadow.calls import try_call
+from lookahead.shadow.expressions import as_dict
+from lookahead.shadow.heap import MISSING, fresh, has_gaps, item_for, scope_of, spoil, view
+from lookahead.shadow.iteration import drain
+from lookahead.shadow.models.registry import model, natively, tolerate, tolerate_methods
+from lookahead.shadow.values import ABSTRACT, ALL, GAPS, Maybe, Rest, Split, Unknown, choice
+from lookahead.shadow.worlds import apply, by_case, deps_of, is_known
+
+tolerate(defaultdict, OrderedDict, reversed)
+tolerate_methods(list, "copy")
+tolerate_methods(dict, "copy items keys values")
+model((set, "add"))(heap.add_member)
+
+
+def _collect(kind: type, items: Any = (), /, *args: Any, **kwargs: Any) -> Any:
+    if type(items) is Unknown:
+        return Unknown(items.deps)
+    return fresh(try_call(kind, drain(items), *args, **kwargs))
+
+
+for _kind in (list, tuple, deque):
+    model(_kind)(functools.partial(_collect, _kind))
+
+
+def _rearrange(name: str, target: Any, /, *args: Any, **kwargs: Any) -> Any:
+    """A change that looks at no item, and so works whatever the items are."""
+    if (has_gaps(target) and name not in ("clear", "reverse")) or not is_known(args[:1]):
+        return natively(getattr(target, name), *args, **kwargs)
+    undo.before_change(target)
+    value = getattr(target, name)(*args, **kwargs)
+    spoil(target, 0, done=True)
+    return view(value)
+
+
+for _kind, _names in {list: "clear reverse", deque: "clear rotate", dict: "clear pop popitem move_to_end"}.items():
+    for _name in _names.split():
+        model((_kind, _name))(functools.partial(_rearrange, _name))
+
+
+def _draw(method: Any, generator: random.Random, items: Any, /, *args: Any, **kwargs: Any) -> Any:
+    """The generator's next numbers depend on how many items there are, and not on what they are."""
+    if type(items) in ABSTRACT or has_gaps(items) or not is_known((generator, args, kwargs)):
+        deps = deps_of((generator, items, args, kwargs))
+        for target in (generator, items)[: 1 + (method is random.Random.shuffle)]:
+            spoil(target, deps, done=False)
+        return Unknown(deps)
+    for target in (generator, items)[: 1 + (method is random.Random.shuffle)]:
+        undo.before_change(target)
+        spoil(target, 0, done=True)
+    return view(fresh(method(generator, items, *args, **kwargs)))
+
+
+for _method in (random.Random.shuffle, random.Random.sample, random.Random.choice):
+    model(_method)(functools.partial(_draw, _method))
+
+
+@model(dict)
+def _dict(source: Any = (), /, **more: Any) -> Any:
+    if type(source) in ABSTRACT or hasattr(source, "keys"):
+        return fresh(try_call(dict, source, **more))
+    return as_dict([*drain(source), *more.items()])
+
+
+@model((list, "append"), (deque, "append"))
+def _append(target: Any, value: Any) -> None:
+    undo.before_change(target)
+    target.append(item_for(scope_of(target), value))
+
+
+@model((deque, "appendleft"))
+def _append_left(target: deque[Any], value: Any) -> None:
+    undo.before_change(target)
+    target.appendleft(item_for(scope_of(target), value))
+
+
+@model((list, "extend"), (deque, "extend"))
+def extend(target: Any, items: Any) -> None:
+    for item in drain(items):
+        _append(target, item)
+
+
+@model((list, "insert"))
+def _insert(target: list[Any], index: Any, value: Any) -> None:
+    if type(index) is int and (index == 0 or not has_gaps(target)):
+        undo.before_change(target)
+        target.insert(index, item_for(scope_of(target), value))
+    else:
+        spoil(target, deps_of((target, index, value)), done=False)
+
+
+@model((list, "pop"), (deque, "pop"))
+def _pop(target: Any, index: Any = -1) -> Any:
+    if type(index) is not int or (index not in (0, -1) and has_gaps(target)):
+        return natively(target.pop, index)
+    item = target[index]
+    if type(item) is Rest:
+        # The items on its far side will be reached whatever it holds, so a work list can go on with those.
+        index = next((i for i in range(len(target))[:: -1 if index else 1] if type(target[i]) not in GAPS), None)
+        if index is None:
+            return Unknown(item.deps)
+        item = target[index]
+    undo.before_change(target)
+    del target[index]
+    spoil(target, 0, done=True)
+    if type(item) is Maybe:
+        return view(choice([(item.mask, item.value), (ALL & ~item.mask, Unknown(item.deps))], item.deps))
+    return view(item)
+
+
+model((deque, "popleft"))(lambda target: _pop(target, 0))
+
+
+@model((dict, "get"))
+def _get(target: dict[Any, Any], key: Any, default: Any = None) -> Any:
+    if type(key) is Unknown:
+        key = view(heap.option_in(target, key))
+    if type(key) is Split:
+        return by_case(key.cases, key.deps, lambda one: _get(target, one, default))
+    value = apply(lambda key: dict.get(target, key, default), key)
+    if type(value) is Maybe:
+        value = choice([(value.mask, value.value), (ALL & ~value.mask, default)], value.deps)
+    return view(value)
+
+
+@model((dict, "setdefault"))
+def _setdefault(target: dict[Any, Any], key: Any, default: Any = None) -> Any:
+    if type(key) is Split:
+        return by_case(key.cases, key.deps, lambda one: _setdefault(target, one, default))
+    if type(key) in ABSTRACT:
+        spoil(target, deps_of((key, default)), done=False)
+        return view(target)
+    if _get(target, key, MISSING) is MISSING:
+        heap.set_item(target, key, default)
+    return heap.get_item(target, key)
+
+
+@model((dict, "update"))
+def _update(target: dict[Any, Any], other: Any = (), /, **more: Any) -> None:
+    news = _dict(other, **more)
+    if type(news) in ABSTRACT:
+        return spoil(target, deps_of(news), done=False)
+    for key, value in news.items():
+        heap.set_item(target, key, value.value if type(value) is Maybe else value)

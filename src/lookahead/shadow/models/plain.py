@@ -1,0 +1,90 @@
+"""Built-in functions on single values, and locks, which mean nothing to a shadow with its one thread."""
+
+from __future__ import annotations
+
+import _thread
+import builtins
+import copy
+import functools
+import operator
+import sys
+import threading
+from types import GeneratorType
+from typing import Any
+
+from lookahead.shadow import heap
+from lookahead.shadow.branches import truth
+from lookahead.shadow.calls import try_call
+from lookahead.shadow.expressions import as_bool
+from lookahead.shadow.heap import get_attribute, get_item, has_gaps, view
+from lookahead.shadow.iteration import iterate
+from lookahead.shadow.models.registry import here, model, tolerate, tolerate_methods
+from lookahead.shadow.state import Dead, S
+from lookahead.shadow.values import Shuffled, Split, Unknown
+from lookahead.shadow.worlds import apply, by_case
+
+tolerate(isinstance, hasattr, callable, copy.copy, copy.deepcopy, functools.partial, functools.wraps, super, repr)
+tolerate_methods(str, "format format_map")
+for _lock in (_thread.LockType, _thread.RLock):
+    model((_lock, "acquire"), (_lock, "release"))(lambda *args, **kwargs: True)
+model(threading.Semaphore.acquire, threading.Semaphore.release, threading.Condition.notify)(lambda *a, **k: True)
+model(threading.Condition.notify_all)(lambda condition: None)
+model(setattr)(heap.set_attribute)
+model(str)(lambda *args, **kwargs: try_call(str, *args, **kwargs))
+model(type)(lambda *args: apply(type, *args))
+model(bool)(lambda value=False: as_bool(truth(value, here(0.5))))
+
+
+@model(threading.Condition.wait)
+def _wait(*args: Any, **kwargs: Any) -> None:
+    """Only another thread could end this."""
+    S.guard = 0
+    raise Dead
+
+
+@model(getattr)
+def _getattr(target: Any, name: Any, *default: Any) -> Any:
+    if type(name) is Split:
+        return by_case(name.cases, name.deps, lambda one: _getattr(target, one, *default))
+    if type(name) is Unknown:
+        return Unknown(name.deps)
+    try:
+        return get_attribute(target, name)
+    except AttributeError:
+        if not default:
+            raise
+        return default[0]
+
+
+@model((operator.itemgetter, "__call__"))
+def _pick_items(getter: Any, target: Any) -> Any:
+    values = tuple(get_item(target, key) for key in getter.__reduce__()[1])
+    return values[0] if len(values) == 1 else values
+
+
+@model((operator.attrgetter, "__call__"))
+def _pick_attributes(getter: Any, target: Any) -> Any:
+    values = tuple(functools.reduce(get_attribute, path.split("."), target) for path in getter.__reduce__()[1])
+    return values[0] if len(values) == 1 else values
+
+
+@model(len)
+def _len(container: Any) -> Any:
+    if type(container) is Split:
+        return by_case(container.cases, container.deps, lambda one: _len(view(one)))
+    if type(container) is Unknown:
+        return len(container.about.items) if type(container.about) is Shuffled else container.part(len)
+    return heap.length(container) if has_gaps(container) else apply(len, container)
+
+
+def _resume(name: str, generator: Any, *args: Any) -> Any:
+    return getattr(iterate(generator), name, getattr(generator, name))(*args)
+
+
+for _name in ("send", "throw", "close"):
+    model((GeneratorType, _name))(functools.partial(_resume, _name))
+
+
+@model(sys.exit, getattr(builtins, "exit", None), getattr(builtins, "quit", None))
+def _exit(*args: Any) -> None:
+    raise SystemExit
