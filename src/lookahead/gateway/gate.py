@@ -30,6 +30,7 @@ class Gate:
         self._seating: dict[str, asyncio.Future[None]] = {}
         self._stirred = False
         self._timer: asyncio.TimerHandle | None = None
+        self._timer_at = 0.0  # For a time that has passed, uvloop gives a handle with no `when`.
 
     def resize(self, limit: Limit, hold_guesses: bool = False) -> None:
         self.quota.limit, self.quota.hold_guesses = limit, hold_guesses
@@ -84,10 +85,11 @@ class Gate:
             self._on_wait()
 
     def _wake_at(self, when: float | None) -> None:
-        if when is None or (self._timer and self._timer.when() <= when):
+        if when is None or (self._timer and self._timer_at <= when):
             return
         if self._timer:
             self._timer.cancel()
+        self._timer_at = when
         self._timer = self._loop.call_at(when + 0.001, self._wake)  # Some loops round a timer down to the millisecond.
 
     def _wake(self) -> None:
