@@ -9,7 +9,7 @@ import ssl
 import sys
 
 library, url, closed, tls, ca_file = sys.argv[1:]
-GETS = "echo?q=%20&r=/ plain gzip redirect empty unchanged limited continue chunks big until-close then-close".split()  # noqa: SIM905
+GETS = "echo?q=%20&r=/ plain gzip redirect empty unchanged limited continue chunks big until-close then-close".split()
 BROKEN = ["drop", "cut", "cut-chunks", "reset"]
 SLOW = ["silent", "stall"]
 
