@@ -19,4 +19,6 @@ def constructs():
 
 @pytest.mark.parametrize(("source", "waves", "snapshot_after", "wasted"), list(constructs()))
 def test_construct(scripts, source, waves, snapshot_after, wasted):
+    if "import pandas" in source:
+        pytest.importorskip("pandas")
     check_waves(scripts, source + "\n", waves, snapshot_after, wasted)

@@ -8,7 +8,7 @@ from __future__ import annotations
 
 import operator
 from collections import defaultdict, deque
-from collections.abc import Iterable
+from collections.abc import Callable, Iterable
 from typing import Any
 
 from lookahead.shadow import undo
@@ -36,6 +36,8 @@ MISSING: Any = object()
 LISTS = (list, deque)
 SEEN_BEFORE = 0.15
 """The odds that a container which is still being filled already holds an item."""
+stores: dict[type, Callable[[Any, Any, Any], None]] = {}
+"""Models of `target[key] = value` for libraries' classes."""
 
 
 def view(value: Any) -> Any:
@@ -235,7 +237,11 @@ def set_item(target: Any, key: Any, value: Any) -> None:
         by_case(target.cases, target.deps, lambda one: set_item(one, key, value))
     elif type(key) is Split:
         by_case(key.cases, key.deps, lambda one: set_item(target, one, value))
-    elif kind is Unknown or type(key) is Unknown or (issubclass(kind, LISTS) and has_gaps(target)):
+    elif (
+        kind is Unknown
+        or (type(key) is Unknown and kind not in stores)
+        or (issubclass(kind, LISTS) and has_gaps(target))
+    ):
         spoil(target, deps_of((key, value)), done=False)
     else:
         try:
@@ -245,6 +251,8 @@ def set_item(target: Any, key: Any, value: Any) -> None:
             elif kind is list and type(key) is int:
                 undo.before_change(target)
                 target[key] = merged(value, target[key], scope_of(target))
+            elif kind in stores:
+                stores[kind](target, key, value)
             elif has_own(kind, "__setitem__"):
                 target[key] = value
             else:
@@ -276,8 +284,6 @@ def _store_in_library_object(target: Any, key: Any, value: Any) -> None:
         undo.before_change(target)
         target[key] = value
     spoil(target, found.deps, done=known)
-    if type(target).__module__ == "pandas.core.indexing":
-        spoil(target.obj, found.deps, done=known)
 
 
 def delete_item(target: Any, key: Any) -> None:

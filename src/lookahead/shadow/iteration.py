@@ -84,7 +84,7 @@ def iterate(value: Any) -> Iterator[Any]:
     if kind in _PLAIN or kind is Generator:
         return iter(value)  # type: ignore[no-any-return]
     if kind is Unknown:
-        return _in_any_order(value) if type(value.about) is Shuffled else iter([rest(value.deps)])
+        return iter([rest(value.deps)])
     if kind is Split:
         return _each_case(value)
     mapping = value if issubclass(kind, dict) else value.mapping if kind in _VIEWS else None
@@ -112,10 +112,16 @@ def _each_case(value: Split) -> Iterator[Any]:
                 )
 
 
+def iterate_for_calls(value: Any) -> Iterator[Any]:
+    """For a loop whose turns may make calls, so that it pays to go through items even if their order is unknown."""
+    return _in_any_order(value) if type(value) is Unknown and type(value.about) is Shuffled else iterate(value)
+
+
 def _in_any_order(value: Unknown) -> Iterator[Any]:
     """Every world gets every item, so calls that do not depend on the order are sure."""
     items = value.about.items
     parts = partition(min(_ORDERS, len(items)), "order")
+    S.orders += parts
     shifts = [len(items) * part // len(parts) for part in range(len(parts))]
     for place in range(len(items)):
         yield choice([(mask, items[place - shift]) for mask, shift in zip(parts, shifts, strict=True)], value.deps)

@@ -15,7 +15,7 @@ from lookahead.shadow.occurrences import reach
 from lookahead.shadow.source import CLIENTS
 from lookahead.shadow.state import Reached, S, Site, cpu_time
 from lookahead.shadow.values import ATOMS, Blocked, Unknown
-from lookahead.shadow.worlds import Survey, leaked, spread
+from lookahead.shadow.worlds import Survey, is_due_to_holes, leaked, spread
 
 WORTH_BUILDING = 0.1
 """Library code is not run for a variant of its arguments that has lower odds."""
@@ -168,6 +168,8 @@ def _watch(function: Any, args: tuple[Any, ...], kwargs: dict[str, Any], site: S
         if failure is None and S.callbacks == callbacks + 1 and value is S.handed_back:
             return value
         return Unknown(getattr(failure, "deps", 0) | leaked(leaks))
+    if is_due_to_holes(failure):
+        return Unknown(S.holes)
     if failure is not None:
         if getattr(failure, "errno", None) in _REFUSALS or type(failure).__name__ == "OperationalError":
             return S.stop(f"the sandbox refused this ({failure})", "mark the function that does it with @tool")

@@ -101,6 +101,8 @@ def _next_key(series: str) -> tuple[str, float]:
         if not unplaced:
             break
     odds = 1.0 if worlds == ALL == levels[best] else levels[best].bit_count() / WORLDS
+    if any(not levels[best] & ~order for order in S.orders):
+        odds = 0.0  # It rests on that very order, which is one of many.
     return f"{series}.{S.ledger.counts.get(series, 0) + best}", odds
 
 

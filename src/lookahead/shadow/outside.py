@@ -14,6 +14,7 @@ from lookahead.shadow.heap import fresh, merged, view
 from lookahead.shadow.models import plain  # noqa: F401  (Importing it registers its models.)
 from lookahead.shadow.models.ranking import model_heapq
 from lookahead.shadow.models.registry import model, natively, tolerate
+from lookahead.shadow.models.tables import model_pandas
 from lookahead.shadow.models.wrappers import patch_cached_property
 from lookahead.shadow.source import has_own
 from lookahead.shadow.state import S
@@ -124,6 +125,8 @@ def model_loaded_libraries() -> None:
         model(pathlib.Path.open)(_open)
         model(pathlib.Path.read_text)(_read_text)
         model(pathlib.Path.write_text)(lambda path, text, *args, **kwargs: _write(_open(path, "w"), text))
+    if pandas := sys.modules.get("pandas"):
+        model_pandas(pandas)
     if heapq := sys.modules.get("heapq"):
         model_heapq(heapq)
     if logging := sys.modules.get("logging"):

@@ -130,6 +130,7 @@ class State:
         self.passed: dict[int, tuple[BaseException, list[Any]]] = {}  # The calls that each error has come out of.
         self.kept_alive: list[Any] = []
         self.gaps = False
+        self.holes = 0  # What the unknown cells of data frames wait on.
         self.leaks: list[int] = []  # For each abstract value that library code was handed, what it waits on.
         self.callbacks = 0  # Times that library code has called back into the interpreter.
         self.handed_back: Any = None  # What the last of those returned.
@@ -141,6 +142,7 @@ class State:
         self.uncounted: set[str] = set()  # Side effects that only some worlds have called.
         self.replaying = True  # Doing again what the real thread did on its way to the snapshot.
         self.last_key = ""
+        self.orders: list[int] = []  # Worlds that have put a list in one made-up order.
         self.dozed = 0  # Worlds that slept when the others did not.
         self.exchanges: list[Reached] | None = None  # Of the library call in progress.
         self.recalled: Reached | None = None  # The next call, if it has been counted in the hope of skipping it.

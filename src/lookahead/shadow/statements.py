@@ -24,7 +24,7 @@ from lookahead.shadow.calls import adopt, call_at
 from lookahead.shadow.expressions import OPERATORS, Expression, Expressions, Given, Store, as_dict
 from lookahead.shadow.heap import fresh, get_attribute, item_for, view
 from lookahead.shadow.hot_loops import HotLoop, is_movable
-from lookahead.shadow.iteration import Generator, emit, iterate
+from lookahead.shadow.iteration import Generator, emit, iterate, iterate_for_calls
 from lookahead.shadow.loops import Block, forever, run_loop
 from lookahead.shadow.models.containers import extend
 from lookahead.shadow.shapes import prior_of
@@ -261,7 +261,9 @@ class Compiler(Expressions):
             if orelse and S.guard:
                 orelse(f)
 
-        return self._loop(node, lambda f, name: run_loop(f, iterate(produce(f)), turn, head, end, name))
+        has_call = any(isinstance(part, ast.Call) for statement in node.body for part in ast.walk(statement))
+        items = iterate_for_calls if has_call else iterate
+        return self._loop(node, lambda f, name: run_loop(f, items(produce(f)), turn, head, end, name))
 
     def _loop(self, node: ast.For | ast.While, interpret: Callable[[Frame, str], None]) -> Block:
         if not is_movable(node):

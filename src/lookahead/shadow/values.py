@@ -34,10 +34,11 @@ class Abstract:
     __class__ = property(_block)
 
 
-_OPERATORS = "add sub mul matmul truediv floordiv mod divmod pow lshift rshift and xor or"
+_BINARY = "add sub mul matmul truediv floordiv mod divmod pow lshift rshift and xor or".split()
+OPERATORS = [*_BINARY, *(f"r{name}" for name in _BINARY)]
 _PROTOCOLS = """getattr bool len iter next contains getitem setitem delitem call str repr format bytes hash int float
 index round neg pos abs invert eq ne lt le gt ge fspath reduce_ex"""
-for _name in [*_PROTOCOLS.split(), *_OPERATORS.split(), *(f"r{name}" for name in _OPERATORS.split())]:
+for _name in [*_PROTOCOLS.split(), *OPERATORS]:
     setattr(Abstract, f"__{_name}__", Abstract._block)
 
 

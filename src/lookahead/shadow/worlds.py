@@ -26,7 +26,7 @@ from lookahead.shadow.values import (
 
 _SEQUENCES: tuple[type, ...] = (list, tuple, deque, type({}.values()), type({}.items()))
 _DEEPEST, _WIDEST, _MOST = 8, 20_000, 1_000
-_opener: dict[type, Callable[[Any], Collection[Any]] | None] = {}
+openers: dict[type, Callable[[Any], Collection[Any]] | None] = {}
 
 
 def _attributes(value: Any) -> Collection[Any]:
@@ -64,9 +64,9 @@ class Survey:
             self.dark |= wrong
             self.deps |= spoilt.deps
         try:
-            opener = _opener[kind]
+            opener = openers[kind]
         except KeyError:
-            opener = _opener[kind] = _how_to_open(kind)
+            opener = openers[kind] = _how_to_open(kind)
         self.budget -= 1
         if opener and depth and self.budget > 0 and len(items := opener(value)) < _WIDEST:
             for item in items:
@@ -115,7 +115,7 @@ def settle(value: Any, depth: int = _DEEPEST) -> Any:
         return settle(next((one for mask, one in value.cases if mask & S.guard), None), depth)
     if kind is Maybe:
         return settle(value.value, depth)
-    opener = _opener.get(kind)
+    opener = openers.get(kind)
     if not opener or not depth or len(old := opener(value)) >= _WIDEST:
         return value
     new = [item if type(item) in ATOMS else settle(item, depth - 1) for item in old if _present(item)]
@@ -181,9 +181,7 @@ def apply(operation: Callable[..., Any], *operands: Any) -> Any:
     if found.dark or found.cuts:
         return spread(lambda known: _once(operation, known), operands, found)
     assert failure is not None
-    if type(failure) is Blocked:
-        return Unknown(failure.deps)
-    raise failure
+    return excuse(failure, len(S.leaks))
 
 
 def leaked(since: int) -> int:
@@ -198,9 +196,18 @@ def excuse(error: BaseException, leaks: int) -> Unknown:
     """An error is the script's own, and is raised again, unless an abstract value may have caused it."""
     if type(error) is Blocked:
         return Unknown(error.deps | leaked(leaks))
+    if is_due_to_holes(error):
+        return Unknown(S.holes)
     if len(S.leaks) == leaks:
         raise error
     return Unknown(leaked(leaks))
+
+
+def is_due_to_holes(error: BaseException | None) -> bool:
+    traceback = error.__traceback__ if error and S.holes else None
+    while traceback and not traceback.tb_frame.f_globals.get("__name__", "").startswith("pandas."):
+        traceback = traceback.tb_next
+    return traceback is not None
 
 
 def is_known(value: Any) -> bool:

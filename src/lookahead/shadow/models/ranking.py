@@ -24,8 +24,10 @@ from lookahead.shadow.worlds import apply, deps_of, is_known
 KNOWN_SHARE = 0.3
 """Once this share of the keys is known, the leaders are likely to stay in the lead, and are worth guessing at."""
 _MOST_GUESSED = 64
-STAYS_ON_TOP = 0.7
-"""The odds that the least known item of a heap is taken out, though unknown ones have been put in."""
+STAYS_ON_TOP = 0.85
+"""The odds that the least known item of a heap is taken out, though unknown ones have been put in.
+
+It is multiplied for each further item."""
 _HALVINGS = 5
 
 
@@ -41,14 +43,14 @@ def ranked(function: Callable[..., Any], *args: Any, key: Any = None, **options:
         return fresh(function(items, **options))
     keys = items if key is None else [call(key, (item,), {}) for item in items]
     order = functools.partial(_order, function, bool(options.get("reverse")))
-    was_known = is_known(keys[0])
     found = apply(order, keys)
     if type(found) is Unknown:
-        if has_own(type(keys[0]), "__lt__") and not (was_known and is_known(keys[:2])):
+        has_own_order = has_own(type(keys[0]), "__lt__")
+        if has_own_order and not is_known(keys):
             found = Unknown(found.deps | _compare_each(keys))
         if function is sorted and 2 < len(items) <= _MOST_GUESSED:
             found.about = Shuffled(items)
-        guessed = _guess(items, keys, order, found.deps)
+        guessed = None if has_own_order else _guess(items, keys, order, found.deps)
         return found if guessed is None else fresh(guessed) if function is sorted else guessed[0]
     return fresh(apply(lambda places: [items[i] for i in places] if function is sorted else items[places[0]], found))
 
@@ -132,7 +134,7 @@ def _pop(pop: Any, heap: Any) -> Any:
     undo.before_change(heap)
     least = heap.pop(min(places, key=lambda place: _rank_of(heap[place])))
     spoil(heap, 0, done=True)
-    worlds = ALL if is_sure else sample(STAYS_ON_TOP, "heap")
+    worlds = ALL if is_sure else sample(STAYS_ON_TOP ** (1 + S.samples.get("heap", 0)), "heap")
     return least if is_sure else choice([(worlds, least), (ALL & ~worlds, Unknown(deps))], deps)
 
 
