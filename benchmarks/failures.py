@@ -39,7 +39,7 @@ def gaps(seconds):
     return f"median {statistics.median(seconds) * 1000:.0f} ms, worst {max(seconds) * 1000:.0f} ms"
 
 
-def flood(size):
+def flood(size, only):
     quota = round(5000 * size)
     per_minute = round(quota * 60 / SECONDS / 2)
     cases = {
@@ -54,6 +54,8 @@ def flood(size):
         "first come, first served": {"cancellable": True},
     }
     for name, case in cases.items():
+        if only not in name:
+            continue
         with stage(size, quota, **case) as staged:
             eager = name.startswith("first")
             seen = scale.flood(staged, quota // 50, 8, wide=quota * 3 // 50, width=50, lead=20, eager=eager)
@@ -88,5 +90,9 @@ if __name__ == "__main__":
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawTextHelpFormatter)
     parser.add_argument("failure", choices=["flood", "votes", "deaths"])
     parser.add_argument("--size", type=float, default=1.0)
+    parser.add_argument("--only", default="", help="the flood's cases whose names have this text")
     arguments = parser.parse_args()
-    globals()[arguments.failure](arguments.size)
+    if arguments.failure == "flood":
+        flood(arguments.size, arguments.only)
+    else:
+        (votes if arguments.failure == "votes" else deaths)(arguments.size)

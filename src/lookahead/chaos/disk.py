@@ -38,6 +38,10 @@ class Disk:
 
     def fill(self) -> None:
         self._take_most()
+        self.top_up()
+
+    def top_up(self) -> None:
+        """Take what has been freed since `fill`."""
         with self._ballast.open("ab", buffering=0) as ballast:
             for size in (1 << 20, 1 << 10):
                 try:

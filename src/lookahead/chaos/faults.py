@@ -4,6 +4,7 @@ from __future__ import annotations
 
 import random
 import signal
+import threading
 import time
 from collections.abc import Callable, Iterator, Sequence
 from contextlib import AbstractContextManager, ExitStack, contextmanager
@@ -93,9 +94,20 @@ def unplug(lab: Lab, nodes: Nodes) -> Iterator[None]:
 def fill(lab: Lab, nodes: Nodes) -> Iterator[None]:
     for node in nodes:
         lab.disks[node].fill()
+    over = threading.Event()
+
+    def keep_full() -> None:
+        while not over.wait(0.05):
+            for node in nodes:
+                lab.disks[node].top_up()
+
+    filler = threading.Thread(target=keep_full, daemon=True)
+    filler.start()
     if set(nodes) & set(lab.named("store")):
         lab.use_up_log()
     yield
+    over.set()
+    filler.join()
     for node in nodes:
         lab.disks[node].make_room()
     lab.start(nodes)

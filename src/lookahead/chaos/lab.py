@@ -4,11 +4,13 @@ from __future__ import annotations
 
 import signal
 import time
+import tomllib
 from collections.abc import Sequence
 from contextlib import suppress
 from pathlib import Path
 
 import psycopg
+import tomli_w
 from psycopg.conninfo import make_conninfo
 
 from lookahead.chaos.controls import Operator
@@ -27,8 +29,13 @@ class Lab(Operator):
         self.roles = {f"{role}{n}": role for role, count in counts.items() for n in range(1, count + 1)}
         self.machines = {name: Machine(name, number, folder) for number, name in enumerate(self.roles, 1)}
         hosts = {name: machine.address for name, machine in self.machines.items()}
-        config = create(str(folder), runners=runners, gateways=gateways, quotas={"model": quota}, hosts=hosts)
-        self.disks = make_disks({node.name: Path(node.data) for node in config.nodes}, folder / "images")
+        create(str(folder), runners=runners, gateways=gateways, quotas={"model": quota}, hosts=hosts)
+        # Runners whose data folders are side by side would keep their runs' files in one place, on none of the disks.
+        document = tomllib.loads(Path(self.config).read_text())
+        for name in self.named("runner"):
+            document["nodes"][name]["data"] = f"data/{name}/disk"
+        Path(self.config).write_text(tomli_w.dumps(document))
+        self.disks = make_disks({node.name: Path(node.data) for node in load(self.config).nodes}, folder / "images")
 
     def _on(self, name: str, command: list[str]) -> list[str]:
         return self.machines[name].command(command)

@@ -1,0 +1,47 @@
+# Checking the promises from outside
+
+**Problem.** A checker that reads the runtime's record trusts the thing that it judges. "Consumed" is the hard word:
+no client or server sees it. And on several machines no two clocks agree. Current results are in docs/promises.md.
+
+## How a consumed result is seen
+
+The script writes each result to a file of its attempt as it receives it, and the model's answers are truly random. A
+result that was lost and asked for again then differs between two attempts. Stdout would not do: it is released only
+once saved, so it hides exactly the bug "consume before save". That planted bug was caught only by this comparison
+(10 of 63 runs), and broke no other check.
+
+"Never asked again" needs an order between a script's event and a server's. A side effect at the server proves that
+every call before it was consumed, so the server's clock is the only one used.
+
+## How faults are made
+
+| Need | Tried or considered | Chosen |
+|---|---|---|
+| Partitions | A proxy on each link (considered): it needs hooks in the config, and cannot lose packets one way | A network namespace for each node, and a blackhole rule in the router. It also runs the several-machines path, with TLS |
+| Clock skew | libfaketime 0.9.10: with the monotonic clock left alone, Python 3.13's `time.sleep` raised EINVAL | A preloaded shim that adds an offset from a mapped file, so clocks can jump under load. It misses etcd |
+| Power loss | SIGKILL on tmpfs: passed, but every write counts as synced | An ext4 for each node, shut down without a flush |
+| First come, first served | A switch in the quota (considered) | Scripts that send all their calls from threads, so that all are needed |
+
+## Faults that did nothing
+
+The full disk passed at first because it reached nobody, three times over. PostgreSQL wrote into log files that it had
+made earlier, so the fault now forces log switches. Runners kept their runs' folders beside their data folders, off
+the small disk. And finished runs freed as much as new ones needed: 9 runs started on a "full" runner, against 9 and 11
+on the others. The disk is now kept full. A fault needs evidence that it struck, just as a checker needs planted bugs.
+
+Reading the gateway showed that "no fencing" would seldom show, since an intent is unsaved for only a moment. So the
+load does 0.4 s of local work before a side effect, and the bug is caught in 14 of 70 runs.
+
+## What the checks found
+
+| Found by | Fault | State |
+|---|---|---|
+| Generated programs | Every local resume crashed: another entry came before the trail's first | Fixed |
+| `kill:gateway` | A run parked by a gateway named no call id. The checker's operator could not find the side effect, settled it as not done, and it ran twice | Fixed. The operator no longer guesses |
+| The flood, under tokens a minute | 256 tokens were charged for good for each short answer. Chains took 2.7x plain, with gaps of 34 s | Fixed: 1.003x |
+| The flood at full size | A gate's timer raised under uvloop | Fixed |
+| Full size on 8 cores | Starved simulators, and a storm of restarts | Open: see docs/promises.md |
+
+Wrong guesses of the checker's own: that an unreachable cluster exits 2 (it is 69); that exactly 6,000 guesses would be
+in flight at once (under load, runners fell silent and 82 were dropped); and that a tool which appends to an outside
+file "only makes HTTP requests". That test parked, rightly, and now watches the server's log instead.
