@@ -110,6 +110,40 @@ def test_a_cancelled_run_stops_and_can_be_resumed(place):
     assert place.json("show", place.run)["attempts"] == 2
 
 
+def test_a_local_run_is_resumed_after_ctrl_c(scripts, tmp_path):
+    place = Place(scripts, None, tmp_path)
+    running = place.start(GATED)
+    place.script().send_signal(signal.SIGINT)
+    assert running.wait() == -signal.SIGINT
+    assert [run["id"] for run in place.json("list", "--state", "interrupted")] == [place.run]
+    place.go.touch()
+    resumed = place.ask("resume", "--wait", place.run)
+    assert (resumed.code, resumed.stdout) == (4, "started é\nended\n"), resumed.stderr
+
+
+@pytest.mark.parametrize(
+    ("words", "remedy"),
+    [
+        (["my agent.py"], "lookahead run 'my agent.py'"),
+        (["sumbit", "agent.py"], "did you mean submit?"),
+        (["submit", "--quota", "model=4", "agent.py"], "lookahead cluster up"),
+        (["run", "--cluster", "c", "agent.py"], "lookahead submit"),
+    ],
+)
+def test_a_wrong_command_line_gets_its_remedy(scripts, words, remedy):
+    outcome = scripts.cli(*words)
+    assert outcome.code == 2 and remedy in outcome.stderr
+
+
+def test_a_new_cluster_is_kept_out_of_git_and_found_by_its_variable(scripts, tmp_path):
+    named = {"LOOKAHEAD_CLUSTER": str(tmp_path / "new" / "cluster.toml")}
+    assert scripts.cli("cluster", "init", env=named).code == 0
+    assert "/cluster.toml" in (tmp_path / "new" / ".gitignore").read_text().split()
+    assert "gateway1" in scripts.cli("cluster", "ps", env=named).stdout
+    assert scripts.cli("cluster", "init", "--dir", scripts.folder).code == 0
+    assert not (scripts.folder / ".gitignore").exists()
+
+
 @pytest.mark.parametrize(
     ("words", "printed", "payments"),
     [(["--done", "--value", '"receipt 1"'], "receipt 1", 1), (["--not-done"], "receipt 2", 2)],

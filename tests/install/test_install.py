@@ -64,3 +64,10 @@ def test_it_installs_and_speeds_up_a_script(scripts, start_sim, tmp_path, packag
     assert "cluster" in scripts.cli("--help", **installed).stdout
     refused = scripts.cli("cluster", "up", "--dir", "c", **installed)
     assert refused.code == 2 and "[cluster]" in refused.stderr and "Traceback" not in refused.stderr
+
+    (scripts.folder / ".gitignore").write_text("*.log\n")
+    packing = f"import lookahead; lookahead.Client().pack({str(script)!r})"
+    assert scripts.cli("-c", packing, program=[venv / "bin" / "python"]).code == 0
+    scripts.cli("cluster", "init", "--tls", "--dir", tmp_path / "far")
+    refused = scripts.cli("submit", "--cluster", tmp_path / "far", script, **installed)
+    assert refused.code == 2 and "[cluster]" in refused.stderr

@@ -2,13 +2,16 @@ import json
 import os
 import pty
 import re
+import signal
 import subprocess
 from contextlib import suppress
 from itertools import pairwise
 from xml.etree import ElementTree
 
 import pytest
+from support.waiting import wait_until
 
+from lookahead.core.settings import Settings
 from lookahead.report import perfetto, picture
 from lookahead.report.explain import findings
 from lookahead.report.live import Live
@@ -46,6 +49,28 @@ def test_findings_name_the_line_the_cost_and_the_remedy():
     assert far[:3] == ("stop", "a.py:30", 0)
     assert wrong[:3] == ("wrong", "a.py:9", 3) and "--max-waste" in wrong.remedy
     assert [finding.kind for finding in findings(SPANS, {})] == ["unmarked", "wrong", "chain"]
+
+
+def test_an_unmarked_call_is_not_also_listed_as_a_stop():
+    stops = [{"line": "a.py:12", "reason": "an unmarked request is a side effect", "remedy": "Mark it.", "count": 1}]
+    assert [finding.kind for finding in findings(SPANS[4:], {"stops": stops})] == ["unmarked"]
+
+
+def test_a_mark_or_a_quota_that_met_no_call_is_named():
+    def idle(spans, **settings):
+        return [found.what for found in findings(spans, {}, Settings("run", **settings)) if found.kind == "setting"]
+
+    marked = span("early", 0, 1, 1, tool="GET */docs")
+    [what] = idle([*SPANS, marked], routes=("POST */sned", "get */docs quota=docs"))
+    assert "'POST */sned'" in what
+    [what] = idle(SPANS, quotas={"llm": 4})
+    assert "quota llm" in what and "under model had no limit" in what
+    assert not idle(SPANS[:4], routes=("POST */sned",), quotas={"model": 4, "search": 2})
+
+
+def test_guesses_are_not_called_wrong_if_the_run_stopped_short():
+    [cut] = findings([SPANS[3]], {}, whole=False)
+    assert (cut.kind, cut.remedy) == ("cut", "")
 
 
 def test_the_limit_on_waste_is_a_finding():
@@ -131,8 +156,33 @@ def test_explain_and_timeline_of_a_local_run(scripts, tmp_path):
     assert ElementTree.fromstring(scripts.cli("timeline", "one").stdout).tag == f"{SVG}svg"
     scripts.cli("timeline", "one", "-o", tmp_path / "trace.json")
     assert json.loads((tmp_path / "trace.json").read_text())["traceEvents"]
+    refused = scripts.cli("timeline", "one", "-o", tmp_path / "picture.png")
+    assert refused.code == 2 and ".svg" in refused.stderr and not (tmp_path / "picture.png").exists()
     unknown = scripts.cli("explain", "other")
     assert unknown.code == 2 and unknown.stderr.count("\n") == 1
+
+
+def test_guesses_that_a_later_attempt_takes_count_as_used(scripts, start_sim):
+    scripts.sim = start_sim(latency={"ask": 0.2})
+    scripts.sim.script(["hold"], match="Question 0")
+    script = scripts.write("""
+        import agent_tools, os
+
+        for number in range(6):
+            agent_tools.ask(f"Question {number}")
+            if "STOP" in os.environ:
+                print("waiting", flush=True)
+                os.read(0, 1)
+    """)
+    first = scripts.start("run", "--run-id=twice", script, env={"STOP": "1"}, run="twice")
+    wait_until(lambda: sum(call["status"] == "done" for call in scripts.sim.log("twice")) == 5)
+    scripts.sim.release()
+    assert first.stdout.readline() == "waiting\n"
+    first.send_signal(signal.SIGINT)
+    first.wait()
+    assert scripts.ahead(script, options=["--run-id=twice"], run="twice").code == 0
+    explained = json.loads(scripts.cli("explain", "--json").stdout)
+    assert (explained["calls"], explained["early"], explained["wasted"]) == (6, 5, 0)
 
 
 def test_a_sequential_run_is_explained_as_one(scripts):

@@ -2,12 +2,13 @@
 
 from __future__ import annotations
 
+import shlex
 from importlib import import_module
 from typing import Any
 
 import click
 
-from lookahead.core.errors import UsageError
+from lookahead.core.errors import UsageError, likeliest, missing_extra
 
 _COMMANDS = {
     "run": "run:run",
@@ -26,13 +27,14 @@ _COMMANDS = {
     "bench": "bench:bench",
     "chaos": "chaos:chaos",
 }
-
-
-def _missing_extra(error: ModuleNotFoundError) -> UsageError:
-    return UsageError(
-        f"this command needs the package {error.name}, which comes with the cluster extra: "
-        "run `pip install '.[cluster]'` in lookahead's source folder"
-    )
+_MISPLACED = {
+    ("submit", "--quota"): "a cluster's quotas are shared by its runs: give it to `lookahead cluster up`",
+    ("submit", "--cancellable"): "a cluster's quotas are shared by its runs: give it to `lookahead cluster up`",
+    ("run", "--cluster"): "use `lookahead submit` to run a script on a cluster",
+    ("run", "--env"): "a local script has this shell's environment, so export the variable",
+    ("run", "--time-limit"): "that is an option of `submit`; here, put `timeout` before the command",
+    ("run", "--memory-limit"): "that is an option of `submit`; here, use `ulimit`",
+}
 
 
 def _is_dependency(error: ModuleNotFoundError) -> bool:
@@ -63,13 +65,26 @@ class _LazyGroup(click.Group):
             return _unavailable(cmd_name, error)
         return command
 
+    def resolve_command(
+        self, ctx: click.Context, args: list[str]
+    ) -> tuple[str | None, click.Command | None, list[str]]:
+        if args[0].endswith(".py"):
+            raise UsageError(f"to run a script, write `lookahead run {shlex.quote(args[0])}`")
+        if args[0] not in _COMMANDS and (meant := likeliest(args[0], _COMMANDS)):
+            raise UsageError(f"there is no command {args[0]!r}: did you mean {meant}?")
+        return super().resolve_command(ctx, args)
+
     def invoke(self, ctx: click.Context) -> Any:
         try:
             try:
                 return super().invoke(ctx)
             except ModuleNotFoundError as error:
                 if _is_dependency(error):
-                    raise _missing_extra(error) from error
+                    raise missing_extra(error) from error
+                raise
+            except click.NoSuchOption as error:
+                if remedy := _MISPLACED.get((ctx.invoked_subcommand or "", error.option_name)):
+                    raise UsageError(f"{ctx.invoked_subcommand} takes no {error.option_name}: {remedy}") from None
                 raise
         except UsageError as error:
             click.echo(f"lookahead: {error}", err=True)

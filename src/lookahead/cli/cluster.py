@@ -15,7 +15,14 @@ from lookahead.core.errors import UsageError
 
 _COUNT = click.IntRange(1, 2000)
 _folder = click.option(
-    "--dir", "folder", required=True, type=click.Path(path_type=Path), help=f"The folder that holds {FILE_NAME}."
+    "--dir",
+    "--cluster",
+    "folder",
+    required=True,
+    type=click.Path(path_type=Path),
+    envvar="LOOKAHEAD_CLUSTER",
+    callback=lambda _context, _option, path: path.parent if path.name == FILE_NAME else path,
+    help=f"The folder that holds {FILE_NAME}, or that file.  [default: $LOOKAHEAD_CLUSTER]",
 )
 
 
@@ -86,7 +93,7 @@ def init(
 
 @cluster.command()
 @_folder
-@click.option("--json", "as_json", is_flag=True)
+@click.option("--json", "as_json", is_flag=True, help="Print JSON.")
 def ps(folder: Path, as_json: bool) -> None:
     """List the nodes. A node has a pid while it runs on this machine."""
     from lookahead.cli.runs import print_table

@@ -20,9 +20,10 @@ import click
 from lookahead.cli.runs import cluster_option, json_option
 from lookahead.client import Client
 from lookahead.client.command import print_json
+from lookahead.client.describe import exit_code
 from lookahead.core.errors import UsageError
 from lookahead.report import perfetto, picture
-from lookahead.report.explain import HEADINGS, SEQUENTIAL, Finding, findings, place_of
+from lookahead.report.explain import HEADINGS, Finding, findings, place_of
 from lookahead.report.summary import Summary, printable, summarise
 from lookahead.store.base import Run
 from lookahead.store.record import Span
@@ -32,7 +33,7 @@ _run_argument = click.argument("run_id", metavar="[RUN]", required=False)
 
 def _read(client: Client, run_id: str | None) -> tuple[Run, Sequence[Span], Summary]:
     if run_id is None and not client.list(1):
-        raise UsageError("there is no run yet: start one with `lookahead run SCRIPT`")
+        raise UsageError(f"there is no run yet: start one with `lookahead {'submit' if client.config else 'run'}`")
     run = client.list(1)[0] if run_id is None else client.show(run_id)
     spans = client.timeline(run.id)
     last = time.time() if run.state == "running" else max([run.submitted, *(span.ended for span in spans)])
@@ -45,11 +46,11 @@ def _title(run: Run) -> str:
 
 def _findings(client: Client, run: Run, spans: Sequence[Span]) -> tuple[list[Finding], dict[str, str]]:
     """With the code at each line, where its file can still be found."""
-    found, sources = findings(spans, run.ending.notes if run.ending else {}), {}
+    notes, whole = run.ending.notes if run.ending else {}, exit_code(run) in (0, None)
+    found, sources = findings(spans, notes, None, whole), {}
     with tempfile.TemporaryDirectory() as scratch, suppress(OSError, UsageError):
         origin = client.checkout(run.id, Path(scratch, "code"))
-        if origin.settings.sequential:
-            found = findings(spans, SEQUENTIAL)
+        found = findings(spans, notes, origin.settings, whole)
         for finding in found:
             file, number = place_of(finding.line)
             sources[finding.line] = linecache.getline(str(Path(origin.script).parent / file), number).strip()
@@ -72,6 +73,8 @@ def explain(client: Client, run_id: str | None, as_json: bool) -> None:
         return print_json({"id": run.id, **summary._asdict(), "speedup": summary.speedup, "findings": listed})
     click.secho(printable(f"{_title(run)} (run {run.id}, {run.state})"), bold=True)
     click.echo(summary if spans else "It made no HTTP request.")
+    if run.epoch > 1:
+        click.echo(f"The time runs from the first of its {run.epoch} attempts, and includes the pauses between them.")
     width = min(110, shutil.get_terminal_size((110, 0)).columns)
     for kind, group in groupby(found, lambda finding: finding.kind):
         click.secho(f"\n{HEADINGS[kind]}", bold=True)
@@ -98,8 +101,10 @@ def timeline(client: Client, run_id: str | None, output: IO[str], form: str | No
 
     RUN is the latest run, unless it is named.
     """
+    if form is None and Path(output.name).suffix.lower() not in ("", ".svg", ".json"):
+        raise UsageError(f"cannot draw {output.name}: name a .svg file for a picture, or a .json file for Perfetto")
     run, spans, summary = _read(client, run_id)
-    if form == "perfetto" or (form is None and output.name.endswith(".json")):
+    if form == "perfetto" or (form is None and output.name.lower().endswith(".json")):
         json.dump(perfetto.trace(spans, run.submitted), output)
     else:
         output.write(picture.svg(spans, run.submitted, _title(run), str(summary)))

@@ -117,7 +117,7 @@ def resume(client: Client, run_id: str, wait: bool, as_json: bool) -> None:
 def settle(
     client: Client, run_id: str, done: bool | None, value: str | None, status: int, wait: bool, as_json: bool
 ) -> None:
-    """Say what became of the call that a run is parked on, and resume it."""
+    """Say whether a parked run's call took effect, and resume it."""
     if done is None:
         raise UsageError(
             "say --done if the call took effect, or --not-done to make it again: `lookahead show` names it"

@@ -19,10 +19,10 @@ from lookahead.local import verify as replay
 @cluster_option
 @click.option("--json", "as_json", is_flag=True, help="Print the verdict as JSON.")
 def verify(client: Client, run_id: str, as_json: bool) -> None:
-    """Replay a finished run in plain order against its record, sending no call.
+    """Check a finished run by replaying it in plain order.
 
-    Exits with 0 if the script makes the same calls and gives the same output and exit code, else with 1. The
-    replay runs on this machine, in this environment: set the variables that the script reads.
+    No call is sent. Exits with 0 if the script makes the same calls and gives the same output and exit code,
+    else with 1. The replay runs on this machine, in this environment: set the variables that the script reads.
     """
     run = client.show(run_id)
     if run.state != "finished" or run.ending is None or run.ending.code is None:

@@ -135,7 +135,9 @@ class Client:
         return self._backend.record(run_id, kinds)
 
     def timeline(self, run_id: str) -> Sequence[Span]:
-        return self.record(run_id, [Kind.TIMELINE]).timeline
+        from lookahead.report.summary import timeline_of, timeline_rows
+
+        return timeline_of(self.record(run_id, timeline_rows(self.show(run_id))))
 
     def logs(self, run_id: str) -> tuple[bytes, bytes]:
         """Standard output and standard error so far."""

@@ -16,7 +16,7 @@ from typing import Any
 from lookahead.client.client import Client
 from lookahead.client.describe import CANCELLED, describe, exit_code, flags_for, target, trouble
 from lookahead.client.folder import Shipment
-from lookahead.core.errors import UsageError
+from lookahead.core.errors import UsageError, say
 from lookahead.core.job import MAX_STDIN
 from lookahead.core.messages import Output
 from lookahead.store.base import Run
@@ -60,7 +60,9 @@ def submit(
 
 def _environment(settings: Sequence[str]) -> dict[str, str]:
     """A name with no value here is left out, so one command line serves scripts with optional variables."""
-    pairs = (setting.partition("=") for setting in settings)
+    pairs = [setting.partition("=") for setting in settings]
+    if os.isatty(2) and (unset := [name for name, given, _ in pairs if not given and name not in os.environ]):
+        say(f"--env {', '.join(unset)} is not passed on: this shell has not exported it")
     return {name: value if given else os.environ[name] for name, given, value in pairs if given or name in os.environ}
 
 

@@ -52,7 +52,7 @@ def trouble(run: Run, flags: str) -> str | None:
         )
     else:
         what = f"is parked at {park.line}"
-        remedy = f"Remove the cause and run `lookahead resume {words}`, or start again under a new run id."
+        remedy = f"Once the cause is removed, `lookahead resume {words}` starts it again."
     lines = ": ".join(filter(None, [f"run {run.id} {what}", _reason(run)])).splitlines()
     if park and park.call_id and park.call_id not in park.reason:
         lines.append(f"Its call id is {park.call_id}.")

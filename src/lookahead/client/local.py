@@ -46,7 +46,10 @@ def _file(run: str, name: str) -> Path:
     return Path(run_folder(run), name)
 
 
-def _with_cancellation(run: Run) -> Run:
+def _as_stopped(run: Run) -> Run:
+    """The store knows nothing of `cancel`, and takes a script that Ctrl-C ended to have finished."""
+    if run.state == "finished" and run.ending and run.ending.code == -signal.SIGINT:
+        run = run._replace(state="interrupted")
     with suppress(FileNotFoundError):
         if run.state != "finished" and _file(run.id, "cancelled").read_text() == str(run.epoch):
             return run._replace(state="cancelled", ending=None)
@@ -55,12 +58,12 @@ def _with_cancellation(run: Run) -> Run:
 
 class Local:
     def runs(self, limit: int, state: str | None) -> Sequence[Run]:
-        found = map(_with_cancellation, sqlite.list_runs(None if state else limit))
+        found = map(_as_stopped, sqlite.list_runs(None if state else limit))
         return [run for run in found if state in (None, run.state)][:limit]
 
     def run(self, run: str) -> Run:
         if found := sqlite.read_run(run):
-            return _with_cancellation(found)
+            return _as_stopped(found)
         raise UnknownRun(f"there is no run {run} in {state_folder()}: see `lookahead list`, or add --cluster")
 
     def record(self, run: str, kinds: Collection[Kind]) -> Record:

@@ -19,6 +19,7 @@ from lookahead.core.config import FILE_NAME, PORTS, REPLICAS, VERSION, Config, Q
 from lookahead.core.errors import UsageError
 
 RUNNERS = GATEWAYS = 3
+_KEPT_OUT_OF_GIT = f"/.gitignore\n/{FILE_NAME}\n/data/\n/logs/\n/run/\n"
 _PORT_BLOCK = 32
 _PORT_BLOCKS = range(10240, 32768, _PORT_BLOCK)  # Below the ports that the kernel hands out while a node is down.
 
@@ -38,7 +39,9 @@ def create(
     if path.exists():
         raise UsageError(f"{path} already exists: edit it, or choose another --dir")
     try:
-        path.parent.mkdir(mode=0o700, parents=True, exist_ok=True)
+        if not path.parent.is_dir():
+            path.parent.mkdir(mode=0o700, parents=True)
+            path.with_name(".gitignore").write_text(_KEPT_OUT_OF_GIT)
     except OSError as error:
         raise UsageError(f"cannot make the folder {path.parent} ({error.strerror}): choose another --dir") from None
     document: Any = tomlkit.document()

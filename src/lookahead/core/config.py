@@ -10,7 +10,7 @@ import re
 import tomllib
 from typing import TYPE_CHECKING, Any, NamedTuple, NoReturn
 
-from lookahead.core.errors import UsageError
+from lookahead.core.errors import UsageError, likeliest, missing_extra
 
 if TYPE_CHECKING:
     import ssl
@@ -86,8 +86,10 @@ class Config(NamedTuple):
         """For connecting to a gateway's ports. None if the cluster does not use TLS."""
         if not self.tls:
             return None
-        from lookahead.core.tls import client_context
-
+        try:
+            from lookahead.core.tls import client_context
+        except ModuleNotFoundError as error:
+            raise missing_extra(error) from None
         return client_context(self)
 
     def server_tls(self, node: Node) -> ssl.SSLContext | None:
@@ -213,10 +215,8 @@ def _check_layout(config: Config, top: _Table) -> None:
 
 
 def _suggestion(word: str, choices: list[str]) -> str:
-    import difflib
-
-    close = difflib.get_close_matches(word, choices, 1)
-    return f": did you mean {close[0]}?" if close else f": use one of {', '.join(choices[:20])}"
+    meant = likeliest(word, choices)
+    return f": did you mean {meant}?" if meant else f": use one of {', '.join(choices[:20])}"
 
 
 _KINDS = {int: "a whole number", float: "a number", str: "text in quotes", bool: "true or false", dict: "a [table]"}

@@ -1,6 +1,12 @@
 """Errors whose message is for the user: it names the cause and the remedy."""
 
+from __future__ import annotations
+
 import os
+
+TYPE_CHECKING = False
+if TYPE_CHECKING:
+    from collections.abc import Iterable
 
 PARKED = 75
 """The exit code of a run that cannot go on until someone settles it."""
@@ -8,6 +14,21 @@ PARKED = 75
 
 class UsageError(Exception):
     """A command line or a config file is wrong. Commands print the message alone, and exit with 2."""
+
+
+def missing_extra(error: ModuleNotFoundError) -> UsageError:
+    return UsageError(
+        f"this needs the package {error.name}, which comes with the cluster extra: "
+        "run `pip install '.[cluster]'` in lookahead's source folder"
+    )
+
+
+def likeliest(word: str, choices: Iterable[str]) -> str | None:
+    """The choice that `word` could be a misspelling of."""
+    from difflib import get_close_matches
+
+    by_lower = {choice.lower(): choice for choice in choices}
+    return next((by_lower[match] for match in get_close_matches(word.lower(), by_lower, 1, 0.75)), None)
 
 
 class Blocked(BaseException):

@@ -1,9 +1,11 @@
-"""Which machine this is, and whether a process on it has certainly ended."""
+"""This machine: which it is, its limit on open files, and whether a process on it has certainly ended."""
 
 from __future__ import annotations
 
 import os
+import resource
 import socket
+from contextlib import suppress
 from functools import cache
 from pathlib import Path
 from typing import NamedTuple
@@ -34,6 +36,13 @@ def _boot() -> str:
 def identity() -> str:
     """Equal in processes that mean the same thing by `localhost`."""
     return f"{_boot()}/{_namespace('net')}"
+
+
+def allow_most_files() -> None:
+    """Raise this process's limit on open files as far as it may."""
+    most = resource.getrlimit(resource.RLIMIT_NOFILE)[1]
+    with suppress(ValueError, OSError):  # macOS states no ceiling, and yet has one.
+        resource.setrlimit(resource.RLIMIT_NOFILE, (most, most))
 
 
 def _start_time(pid: int) -> str:

@@ -11,19 +11,22 @@ from typing import TYPE_CHECKING, Any, NamedTuple
 from lookahead.report.summary import blocked, length, plural, used
 
 if TYPE_CHECKING:
+    from lookahead.core.settings import Settings
     from lookahead.store.record import Span
 
 HEADINGS = {
+    "setting": "Settings that had no effect",
     "unmarked": "Slow calls that are not marked",
     "stop": "Where lookahead stopped",
     "wrong": "Wrong guesses",
+    "cut": "Early calls that were unused when the run stopped",
     "failed": "Early calls that failed",
     "quota": "Waits for quota",
     "effect": "Side effects, which always run in order",
     "chain": "Calls that came first, needed an earlier result, or lay behind an unlikely branch",
 }
 
-SEQUENTIAL = {"stops": [{"line": "", "reason": "it ran with --sequential", "remedy": "Leave that out.", "count": 1}]}
+_SEQUENTIAL = {"stops": [{"line": "", "reason": "it ran with --sequential", "remedy": "Leave that out.", "count": 1}]}
 """The notes of a run that had no shadow."""
 
 _ROUTE = re.compile(r"[A-Z]+ \S+")  # The tool name of a request made outside any marked function.
@@ -39,10 +42,19 @@ class Finding(NamedTuple):
     remedy: str = ""
 
 
-def findings(spans: Sequence[Span], notes: Mapping[str, Any]) -> list[Finding]:
-    """In the order of HEADINGS, and the dearest first under each."""
+def findings(
+    spans: Sequence[Span], notes: Mapping[str, Any], settings: Settings | None = None, whole: bool = True
+) -> list[Finding]:
+    """In the order of HEADINGS, and the dearest first under each. `whole` says that the script ran to its end."""
+    if settings and settings.sequential:
+        notes = _SEQUENTIAL
     missed = [span for span in spans if span.fate == "needed" and not span.effect]
-    found = [*_stops_and_chains(missed, notes.get("stops", ())), *_effects(spans), *_waste(spans), *_quota(spans)]
+    found = [*_effects(spans), *_waste(spans, whole), *_quota(spans)]
+    unmarked = {finding.line for finding in found if finding.kind == "unmarked"}
+    stops = _stops_and_chains(missed, notes.get("stops", ()))
+    found += [stop for stop in stops if stop.seconds or stop.line not in unmarked]  # Or it would be said twice.
+    if settings:
+        found += _idle_settings(spans, settings, bool(unmarked))
     for quota in notes.get("waste_limited", ()):
         seconds, waited = _waits([span for span in missed if span.quota == quota])
         guesses = f"guesses under the quota {quota}" if quota else "guesses"
@@ -93,6 +105,20 @@ def _stops_and_chains(missed: list[Span], stops: Sequence[Mapping[str, Any]]) ->
         yield Finding("stop", stop["line"], seconds, what, remedy[:1].upper() + remedy[1:] + "." * bool(remedy))
 
 
+def _idle_settings(spans: Sequence[Span], settings: Settings, any_unmarked: bool) -> Iterator[Finding]:
+    """Several scripts may share their settings, so one is named only if some call went without what it offers."""
+    tools = {span.tool for span in spans}
+    for route in settings.routes if any_unmarked else ():
+        method, glob = route.split()[:2]
+        if f"{method.upper()} {glob}" not in tools:
+            what = f"no request outside a tool matched the mark {shlex.quote(route)}"
+            yield Finding("setting", "", 0.0, what, "If it was meant for a call below, use the mark given there.")
+    limited, named = {*settings.quotas, *settings.rates}, {span.quota for span in spans if span.quota}
+    if (idle := sorted(limited - named)) and (free := sorted(named - limited)):
+        what = f"no call was under the quota {' or '.join(idle)}, and those under {' and '.join(free)} had no limit"
+        yield Finding("setting", "", 0.0, what, "If they are meant to be the same, correct the mark or --quota.")
+
+
 def _effects(spans: Sequence[Span]) -> Iterator[Finding]:
     for group in _grouped(span for span in spans if span.effect and used(span)):
         (seconds, waited), first = _waits(group), group[0]
@@ -109,7 +135,7 @@ def _effects(spans: Sequence[Span]) -> Iterator[Finding]:
             yield Finding("effect", first.line, seconds, f"{first.tool}: {waited}", remedy)
 
 
-def _waste(spans: Sequence[Span]) -> Iterator[Finding]:
+def _waste(spans: Sequence[Span], whole: bool) -> Iterator[Finding]:
     for group in _grouped(span for span in spans if span.fate in ("unused", "dropped")):
         seconds, odds = sum(map(length, group)), sum(span.odds for span in group) / len(group)
         what = (
@@ -117,7 +143,7 @@ def _waste(spans: Sequence[Span]) -> Iterator[Finding]:
             f"lookahead had put their odds at {odds:.0%}"
         )
         remedy = "To spend less on guesses, lower --max-waste, or decide the branch above this call sooner."
-        yield Finding("wrong", group[0].line, seconds, what, remedy)
+        yield Finding("wrong" if whole else "cut", group[0].line, seconds, what, remedy if whole else "")
     for group in _grouped(span for span in spans if span.fate == "failed"):
         what = (
             f"{group[0].tool}: the server refused or dropped {plural(len(group), 'early call')}, unseen by the script"

@@ -38,8 +38,10 @@ class Live:
             self._shown = len(self.spans)
             self._say(f"so far {summarise(self.spans, time.monotonic() - self._began)}")
 
-    def finish(self) -> None:
-        if self.spans:
+    def finish(self, interrupted: bool = False) -> None:
+        if interrupted:
+            self._say(f"interrupted: `lookahead resume --wait {self._target}` goes on from here")
+        elif self.spans:
             summary = summarise(self.spans, time.monotonic() - self._began)
             self._say(f"{summary} (lookahead explain {self._target})")
 

@@ -5,8 +5,31 @@ from __future__ import annotations
 from collections.abc import Sequence
 from typing import TYPE_CHECKING, NamedTuple
 
+from lookahead.store.base import Kind
+
 if TYPE_CHECKING:
-    from lookahead.store.record import Span
+    from lookahead.store.base import Run
+    from lookahead.store.record import Record, Span
+
+
+def timeline_rows(run: Run) -> list[Kind]:
+    """The rows that `timeline_of` needs."""
+    return [Kind.TIMELINE, Kind.TRAIL] if run.epoch > 1 else [Kind.TIMELINE]
+
+
+def timeline_of(record: Record) -> list[Span]:
+    """A guess that one attempt left unused was not wasted, if a later attempt took its saved result."""
+    if not record.trail:
+        return record.timeline
+    from lookahead.script.trail import Step, decode
+
+    reached = {entry.key for entry in map(decode, record.trail) if type(entry) is Step}
+    reached -= {span.key for span in record.timeline if used(span)}
+    taken = {span.key: span for span in record.timeline if span.fate == "unused" and span.key in reached}
+    return [
+        span._replace(fate="early", needed=span.ended) if taken.get(span.key) is span else span
+        for span in record.timeline
+    ]
 
 
 def used(span: Span) -> bool:

@@ -3,7 +3,6 @@
 from __future__ import annotations
 
 import os
-import resource
 import socket
 import subprocess
 import sys
@@ -55,10 +54,9 @@ def _exit_with_parent() -> None:
 
 
 if __name__ == "__main__":
+    from lookahead.core.machine import allow_most_files
     from lookahead.sim.server import serve
 
     threading.Thread(target=_exit_with_parent, daemon=True).start()
-    most_descriptors = resource.getrlimit(resource.RLIMIT_NOFILE)[1]
-    if most_descriptors != resource.RLIM_INFINITY:
-        resource.setrlimit(resource.RLIMIT_NOFILE, (most_descriptors, most_descriptors))
+    allow_most_files()
     serve(msgspec.json.decode(sys.argv[2], type=Settings), socket.socket(fileno=int(sys.argv[1])))

@@ -18,7 +18,7 @@ from lookahead.cluster.peers import UNREACHABLE, answer
 from lookahead.core.config import Config, Node
 from lookahead.gateway.desk import Desk
 from lookahead.report.picture import svg
-from lookahead.report.summary import summarise
+from lookahead.report.summary import summarise, timeline_of, timeline_rows
 from lookahead.store.base import Kind
 from lookahead.store.record import Record
 from lookahead.web.render import page
@@ -54,8 +54,8 @@ class Pages:
         run = await _from_store(self._desk.store.run(name)) if name.isprintable() else None
         if run is None:
             return page("missing", status=404, name=name)
-        record = Record(await _from_store(self._desk.store.rows(name, [Kind.TIMELINE, Kind.OUTPUT])))
-        spans = record.timeline
+        record = Record(await _from_store(self._desk.store.rows(name, [*timeline_rows(run), Kind.OUTPUT])))
+        spans = timeline_of(record)
         summary = summarise(spans, (run.ended or time.time()) - run.submitted)
         return page(
             "run",
