@@ -14,13 +14,13 @@ from collections.abc import Iterable, Iterator
 from types import CodeType, FunctionType, ModuleType
 from typing import Any
 
-from lookahead.shadow.source import is_interpreted, is_library, is_users_class
+from lookahead.shadow.source import CLIENTS, is_interpreted, is_library, is_users_class
 from lookahead.shadow.state import Entered, S
 from lookahead.shadow.values import ATOMS, identity
 
 FILENAME = "<entry>"
 _VARARGS, _VARKEYWORDS, _ASYNC = 0x04, 0x08, 0x80 | 0x200
-_MOST_VISITED, _WIDEST, _DEEPEST = 4000, 300, 7
+_MOST_VISITED, _WIDEST, _DEEPEST = 2000, 300, 7
 
 found: list[FunctionType] = []
 """The script's functions, as of the snapshot."""
@@ -128,6 +128,9 @@ def _parts(value: Any) -> tuple[bool, Iterable[Any]]:
         return True, () if is_library(value) else list(vars(value).values())
     if issubclass(kind, type):
         return True, [*vars(value).values(), *value.__bases__] if is_users_class(value) else ()
+    package = str(kind.__module__).partition(".")[0]
+    if package in CLIENTS and not package.startswith("langchain"):
+        return False, ()
     if kind in (list, tuple, dict, set, deque) and len(value) > _WIDEST:
         return False, ()
     return False, gc.get_referents(value)[:_WIDEST]

@@ -13,7 +13,7 @@ from lookahead.shadow import heap, tracebacks, undo
 from lookahead.shadow.branches import truth
 from lookahead.shadow.calls import call_at, make_function
 from lookahead.shadow.heap import MISSING, fresh, get_attribute, get_item, merged, view
-from lookahead.shadow.iteration import drain, emit, iterate, unpack
+from lookahead.shadow.iteration import Generator, drain, emit, iterate, unpack
 from lookahead.shadow.routines import Routine
 from lookahead.shadow.shapes import leaf_prior
 from lookahead.shadow.source import nested_code
@@ -58,7 +58,9 @@ def _comparison(op: ast.cmpop) -> Callable[[Any, Any], Any]:
         if type(left) is Unknown and type(right) in ATOMS:
             if type(left.about) is AtLeast and type(right) is int and right < left.about.least and not is_identity:
                 return compare(left.about.least, right)
-            return left.part((name, right))
+            verdict = left.part((name, right))
+            verdict.about = verdict.about or bool
+            return verdict
         if is_identity and (type(left) is Split or type(right) is Split):
             split, other = (left, right) if type(left) is Split else (right, left)
             return by_case(split.cases, split.deps, lambda one: run(one, other))
@@ -344,12 +346,13 @@ class Expressions:
         second = self.expression(ast.copy_location(ast.BoolOp(node.op, others), others[0]))
         is_and = isinstance(node.op, ast.And)
         is_default = not is_and and not isinstance(head, ast.Compare)  # As in `reply or "nothing"`.
-        site = self.site(head, 0.95 if is_default else 0.5)
+        site, even_site = self.site(head, 0.95 if is_default else 0.5), self.site(head)
 
         def run(f: Frame) -> Any:
             value = first(f)
             arms = (second, lambda f: value) if is_and else (lambda f: value, second)
-            return _either(f, truth(value, site), *arms)
+            is_verdict = type(value) is Unknown and value.about is bool
+            return _either(f, truth(value, even_site if is_verdict else site), *arms)
 
         return run
 
@@ -412,13 +415,13 @@ class Expressions:
         produce = self.expression(node.value)
 
         def run(f: Frame) -> Any:
-            items = iterate(produce(f))
+            items, sent = iterate(produce(f)), None
             while True:
                 try:
-                    item = next(items)
+                    item = items.send(sent) if type(items) is Generator else next(items)
                 except StopIteration as end:
                     return end.value
-                emit(item, f.entry)
+                sent = emit(item, f.entry)
 
         return run
 

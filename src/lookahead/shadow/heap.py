@@ -38,6 +38,8 @@ SEEN_BEFORE = 0.15
 """The odds that a container which is still being filled already holds an item."""
 stores: dict[type, Callable[[Any, Any, Any], None]] = {}
 """Models of `target[key] = value` for libraries' classes."""
+despite_spoiling: set[tuple[type, str]] = {(set, "add")}
+"""Methods whose models can do something with a spoilt object."""
 
 
 def view(value: Any) -> Any:
@@ -146,8 +148,8 @@ def add_member(target: set[Any], item: Any) -> None:
 def get_attribute(target: Any, name: str) -> Any:
     kind = type(target)
     if kind is Unknown:
-        if name == "add" and target.valid is not None and type(target.about.target) is set:
-            return target.about.target.add
+        if target.valid is not None and (type(target.about.target), name) in despite_spoiling:
+            return getattr(target.about.target, name)
         return target.part(name)
     if kind is Split:
         return by_case(target.cases, target.deps, lambda one: get_attribute(view(one), name))

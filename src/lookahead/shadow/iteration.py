@@ -51,9 +51,9 @@ class Generator:
         outer = S.guard, S.limit, S.murky, S.body, S.raised
         S.limit &= S.guard
         S.guard, S.murky, S.body, S.raised = self._path
-        self._body.parent = getcurrent()
+        self._body.parent, S.sent = getcurrent(), (value, error)
         try:
-            item = self._body.switch(value, error) if self._body else self._body.switch()
+            item = self._body.switch()
         finally:
             self._path = S.guard, S.murky, S.body, S.raised
             S.guard, S.limit, S.murky, S.body, S.raised = outer
@@ -73,7 +73,13 @@ class Generator:
 def emit(value: Any, scope: int) -> Any:
     """`yield`, in a generator that was made in the worlds of `scope`."""
     parent: Any = getcurrent().parent
-    sent, error = parent.switch(item_for(scope & S.limit, value))
+    parent.switch(item_for(scope & S.limit, value))
+    return received()
+
+
+def received() -> Any:
+    """What the `yield` that a generator has just been resumed at gives, or raises."""
+    sent, error = S.sent
     if error:
         raise error
     return sent

@@ -19,12 +19,11 @@ LONG = 3_000
 """Steps after which a loop that has reached no call at all is better run natively."""
 BARREN_TURNS = 3
 """A loop that may end at any turn is left after this many in which every call had unknown arguments."""
+ENDLESS_TURNS = 64
+"""A `while` loop is left after so many such turns even if no way out has been seen."""
+FOREVER = itertools.repeat(None)
 ENTERED = 0.75
 """The odds that a loop of unknown length has a turn at all."""
-
-
-def forever() -> Iterator[None]:
-    return itertools.repeat(None)
 
 
 def run_loop(f: Frame, items: Iterator[Any], turn: Turn, head: Block | None, end: Block, name: str = "") -> None:
@@ -70,12 +69,11 @@ def _turns(f: Frame, items: Iterator[Any], turn: Turn, name: str) -> None:
             S.guard &= item.mask
             _take(f, turn, item.value)
             S.guard |= guard & ~item.mask
-        if S.guard != guard:
-            if not S.guard or S.odds() < UNLIKELY:
-                return
-            barren = barren + 1 if S.calls == calls and S.blocked > blocked else 0
-            if barren == BARREN_TURNS:
-                return murky_turn(f, turn, S.doubt)
+        barren = barren + 1 if S.calls == calls and S.blocked > blocked else 0
+        if S.guard != guard and (not S.guard or S.odds() < UNLIKELY):
+            return
+        if barren >= BARREN_TURNS and (S.guard != guard or (items is FOREVER and barren >= ENDLESS_TURNS)):
+            return murky_turn(f, turn, S.doubt or NEVER)
         S.tick()
         if name and S.quiet_since <= started < S.clock - LONG and name not in S.facts.weights:
             S.weigh(name, "light")

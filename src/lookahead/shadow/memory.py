@@ -9,7 +9,7 @@ from collections.abc import Callable, Iterator
 from types import FunctionType, MethodType
 from typing import Any
 
-from lookahead.shadow.source import is_users_class
+from lookahead.shadow.source import CLIENTS, is_users_class
 from lookahead.shadow.state import S, cpu_time
 from lookahead.shadow.values import ATOMS, NEVER, Unknown, identity
 
@@ -28,6 +28,8 @@ def _outline(value: Any, depth: int) -> Any:
     kind = type(value)
     if kind in ATOMS:
         return value if kind is str else repr(value) if kind is not bytes else (0, value)
+    if issubclass(kind, str | int | float):
+        return kind.__name__, repr(value)
     if value is ...:
         return 8
     if depth and issubclass(kind, (list, tuple, set, frozenset)) and len(value) < 2_000:
@@ -44,6 +46,10 @@ def _outline(value: Any, depth: int) -> Any:
             return 5, kind.__name__, _outline(getattr(value, "__dict__", None) or id(value), min(depth - 1, 4))
     elif kind.__name__ == "Request" and hasattr(value, "full_url"):
         return 6, value.full_url, value.get_method(), _outline([value.data, value.headers], 2)
+    if identity(value) in S.born:  # Its address says nothing, as another pass may have had something else there.
+        package = kind.__module__.partition(".")[0]
+        is_client = package in CLIENTS and not package.startswith("langchain") and hasattr(kind, "close")
+        return 9, kind.__name__, None if is_client else dumps(value) or cpu_time()
     S.kept_alive.append(value)  # So that no other object of this pass gets its address.
     return 7, identity(value)
 
@@ -67,6 +73,8 @@ def dumps(value: Any) -> bytes | None:
 def remember(name: str, value: Any) -> None:
     if name not in S.facts.values:
         S.facts.values[name] = S.learnt.values[name] = dumps(value)
+    if S.facts.values[name] is None and hasattr(type(value), "model_fields_set"):  # It is only data all the same.
+        S.objects.setdefault(name, value)
 
 
 def recall(name: str) -> tuple[bool, Any]:

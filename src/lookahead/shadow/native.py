@@ -14,7 +14,7 @@ from lookahead.shadow.heap import fresh, spoil
 from lookahead.shadow.occurrences import reach
 from lookahead.shadow.source import CLIENTS
 from lookahead.shadow.state import Reached, S, Site, cpu_time
-from lookahead.shadow.values import ATOMS, Blocked, Unknown
+from lookahead.shadow.values import ATOMS, NEVER, Blocked, Unknown
 from lookahead.shadow.worlds import Survey, is_due_to_holes, leaked, spread
 
 WORTH_BUILDING = 0.1
@@ -44,9 +44,6 @@ def _changed_by(function: Any, receiver: Any, args: tuple[Any, ...]) -> list[Any
     name = getattr(function, "__name__", "")
     if name in _CHANGE_FIRST_ARGUMENT:
         return list(args[:1])
-    if name.startswith("execute") and type(receiver).__module__ == "sqlite3":
-        reads = bool(args) and type(args[0]) is str and args[0].lstrip().lower().startswith(("select", "with"))
-        return [] if reads else [receiver, getattr(receiver, "connection", receiver)]
     if name == "dump":
         return [arg for arg in args[1:] if issubclass(type(arg), io.IOBase)]
     if name not in _MUTATORS or receiver is None or (_package(function) in CLIENTS and not name.startswith("add_")):
@@ -62,8 +59,6 @@ def call_native(function: Any, args: tuple[Any, ...], kwargs: dict[str, Any], si
     receiver = receiver_of(function)
     found = Survey((receiver, *args, *kwargs.values()))
     changed = _changed_by(function, receiver, args)
-    if type(receiver).__name__ == "Cursor":
-        found = Survey((receiver, getattr(receiver, "connection", None), *args, *kwargs.values()))
     known = not found.dark and not found.cuts
     for target in changed:
         spoil(target, found.deps, done=known)
@@ -171,11 +166,15 @@ def _watch(function: Any, args: tuple[Any, ...], kwargs: dict[str, Any], site: S
     if is_due_to_holes(failure):
         return Unknown(S.holes)
     if failure is not None:
+        if type(failure) is FileNotFoundError and S.unseen_writes:
+            return Unknown(NEVER)
         if getattr(failure, "errno", None) in _REFUSALS or type(failure).__name__ == "OperationalError":
             return S.stop(f"the sandbox refused this ({failure})", "mark the function that does it with @tool")
         raise failure
     if len(exchanges) == 1 and alone:
         memory.remember(f"{name}/{exchanges[0].key}", value)
+        if S.objects.get(f"{name}/{exchanges[0].key}") is value:
+            return value
     elif cpu_time() - started > 4 * memory.SLOW and alone and not exchanges and modules == len(sys.modules):
         _note_slow(function, args, kwargs, site, value)
     return value if type(value) in ATOMS or sys.getrefcount(value) > 2 else fresh(value)

@@ -12,6 +12,7 @@ from lookahead.core.marks import ANYTHING
 from lookahead.shadow.calls import call, try_call
 from lookahead.shadow.heap import fresh, merged, view
 from lookahead.shadow.models import plain  # noqa: F401  (Importing it registers its models.)
+from lookahead.shadow.models.databases import model_sqlite
 from lookahead.shadow.models.ranking import model_heapq
 from lookahead.shadow.models.registry import model, natively, tolerate
 from lookahead.shadow.models.tables import model_pandas
@@ -24,6 +25,7 @@ from lookahead.shadow.worlds import deps_of
 
 _WRITING = os.O_WRONLY | os.O_RDWR | os.O_CREAT | os.O_TRUNC | os.O_APPEND
 _PROCESSES = frozenset({"subprocess.Popen", "os.system", "os.posix_spawn", "os.exec", "socket.connect"})
+_SUBPROCESS_REMEDY = "put it in a function marked @tool(writes=...), so that reads of other things need not wait"
 _OUT_OF_SIGHT = frozenset(
     """os.fork os.forkpty socket.__new__ socket.getaddrinfo os.mkdir os.remove os.rename os.rmdir shutil.rmtree
     shutil.copyfile shutil.move""".split()
@@ -35,8 +37,9 @@ def audit(event: str, args: tuple[Any, ...]) -> None:
     if not S.watching:
         return
     if event in _PROCESSES:
-        raise unmarked_effect("a subprocess or raw socket runs in order", "")
+        raise unmarked_effect("a subprocess or raw socket runs in order", _SUBPROCESS_REMEDY)
     if event in _OUT_OF_SIGHT:
+        S.unseen_writes = True
         raise Blocked(NEVER)
     if event == "open" and type(args[0]) is not int:
         if args[2] & _WRITING:
@@ -127,6 +130,8 @@ def model_loaded_libraries() -> None:
         model(pathlib.Path.write_text)(lambda path, text, *args, **kwargs: _write(_open(path, "w"), text))
     if pandas := sys.modules.get("pandas"):
         model_pandas(pandas)
+    if sqlite3 := sys.modules.get("sqlite3"):
+        model_sqlite(sqlite3)
     if heapq := sys.modules.get("heapq"):
         model_heapq(heapq)
     if logging := sys.modules.get("logging"):

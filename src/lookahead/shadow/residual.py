@@ -8,15 +8,17 @@ import copy
 from types import CellType, FrameType, GeneratorType
 from typing import Any
 
+from lookahead.shadow import tracebacks
 from lookahead.shadow.callees import Callee, Finish
 from lookahead.shadow.calls import is_followed, run
 from lookahead.shadow.expressions import Expression, Given
 from lookahead.shadow.frames import Live
 from lookahead.shadow.in_progress import InProgress, constant, given
+from lookahead.shadow.iteration import received
 from lookahead.shadow.places import locate, loops_around
 from lookahead.shadow.routines import Routine, routine_of
 from lookahead.shadow.source import COMPREHENSIONS, Emit, bound_by, loops_of, span
-from lookahead.shadow.state import Frame
+from lookahead.shadow.state import Frame, S
 from lookahead.shadow.statements import Compiler, variable_of
 from lookahead.shadow.values import NEVER, Unknown
 
@@ -205,13 +207,22 @@ class Residual:
 
     def _in_progress(self, node: Any) -> Any:
         if isinstance(node, ast.Yield):
-            return constant(None, node)
+            return given(lambda f: received(), node)
         if isinstance(node, ast.YieldFrom):
             delegate = self.live.delegate()
             return ast.YieldFrom(given(lambda f: self._items(delegate), node))
         is_discarded = isinstance(self.path[-2], ast.Expr)
         progress = InProgress(node, self.callee, self.live, self._compile_in_place, self.compiler.site(node))
-        return given(lambda f: progress.value(f, is_discarded), node)
+
+        def produce(f: Frame) -> Any:
+            raised = len(S.raised)
+            try:
+                return progress.value(f, is_discarded)
+            except Exception as error:
+                tracebacks.note(error, raised, self.routine, node)
+                raise
+
+        return given(produce, node)
 
     def _compile_in_place(self, node: Any) -> Expression:
         """Compiles `node` as it would be compiled inside whatever comprehensions hold it."""

@@ -115,6 +115,7 @@ class State:
         self.frames: list[Frame] = []  # Of the functions in progress that may turn out to be local work.
         self.clock = 0  # Turns of loops, and calls.
         self.quiet_since = 0  # The clock at the last tool call.
+        self.sent: tuple[Any, BaseException | None] = None, None  # Into the generator that was last resumed.
         self.left_body = False  # The last library call was a tool's request, and has no answer yet.
 
         # The heap.
@@ -134,6 +135,7 @@ class State:
         self.leaks: list[int] = []  # For each abstract value that library code was handed, what it waits on.
         self.callbacks = 0  # Times that library code has called back into the interpreter.
         self.handed_back: Any = None  # What the last of those returned.
+        self.unseen_writes = False  # Something that the shadow skipped may have made files.
         self.files: dict[str, Any] = {}
 
         # Identity.

@@ -25,7 +25,7 @@ from lookahead.shadow.expressions import OPERATORS, Expression, Expressions, Giv
 from lookahead.shadow.heap import fresh, get_attribute, item_for, view
 from lookahead.shadow.hot_loops import HotLoop, is_movable
 from lookahead.shadow.iteration import Generator, emit, iterate, iterate_for_calls
-from lookahead.shadow.loops import Block, forever, run_loop
+from lookahead.shadow.loops import FOREVER, Block, run_loop
 from lookahead.shadow.models.containers import extend
 from lookahead.shadow.shapes import prior_of
 from lookahead.shadow.source import Emit, bound_by, loops_of
@@ -34,6 +34,7 @@ from lookahead.shadow.values import ABSTRACT, ALL, Blocked, Unknown
 from lookahead.shadow.worlds import apply
 
 _LOCKS = (_thread.LockType, _thread.RLock, threading.Semaphore, threading.Condition)
+_MOST_CALLS_RETRIED = 4
 
 
 def variable_of(comprehension: Any, name: str) -> str:
@@ -291,7 +292,7 @@ class Compiler(Expressions):
                 if orelse and S.guard:
                     orelse(f)
 
-            run_loop(f, forever(), turn, head, end, name)
+            run_loop(f, FOREVER, turn, head, end, name)
 
         return self._loop(node, run)
 
@@ -303,10 +304,13 @@ class Compiler(Expressions):
             (h.type and self.expression(h.type), h.name and self.store_name(h.name), self.block(h.body))
             for h in node.handlers
         ]
+        recovers = any(not isinstance(h.body[-1], ast.Raise) or len(h.body) > 1 for h in node.handlers)
 
         def run(f: Frame) -> None:
-            entered, before = S.guard, len(S.raised)
+            entered, before, traced = S.guard, len(S.raised), len(S.trace)
             body(f)
+            if recovers and not S.body and len(S.trace) - traced <= _MOST_CALLS_RETRIED:
+                S.wakes.update(call.deps for call in S.trace[traced:])  # Its result may well lead to a handler.
             caught = S.raised[before:]
             del S.raised[before:]
             if orelse and S.guard:

@@ -26,6 +26,7 @@ if TYPE_CHECKING:
 Invoke = Callable[[Any, tuple[Any, ...], dict[str, Any]], Any]
 FIRST_BUILT, WORTH_HURRY = 8, 0.45
 """A pass that has built so many new requests leaves those with lower odds than this to the next."""
+_asking: set[Tool] = set()  # Tools that make requests, even if a cache of theirs sometimes answers.
 
 
 def resources(tool: Tool, args: tuple[Any, ...], kwargs: dict[str, Any]) -> tuple[str, ...] | None:
@@ -63,7 +64,8 @@ def _why_open(tool: Tool) -> str:
 def run_body(body: Body, run: Callable[[], Any]) -> Any:
     """Once a body waits on a request, its retries and errors are not guessed at: every world gets an Unknown."""
     outer, S.body = S.body, body
-    guard, raised, calls, doubts = S.guard, len(S.raised), S.calls, S.doubts
+    guard, raised, before = S.guard, len(S.raised), (len(S.trace), S.blocked, S.doubts)
+    is_recalled = S.recalled is not None or S.replaying
     S.note_call()
     try:
         value = run()
@@ -73,12 +75,15 @@ def run_body(body: Body, run: Callable[[], Any]) -> Any:
         value = Unknown(body.waits)
     finally:
         S.body, S.left_body = outer, False
+        S.unseen_writes |= bool(body.waits)
     if body.waits and (S.guard != guard or len(S.raised) > raised):
         S.guard = guard
         del S.raised[raised:]
         return Unknown(body.waits)
-    made_no_call = not body.waits and not body.asked and (S.calls, S.doubts) == (calls, doubts)
-    if made_no_call and type(value) is not Generator and is_known(value):
+    made_no_call = not (body.waits or body.asked or is_recalled) and before == (len(S.trace), S.blocked, S.doubts)
+    if not made_no_call:
+        _asking.add(body.tool)
+    elif body.tool not in _asking and type(value) is not Generator and is_known(value):
         S.stop(f"{body.tool.name} runs in order: {_why_open(body.tool)}", closed.REMEDY)
     return value
 
@@ -103,7 +108,7 @@ def closed_value(key: str) -> Any:
 def _side_effect(tool: Tool, args: tuple[Any, ...], kwargs: dict[str, Any]) -> Any:
     """Its body never runs here. Its value is the real thread's, found by counting."""
     S.quiet_since = S.clock = S.clock + 1
-    S.oldest_change = -1
+    S.oldest_change, S.unseen_writes = -1, True
     if S.replaying:
         return effect_value(tool)
     S.ledger.write(resources(tool, args, kwargs) or ANYTHING)
@@ -125,6 +130,7 @@ def effect_value(tool: Tool) -> Any:
 
 
 def unmarked_effect(what: str, remedy: str) -> Blocked:
+    S.unseen_writes = True
     if S.body is None and not S.replaying:
         S.ledger.write(ANYTHING)
     return Blocked(S.stop(what, remedy).deps)

@@ -16,7 +16,9 @@ from lookahead.shadow.state import Dead, S
 def note(error: BaseException, raised: int, routine: Routine, node: Any) -> None:
     """`error` has come out of `node`. If it is `Dead`, that goes for each error set aside since there were `raised`."""
     for one in [aside for _, aside in S.raised[raised:]] if type(error) is Dead else [error]:
-        S.passed.setdefault(id(one), (one, []))[1].append((routine, node))
+        passed = S.passed.setdefault(id(one), (one, []))[1]
+        if passed[-1:] != [(routine, node)]:
+            passed.append((routine, node))
 
 
 def restore(error: BaseException) -> TracebackType | None:

@@ -17,7 +17,7 @@ from lookahead.shadow.branches import truth
 from lookahead.shadow.calls import try_call
 from lookahead.shadow.expressions import as_bool
 from lookahead.shadow.heap import get_attribute, get_item, has_gaps, view
-from lookahead.shadow.iteration import iterate
+from lookahead.shadow.iteration import Generator, iterate
 from lookahead.shadow.models.registry import here, model, tolerate, tolerate_methods
 from lookahead.shadow.state import Dead, S
 from lookahead.shadow.values import Shuffled, Split, Unknown
@@ -83,6 +83,7 @@ def _resume(name: str, generator: Any, *args: Any) -> Any:
 
 for _name in ("send", "throw", "close"):
     model((GeneratorType, _name))(functools.partial(_resume, _name))
+    model(getattr(Generator, _name))(getattr(Generator, _name))
 
 
 @model(sys.exit, getattr(builtins, "exit", None), getattr(builtins, "quit", None))

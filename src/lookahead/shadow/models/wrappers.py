@@ -26,9 +26,9 @@ def _cached(cache: Any, /, *args: Any, **kwargs: Any) -> Any:
     if not is_followed(function):
         return natively(cache, *args, **kwargs)
     found = Survey((args, kwargs))
-    if found.dark:
+    if not S.guard & ~found.dark:
         return call(function, args, kwargs)
-    if found.cuts:
+    if found.dark or found.cuts:
         return spread(lambda known: _cached(cache, *known[0], **known[1]), (args, kwargs), found)
     S.probing = True
     try:

@@ -1,0 +1,47 @@
+"""SQLite. A change with unknown values spoils the whole connection."""
+
+from __future__ import annotations
+
+import functools
+import re
+from typing import Any
+
+from lookahead.shadow import heap, undo
+from lookahead.shadow.chance import sample
+from lookahead.shadow.heap import fresh, spoil, view
+from lookahead.shadow.iteration import drain
+from lookahead.shadow.models.registry import model, natively
+from lookahead.shadow.values import ALL, Unknown, choice
+from lookahead.shadow.worlds import deps_of, is_known
+
+STILL_MISSING = 0.9
+"""The odds that a row which is looked up by its key is not among those that could not be written."""
+_READ = r"(?is)\s*(select|with)\b"
+_LOOKUP = r"(?is)\s*select\b(?!.*\bgroup by\b).*\bwhere\b.*=\s*[?:]"
+
+
+def _execute(name: str, receiver: Any, sql: Any, *values: Any) -> Any:
+    connection, method = getattr(receiver, "connection", receiver), getattr(receiver, name)
+    values = tuple(map(drain, values)) if name == "executemany" else values
+    known, deps = is_known((connection, sql, values)), deps_of((connection, sql, values))
+    if type(sql) is not str or not re.match(_READ, sql):
+        spoil(connection, deps, done=known)
+        if known:
+            undo.before_change(connection)
+    elif not known and re.match(_LOOKUP, sql) and is_known(values) and receiver is connection:
+        worlds = sample(STILL_MISSING, "row")
+        return view(choice([(worlds, fresh(method(sql, *values))), (ALL & ~worlds, Unknown(deps))], deps))
+    if known:
+        if receiver is not connection:
+            undo.before_change(receiver)
+        return natively(lambda: method(sql, *values))
+    if receiver is not connection:
+        spoil(receiver, deps, done=False)
+    return Unknown(deps)
+
+
+def model_sqlite(sqlite3: Any) -> None:
+    for kind in (sqlite3.Connection, sqlite3.Cursor):
+        for name in ("execute", "executemany", "executescript"):
+            model((kind, name))(functools.partial(_execute, name))
+    heap.despite_spoiling.add((sqlite3.Connection, "execute"))
