@@ -79,7 +79,8 @@ def test_the_promises_hold(chaos, options):
 @pytest.mark.parametrize("bug", BUGS)
 def test_a_planted_bug_is_caught(chaos, tmp_path, bug):
     name, text, replacement, options, promise = BUGS[bug]
-    source = shutil.copytree(Path(lookahead.__file__).parent, tmp_path / "planted" / "lookahead")
+    source = tmp_path / "planted" / "lookahead"
+    shutil.copytree(Path(lookahead.__file__).parent, source, ignore=shutil.ignore_patterns("__pycache__"))
     original = (source / name).read_text()
     assert text in original, f"{name} has changed: plant the bug anew"
     (source / name).write_text(original.replace(text, replacement, 1))

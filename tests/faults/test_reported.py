@@ -253,8 +253,9 @@ def test_a_short_store_stall_kills_no_healthy_run(clustered):
     stores = clustered.nodes.named("store")
     clustered.start("seen('attempt')\nfor n in range(8):\n    notify(ask(f'step {n}'))\nprint('end')")
     wait_until(lambda: clustered.calls("notify"))
-    with clustered.nodes.frozen(stores):
-        time.sleep(10)
+    clustered.nodes.signal(stores, signal.SIGSTOP)
+    time.sleep(10)
+    clustered.nodes.signal(stores, signal.SIGCONT)
     assert clustered.finish() == "end\n"
     assert clustered.seen() == ["attempt"]
     assert len(clustered.calls("ask")) == len(clustered.calls("notify")) == 8

@@ -82,24 +82,6 @@ class Operator:
             psutil.wait_procs(leaders, timeout=1)
         return sent
 
-    @contextmanager
-    def frozen(self, names: Iterable[str]) -> Iterator[None]:
-        """Stop the nodes and all of their descendants, whichever process group those are in."""
-        nodes = self.nodes()
-        leaders = [psutil.Process(nodes[name]["pid"]) for name in names]
-        processes = leaders + [child for leader in leaders for child in leader.children(recursive=True)]
-
-        def send(number: int) -> None:
-            for process in processes:
-                with suppress(psutil.NoSuchProcess):
-                    process.send_signal(number)
-
-        send(signal.SIGSTOP)
-        try:
-            yield
-        finally:
-            send(signal.SIGCONT)
-
     def unwell(self) -> list[str]:
         """Wait for every node to be ready, and name those that are not by the deadline."""
         deadline = time.monotonic() + RECOVERY_SECONDS
