@@ -7,7 +7,8 @@ from lookahead.core.tuples import NamedTuple
 
 TYPE_CHECKING = False
 if TYPE_CHECKING:
-    from collections.abc import Iterable
+    from collections.abc import Iterable, Iterator
+    from typing import Any
 
     from lookahead.core.messages import Request
 
@@ -22,7 +23,7 @@ _STATEFUL = (
     "background", "cachedContent", "container", "conversation", "conversation_id", "mcp_servers", "plugins",
     "previous_response_id", "store", "thread", "thread_id", "web_search_options",
 )  # fmt: skip
-_NEEDLES = tuple(f'"{field}"'.encode() for field in ("tools", *_STATEFUL))
+_NEEDLES = tuple(f'"{word}"'.encode() for word in ("tools", "tool_addition", "mcp_approval_response", *_STATEFUL))
 # Tools that the model only asks for, and the script runs. Any other kind is taken to be hosted.
 _CLIENT_TOOLS = ("function", "custom", "namespace", "apply_patch", "local_shell", "computer", "computer_use_preview")
 _DATED_CLIENT_TOOLS = ("bash_2", "computer_2", "text_editor_2", "memory_2")
@@ -121,7 +122,23 @@ def has_side_effects(request: Request) -> bool:
     if any(fields.get(name) not in (None, False, []) for name in _STATEFUL):
         return True
     tools = fields.get("tools") or []
-    return not isinstance(tools, list) or not all(map(_runs_in_script, tools))
+    return not isinstance(tools, list) or not all(map(_runs_in_script, [*tools, *_added_tools(fields)]))
+
+
+def _added_tools(fields: dict[str, Any]) -> Iterator[object]:
+    """Those that the conversation itself brings in, or gives leave to run."""
+    for item in _objects(fields.get("input")):
+        yield from _objects(item.get("tools"))
+        if item.get("type") == "mcp_approval_response":
+            yield item
+    for message in _objects(fields.get("messages")):
+        for block in _objects(message.get("content")):
+            if block.get("type") == "tool_addition":
+                yield from (added["definition"] for added in _objects([block.get("tool")]) if "definition" in added)
+
+
+def _objects(items: object) -> list[dict[str, Any]]:
+    return [item for item in items if isinstance(item, dict)] if isinstance(items, list) else []
 
 
 def _runs_in_script(tool: object) -> bool:
