@@ -9,6 +9,7 @@ from pathlib import Path
 
 import psutil
 import pytest
+import trustme
 from support.clusters import Cluster
 from support.scripts import LOOKAHEAD
 from support.store_nodes import StoreNodes
@@ -95,6 +96,15 @@ def test_a_rolling_restart_and_a_change_of_runners_lose_no_run(start_cluster, sc
     after = cluster.nodes()
     assert [node["name"] for node in after if node["role"] == "runner"] == ["runner2"]
     assert all(node["ready"] and node["pid"] != before.get(node["name"]) for node in after)
+
+
+def test_the_users_settings_for_another_postgresql_do_not_apply(tmp_path, monkeypatch, start_cluster, scripts):
+    (tmp_path / ".postgresql").mkdir()
+    trustme.CA().cert_pem.write_to_path(tmp_path / ".postgresql" / "root.crt")
+    monkeypatch.setenv("HOME", str(tmp_path))
+    monkeypatch.setenv("PGSERVICE", "their-own")
+    cluster = start_cluster("--gateways=1", "--runners=1", "--tls")
+    assert scripts.submit(cluster, scripts.write(CHAIN), "1").stdout == "0\n"
 
 
 def test_an_existing_postgresql_takes_the_place_of_the_store(tmp_path, start_cluster, scripts):

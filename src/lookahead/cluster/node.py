@@ -47,8 +47,11 @@ def run(config: Config, node: Node, mount: Callable[[Application, Desk], None] |
     os.makedirs(node.data, exist_ok=True)
     os.chmod(node.data, 0o700)
     if node.role == "gateway":
+        from lookahead.cluster.programs import forget_outside_settings
         from lookahead.gateway.node import main as gateway
 
+        if config.postgres is None:
+            forget_outside_settings(keep_proxies=True)
         gateway(config, node.name, mount)
     elif node.role == "runner":
         from lookahead.runner.node import main as runner

@@ -40,10 +40,10 @@ def _search_path() -> str:
     return os.pathsep.join([os.environ.get("PATH", os.defpath), os.path.dirname(sys.executable)])
 
 
-def forget_outside_settings() -> None:
+def forget_outside_settings(keep_proxies: bool = False) -> None:
     """Drop variables that would point libpq, Patroni or etcd at another installation, or through a proxy."""
     for name in list(os.environ):
-        if name.startswith(("PG", "PATRONI", "ETCD")) or name.lower().endswith("_proxy"):
+        if name.startswith(("PG", "PATRONI", "ETCD")) or (name.lower().endswith("_proxy") and not keep_proxies):
             del os.environ[name]
 
 

@@ -47,9 +47,7 @@ def access_rules(config: Config) -> list[str]:
 
 def patroni_settings(config: Config, node: Node, pgdata: Path, authority: Path, credentials: Path) -> dict[str, Any]:
     login = conninfo_to_dict(config.conninfo(node))
-    user: dict[str, Any] = {
-        key: login[key] for key in ("password", "sslmode", "channel_binding", "gssencmode") if key in login
-    }
+    user = {key: login[key] for key in login.keys() - {"host", "port", "user", "dbname"}}
     user["username"] = login["user"]
     parameters = postgres_parameters(config, credentials)
     certificates = {"certfile": str(credentials), "keyfile": str(credentials)}

@@ -110,7 +110,9 @@ class Config(NamedTuple):
             f"user=lookahead dbname=postgres password={self.key('postgres').hex()} gssencmode=disable "
         )
         # Channel binding makes the server prove that it knows the password too, so no certificate file is needed.
-        return text + ("sslmode=require channel_binding=require" if self.tls else "sslmode=disable")
+        # If there is a ~/.postgresql/root.crt, libpq checks the server against it, unless it is given another path.
+        tls = "sslmode=require channel_binding=require sslrootcert=/dev/null/none"
+        return text + (tls if self.tls else "sslmode=disable")
 
 
 def join_address(host: str, port: int) -> str:
