@@ -10,7 +10,7 @@ from contextlib import suppress
 from pathlib import Path
 
 import psycopg
-import tomli_w
+import tomlkit
 from psycopg.conninfo import make_conninfo
 
 from lookahead.chaos.controls import Operator
@@ -34,7 +34,7 @@ class Lab(Operator):
         document = tomllib.loads(Path(self.config).read_text())
         for name in self.named("runner"):
             document["nodes"][name]["data"] = f"data/{name}/disk"
-        Path(self.config).write_text(tomli_w.dumps(document))
+        Path(self.config).write_text(tomlkit.dumps(document))
         self.disks = make_disks({node.name: Path(node.data) for node in load(self.config).nodes}, folder / "images")
 
     def _on(self, name: str, command: list[str]) -> list[str]:
