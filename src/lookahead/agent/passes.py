@@ -9,7 +9,8 @@ from lookahead.agent.knowledge import Knowledge
 from lookahead.agent.peers import Peer
 from lookahead.shadow.protocol import Computed, Facts, Renew, Report, Step
 
-_MOST_WORKERS = 16
+_MOST_WORKERS = 6
+"""Enough to stay ahead of the real thread. More would slow it, through shared cores and caches."""
 
 
 class Passes:

@@ -13,6 +13,8 @@ from lookahead.core.messages import Call
 SURE = 0.95
 FRESH_FLOOR = 0.8
 """The least odds for a costly call that has just been found."""
+LONE_FLOOR, FLOOR_STEP = 0.35, 0.05
+"""The same with no sure call under way, when every wait holds up the run, and what each such call adds."""
 STALE_FLOOR = 0.1
 PATIENCE = 2.0
 """In typical call times: how long it takes to get from the one floor to the other."""
@@ -56,11 +58,12 @@ class Policy:
         self._found_at = {key: self._found_at.get(key, now) for key in costly}
         typical = self._seconds / self._timed if self._timed else None
         room = WASTE * (self._needed + sum(costly.values()) + foreseen) - (self._wasted / typical if typical else 0)
+        fresh = min(FRESH_FLOOR, LONE_FLOOR + FLOOR_STEP * sum(odds >= SURE for odds in costly.values()))
         chosen, self.look_again = set(), None
         for key in sorted(costly, key=lambda key: (key not in started, -costly[key])):
             odds = costly[key]
             waited = min(1.0, (now - self._found_at[key]) / (PATIENCE * typical)) if typical else 0.0
-            floor = FRESH_FLOOR + (STALE_FLOOR - FRESH_FLOOR) * waited
+            floor = fresh + (STALE_FLOOR - fresh) * waited
             if odds >= (KEEP_FLOOR if key in started else SURE) or (odds >= floor and 1 - odds <= room):
                 chosen.add(key)
                 room -= 1 - odds
