@@ -1,5 +1,6 @@
 """The shadow finds every independent call in ordinary Python, from wherever its snapshot is taken."""
 
+import re
 from pathlib import Path
 
 import pytest
@@ -19,6 +20,6 @@ def constructs():
 
 @pytest.mark.parametrize(("source", "waves", "snapshot_after", "wasted"), list(constructs()))
 def test_construct(scripts, source, waves, snapshot_after, wasted):
-    if "import pandas" in source:
-        pytest.importorskip("pandas")
+    for library in re.findall(r"import (pandas|numpy)", source):
+        pytest.importorskip(library)
     check_waves(scripts, source + "\n", waves, snapshot_after, wasted)

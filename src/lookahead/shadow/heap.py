@@ -36,10 +36,10 @@ MISSING: Any = object()
 LISTS = (list, deque)
 SEEN_BEFORE = 0.15
 """The odds that a container which is still being filled already holds an item."""
-stores: dict[type, Callable[[Any, Any, Any], None]] = {}
-"""Models of `target[key] = value` for libraries' classes."""
+stores: dict[Any, Callable[[Any, Any, Any], None]] = {}
+"""Models of `target[key] = value` for libraries' classes, by their `__setitem__`."""
 despite_spoiling: set[tuple[type, str]] = {(set, "add")}
-"""Methods whose models can do something with a spoilt object."""
+"""Attributes that stay right when their object is spoilt, and methods whose models can cope with that."""
 
 
 def view(value: Any) -> Any:
@@ -239,24 +239,22 @@ def set_item(target: Any, key: Any, value: Any) -> None:
         by_case(target.cases, target.deps, lambda one: set_item(one, key, value))
     elif type(key) is Split:
         by_case(key.cases, key.deps, lambda one: set_item(target, one, value))
-    elif (
-        kind is Unknown
-        or (type(key) is Unknown and kind not in stores)
-        or (issubclass(kind, LISTS) and has_gaps(target))
-    ):
+    elif store := stores.get(getattr(kind, "__setitem__", None)):
+        store(target, key, value)
+    elif kind is Unknown or type(key) is Unknown or (issubclass(kind, LISTS) and has_gaps(target)):
         spoil(target, deps_of((key, value)), done=False)
     else:
         try:
-            if issubclass(kind, dict):
+            if has_own(kind, "__setitem__"):
+                if issubclass(kind, (dict, *LISTS)):
+                    undo.before_change(target)
+                target[key] = value
+            elif issubclass(kind, dict):
                 undo.before_store(target, key)
                 target[key] = _dict_value(target, key, value)
             elif kind is list and type(key) is int:
                 undo.before_change(target)
                 target[key] = merged(value, target[key], scope_of(target))
-            elif kind in stores:
-                stores[kind](target, key, value)
-            elif has_own(kind, "__setitem__"):
-                target[key] = value
             else:
                 _store_in_library_object(target, key, value)
         except Blocked as blocked:

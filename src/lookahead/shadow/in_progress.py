@@ -7,6 +7,7 @@ If it is a plain call of the next frame, that frame's value is its own. If nativ
 from __future__ import annotations
 
 import ast
+import functools
 from collections.abc import Callable
 from types import BuiltinMethodType, GeneratorType
 from typing import Any
@@ -21,6 +22,8 @@ from lookahead.shadow.models.wrappers import CACHE
 from lookahead.shadow.source import COMPREHENSIONS, span
 from lookahead.shadow.state import Frame, S, Site
 from lookahead.shadow.values import NEVER, Unknown
+
+_ONE_METHOD = (ast.Attribute, ast.Subscript, ast.BinOp, ast.UnaryOp, ast.Compare, ast.FormattedValue)
 
 
 def given(produce: Expression, like: Any) -> Given:
@@ -44,7 +47,8 @@ def _is_simple(node: Any) -> bool:
 
 
 def _arguments(node: Any) -> list[Any]:
-    return [*node.args, *(keyword.value for keyword in node.keywords)] if isinstance(node, ast.Call) else []
+    parts = [*node.args, *(keyword.value for keyword in node.keywords)] if isinstance(node, ast.Call) else []
+    return [part.value if isinstance(part, ast.Starred) else part for part in parts]
 
 
 def _simple_arguments(node: Any) -> list[Any]:
@@ -67,11 +71,14 @@ class InProgress:
             return callee.finish()
         if not isinstance(self._node, ast.Call):
             if callee.is_generator:
-                return callee.lost()
-            return self._at_site(callee.finish) if callee.direct else self._again(f)
+                return self._again_if_first(f, callee.lost)
+            is_method = callee.direct and isinstance(self._node, _ONE_METHOD)
+            return self._at_site(callee.finish) if is_method else self._again(f)
         function = self._function(f) if self._function else MISSING
+        consume = functools.partial(self._at_site, lambda: self._consume(f, function))
         if callee.is_generator:
-            return self._at_site(lambda: self._consume(f, function))
+            is_own = any(isinstance(part, ast.Call | ast.GeneratorExp) for part in _arguments(self._node))
+            return self._again_if_first(f, consume) if is_own else consume()
         if CACHE in (type(function), type(getattr(function, "__func__", None))) and self._is_repeatable:
             return self._again(f)  # So that the cache gets its value.
         if callee.is_reached_by(function):
@@ -84,7 +91,7 @@ class InProgress:
         if function is MISSING and callee.direct:
             return self._at_site(callee.finish)
         if is_discarded or self._iterators(f, function):
-            return self._at_site(lambda: self._consume(f, function))
+            return consume()
         return self._again(f)
 
     def _at_site(self, run: Callable[[], Any]) -> Any:
@@ -99,6 +106,18 @@ class InProgress:
             return self._whole(f)
         finally:
             S.replaying = False
+
+    def _again_if_first(self, f: Frame, otherwise: Callable[[], Any]) -> Any:
+        """At the script's first call, a generator that the expression itself made can usually just start over."""
+        attempt = f"again:{self._site.id}"
+        if sum(S.ledger.counts.values()) + S.ledger.writes > 1 or not S.in_flight or attempt in S.facts.weights:
+            return otherwise()
+        S.attempt = attempt
+        try:
+            return self._whole(f)
+        finally:
+            if S.replaying and S.watching:
+                S.give_up_attempt()
 
     def _iterators(self, f: Frame, function: Any) -> list[Any]:
         """Those among the arguments. A built-in function's arguments are still on the stack."""

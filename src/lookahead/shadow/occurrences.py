@@ -112,6 +112,7 @@ def _replayed(asked: str, reads: tuple[str, ...]) -> str | None:
     count = S.ledger.counts.get(series, 0)
     key = f"{series}.{count - 1}" if count else S.in_flight
     if not count and key:
+        S.give_up_attempt()
         S.stop(
             "this call's request differs each time that it is built, so an early one would not match",
             "keep clock readings out of it, and name changing headers in volatile_headers",

@@ -10,7 +10,7 @@ from typing import Any
 
 from lookahead.core.marks import ANYTHING
 from lookahead.shadow.calls import call, try_call
-from lookahead.shadow.heap import fresh, merged, view
+from lookahead.shadow.heap import despite_spoiling, fresh, merged, view
 from lookahead.shadow.models import plain  # noqa: F401  (Importing it registers its models.)
 from lookahead.shadow.models.databases import model_sqlite
 from lookahead.shadow.models.ranking import model_heapq
@@ -128,6 +128,10 @@ def model_loaded_libraries() -> None:
         model(pathlib.Path.open)(_open)
         model(pathlib.Path.read_text)(_read_text)
         model(pathlib.Path.write_text)(lambda path, text, *args, **kwargs: _write(_open(path, "w"), text))
+    if pydantic := sys.modules.get("pydantic.main"):
+        tolerate(getattr(pydantic.BaseModel, "model_copy", None))
+    if numpy := sys.modules.get("numpy"):
+        despite_spoiling.update((numpy.ndarray, name) for name in ("shape", "ndim", "size", "dtype"))
     if pandas := sys.modules.get("pandas"):
         model_pandas(pandas)
     if sqlite3 := sys.modules.get("sqlite3"):

@@ -24,8 +24,20 @@ _OPAQUE = CLIENTS | frozenset(
 """Packages that always run natively, even with the script's calls inside them."""
 _STDLIB = os.path.dirname(os.__file__) + os.sep
 _OWN = os.path.dirname(os.path.dirname(__file__)) + os.sep
-_AS_USERS = (f"{_OWN}bench/workloads/", f"{_OWN}shadow/models/recipes.py", f"{_STDLIB}queue.py")
+_AS_USERS = (f"{_OWN}bench/workloads/", f"{_OWN}shadow/models/recipes.py")
 """Files that are interpreted although they are not the user's."""
+_CALLING_BACK = {
+    f"{_STDLIB}{file}": classes
+    for file, classes in {
+        "ast.py": ("NodeVisitor.", "NodeTransformer."),
+        "cmd.py": ("Cmd.",),
+        "contextlib.py": ("ContextDecorator.",),
+        "html/parser.py": ("HTMLParser.",),
+        "queue.py": ("Queue.", "LifoQueue.", "PriorityQueue."),
+        "sched.py": ("scheduler.",),
+    }.items()
+}
+"""Classes of the standard library that run the script's loops or hold its work, and so are interpreted too."""
 _SCOPES = {
     "<lambda>": ast.Lambda,
     "<genexpr>": ast.GeneratorExp,
@@ -63,7 +75,7 @@ def package_of(filename: str) -> str | None:
 
 def is_interpreted(code: CodeType) -> bool:
     package = package_of(code.co_filename)
-    return package == "" or package in adopted
+    return package == "" or package in adopted or code.co_qualname.startswith(_CALLING_BACK.get(code.co_filename, ()))
 
 
 def is_users_class(kind: type) -> bool:

@@ -143,6 +143,7 @@ class State:
         self.levels: dict[str, list[int]] = {}  # For each series of calls: the worlds that have made one, two, ...
         self.uncounted: set[str] = set()  # Side effects that only some worlds have called.
         self.replaying = True  # Doing again what the real thread did on its way to the snapshot.
+        self.attempt = ""  # Names the expression being redone, if there is another way to finish it.
         self.last_key = ""
         self.orders: list[int] = []  # Worlds that have put a list in one made-up order.
         self.dozed = 0  # Worlds that slept when the others did not.
@@ -221,6 +222,12 @@ class State:
         self.oldest_change = -1
         self.stops.add((self.line(), reason, remedy))
         return Unknown(NEVER)
+
+    def give_up_attempt(self) -> None:
+        """Redoing an expression has not led to the call in progress. The next pass goes the other way."""
+        if self.attempt:
+            self.weigh(self.attempt, "failed")
+            self.finish(True)
 
     def weigh(self, name: str, weight: str) -> None:
         self.facts.weights[name] = self.learnt.weights[name] = weight

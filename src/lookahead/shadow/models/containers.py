@@ -4,7 +4,8 @@ from __future__ import annotations
 
 import functools
 import random
-from collections import OrderedDict, defaultdict, deque
+from collections import ChainMap, OrderedDict, UserDict, defaultdict, deque, namedtuple
+from collections.abc import Mapping
 from typing import Any
 
 from lookahead.shadow import heap, undo
@@ -19,7 +20,14 @@ from lookahead.shadow.worlds import apply, by_case, deps_of, is_known
 tolerate(defaultdict, OrderedDict, reversed)
 tolerate_methods(list, "copy")
 tolerate_methods(dict, "copy items keys values")
+tolerate(Mapping.get, ChainMap.get, ChainMap.new_child)
+heap.stores[UserDict.__setitem__] = lambda target, key, value: heap.set_item(view(target.data), key, value)
+heap.stores[ChainMap.__setitem__] = lambda target, key, value: heap.set_item(view(target.maps[0]), key, value)
 model((set, "add"))(heap.add_member)
+
+
+_Row = namedtuple("_Row", "")
+model(_Row._replace.__code__, _Row._asdict.__code__)(try_call)
 
 
 def _collect(kind: type, items: Any = (), /, *args: Any, **kwargs: Any) -> Any:

@@ -21,7 +21,7 @@ def model(*functions: Any) -> Callable[[Model], Model]:
     """Register a stand-in for functions, or for methods given as (class, name)."""
 
     def register(stand_in: Model) -> Model:
-        for function in functions:
+        for function in filter(None, functions):
             models[function if type(function) is tuple else identity(function)] = stand_in
         return stand_in
 

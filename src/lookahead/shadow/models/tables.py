@@ -76,7 +76,8 @@ def model_pandas(pandas: Any) -> None:
     for method in filter(None, (series.apply, series.map, frame.apply, getattr(frame, "map", None))):
         model(method)(functools.partial(_apply, method))
     tolerate(series.tolist, series.to_dict, series.items, series.get, series.head, series.copy)
-    heap.stores.update(dict.fromkeys((frame, indexing._LocIndexer, indexing._AtIndexer, indexing._iLocIndexer), _store))
+    for kind in (frame, indexing._LocIndexer, indexing._AtIndexer):
+        heap.stores[kind.__setitem__] = _store
     openers[series] = _cells
     strings = vars(series)["str"]
 

@@ -4,6 +4,7 @@ from __future__ import annotations
 
 import contextlib
 import functools
+import typing
 from typing import Any
 
 from lookahead.shadow import memory, undo
@@ -66,6 +67,11 @@ def _dispatch(generic: Any, first: Any, /, *args: Any, **kwargs: Any) -> Any:
     if type(first) is Split:
         return by_case(first.cases, first.deps, lambda one: _dispatch(generic, one, *args, **kwargs))
     return first if type(first) in ABSTRACT else call(generic.dispatch(type(first)), (first, *args), kwargs)
+
+
+@model(type(typing.List[int]).__call__)  # noqa: UP006  (The class of `Box[int]`, too.)
+def _construct_generic(alias: Any, /, *args: Any, **kwargs: Any) -> Any:
+    return call(alias.__origin__, args, kwargs)
 
 
 @model(contextlib._GeneratorContextManager.__exit__)
