@@ -16,6 +16,7 @@ from lookahead.client import Refused, Unreachable, gateways
 from lookahead.client.gateways import Gateways
 from lookahead.core import bundle, config, wire
 from lookahead.core.api import Answer
+from lookahead.core.errors import UsageError
 from lookahead.core.job import MAX_STDIN, Job
 from lookahead.core.messages import Output
 from lookahead.gateway import api
@@ -148,3 +149,12 @@ def test_a_cluster_that_never_answers_is_reported(monkeypatch):
     monkeypatch.setattr(gateways, "DOWN_SECONDS", 0.1)
     with ExitStack() as stack, pytest.raises(Unreachable, match="lookahead cluster up"):
         Flaky(stack, b"", [0] * 1000).client.wait("r")
+
+
+@pytest.mark.parametrize(
+    ("option", "remedy"),
+    [({"time_limit": "10m"}, "seconds"), ({"memory_limit": "2G"}, "bytes"), ({"stdin": "text"}, "encode")],
+)
+def test_an_option_of_the_wrong_type_is_a_usage_error(cluster, scripts, option, remedy):
+    with pytest.raises(UsageError, match=remedy):
+        Client(cluster.config).submit(scripts.write(""), **option)

@@ -135,6 +135,18 @@ def test_a_wrong_command_line_gets_its_remedy(scripts, words, remedy):
     assert outcome.code == 2 and remedy in outcome.stderr
 
 
+def test_cluster_commands_that_would_do_nothing_are_refused(scripts, tmp_path):
+    def refusal(*words):
+        outcome = scripts.cli("cluster", *words, "--dir", tmp_path / "new")
+        assert outcome.code == 2
+        return outcome.stderr
+
+    assert "did you mean model?" in refusal("init", "--quota=model=4", "--cancellable=modle")
+    scripts.cli("cluster", "init", "--host=runner1=192.0.2.1", "--dir", tmp_path / "new")
+    assert "stop it there" in refusal("stop", "runner1")
+    assert "lookahead cluster up" in refusal("restart")
+
+
 def test_a_new_cluster_is_kept_out_of_git_and_found_by_its_variable(scripts, tmp_path):
     named = {"LOOKAHEAD_CLUSTER": str(tmp_path / "new" / "cluster.toml")}
     assert scripts.cli("cluster", "init", env=named).code == 0

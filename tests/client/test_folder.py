@@ -42,6 +42,8 @@ def test_repositories_environments_and_ignored_files_stay_behind(tmp_path):
         "venv/pyvenv.cfg": "",
         "venv/lib/x.py": "",
         "__pycache__/x.pyc": "",
+        "another/cluster.toml": "",
+        "another/run/gateway1.lock": "",
         ".gitignore": "\ufeff*.log\r\n.env\r\nbuild/\r\n!keep.log\r\nmain.py\r\nweights\r\n",
         ".lookaheadignore": "!weights\nnotes.md\n",
         "lib/.gitignore": "/local.py\n",

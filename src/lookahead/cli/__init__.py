@@ -82,6 +82,8 @@ class _LazyGroup(click.Group):
                 if _is_dependency(error):
                     raise missing_extra(error) from error
                 raise
+            except PermissionError as error:
+                raise UsageError(f"{error}: use a folder of your own, or the account that owns this one") from None
             except click.NoSuchOption as error:
                 if remedy := _MISPLACED.get((ctx.invoked_subcommand or "", error.option_name)):
                     raise UsageError(f"{ctx.invoked_subcommand} takes no {error.option_name}: {remedy}") from None

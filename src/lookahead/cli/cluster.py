@@ -11,7 +11,7 @@ from typing import Any
 import click
 
 from lookahead.core.config import FILE_NAME, Config, Quota, load
-from lookahead.core.errors import UsageError
+from lookahead.core.errors import UsageError, likeliest
 
 _COUNT = click.IntRange(1, 2000)
 _folder = click.option(
@@ -128,8 +128,13 @@ def start(names: tuple[str, ...], folder: Path, wait: bool) -> None:
 def stop(names: tuple[str, ...], folder: Path, timeout: float) -> None:
     """Drain a node: it takes no more work, finishes what it has, and exits."""
     from lookahead.cluster import control
+    from lookahead.cluster.node import pid_of
 
-    control.stop(load(folder), *names, seconds=timeout)
+    config = load(folder)
+    for node in map(config.node, names):
+        if pid_of(config, node) is None and not control.is_here(node):
+            raise UsageError(f"{node.name} belongs on {node.host}, not on this machine: stop it there")
+    control.stop(config, *names, seconds=timeout)
 
 
 @cluster.command("wait")
@@ -239,8 +244,8 @@ def _quotas(sizes: tuple[str, ...], cancellable: tuple[str, ...], before: dict[s
     for name in [*slots, *rates]:
         quotas[name] = Quota(slots.get(name), before.get(name, Quota()).cancellable, *rates.get(name, (None, None)))
     for name in cancellable:
-        if quotas and name not in quotas:
-            click.echo(f"lookahead: --cancellable {name} names no quota with a limit ({', '.join(quotas)})", err=True)
+        if name not in quotas and (meant := likeliest(name, quotas.keys() - cancellable)):
+            raise UsageError(f"--cancellable {name}: no quota has that name; did you mean {meant}?")
         quotas[name] = quotas.get(name, Quota())._replace(cancellable=True)
     return quotas
 

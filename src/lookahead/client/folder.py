@@ -22,7 +22,7 @@ if TYPE_CHECKING:
 
 IGNORE_FILES = (".gitignore", ".lookaheadignore")
 _NEVER = frozenset({".git", ".hg", ".svn", "__pycache__"})
-_MARKS_OF_ENVIRONMENTS = ("pyvenv.cfg", "conda-meta")
+_MARKS_OF_INSTALLATIONS = ("pyvenv.cfg", "conda-meta", "run/gateway1.lock", "run/store1.lock", "run/runner1.lock")
 _READS_STDIN = re.compile(rb"\bstdin\b|__stdin__|\b(input|fileinput|FileType)\b\s*[(.]|\b(open|fdopen|read)\(\s*0\b")
 
 
@@ -98,7 +98,7 @@ class _Walk:
                 continue
             if stat.S_ISREG(status.st_mode):
                 yield path, status
-            elif is_folder and _inode(status) not in above and not _is_environment(path):
+            elif is_folder and _inode(status) not in above and not _is_installation(path):
                 yield path, status
                 yield from self.below(path, rules, above)
 
@@ -107,8 +107,9 @@ def _inode(status: os.stat_result) -> tuple[int, int]:
     return status.st_dev, status.st_ino
 
 
-def _is_environment(folder: str) -> bool:
-    return any(os.path.exists(os.path.join(folder, mark)) for mark in _MARKS_OF_ENVIRONMENTS)
+def _is_installation(folder: str) -> bool:
+    """A Python environment, or the folder of some cluster."""
+    return any(os.path.exists(os.path.join(folder, mark)) for mark in _MARKS_OF_INSTALLATIONS)
 
 
 def _rules(folder: str, files: list[str]) -> Rules:

@@ -94,6 +94,8 @@ def restart(config: Config, names: Sequence[str], report: Callable[[str], None])
     """Restart nodes one at a time, each only while the others are ready, and the store's primary last of the store."""
     running = [node for node in config.nodes if pid_of(config, node) is not None]
     nodes = [config.node(name) for name in names] or running
+    if not nodes:
+        raise UsageError(f"no node of {config.path} is running on this machine: start them with `lookahead cluster up`")
     health = _wait_until_ready(config, running, {}, may_be_blocked=False)
     order = ["etcd", "store", "gateway", "runner"]
     for node in sorted(nodes, key=lambda node: (order.index(node.role), health.get(node.name, Health("")).primary)):

@@ -63,15 +63,17 @@ def check(run: str, job: Job, env: dict[str, str]) -> None:
         raise UsageError(f"a run id has 1 to {MAX_RUN_ID:,} printable characters: choose another, or leave it out")
     if sum(map(len, texts)) > MAX_ARGUMENTS:
         raise UsageError(f"the arguments and environment pass {MAX_ARGUMENTS // MIB} MiB: put the data in a file")
+    if type(job.stdin) is not bytes:
+        raise UsageError("standard input must be bytes: encode it")
     if len(job.stdin) > MAX_STDIN:
         raise UsageError(f"standard input passes {MAX_STDIN // MIB} MiB: put the data in a file beside the script")
     if any(not name or "=" in name for name in env):
         raise UsageError("the name of an environment variable cannot be empty or contain '='")
     if not re.fullmatch(r"[0-9a-f]{64}", job.bundle) or "/" in job.script or job.script in ("", ".", ".."):
         raise UsageError("a job names a bundle by its hash, and a file at the top of that bundle")
-    for name, limit in (("time", job.time_limit), ("memory", job.memory_limit)):
-        if limit is not None and not limit > 0:
-            raise UsageError(f"a {name} limit must be more than 0: leave it out for no limit")
+    for name, unit, limit in (("time", "seconds", job.time_limit), ("memory", "bytes", job.memory_limit)):
+        if limit is not None and not (isinstance(limit, int | float) and limit > 0):
+            raise UsageError(f"a {name} limit must be more than 0 {unit}, not {limit!r}: leave it out for no limit")
     if job.max_waste is not None and not job.max_waste >= 0:
         raise UsageError(
             "the limit on waste is a share of the time in needed calls, such as 0.2: it cannot be negative"
