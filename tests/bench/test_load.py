@@ -68,6 +68,15 @@ def test_a_small_load_with_its_baseline(scripts, cluster, start_sim, tmp_path):
     assert wrong.code == 1 and "output differs from a plain replay" in wrong.stdout
 
 
+def test_the_runners_cpu_includes_scripts_that_have_ended(scripts, cluster, start_sim, tmp_path):
+    scripts.write("import time, agent_tools\nagent_tools.ask('Why?')\nwhile time.process_time() < 1: pass")
+    load = ["--scripts", scripts.folder, "--rate=7200", "--seconds=3", "--workers=1", "--sim", start_sim().url]
+    outcome = scripts.cli("bench", "--cluster", cluster.config, *load, "--baseline=only", "--json", tmp_path / "r.json")
+    assert outcome.code == 0, outcome.stdout + outcome.stderr
+    found = json.loads((tmp_path / "r.json").read_text())["sequential"]["figures"]
+    assert found["runner_cpu_s"] >= 0.95 * found["runs"] > 0
+
+
 def test_watching_reports_each_role(scripts, cluster):
     outcome = scripts.cli("bench", "--cluster", cluster.config, "--watch", "--seconds=0.5")
     assert outcome.code == 0 and all(f"{role}_peak_mb" in outcome.stdout for role in ("runner", "gateway", "store"))

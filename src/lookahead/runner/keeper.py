@@ -50,7 +50,7 @@ def fork(runner: int, script_fds: tuple[int, ...], time_limit: float | None, mem
             _kill_descendants()
         with suppress(OSError):
             os.write(runner, wire.pack(finished))
-        if _has_children():
+        if reap():
             time.sleep(_LINGER_SECONDS)
     finally:
         _kill_descendants()
@@ -83,7 +83,8 @@ def _watch(script: int, runner: int, time_limit: float | None, memory_limit: int
                 return Finished(-signal.SIGKILL, "memory")
 
 
-def _has_children() -> bool:
+def reap() -> bool:
+    """Wait for the children that have ended, and say whether any are left."""
     try:
         while os.waitpid(-1, os.WNOHANG)[0]:
             pass
@@ -93,7 +94,7 @@ def _has_children() -> bool:
 
 
 def _kill_descendants() -> None:
-    while _has_children():
+    while reap():
         for pid in _descendants(os.getpid()):
             with suppress(ProcessLookupError, PermissionError):
                 os.kill(pid, signal.SIGKILL)

@@ -31,9 +31,10 @@ def main(at_start: set[str]) -> NoReturn:
     A module whose name follows a "?" may be missing.
     """
     runner = socket.socket(fileno=int(sys.argv[1]))
-    for number in (*keeper.GROUP_SIGNALS, signal.SIGCHLD):
+    for number in keeper.GROUP_SIGNALS:
         signal.signal(number, signal.SIG_IGN)
     runner.send(wire.pack(_warm(sys.argv[2:], at_start)))
+    signal.signal(signal.SIGCHLD, lambda *_: keeper.reap())  # If it were ignored, the scripts' CPU would go uncounted.
     while True:
         _, fds, _, _ = socket.recv_fds(runner, 1, len(Descriptors._fields))
         if not fds:
