@@ -10,7 +10,6 @@ import argparse
 import asyncio
 import multiprocessing
 import os
-import resource
 import statistics
 import sys
 import tempfile
@@ -29,6 +28,7 @@ from support.stand_in_runner import JOB, Rig
 
 from lookahead.core import wire
 from lookahead.core.api import PREFIX
+from lookahead.core.machine import allow_most_files
 from lookahead.core.messages import Trail
 
 
@@ -130,7 +130,7 @@ def main():
         parser.add_argument(f"--{name}", type=type(default), default=default)
     parser.add_argument("--patch", default="", help="Python to run in each gateway before it starts")
     options = parser.parse_args()
-    resource.setrlimit(resource.RLIMIT_NOFILE, (resource.getrlimit(resource.RLIMIT_NOFILE)[1],) * 2)
+    allow_most_files()
     port = free_port()
     multiprocessing.Process(target=serve, args=(port, options.latency), daemon=True).start()
 

@@ -4,13 +4,11 @@ from __future__ import annotations
 
 import multiprocessing
 import os
-import resource
 import signal
 import threading
 import time
 from collections.abc import Sequence
 from concurrent.futures import ProcessPoolExecutor, ThreadPoolExecutor
-from contextlib import suppress
 from multiprocessing.connection import Connection
 from typing import NamedTuple
 
@@ -21,6 +19,7 @@ from lookahead.bench.judge import judge, without_trace
 from lookahead.client import Client, Result
 from lookahead.client.describe import describe
 from lookahead.core.errors import UsageError
+from lookahead.core.machine import allow_most_files
 from lookahead.report.summary import used
 from lookahead.sim.client import SimClient
 
@@ -85,8 +84,7 @@ def _end_with(parent: Connection) -> None:
 
 
 def _work(load: Load, name: str, began: float, share: list[tuple[int, Arrival]]) -> list[Outcome]:
-    with suppress(ValueError):
-        resource.setrlimit(resource.RLIMIT_NOFILE, (resource.getrlimit(resource.RLIMIT_NOFILE)[1],) * 2)
+    allow_most_files()
     threading.stack_size(512 << 10)
     worker = _Worker(load, began, [arrival for _, arrival in share])
     with ThreadPoolExecutor(len(share) or 1) as threads:

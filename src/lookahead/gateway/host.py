@@ -216,10 +216,7 @@ class Host:
                 crashes = crashes._replace(strikes=0, progress=progress)
             owned.claim = claim._replace(crashes=crashes)
             if crashes.strikes >= MAX_STRIKES or crashes.total >= MAX_CRASHES:
-                return (
-                    f"it was cut off {crashes.total} times, and keeps failing to finish. The last time, "
-                    f"{crashes.reason}. If the script is not the cause, `lookahead resume` tries it again"
-                )
+                return f"it could not be run to its end in {crashes.total} tries. The last time, {crashes.reason}"
             if crashes.strikes > 1:
                 # Runs that died together come back apart, so one that kills its runner takes the others only once.
                 await asyncio.sleep(random.uniform(0.25, 0.5) * 2 ** (crashes.strikes - 1))

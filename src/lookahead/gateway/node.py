@@ -6,7 +6,6 @@ import asyncio
 import contextlib
 import gc
 import logging
-import resource
 import secrets
 import signal
 from collections.abc import Callable, Coroutine
@@ -15,7 +14,7 @@ from typing import Any
 import uvloop
 from aiohttp import web
 
-from lookahead.core import channel
+from lookahead.core import channel, machine
 from lookahead.core.config import Config
 from lookahead.core.errors import UsageError
 from lookahead.core.nodes import Fetch, Outcome
@@ -175,8 +174,7 @@ async def _serve(config: Config, name: str, mount: Mount | None) -> None:
 def main(config: Config, name: str, mount: Mount | None = None) -> None:
     """Run a gateway until a signal has drained it. A second signal ends it at once."""
     logging.basicConfig(level=logging.INFO, format="%(asctime)s %(levelname)s %(message)s")
-    most_files = resource.getrlimit(resource.RLIMIT_NOFILE)[1]
-    resource.setrlimit(resource.RLIMIT_NOFILE, (most_files, most_files))
+    machine.allow_most_files()
     # A collection holds up every call. Young ones are kept small, and those that walk every live run are rare.
     gc.freeze()
     gc.set_threshold(2000, 5, 1000)

@@ -6,7 +6,6 @@ import asyncio
 import logging
 import os
 import random
-import resource
 import signal
 import time
 from functools import partial
@@ -208,6 +207,5 @@ def _default_capacity() -> int:
 def main(config: Config, name: str) -> None:
     """Blocks until SIGTERM has drained the runner. A second signal ends it at once."""
     logging.basicConfig(level=logging.INFO, format="%(asctime)s %(levelname)s %(name)s: %(message)s")
-    most_files = resource.getrlimit(resource.RLIMIT_NOFILE)[1]
-    resource.setrlimit(resource.RLIMIT_NOFILE, (most_files, most_files))
+    machine.allow_most_files()
     asyncio.run(Runner(config, config.node(name)).serve())
