@@ -100,7 +100,7 @@ def _stops_and_chains(missed: list[Span], stops: Sequence[Mapping[str, Any]]) ->
             yield Finding("chain", group[0].line, seconds, f"{group[0].tool}: {waited}")
     for stop, group in zip(stops, charged, strict=True):
         (seconds, waited), remedy = _waits(group), stop["remedy"].rstrip(".")
-        cost = f"{waited} that did not start early" if group else "no call near it was held up"
+        cost = f"{waited} that did not start early" if group else "no timed call near it was held up"
         what = stop["reason"].rstrip(".") + f" ({stop['count']} times)" * (stop["count"] > 1) + f"; {cost}"
         yield Finding("stop", stop["line"], seconds, what, remedy[:1].upper() + remedy[1:] + "." * bool(remedy))
 
