@@ -26,7 +26,7 @@ def main() -> None:
     if parsed and command == "run" and hasattr(os, "fork"):
         from lookahead.core import hashing
 
-        hashing.fix_seed()
+        hashing.settle(portable="run_id" in parsed[2])
     if sys.dont_write_bytecode:
         from lookahead.core import bytecode
 

@@ -1,5 +1,6 @@
 """Ordinary scripts whose result a prefetch could change. The docstring of each says how."""
 
+import json
 import os
 import select
 import signal
@@ -52,3 +53,17 @@ def test_nothing_outlives_a_killed_script(scripts):
     process.kill()
     assert select.select([process.stdout], [], [], 60)[0] and process.stdout.read() == ""
     wait_until(lambda: not ours())
+
+
+def test_explain_counts_calls_that_ran_in_order_without_http(attempts):
+    attempts.write("""
+        @tool(prefetch=True)
+        def step(n):
+            time.sleep(0.06)
+            return n + 1
+        print(step(step(step(0))))
+    """)
+    attempts.finish("--sequential")
+    report = json.loads(attempts.cli("explain", "r", "--json").stdout)
+    assert (report["calls"], report["early"]) == (3, 0)
+    assert "3 calls" in report["findings"][0]["what"]

@@ -44,6 +44,19 @@ print(threading.active_count(), len(os.listdir('/proc/self/task')))
 print(sorted(name for name in os.environ if 'HASHSEED' in name))
 os.wait()
 """,
+    "id, called often": """
+import copy, pickle
+loop = [[n] for n in range(3000)]
+loop.append(loop)
+before, twin = (id, id(loop)), copy.deepcopy(loop)
+class Holder:
+    key = id
+print(twin[-1] is twin, before == (id, Holder().key(loop)), id, id.__doc__, pickle.loads(pickle.dumps(id)) is id)
+print(double(1), double(2))
+sys.addaudithook(lambda event, args: event == 'builtins.id' and print(event))
+copy.deepcopy(())
+id(1, 2)
+""",
     "stdin": "print(input('name? '), double(1), sys.stdin.read())",
     "generator": """
 @tool

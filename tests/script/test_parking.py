@@ -116,3 +116,30 @@ def test_parking_leaves_files_as_far_on_as_they_were(attempts):
     attempts.write(source.format("x"))
     attempts.park()
     assert (attempts.cwd / "log").read_text() == "abc"
+
+
+LOST_CHANGE = """
+import logging
+
+@tool
+def rename(name):
+    logging.getLogger("shared").name = name  # Inside a library's object, where replay does not look.
+
+@tool
+def send(text):
+    note(text)
+
+rename("new")
+print(logging.getLogger("shared").name{}, flush=True)
+send("first")
+crash()
+send("second")
+"""
+
+
+@pytest.mark.parametrize("ending", ["", "[:3]", "[5:] or 'longer'"], ids=["longer", "as long", "shorter"])
+def test_a_replay_that_prints_something_else_parks_before_its_next_call(attempts, ending):
+    attempts.write(LOST_CHANGE.format(ending))
+    attempts.crash()
+    assert "replay printed something else" in attempts.park()
+    assert attempts.notes() == ["first"]

@@ -1,5 +1,6 @@
 """A script is killed, and run again under the same id."""
 
+import json
 import os
 import signal
 
@@ -448,3 +449,22 @@ def test_streams_and_async_clients_replay(attempts):
     before = attempts.run("--quota", "model=1", env={"CRASH": ""})
     assert before.code == -9, before.stderr
     assert attempts.finish("--quota", "model=1") == before.stdout
+
+
+def test_a_run_with_no_name_and_no_hash_seed_gets_its_set_order_back(attempts):
+    attempts.write("""
+        @tool
+        def send(words):
+            note(words)
+        send(" ".join(set("abcdefghijklmnopqrstuvwxyz")))
+        print(hash("text"), os.environ["PYTHONHASHSEED"] == "", flush=True)
+        crash()
+        send("end")
+    """)
+    unseeded = {"PYTHONHASHSEED": ""}
+    first = attempts.scripts.ahead(attempts.path, **attempts.how(unseeded | {"CRASH": ""}))
+    (run,) = json.loads(attempts.cli("list", "--json").stdout)
+    again = attempts.scripts.ahead(attempts.path, options=["--run-id", run["id"]], **attempts.how(unseeded))
+    assert (first.code, again.code, again.stdout, again.stderr) == (-9, 0, first.stdout, "")
+    assert attempts.notes()[1:] == ["end"]
+    assert attempts.cli("verify", run["id"]).code == 0

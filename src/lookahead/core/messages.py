@@ -148,6 +148,7 @@ class Began(NamedTuple):
     call: Call
     effect: bool
     key: str | None = None  # If it is a closed function.
+    awaits_snapshot: bool = False  # The script stands still until the agent has asked for one.
 
 
 @record

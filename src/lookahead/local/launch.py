@@ -12,6 +12,8 @@ from contextlib import suppress
 from lookahead.core import hashing, wire
 from lookahead.core.errors import UsageError, say
 from lookahead.core.settings import Settings, run_folder, state_folder
+from lookahead.local.standby import stand_by
+from lookahead.script import spool, trail
 
 TYPE_CHECKING = False
 if TYPE_CHECKING:
@@ -23,7 +25,7 @@ _LAUNCH_VERSION = 1
 
 def launch(script: str, args: Sequence[str], settings: Settings) -> NoReturn:
     """It may start the whole program again first, to fix string hashing, and it ends as `boot.execute` does."""
-    hashing.fix_seed()
+    hashing.settle(portable=False)
     if not os.access(script, os.R_OK):
         cause = "permission denied" if os.path.exists(script) else "there is no such file"
         raise UsageError(f"cannot open the script {script}: {cause}")
@@ -31,15 +33,13 @@ def launch(script: str, args: Sequence[str], settings: Settings) -> NoReturn:
         pass
     os.close(fd)
     folder = run_folder(settings.run_id)
-    from lookahead.script import spool, trail
-
     try:
         for level in state_folder(), os.path.dirname(folder), folder:
             os.makedirs(level, 0o700, exist_ok=True)
         lock = _lock(folder, settings.run_id)
         record = spool.Spool(settings.run_id)
         if record.saved:
-            hashing.fix_seed(trail.decode(record.saved[0]).hash_seed)
+            _restore_hashing(trail.decode(record.saved[0]).hash_seed)
         with open(os.open(os.path.join(folder, "launch"), os.O_WRONLY | os.O_CREAT | os.O_TRUNC, 0o600), "wb") as file:
             file.write(wire.pack((_LAUNCH_VERSION, os.path.abspath(script), tuple(args), os.getcwd(), settings)))
     except OSError as error:
@@ -56,6 +56,12 @@ def launch(script: str, args: Sequence[str], settings: Settings) -> NoReturn:
     from lookahead.script import boot
 
     boot.execute(fd, script, args, settings, record.saved, record, fresh=False)
+
+
+def _restore_hashing(seed: str | None) -> None:
+    hashing.restore(seed)
+    if seed != hashing.seed():
+        say("string hashing cannot be restored here, so a call that depends on the order of a set will park the run")
 
 
 def _lock(folder: str, run_id: str) -> int:
@@ -75,7 +81,7 @@ def _lock(folder: str, run_id: str) -> int:
 
 
 def _start_sidecar(folder: str, lock: int, settings: Settings, script: str, args: tuple[str, ...]) -> int:
-    pair = _socket.socketpair()
+    pid, pair = os.getpid(), _socket.socketpair()
     pair[0].setsockopt(_socket.SOL_SOCKET, _socket.SO_SNDBUF, 1 << 20)
     ours, theirs = (end.detach() for end in pair)
     if child := os.fork():
@@ -88,9 +94,7 @@ def _start_sidecar(folder: str, lock: int, settings: Settings, script: str, args
         if os.fork() == 0:
             terminal = os.dup(2) if os.isatty(2) else None
             _isolate(os.path.join(folder, "sidecar.log"), sorted({lock, theirs, terminal or lock}))
-            from lookahead.local.standby import stand_by
-
-            stand_by(theirs, settings, script, args, terminal)
+            stand_by(theirs, pid, settings, script, args, terminal)
     except BaseException:
         sys.excepthook(*sys.exc_info())
         sys.stderr.flush()

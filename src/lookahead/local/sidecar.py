@@ -6,7 +6,7 @@ import asyncio
 import contextlib
 import gc
 import os
-import resource
+import signal
 import socket
 import sqlite3
 import time
@@ -17,14 +17,18 @@ from typing import Any
 from lookahead.agent.relay import Agent
 from lookahead.core import wire
 from lookahead.core.errors import UsageError
+from lookahead.core.machine import allow_most_files
 from lookahead.core.messages import Exit, Park
 from lookahead.core.settings import Settings, run_folder, state_folder
 from lookahead.gateway.hub import Hub
 from lookahead.gateway.session import Session
 from lookahead.quota.limit import limits_of
+from lookahead.shadow.filters import compile_filters
+from lookahead.shadow.fork import unsupported
 from lookahead.store import sqlite
 
 _EFFECT_SECONDS = 600.0  # The longest that a side effect in flight keeps this process alive after the script.
+_TURN_SECONDS = 0.5  # In which the shadow starts up too.
 _STORE_SECONDS = 5.0  # A local store that fails for this long is full or gone, and will not come back by itself.
 
 
@@ -62,14 +66,21 @@ class _Link(asyncio.Protocol):
             self._transport.write(b"".join(outbox))
 
 
-def serve(fd: int, settings: Settings, script: str, args: tuple[str, ...], terminal: int | None = None) -> None:
+def serve(
+    fd: int,
+    settings: Settings,
+    script: str,
+    args: tuple[str, ...],
+    terminal: int | None = None,
+    heard: bytes = b"",
+    turn: int | None = None,
+) -> None:
     """Serve the script on this socket until it is gone, and any side effect in flight is saved.
 
-    Progress and a summary are written to `terminal`.
+    Progress and a summary are written to `terminal`. `heard` has been read from the socket already. Closing `turn`
+    lets another run's sidecar start.
     """
-    _, most = resource.getrlimit(resource.RLIMIT_NOFILE)
-    with contextlib.suppress(ValueError, OSError):
-        resource.setrlimit(resource.RLIMIT_NOFILE, (most, most))
+    allow_most_files()
     sock = socket.socket(fileno=fd)
     try:
         store = sqlite.SqliteStore(settings.run_id)
@@ -81,7 +92,7 @@ def serve(fd: int, settings: Settings, script: str, args: tuple[str, ...], termi
         return
     gc.freeze()
     with contextlib.closing(store):
-        asyncio.run(_serve(sock, settings, store, epoch, terminal))
+        asyncio.run(_serve(sock, settings, store, epoch, terminal, heard, turn))
     with contextlib.suppress(OSError):
         sqlite.expire()
 
@@ -92,7 +103,13 @@ def _cannot_save(settings: Settings, error: Exception) -> Park:
 
 
 async def _serve(
-    sock: socket.socket, settings: Settings, store: sqlite.SqliteStore, epoch: int, terminal: int | None
+    sock: socket.socket,
+    settings: Settings,
+    store: sqlite.SqliteStore,
+    epoch: int,
+    terminal: int | None,
+    heard: bytes,
+    turn: int | None,
 ) -> None:
     gone = asyncio.Event()
     exits: list[Exit] = []
@@ -118,8 +135,13 @@ async def _serve(
     session = Session(hub, settings.run_id, epoch, to_agent, settings.max_waste)
     agent = Agent(link.send, session.receive, sequential=settings.sequential, cache=Path(state_folder(), "odds"))
     await session.open(fresh=epoch == 1)
-    transport, _ = await loop.create_unix_connection(lambda: link, sock=sock)
+    if not (settings.sequential or unsupported()):
+        loop.run_in_executor(None, _prepare_sandbox)
     sum_up = None if terminal is None else _show_progress(session, terminal)
+    link.data_received(heard)
+    transport, _ = await loop.create_unix_connection(lambda: link, sock=sock)
+    if turn is not None:
+        loop.call_later(_TURN_SECONDS, os.close, turn)
     _watch_script(settings, sock)
 
     try:
@@ -134,14 +156,20 @@ async def _serve(
     session.hang_up()
     if sum_up and exits:
         await _unless_stalled(hub, session, asyncio.create_task(session.flushed()), 0.3)
-        sum_up()
+        sum_up(exits[0].code == -signal.SIGINT)
     transport.abort()
     loop.call_later(_EFFECT_SECONDS, session.hang_up, True)
     await _unless_stalled(hub, session, asyncio.create_task(session.idle()), 0.3)
     await hub.close()
 
 
-def _show_progress(session: Session, terminal: int) -> Callable[[], None]:
+def _prepare_sandbox() -> None:
+    """Otherwise the first early call would wait for this. The agent reports any failure."""
+    with contextlib.suppress(OSError, RuntimeError):
+        compile_filters()
+
+
+def _show_progress(session: Session, terminal: int) -> Callable[[bool], None]:
     """Returns the function that writes the summary."""
     from lookahead.report.live import PERIOD, Live
 

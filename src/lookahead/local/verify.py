@@ -2,7 +2,6 @@
 
 from __future__ import annotations
 
-import os
 import socket
 import subprocess
 import sys
@@ -20,7 +19,8 @@ from lookahead.store.record import Record
 
 _REPLAYER = """
 import sys
-from lookahead.core import wire
+from lookahead.core import hashing, wire
+hashing.restore(sys.argv[3] or None)
 from lookahead.script import boot
 with open(int(sys.argv[2]), "rb") as file:
     script, args, settings, saved, fresh = wire.unpack(file.read())
@@ -49,9 +49,8 @@ def verify(
         fds = theirs.fileno(), job.fileno()
         with theirs:
             process = subprocess.Popen(
-                [sys.executable, "-c", _REPLAYER, *map(str, fds)],
+                [sys.executable, "-c", _REPLAYER, *map(str, fds), start.hash_seed or ""],
                 cwd=folder or start.folder,
-                env={**os.environ, "PYTHONHASHSEED": start.hash_seed or "0"},
                 stdin=subprocess.DEVNULL,
                 stdout=out,
                 stderr=err,

@@ -5,6 +5,7 @@ from __future__ import annotations
 import os
 import sys
 from _thread import get_ident
+from contextlib import suppress
 
 from lookahead.script.origin import is_chore
 
@@ -15,6 +16,7 @@ if TYPE_CHECKING:
 
 PROCESS, SOCKET, DATABASE, WRITE, REPLACE = "subprocess", "socket", "database", "write", "replace"
 
+_MANY_IDS = 2000  # Their events have by then cost about as much as silencing them does.
 _WRITING = os.O_WRONLY | os.O_RDWR | os.O_CREAT
 _EVENTS: dict[str, tuple[str, tuple[int, ...]]] = {  # Each event's kind, and which of its arguments are paths.
     **dict.fromkeys(("subprocess.Popen", "os.system", "os.posix_spawn", "os.exec", "os.spawn"), (PROCESS, ())),
@@ -34,10 +36,12 @@ class Audit:
     def __init__(self, on_action: Callable[[str, list[str], Any], None]) -> None:
         """`on_action` gets the kind, any paths, and the event's first argument."""
         self._on_action = on_action
-        self._events = events = dict(_EVENTS)
+        self._events = events = {*_EVENTS, "builtins.id", "sys.addaudithook"}
+        self._id, self._ids = id, 0
+        self._restore_id: Callable[[], None] | None = None
         self._overlooked: list[int] = []
 
-        def hook(event: str, args: tuple[Any, ...]) -> None:  # It runs for every `id()`, so it does all but nothing.
+        def hook(event: str, args: tuple[Any, ...]) -> None:  # Some events are very frequent.
             if event in events:
                 self._notice(event, args)
 
@@ -55,7 +59,23 @@ class Audit:
     def stop(self) -> None:
         self._events.clear()
 
+    def _tend_id(self, event: str) -> None:
+        """A script that calls `id` a lot is spared its event, unless it has an audit hook of its own."""
+        self._ids += 1
+        if event == "sys.addaudithook":
+            self._events.discard("builtins.id")
+            if self._restore_id:
+                self._restore_id()
+        elif self._ids == _MANY_IDS:
+            self._events.discard(event)
+            with suppress(ImportError, OSError, RecursionError):
+                from lookahead.script.quiet_id import silence
+
+                self._restore_id = silence(self._id)
+
     def _notice(self, event: str, args: tuple[Any, ...]) -> None:
+        if event not in _EVENTS:
+            return self._tend_id(event)
         kind, places = _EVENTS[event]
         if event == "open":
             if not args[2] & _WRITING:

@@ -120,7 +120,10 @@ class Body:
             return
         if self._apart:
             self._apart.end()
-        self._habits.quick = monotonic() - self._started < QUICK
+        seconds = monotonic() - self._started
+        self._habits.quick = seconds < QUICK
+        if not (self._habits.quick or self.exchanged or self._held) and self.scope.parent is runtime.root:
+            runtime.tools.note_wait(self.call, bool(self.write), seconds)
         self._count_streak()
         if not self._closed_key:
             runtime.turn(self.scope.parent)
@@ -258,12 +261,14 @@ class Body:
         if self.write and (habits.connections or not habits.http):
             runtime.journal.save()
         if self._main:
-            if self.scope.parent is runtime.root and (runtime.shadowed or not habits.quick):
-                runtime.tell(Began(self.call, bool(self.write), self.key), late=habits.quick)
+            # A wait on a socket cannot be used for forking, as a sleep can.
+            awaits = bool(self._closed_key) and not (runtime.shadowed or habits.awaited) and closed.connects(self.tool)
+            if awaits or (self.scope.parent is runtime.root and (runtime.shadowed or not habits.quick)):
+                runtime.tell(Began(self.call, bool(self.write), self.key, awaits), late=habits.quick and not awaits)
             if (self._closed_key and runtime.shadowed) or not (habits.http or habits.quick):
                 link.poll()
-                if self._closed_key and not runtime.shadowed and not habits.awaited and closed.connects(self.tool):
-                    habits.awaited = True  # A wait on a socket cannot be used for forking, as a sleep can.
+                if awaits:
+                    habits.awaited = True
                     link.wait(lambda: link.snapshot, monotonic() + _AGENT_STARTS_IN)
                 runtime.serve_snapshot(self.key)
         if self._closed_key in link.offered:
@@ -313,7 +318,10 @@ class Body:
             return
         held, self._held = self._held, None
         self._runtime.link.inboxes.pop(part.key, None)
-        self._runtime.tell(Put(part), late=self._habits.quick and not held)
+        if held or self._runtime.shadowed:
+            self._runtime.tell(Put(part), late=self._habits.quick and not held)
+        else:
+            self._runtime.link.queue(Put(part))  # Nothing waits for it.
 
     def _count_streak(self) -> None:
         habits = self._habits

@@ -25,6 +25,7 @@ if TYPE_CHECKING:
     from typing import Any, NoReturn
 
 _INTERRUPTED = -2
+_FILE_INPUT = 257
 
 
 def preload() -> None:
@@ -123,7 +124,14 @@ def run_as_main(script: str, args: Sequence[str]) -> None:
         main.__annotations__ = {}
     with open(path, "rb") as file:
         source = file.read()
-    exec(compile(source, path, "exec", dont_inherit=True), main.__dict__)
+    exec(_compile(source, path), main.__dict__)
+
+
+def _compile(source: bytes, path: str) -> Any:
+    """The built-in first sets up every class of the `ast` module, which `python SCRIPT` does not have to."""
+    if (cpython := sys.modules.get("lookahead.core.cpython")) and b"\0" not in source:
+        return cpython.function("Py_CompileStringExFlags")(source, os.fsencode(path), _FILE_INPUT, None, -1)
+    return compile(source, path, "exec", dont_inherit=True)
 
 
 def _hide_runtime_frames_once() -> None:

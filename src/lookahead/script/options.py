@@ -4,13 +4,13 @@ from __future__ import annotations
 
 import os
 
-from lookahead.core.errors import UsageError
+from lookahead.core.errors import UsageError, likeliest
 from lookahead.core.settings import Settings
 from lookahead.transport.routes import Routes
 
 TYPE_CHECKING = False
 if TYPE_CHECKING:
-    from collections.abc import Iterable, Sequence
+    from collections.abc import Sequence
     from typing import Any
 
 FILE = "lookahead.toml"
@@ -46,14 +46,6 @@ def settings_for(
     headers = (*file.get("volatile_headers", ()), *volatile_headers)
     run_id = os.urandom(6).hex() if run_id is None else run_id
     return Settings(run_id, sequential, slots, cancellable, routes, headers, waste, rates=rates)
-
-
-def likeliest(word: str, choices: Iterable[str]) -> str | None:
-    """The choice that `word` could be a misspelling of."""
-    from difflib import get_close_matches
-
-    by_lower = {choice.lower(): choice for choice in choices}
-    return next((by_lower[match] for match in get_close_matches(word.lower(), by_lower, 1, 0.75)), None)
 
 
 def read_file(script: str) -> dict[str, Any]:

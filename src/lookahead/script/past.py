@@ -7,7 +7,7 @@ from collections import deque
 from lookahead.core.errors import UsageError
 from lookahead.core.identity import Ledger
 from lookahead.script import trail
-from lookahead.script.trail import Content, End, Input, Passed, Settled, Spent, Start, Step, Tally, Touch
+from lookahead.script.trail import Content, End, Input, Passed, Printed, Settled, Spent, Start, Step, Tally, Touch
 
 TYPE_CHECKING = False
 if TYPE_CHECKING:
@@ -39,6 +39,7 @@ class Earlier:
 class Past:
     def __init__(self, entries: Iterable[bytes]) -> None:
         self.start: Any = None
+        self.printed: Printed | None = None
         self.root = Earlier(None)
         self.ledger = Ledger()
         self.effects: dict[str, int] = {}  # Calls begun of each side-effecting tool.
@@ -76,6 +77,8 @@ class Past:
             self.steps[entry.step].inputs.setdefault((entry.stretch, entry.kind), deque()).append(entry.value)
         elif kind is Passed:
             self.passed[entry.stretch] = entry.calls
+        elif kind is Printed:
+            self.printed = entry
         elif kind is Touch:
             self.steps[entry.step].touched.add(entry.outside)
         elif kind is Content:

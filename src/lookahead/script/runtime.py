@@ -21,6 +21,7 @@ from lookahead.script.folder import Folder
 from lookahead.script.journal import Journal
 from lookahead.script.link import Link
 from lookahead.script.past import Earlier, Past
+from lookahead.script.printed import Prefix
 from lookahead.script.scope import Diverged, Scope
 from lookahead.script.spool import Spool
 from lookahead.script.streams import Print, Streams
@@ -62,7 +63,9 @@ class Runtime:
         self.settled, self.effects = past.settled, past.effects
         self.in_flight: dict[str, str | None] = {}  # The call id of each exchange.
         self.routes, self.describer = Routes(settings.routes), Describer(fresh)
-        self.streams = Streams(self._printed, self._release, run_folder(settings.run_id) if spool else None)
+        self._prefix = Prefix(past.printed if spool else None, self._output_changed)
+        logs = run_folder(settings.run_id) if spool else None
+        self.streams = Streams(self._printed, self._release, logs, self._prefix)
         self._id = digest(past.start.seed)[:20]
         self._steps = len(past.steps) - 1
         self.tools = Tools(settings)
@@ -158,6 +161,8 @@ class Runtime:
         with self.journal.lock:
             earlier = scope.match(step)
         if earlier is None:
+            if step.ordered and scope is self.root:
+                self._check_output()
             self.writes.before_step(reads)
             if self.journal.ledger.writes != self._settled != self.writes.settled():
                 self.wrote(Wrote(0))
@@ -179,6 +184,8 @@ class Runtime:
             step = step._replace(number=self._steps, key=key, write=write)
             self._trifles.note()
             self.journal.add(step)
+            if printed := self._prefix.entry_before(step):
+                self.journal.add(printed)
         return step
 
     def turn(self, scope: Scope | None, stamp: bool = False) -> None:
@@ -237,12 +244,14 @@ class Runtime:
         except Diverged as error:
             self._diverged(error)
         self.streams.flush()
+        if code >= 0:
+            self._check_output()
         inputs.flush()
         self._trifles.note()
         self.journal.flush()
         self._finished = self.detached = True
         if self._local:
-            self.link.queue(Exit(code, {}))
+            self.link.queue(Exit(code, {"in_order": self.tools.in_order()}))
         self.link.abandon()
         marks.runtime = None
         self.audit.stop()
@@ -270,6 +279,18 @@ class Runtime:
 
     def _diverged(self, error: Diverged) -> NoReturn:
         self._leave_parked(Park(str(error), error.line))  # What is still buffered may be off the record, so it is lost.
+
+    def _check_output(self) -> None:
+        if self._prefix.is_unchecked:
+            self.streams.flush()
+            self._prefix.demand_match()
+
+    def _output_changed(self, line: str) -> NoReturn:
+        reason = (
+            "replay printed something else before this line than the run did. Restore the script and its inputs, "
+            "then resume; or start afresh under a new run id."
+        )
+        self._leave_parked(Park(reason, line))
 
     def _parked_by_gateway(self, park: Park) -> NoReturn:
         self.park(park.reason, park.line, park.key, park.call_id or self.in_flight.get(park.key or ""))

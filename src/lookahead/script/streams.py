@@ -13,6 +13,8 @@ if TYPE_CHECKING:
     from collections.abc import Callable, Iterable
     from typing import Any
 
+    from lookahead.script.printed import Prefix
+
 _LOGGED = 64 << 20
 
 Print = tuple[int, str]  # Text, and an index into `_streams()`.
@@ -23,7 +25,9 @@ def _streams() -> tuple[Any, ...]:
 
 
 class Streams:
-    def __init__(self, on_text: Callable[[Print], None], before_release: Callable[[], None], logs: str | None) -> None:
+    def __init__(
+        self, on_text: Callable[[Print], None], before_release: Callable[[], None], logs: str | None, prefix: Prefix
+    ) -> None:
         """`logs` is a folder that gets a copy of each stream."""
         self._on_text, self._before_release = on_text, before_release
         self._hooked: list[Any] = []
@@ -33,7 +37,7 @@ class Streams:
         for name in "stdout", "stderr":
             if buffer := getattr(getattr(sys, name), "buffer", None):
                 log = os.open(os.path.join(logs, name), os.O_WRONLY | os.O_CREAT | os.O_TRUNC, 0o600) if logs else None
-                self._hook_bytes(getattr(buffer, "raw", buffer), log)
+                self._hook_bytes(getattr(buffer, "raw", buffer), log, prefix if name == "stdout" else None)
 
     def watch(self) -> None:
         """Report text until the matching `unwatch`. Outside tools, printing costs what it always does."""
@@ -68,16 +72,20 @@ class Streams:
         self._on_text((index, text))
         return count
 
-    def _hook_bytes(self, file: Any, log: int | None) -> None:
+    def _hook_bytes(self, file: Any, log: int | None, prefix: Prefix | None) -> None:
         plain, room = file.write, _LOGGED if log else 0
 
         def write(data: bytes, /) -> Any:
             nonlocal room
             self._before_release()
             count = plain(data)
-            if log and count and room > 0:
-                with suppress(OSError):
-                    room -= os.write(log, memoryview(data).cast("B")[: min(count, room)])
+            if log and count:
+                written = memoryview(data).cast("B")[:count]
+                if room > 0:
+                    with suppress(OSError):
+                        room -= os.write(log, written[:room])
+                if prefix:
+                    prefix.add(written)
             return count
 
         file.write = write

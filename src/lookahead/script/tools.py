@@ -2,7 +2,7 @@
 
 from __future__ import annotations
 
-from lookahead.core.errors import say
+from lookahead.core.errors import likeliest, say
 from lookahead.core.marks import ANYTHING
 
 TYPE_CHECKING = False
@@ -10,6 +10,7 @@ if TYPE_CHECKING:
     from typing import Any
 
     from lookahead.core.marks import Tool
+    from lookahead.core.messages import Call
     from lookahead.core.settings import Settings
 
 QUICK = 0.01  # The agent hears late of a tool that takes less than this: waking it would cost more than the call.
@@ -33,6 +34,16 @@ class Tools:
         self._habits: dict[object, Habits] = {}
         self._quotas: set[str] = set()
         self._faulty: set[str] = set()
+        self._waits: dict[tuple[Call, bool], tuple[int, float]] = {}
+
+    def note_wait(self, call: Call, effect: bool, seconds: float) -> None:
+        """A call has run in order without the gateway's knowing of it."""
+        count, total = self._waits.get((call, effect), (0, 0.0))
+        self._waits[call, effect] = count + 1, total + seconds
+
+    def in_order(self) -> list[tuple[Any, ...]]:
+        """For the run's report: each tool, quota and line, whether it is a side effect, its calls and their time."""
+        return [(*call, effect, *tally) for (call, effect), tally in list(self._waits.items())]
 
     def habits_of(self, tool: Tool) -> Habits:
         identity = tool.name, getattr(tool.function, "__code__", None)
@@ -59,11 +70,9 @@ class Tools:
         if tool.quota is None or tool.quota in self._quotas:
             return
         self._quotas.add(tool.quota)
-        if tool.quota not in self.limited and (unused := self.limited - self._quotas):
-            from lookahead.script.options import likeliest
-
-            if meant := likeliest(tool.quota, sorted(unused)):
-                say(
-                    f"{tool.name} has quota={tool.quota!r}, which has no limit, while {meant!r} has one. "
-                    "If they are meant to be the same, correct the mark or the --quota flag."
-                )
+        unused = () if tool.quota in self.limited else sorted(self.limited - self._quotas)
+        if unused and (meant := likeliest(tool.quota, unused)):
+            say(
+                f"{tool.name} has quota={tool.quota!r}, which has no limit, while {meant!r} has one. "
+                "If they are meant to be the same, correct the mark or the --quota flag."
+            )

@@ -92,6 +92,15 @@ class Passed(NamedTuple):
     calls: int
 
 
+class Printed(NamedTuple):
+    """So many bytes had gone to stdout before the step at `line`."""
+
+    size: int
+    digest: bytes
+    medium: str
+    line: str
+
+
 class Tally(NamedTuple):
     """A change to the ledger."""
 
@@ -112,7 +121,7 @@ class Spent(NamedTuple):
     key: str
 
 
-_KINDS: tuple[Any, ...] = (Start, Step, Touch, End, Content, Input, Tally, Settled, Spent, Passed)
+_KINDS: tuple[Any, ...] = (Start, Step, Touch, End, Content, Input, Tally, Settled, Spent, Passed, Printed)
 _TAGS = {kind: tag for tag, kind in enumerate(_KINDS)}
 _pack = msgpack.Packer(unicode_errors="surrogatepass").pack
 
