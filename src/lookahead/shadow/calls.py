@@ -6,14 +6,14 @@ import functools
 import sys
 from abc import ABCMeta
 from collections.abc import Callable
-from types import BuiltinMethodType, CodeType, FunctionType, MethodDescriptorType, MethodType, SimpleNamespace
+from types import CodeType, FunctionType, MethodDescriptorType, MethodType, SimpleNamespace
 from typing import Any
 
 from lookahead.shadow import entries, memory, shortcuts, undo
-from lookahead.shadow.heap import fresh, spoil
+from lookahead.shadow.heap import fresh, has_gaps, spoil
 from lookahead.shadow.iteration import Generator, drain, takeovers
 from lookahead.shadow.loops import murky_turn
-from lookahead.shadow.native import call_native, receiver_of
+from lookahead.shadow.native import BUILT_IN, call_native, receiver_of
 from lookahead.shadow.routines import Routine, routine_of
 from lookahead.shadow.source import is_users_class
 from lookahead.shadow.state import Dead, Frame, Heavy, S, Site
@@ -24,6 +24,8 @@ from lookahead.shadow.worlds import Survey, apply, by_case, deps_of, spread
 Args = tuple[Any, ...]
 Kwargs = dict[str, Any]
 DEEPEST = 100
+BLIND_DEPTH = 2
+"""Recursion on unknown arguments, in a minority of the worlds, is followed no deeper."""
 
 models: dict[Any, Callable[..., Any]] = {}
 """Stand-ins that know about unknowns: by `identity` of a function, or by a method's class and name.
@@ -42,7 +44,7 @@ def call(function: Any, args: Args, kwargs: Kwargs) -> Any:
     kind = type(function)
     if kind is FunctionType:
         return _call_function(function, args, kwargs)
-    if kind is BuiltinMethodType:
+    if kind in BUILT_IN:
         model = models.get(identity(function))
         if model is None and (model := _method_model(function.__self__, function.__name__)):
             args = (function.__self__, *args)
@@ -122,8 +124,15 @@ def _call_function(function: FunctionType, args: Args, kwargs: Kwargs) -> Any:
             return shortcuts.through(
                 routine.id, function, args, kwargs, lambda: _invoke(routine, function, args, kwargs)
             )
-        before = len(S.trace) + S.blocked
-        value = _invoke(routine, function, args, kwargs)
+        before, depth = len(S.trace) + S.blocked, S.depths.get(routine.id, 0)
+        if depth >= BLIND_DEPTH and S.odds() < 0.5 and (deps := _unknown_among(args)):
+            S.note_call()
+            return Unknown(deps | S.doubt)
+        S.depths[routine.id] = depth + 1
+        try:
+            value = _invoke(routine, function, args, kwargs)
+        finally:
+            S.depths[routine.id] = depth
         routine.makes_one_call = len(S.trace) + S.blocked == before + 1
         return value
     if tool := tool_of(function):
@@ -133,6 +142,10 @@ def _call_function(function: FunctionType, args: Args, kwargs: Kwargs) -> Any:
     if inner := _wrapped(function):
         return _call_function(inner, args, kwargs)
     return _call_library(function, args, kwargs)
+
+
+def _unknown_among(args: Args) -> int:
+    return deps_of([arg for arg in args if type(arg) in ABSTRACT or has_gaps(arg)])
 
 
 def _construct(cls: Any, args: Args, kwargs: Kwargs) -> Any:

@@ -24,6 +24,7 @@ from lookahead.shadow.values import (
     Blocked,
     Maybe,
     Rest,
+    Shuffled,
     Split,
     Spoilt,
     Unknown,
@@ -113,6 +114,7 @@ def spoil(target: Any, deps: int, done: bool) -> None:
             target.deps |= deps
             target.valid &= ~S.guard
             target.about.vague |= S.guard
+            target.about.shuffled = None
         return
     if done and not scope_of(target) & ~S.guard:
         return
@@ -121,6 +123,7 @@ def spoil(target: Any, deps: int, done: bool) -> None:
         stand_in = S.spoilt[identity(target)] = Unknown(0)
         stand_in.valid, stand_in.about = ALL, Spoilt(target)
     stand_in.about.vague |= S.murky.mask if S.murky is not None else ALL & ~S.guard if done else S.guard
+    stand_in.about.shuffled = None
     stand_in.deps |= deps | (S.doubt if S.guard != ALL else 0)
     if S.murky is not None:
         stand_in.valid = 0 if done else (stand_in.valid or 0) & ~S.murky.mask
@@ -194,6 +197,8 @@ def _before_gaps(items: Any, index: Any) -> bool:
 def get_item(target: Any, key: Any) -> Any:
     kind = type(target)
     if kind is Unknown:
+        if type(key) is slice and (order := shuffled(target)):
+            return _leaders(order, key, target.deps)
         return target.part((key,)) if type(key) in ATOMS or target.valid is not None else _unknown(target, key)
     if kind is Split:
         return by_case(target.cases, target.deps, lambda one: get_item(view(one), key))
@@ -218,6 +223,21 @@ def get_item(target: Any, key: Any) -> Any:
     if type(value) is Maybe:
         value = value.value
     return view(value) if type(value) is Split or identity(value) in S.spoilt else value
+
+
+def shuffled(value: Any) -> Shuffled | None:
+    """The items of a list of which only the order is unknown."""
+    if type(value) is Unknown and value.valid is not None:
+        value = value.about.shuffled
+    return value.about if type(value) is Unknown and type(value.about) is Shuffled else None
+
+
+def _leaders(order: Shuffled, part: slice, deps: int) -> Unknown:
+    """Which items lead is worth a guess if at least half of them do."""
+    leaders = Unknown(deps)
+    if part.start is None and part.step is None and type(part.stop) is int and 2 * part.stop >= len(order.items):
+        leaders.about = Shuffled(order.items, min(part.stop, order.kept))
+    return leaders
 
 
 def option_in(target: Any, key: Unknown, assume: bool = True) -> Any:

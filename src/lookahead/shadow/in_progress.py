@@ -19,6 +19,7 @@ from lookahead.shadow.frames import Live
 from lookahead.shadow.heap import MISSING, fresh
 from lookahead.shadow.iteration import drain, iterate, takeovers
 from lookahead.shadow.models.wrappers import CACHE
+from lookahead.shadow.native import BUILT_IN
 from lookahead.shadow.source import COMPREHENSIONS, span
 from lookahead.shadow.state import Frame, S, Site
 from lookahead.shadow.values import NEVER, Unknown
@@ -125,7 +126,7 @@ class InProgress:
         for part in _arguments(self._node):
             if isinstance(part, ast.Name):
                 values.append(self._handed[_simple_arguments(self._node).index(part)](f))
-            elif isinstance(part, ast.Call) and self._callee.direct and type(function) in (type, BuiltinMethodType):
+            elif isinstance(part, ast.Call) and self._callee.direct and type(function) in (type, *BUILT_IN):
                 slot = self._live.operand(span(part), is_call=True)
                 values += [] if slot is None else [self._live.slot(slot)]
         callee = self._callee

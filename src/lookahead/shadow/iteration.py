@@ -11,9 +11,22 @@ from greenlet import getcurrent, greenlet
 
 from lookahead.shadow import undo
 from lookahead.shadow.chance import partition
-from lookahead.shadow.heap import LISTS, fresh, get_item, has_gaps, item_for, rest, view
-from lookahead.shadow.state import S
-from lookahead.shadow.values import ABSTRACT, NEVER, Blocked, Maybe, Rest, Shuffled, Split, Unknown, choice, identity
+from lookahead.shadow.heap import LISTS, fresh, get_item, has_gaps, item_for, rest, shuffled, view
+from lookahead.shadow.state import UNLIKELY, S
+from lookahead.shadow.values import (
+    ABSTRACT,
+    GAPS,
+    NEVER,
+    WORLDS,
+    Blocked,
+    Maybe,
+    Rest,
+    Shuffled,
+    Split,
+    Unknown,
+    choice,
+    identity,
+)
 from lookahead.shadow.worlds import deps_of, excuse
 
 LONGEST = 20_000
@@ -100,37 +113,38 @@ def iterate(value: Any) -> Iterator[Any]:
     if kind in takeovers and key not in S.twins and key not in S.born and (taken := takeovers[kind](value)) is not None:
         S.twins[key] = value, taken
     if key in S.twins or hasattr(kind, "__next__"):
-        value = S.twins[key][1] if key in S.twins else undo.own_iterator(value)
+        value = S.twins[key][1] if key in S.twins else undo.replayed_iterator(value)
     return value if type(value) is Generator else _guarded(value)
 
 
 def _each_case(value: Split) -> Iterator[Any]:
-    S.gaps = True
-    for mask, one in [case for case in value.cases if case[0] & S.guard]:
-        for item in iterate(view(one)):
-            if type(item) is Maybe:
-                yield Maybe(mask & item.mask, item.value, item.deps | value.deps)
+    """Items that hardly any world has are left to one `Rest` at the end."""
+    S.gaps, guard, unlisted, deps = True, S.guard, 0, value.deps
+    for case, one in value.cases:
+        for item in iterate(view(one)) if case & guard else ():
+            mask = case & item.mask if type(item) in GAPS else case
+            waits = value.deps | item.deps if type(item) in GAPS else value.deps
+            if type(item) is Rest or (mask & guard).bit_count() < UNLIKELY * WORLDS:
+                unlisted, deps = unlisted | (mask & guard), deps | waits
             else:
-                yield (
-                    Rest(item.deps | value.deps, mask & item.mask)
-                    if type(item) is Rest
-                    else Maybe(mask, item, value.deps)
-                )
+                yield Maybe(mask, item.value if type(item) is Maybe else item, waits)
+    if unlisted:
+        yield Rest(deps, unlisted)
 
 
 def iterate_for_calls(value: Any) -> Iterator[Any]:
     """For a loop whose turns may make calls, so that it pays to go through items even if their order is unknown."""
-    return _in_any_order(value) if type(value) is Unknown and type(value.about) is Shuffled else iterate(value)
+    return _in_any_order(order, value.deps) if (order := shuffled(value)) else iterate(value)
 
 
-def _in_any_order(value: Unknown) -> Iterator[Any]:
+def _in_any_order(order: Shuffled, deps: int) -> Iterator[Any]:
     """Every world gets every item, so calls that do not depend on the order are sure."""
-    items = value.about.items
+    items = order.items
     parts = partition(min(_ORDERS, len(items)), "order")
     S.orders += parts
     shifts = [len(items) * part // len(parts) for part in range(len(parts))]
-    for place in range(len(items)):
-        yield choice([(mask, items[place - shift]) for mask, shift in zip(parts, shifts, strict=True)], value.deps)
+    for place in range(order.kept):
+        yield choice([(mask, items[place - shift]) for mask, shift in zip(parts, shifts, strict=True)], deps)
 
 
 def _entries(pairs: Iterator[tuple[Any, Any]], part: Any) -> Iterator[Any]:

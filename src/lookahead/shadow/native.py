@@ -20,6 +20,7 @@ from lookahead.shadow.worlds import Survey, is_due_to_holes, leaked, spread
 WORTH_BUILDING = 0.1
 """Library code is not run for a variant of its arguments that has lower odds."""
 MOST_BLOCKED = 1500
+BUILT_IN = frozenset({BuiltinMethodType, *BuiltinMethodType.__subclasses__()})
 _MUTATORS = frozenset(
     """add append appendleft clear difference_update discard extend extendleft insert intersection_update move_to_end
     pop popitem popleft put put_nowait remove reverse rotate setdefault sort subtract update write writeheader
@@ -35,7 +36,7 @@ def _package(function: Any) -> str:
 
 
 def receiver_of(function: Any) -> Any:
-    if type(function) in (BuiltinMethodType, MethodType) and type(function.__self__) is not ModuleType:
+    if (type(function) in BUILT_IN or type(function) is MethodType) and type(function.__self__) is not ModuleType:
         return function.__self__
     return None
 

@@ -12,6 +12,7 @@ from lookahead.core.marks import ANYTHING
 from lookahead.shadow.calls import call, try_call
 from lookahead.shadow.heap import despite_spoiling, fresh, merged, view
 from lookahead.shadow.models import plain  # noqa: F401  (Importing it registers its models.)
+from lookahead.shadow.models.containers import model_simple_queue
 from lookahead.shadow.models.databases import model_sqlite
 from lookahead.shadow.models.ranking import model_heapq
 from lookahead.shadow.models.registry import model, natively, tolerate
@@ -41,6 +42,10 @@ def audit(event: str, args: tuple[Any, ...]) -> None:
     if event in _OUT_OF_SIGHT:
         S.unseen_writes = True
         raise Blocked(NEVER)
+    if event in ("os.scandir", "os.listdir") and S.files and type(args[0]) is not int:
+        folder = os.path.abspath(args[0] or ".")
+        if any(os.path.dirname(path) == folder for path in S.files):
+            raise Blocked(NEVER)
     if event == "open" and type(args[0]) is not int:
         if args[2] & _WRITING:
             _note_write(args[0], Unknown(NEVER))
@@ -136,6 +141,8 @@ def model_loaded_libraries() -> None:
         model_pandas(pandas)
     if sqlite3 := sys.modules.get("sqlite3"):
         model_sqlite(sqlite3)
+    if queue := sys.modules.get("_queue"):
+        model_simple_queue(queue.SimpleQueue)
     if heapq := sys.modules.get("heapq"):
         model_heapq(heapq)
     if logging := sys.modules.get("logging"):

@@ -6,6 +6,7 @@ import contextvars
 import gc
 import os
 import random
+import resource
 import signal
 import sys
 from collections.abc import Callable, Iterator
@@ -23,6 +24,7 @@ from lookahead.shadow.tracebacks import line_of
 from lookahead.shadow.values import NEVER
 
 _WALL_SECONDS = 10
+_TICK = 0.5
 _CPU_SECONDS = 20
 
 
@@ -69,6 +71,8 @@ def _run(rest: Callable[[], Any]) -> bool:
         os._exit(0)
 
     def stuck(*_: object) -> None:
+        if not next(signs):
+            return
         S.is_last = True
         S.stop("the shadow waited for something that only the real script can provide")
         finish(False)
@@ -87,13 +91,24 @@ def _run(rest: Callable[[], Any]) -> bool:
             _note_end(error)
         finish(False)
 
-    S.finish = finish
+    S.finish, signs = finish, _is_stuck()
     signal.signal(signal.SIGALRM, stuck)
-    signal.setitimer(signal.ITIMER_REAL, _WALL_SECONDS)
+    signal.setitimer(signal.ITIMER_REAL, _TICK, _TICK)
     stack = greenlet(whole)
     stack.gr_context = contextvars.copy_context()
     S.stacks.append(stack)
     return bool(stack.switch())
+
+
+def _is_stuck() -> Iterator[bool]:
+    """At each tick: whether the pass has slept since the last, as opposed to working or waiting for a core."""
+    before = None
+    for _ in range(int(_WALL_SECONDS / _TICK)):
+        now = cpu_time(), resource.getrusage(resource.RUSAGE_SELF).ru_nvcsw
+        yield before is not None and now[0] - before[0] < 0.001 and now[1] > before[1]
+        before = now
+    while True:
+        yield True
 
 
 def _note_end(error: BaseException) -> None:

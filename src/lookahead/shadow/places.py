@@ -38,7 +38,9 @@ def _paths(path: Path, live: Live) -> Iterator[Path]:
     yield path
     node, in_comprehension = path[-1], any(isinstance(node, COMPREHENSIONS) for node in path)
     for child in [loops_of(node)] if isinstance(node, COMPREHENSIONS) else ast.iter_child_nodes(node):
-        if isinstance(child, ast.Lambda | ast.FunctionDef | ast.ClassDef | ast.GeneratorExp):
+        if isinstance(child, ast.GeneratorExp) and _covers(child.generators[0].iter, live):
+            yield from _paths([*path, child, loops_of(child), child.generators[0].iter], live)
+        elif isinstance(child, ast.Lambda | ast.FunctionDef | ast.ClassDef | ast.GeneratorExp):
             if _covers(child, live):
                 yield [*path, child]
         elif in_comprehension or not hasattr(child, "lineno") or _covers(child, live):

@@ -156,6 +156,8 @@ class State:
         self.doubts = 0
         self.calls = 0
         self.blocked = 0
+        self.variants = 0
+        self.depths: dict[str, int] = {}  # For each function, its calls in progress.
         self.built = 0  # Requests that no earlier pass had built.
         self.deferred = False  # Unlikely ones have been left to the next pass.
         self.foreseen = 0.0

@@ -7,8 +7,10 @@ makes the pass the last of its process.
 from __future__ import annotations
 
 import copy
+import io
+import itertools
 from collections import deque
-from collections.abc import Callable
+from collections.abc import Callable, Iterator
 from typing import Any
 
 from lookahead.shadow.source import has_own
@@ -21,6 +23,7 @@ _COPYABLE = frozenset(
     """list_iterator list_reverseiterator tuple_iterator range_iterator str_iterator str_ascii_iterator set_iterator
     dict_keyiterator dict_valueiterator dict_itemiterator odict_iterator reversed _deque_iterator""".split()
 )
+_given: dict[int, tuple[Any, list[Any]]] = {}  # Iterators, and the items that earlier passes took from them.
 
 
 def later(restore: Callable[[], object]) -> None:
@@ -46,6 +49,9 @@ def before_change(target: Any) -> None:
     elif issubclass(kind, list | deque | set | bytearray) and len(target) < _LARGEST:
         items = list(target)
         later(lambda: (target.clear(), target.update(items) if issubclass(kind, set) else target.extend(items)))
+    elif kind is io.StringIO and not target.closed:
+        content = target.__getstate__()
+        later(lambda: target.__setstate__(content))
     elif kind.__module__ == "random":
         state = target.getstate()
         later(lambda: target.setstate(state))
@@ -94,6 +100,29 @@ def own_iterator(items: Any) -> Any:
         S.twins[key] = items, twin
         S.born[identity(twin)] = S.guard, -1, twin
     return S.twins[key][1]
+
+
+def replayed_iterator(items: Any) -> Any:
+    """The same for a loop. One that cannot be copied is advanced once, and later passes are shown what it gave."""
+    key = identity(items)
+    if key in S.born or has_own(type(items), "__next__") or type(items).__name__ in (*_COPYABLE, "count"):
+        return own_iterator(items)
+    S.oldest_change = -1
+    twin = _replay(*_given.setdefault(key, (items, [])))
+    S.twins[key], S.born[identity(twin)] = (items, twin), (S.guard, -1, twin)
+    return twin
+
+
+def _replay(source: Any, given: list[Any]) -> Iterator[Any]:
+    for place in itertools.count():
+        if place == len(given):
+            was_last, S.is_last, before = S.is_last, True, (S.clock, S.callbacks)
+            item = next(source, _ABSENT)
+            S.is_last = was_last or before != (S.clock, S.callbacks)  # It does more than hand out data.
+            given.append(item)
+        if given[place] is _ABSENT:
+            return
+        yield given[place]
 
 
 def roll_back() -> None:

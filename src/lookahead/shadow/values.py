@@ -6,6 +6,8 @@ the share of worlds that reach it. `deps` is another bit mask: the pending resul
 
 from __future__ import annotations
 
+import functools
+import operator
 from typing import Any, NamedTuple, NoReturn
 
 from lookahead.core.errors import Blocked as Blocked
@@ -15,6 +17,7 @@ ALL = (1 << WORLDS) - 1
 NEVER = 1
 """The dependency that no result settles: only a later snapshot can know."""
 MAX_CASES = 24
+_FEW_CASES = 6
 identity = object.__hash__
 """Like `id`, which calls every audit hook and so takes ten times as long."""
 
@@ -64,13 +67,14 @@ class Unknown(Abstract):
         found = self.derived.get(how)
         if found is None:
             found = self.derived[how] = Unknown(self.deps)
-        return found  # type: ignore[no-any-return]
+        return found
 
 
 class Shuffled(NamedTuple):
     """About a list whose items are known, but not their order."""
 
     items: list[Any]
+    kept: int  # How many of them are left after a slice.
 
 
 class AtLeast(NamedTuple):
@@ -82,11 +86,12 @@ class AtLeast(NamedTuple):
 class Spoilt:
     """About an object that missed a change."""
 
-    __slots__ = ("added", "target", "vague")
+    __slots__ = ("added", "shuffled", "target", "vague")
 
     def __init__(self, target: Any) -> None:
         self.target = target
         self.added: dict[Any, int] = {}  # For a set: the members that only some worlds have added.
+        self.shuffled: Unknown | None = None  # For a list whose last change was a sort by unknown keys: its value.
         self.vague = 0  # The worlds in which it may have changed in some other way.
 
 
@@ -122,6 +127,11 @@ GAPS = frozenset({Maybe, Rest})
 ATOMS = frozenset({str, int, float, bool, bytes, type(None)})
 
 
+def _is_negligible(mask: int, value: Any) -> bool:
+    """The rare values of a counter add up to a likely branch. Those of a score or a text only cost time."""
+    return type(value) is Unknown or (type(value) in (float, str) and mask.bit_count() < WORLDS // 16)
+
+
 def choice(cases: list[tuple[int, Any]], deps: int) -> Any:
     """The value that is each of `cases` in its own worlds. `deps` is what decides between them."""
     if len(cases) == 1:
@@ -141,10 +151,12 @@ def choice(cases: list[tuple[int, Any]], deps: int) -> Any:
     flat = [(mask, value) for mask, value in merged.values()]
     if len(flat) <= 1:
         return flat[0][1] if flat else Unknown(deps)
-    if len(flat) > MAX_CASES:
+    if len(flat) > _FEW_CASES:
         flat.sort(key=lambda case: -case[0].bit_count())
-        unlikely = 0
-        for mask, _ in flat[MAX_CASES // 2 :]:
-            unlikely |= mask
-        flat[MAX_CASES // 2 :] = [(unlikely, Unknown(deps))]
+        rare = [case for place, case in enumerate(flat) if place >= MAX_CASES - 1 or _is_negligible(*case)]
+        if len(rare) > 1:
+            unlikely = functools.reduce(operator.or_, (mask for mask, _ in rare))
+            flat = [*(case for case in flat if not case[0] & unlikely), (unlikely, Unknown(deps))]
+        if len(flat) == 1:
+            return flat[0][1]
     return Split(flat, deps)

@@ -24,6 +24,8 @@ from lookahead.shadow.values import (
     identity,
 )
 
+MOST_VARIANTS = 2_000
+"""A pass that has worked out so many variants of values takes further ones as unknown, unless they are just two."""
 _SEQUENCES: tuple[type, ...] = (list, tuple, deque, type({}.values()), type({}.items()))
 _DEEPEST, _WIDEST, _MOST = 8, 20_000, 1_000
 openers: dict[type, Callable[[Any], Collection[Any]] | None] = {}
@@ -159,7 +161,8 @@ def spread(run: Callable[[Any], Any], value: Any, found: Survey, least: float = 
     if not S.guard & ~found.dark:
         return Unknown(found.deps)
     groups = [g for g in found.groups() or () if g == S.guard or g.bit_count() >= least * WORLDS]
-    if not groups:
+    S.variants += len(groups)
+    if not groups or (S.variants > MOST_VARIANTS and len(groups) > 2):
         return Unknown(found.deps)
     cases: list[tuple[int, Any]] = [(group, True) for group in groups]
     cases.append((S.guard & ~sum(groups), False))

@@ -4,17 +4,19 @@ from __future__ import annotations
 
 import functools
 import random
+import sys
 from collections import ChainMap, OrderedDict, UserDict, defaultdict, deque, namedtuple
 from collections.abc import Mapping
 from typing import Any
 
 from lookahead.shadow import heap, undo
-from lookahead.shadow.calls import try_call
+from lookahead.shadow.calls import call, try_call
 from lookahead.shadow.expressions import as_dict
 from lookahead.shadow.heap import MISSING, fresh, has_gaps, item_for, scope_of, spoil, view
 from lookahead.shadow.iteration import drain
 from lookahead.shadow.models.registry import model, natively, tolerate, tolerate_methods
-from lookahead.shadow.values import ABSTRACT, ALL, GAPS, Maybe, Rest, Split, Unknown, choice
+from lookahead.shadow.state import S
+from lookahead.shadow.values import ABSTRACT, ALL, GAPS, Maybe, Rest, Split, Unknown, choice, identity
 from lookahead.shadow.worlds import apply, by_case, deps_of, is_known
 
 tolerate(defaultdict, OrderedDict, reversed)
@@ -36,6 +38,7 @@ def _collect(kind: type, items: Any = (), /, *args: Any, **kwargs: Any) -> Any:
     return fresh(try_call(kind, drain(items), *args, **kwargs))
 
 
+_kind: type
 for _kind in (list, tuple, deque):
     model(_kind)(functools.partial(_collect, _kind))
 
@@ -159,3 +162,29 @@ def _update(target: dict[Any, Any], other: Any = (), /, **more: Any) -> None:
         return spoil(target, deps_of(news), done=False)
     for key, value in news.items():
         heap.set_item(target, key, value.value if type(value) is Maybe else value)
+
+
+def _contents(queue: Any) -> Any:
+    """A deque that stands in for a `SimpleQueue`, whose items cannot be seen without taking them out."""
+    if identity(queue) not in S.twins:
+        items = deque(queue.get() for _ in range(queue.qsize()))
+        for item in items:
+            queue.put(item)
+        S.twins[identity(queue)] = queue, items
+        S.born[identity(items)] = scope_of(queue), -1, items
+    return view(S.twins[identity(queue)][1])
+
+
+def model_simple_queue(kind: type) -> None:
+    def use(name: str, queue: Any, *args: Any) -> Any:
+        return call(heap.get_attribute(_contents(queue), name), args, {})
+
+    def take(queue: Any, *args: Any, **kwargs: Any) -> Any:
+        if type(items := _contents(queue)) is deque and not items:
+            raise sys.modules["_queue"].Empty
+        return use("popleft", queue)
+
+    model((kind, "put"), (kind, "put_nowait"))(lambda queue, item, *args, **kwargs: use("append", queue, item))
+    model((kind, "get"), (kind, "get_nowait"))(take)
+    model((kind, "qsize"))(lambda queue: call(len, (_contents(queue),), {}))
+    model((kind, "empty"))(lambda queue: heap.negation(call(bool, (_contents(queue),), {})))

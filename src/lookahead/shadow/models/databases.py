@@ -2,7 +2,9 @@
 
 from __future__ import annotations
 
+import contextlib
 import functools
+import os
 import re
 from typing import Any
 
@@ -11,17 +13,35 @@ from lookahead.shadow.chance import sample
 from lookahead.shadow.heap import fresh, spoil, view
 from lookahead.shadow.iteration import drain
 from lookahead.shadow.models.registry import model, natively
-from lookahead.shadow.values import ALL, Unknown, choice
+from lookahead.shadow.values import ALL, Unknown, choice, identity
 from lookahead.shadow.worlds import deps_of, is_known
 
 STILL_MISSING = 0.9
 """The odds that a row which is looked up by its key is not among those that could not be written."""
+_LARGEST = 32 << 20
+_moved: dict[int, Any] = {}
 _READ = r"(?is)\s*(select|with)\b"
 _LOOKUP = r"(?is)\s*select\b(?!.*\bgroup by\b).*\bwhere\b.*=\s*[?:]"
 
 
+def _move_to_memory(connection: Any) -> None:
+    """The sandbox lets SQLite neither lock nor write its file, so go on with a copy of what has been committed."""
+    if identity(connection) in _moved or connection.in_transaction:
+        return
+    _moved[identity(connection)] = connection
+    with contextlib.suppress(OSError, connection.Error):
+        path = tuple(connection.execute("pragma database_list").fetchone())[-1]
+        has_log = os.path.exists(f"{path}-wal") and os.path.getsize(f"{path}-wal")
+        if type(path) is str and path and not has_log and os.path.getsize(path) <= _LARGEST:
+            with open(path, "rb") as file:
+                data = bytearray(file.read())
+            data[18:20] = b"\1\1"  # No write-ahead log.
+            connection.deserialize(data)
+
+
 def _execute(name: str, receiver: Any, sql: Any, *values: Any) -> Any:
     connection, method = getattr(receiver, "connection", receiver), getattr(receiver, name)
+    _move_to_memory(connection)
     values = tuple(map(drain, values)) if name == "executemany" else values
     known, deps = is_known((connection, sql, values)), deps_of((connection, sql, values))
     if type(sql) is not str or not re.match(_READ, sql):

@@ -13,7 +13,7 @@ from lookahead.shadow.branches import truth
 from lookahead.shadow.calls import call, try_call
 from lookahead.shadow.expressions import as_bool
 from lookahead.shadow.heap import MISSING, fresh, has_gaps, view
-from lookahead.shadow.iteration import Generator, drain, emit, iterate
+from lookahead.shadow.iteration import Generator, drain, emit, iterate, iterate_for_calls
 from lookahead.shadow.models import recipes
 from lookahead.shadow.models.registry import each, here, model, natively
 from lookahead.shadow.state import Frame, S
@@ -100,7 +100,7 @@ def enumerate_(iterable: Any, start: Any = 0) -> Generator:
         number, start = view(start), heap.merged(apply(operator.add, view(start), 1), start, scope & S.limit)
         emit((number, item), scope)
 
-    return _lazily(iterable, turn)
+    return _lazily(fresh(iterate_for_calls(iterable)) if heap.shuffled(iterable) else iterable, turn)
 
 
 model(zip)(lambda *sources, strict=False: fresh(zip_(*sources)))

@@ -20,7 +20,7 @@ from lookahead.shadow.heap import get_attribute, get_item, has_gaps, view
 from lookahead.shadow.iteration import Generator, iterate
 from lookahead.shadow.models.registry import here, model, tolerate, tolerate_methods
 from lookahead.shadow.state import Dead, S
-from lookahead.shadow.values import Shuffled, Split, Unknown
+from lookahead.shadow.values import Split, Unknown
 from lookahead.shadow.worlds import apply, by_case
 
 tolerate(isinstance, hasattr, callable, copy.copy, copy.deepcopy, functools.partial, functools.wraps, super, repr)
@@ -73,7 +73,7 @@ def _len(container: Any) -> Any:
     if type(container) is Split:
         return by_case(container.cases, container.deps, lambda one: _len(view(one)))
     if type(container) is Unknown:
-        return len(container.about.items) if type(container.about) is Shuffled else container.part(len)
+        return order.kept if (order := heap.shuffled(container)) else container.part(len)
     return heap.length(container) if has_gaps(container) else apply(len, container)
 
 

@@ -12,13 +12,13 @@ from typing import Any
 from lookahead.shadow import undo
 from lookahead.shadow.calls import call
 from lookahead.shadow.chance import sample
-from lookahead.shadow.heap import fresh, has_gaps, item_for, scope_of, spoil
+from lookahead.shadow.heap import fresh, get_item, has_gaps, item_for, scope_of, spoil
 from lookahead.shadow.iteration import drain
 from lookahead.shadow.models.iterators import map_
 from lookahead.shadow.models.registry import model, natively
 from lookahead.shadow.source import has_own
 from lookahead.shadow.state import S
-from lookahead.shadow.values import ALL, GAPS, Shuffled, Unknown, choice
+from lookahead.shadow.values import ALL, GAPS, Shuffled, Unknown, choice, identity
 from lookahead.shadow.worlds import apply, deps_of, is_known
 
 KNOWN_SHARE = 0.3
@@ -48,8 +48,8 @@ def ranked(function: Callable[..., Any], *args: Any, key: Any = None, **options:
         has_own_order = has_own(type(keys[0]), "__lt__")
         if has_own_order and not is_known(keys):
             found = Unknown(found.deps | _compare_each(keys))
-        if function is sorted and 2 < len(items) <= _MOST_GUESSED:
-            found.about = Shuffled(items)
+        if function is sorted and 1 < len(items) <= _MOST_GUESSED:
+            found.about = Shuffled(items, len(items))
         guessed = None if has_own_order else _guess(items, keys, order, found.deps)
         return found if guessed is None else fresh(guessed) if function is sorted else guessed[0]
     return fresh(apply(lambda places: [items[i] for i in places] if function is sorted else items[places[0]], found))
@@ -96,10 +96,12 @@ def _sort(target: list[Any], **options: Any) -> None:
         undo.before_change(target)
         target[:] = ordered
     spoil(target, deps_of(ordered), done=type(ordered) is list)
+    if type(ordered) is Unknown:
+        S.spoilt[identity(target)].about.shuffled = ordered
 
 
 def _top(reverse: bool, count: Any, items: Any, key: Any = None) -> Any:
-    return apply(operator.getitem, ranked(sorted, items, key=key, reverse=reverse), apply(slice, count))
+    return fresh(get_item(ranked(sorted, items, key=key, reverse=reverse), apply(slice, count)))
 
 
 for _function in (sorted, min, max):

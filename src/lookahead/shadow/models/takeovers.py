@@ -24,7 +24,7 @@ class Unfinished:
         self.is_of, self.finish, self.item = is_of, finish, item
 
 
-def _resumed(function: Any, source: Any, spread: bool = False) -> tuple[Any, Any]:
+def _resumed(function: Any, source: Any, /, spread: bool = False) -> tuple[Any, Any]:
     """The function and the source, such that the unfinished call, if it is of this function, comes first."""
     unfinished = next((one for one in S.unfinished if one.is_of(function)), None)
     if unfinished is None:
