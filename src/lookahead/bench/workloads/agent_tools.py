@@ -16,6 +16,8 @@ import sys
 import time
 import zlib
 
+import httpx
+
 from lookahead import tool
 
 URL = os.environ.get("AGENT_URL", "http://127.0.0.1:8100")
@@ -28,8 +30,6 @@ if "AGENT_REPLAY" in os.environ:
     with open(os.environ["AGENT_REPLAY"]) as results:
         _replay = iter(json.load(results))
 else:
-    import httpx
-
     _http = httpx.Client(
         base_url=URL,
         headers={"Authorization": f"Bearer {RUN}"},
