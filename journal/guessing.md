@@ -42,6 +42,12 @@ a half to three quarters of the needed time: it is there for when the odds are w
 
 The fixed floor is in the history up to commit 5b2fe1b. The settings were tuned on these workloads only.
 
+## Sooner when little is under way
+With few sure calls in flight, every wait holds up the run, so the first floor then starts at 0.35. Alternating runs on
+an idle 32-core machine (eleven workloads, three seeds, scale 0.2; the same commit cut the workers for local work from
+16 to 6) gave 5.91x, 5.44x and 5.78x against 5.46x, 5.59x and 5.79x, for 1 point more of extra model time. That is
+within the noise. It stayed because it is what lets a loop that may end at any turn start its next call at all.
+
 ## Not tried
 Sending a slow call twice and taking the first answer would cut the same tails. It would also favour short answers,
 which changes results.

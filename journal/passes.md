@@ -29,3 +29,9 @@ What is left is mostly building each request once and parsing each response once
 A pass reports the sets of results that would let it get further, and the next runs only when one set is whole. After
 a pass the agent rests for as long as it took, or four times that while the real thread is busy. A script that has not
 earned its passes with early calls gets a rest of 150 times.
+
+## Idle priority was not idle
+Snapshots first began a session of their own, to be out of reach of Ctrl-C. With 300 wide scripts on 8 cores, shadows
+took 30% to 50% of a core each and the scripts starved. Linux's autogroups give every session an equal share, and idle
+priority counts only inside one. A snapshot now has its own process group in the script's session. Guesses that were
+only proposed also earned passes, though the quota never let them start; now only those that have ended do.

@@ -33,6 +33,16 @@ Three workloads are bound by pure-Python work on the real thread, which their as
 run at 0.6x to 0.9x of their twins, and the same work is done twice, which is most of the CPU over plain Python. The
 test for closed functions would accept that work, and the real thread could take the shadow's values.
 
-It would have to swap an unmarked function for a stand-in, and the real thread's running unchanged code is what the
+Marking that work as a tool shows what it would give (one run each, scale 0.25, an idle 32-core machine):
+
+| | Unmarked (**chosen**) | Taken from the shadow |
+|---|---|---|
+| The five workloads with local work: speedup, CPU over plain | 4.72x, 2.17x | 6.50x, 1.65x |
+| Contract extraction | 19.4 s | 9.5 s |
+| Fact checking | 20.2 s | 13.8 s |
+| Code repair | 58.4 s | 50.9 s |
+
+That would meet two targets that are otherwise missed. But it would have to swap an unmarked function for a
+stand-in, and the real thread's running unchanged code is what the
 rest of the design leans on. Real local work also calls libraries, and so is not closed: the gain would fall mostly on
 the benchmark's own stand-in for it. A user who wants it can mark such a function `@tool(prefetch=True)`.

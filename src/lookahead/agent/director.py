@@ -16,7 +16,7 @@ from lookahead.agent.passes import LocalWork, Passes
 from lookahead.agent.peers import Door, Peer
 from lookahead.core.messages import Call, Notice, Part, Snapshot, Wrote
 from lookahead.shadow.filters import compile_filters
-from lookahead.shadow.protocol import Computed, Failed, Joined, Recipe, Report, Sure
+from lookahead.shadow.protocol import Computed, Failed, Joined, Recipe, Findings, Sure
 
 Send = Callable[[Any], None]
 
@@ -58,8 +58,9 @@ class Director:
         # Passes.
         self._window = FIRST_WINDOW
         self._checking: list[str] = []  # What was unforeseen when the pass in progress began.
+        self._suspect: str | None = None
         self._may_reuse = True  # Whether undoing a pass has been seen to work for this script.
-        self._report: Report | None = None
+        self._report: Findings | None = None
         self._foreseen: set[str] = set()
         self._stepped_at = 0
         self._reported_at = self._reconsidered_at = self._pass_cpu = self._cpu = 0.0
@@ -130,7 +131,7 @@ class Director:
             return None
         if kind is Sure:
             return self._guesses.sure(message.key, message.call)
-        if kind is Report:
+        if kind is Findings:
             self._take_report(message)
         elif kind is Joined:
             self._joined(peer, message)
@@ -174,7 +175,7 @@ class Director:
             0.05 if self._has_credit() else min(5.0, 0.1 * 2 ** self._notes["snapshots"])
         )
 
-    def _take_report(self, report: Report) -> None:
+    def _take_report(self, report: Findings) -> None:
         assert self._passes
         self._report, self._foreseen = report, set(report.reached)
         self._reported_at = time.monotonic()
@@ -188,8 +189,12 @@ class Director:
         self._work.add(report, self._passes.snapshot)
         ran_out_of_time = report.cut_short and len(report.reached) < self._window and any(report.learnt[1:4])
         knowledge.is_awake |= ran_out_of_time or report.deferred
+        self._judge_suspect(report)
         if self._guesses.follow(report) > 2:
-            self._narrow()
+            if self._passes.reuses:  # Library code may have made a change unseen, which was then not undone.
+                self._may_reuse = False
+            else:
+                self._narrow()
         self._passes.reported(report, self._may_reuse)
         self.closed.stop_dropped(self._path)
         self._unforeseen = [key for key in self._unforeseen if key not in self._foreseen]
@@ -223,21 +228,26 @@ class Director:
         if before and before[0] in reached:
             instead = next((one for one in reached[reached.index(before[0]) + 1 :] if "#" not in one), "?")
             if (guess := self._guesses.started.get(instead)) and guess.odds == 1:
-                self._stops[guess.call.line, _MISMATCH, "keep clock readings and changing ids out of requests"] += 1
+                self._suspect = instead
                 self._knowledge.forget_requests()
+
+    def _judge_suspect(self, findings: Findings) -> None:
+        """The script passed over a sure call. If a newer snapshot still comes to it, another only came first."""
+        guess = self._guesses.started.get(self._suspect or "")
+        if guess and guess.snapshot < self._guesses.snapshot:
+            if self._suspect not in findings.reached:
+                self._stops[guess.call.line, _MISMATCH, "keep clock readings and changing ids out of requests"] += 1
                 self._guesses.doubt()
                 self._narrow()
+            self._suspect = None
 
     def _narrow(self) -> None:
-        """Sure calls were wrong. The cause may be a change that library code made unseen, and so was not undone."""
-        if self._may_reuse and self._passes and self._passes.reuses:
-            self._may_reuse = False
-            return
+        """Sure calls were wrong."""
         self._window = max(2, min(self._window, len(self._foreseen) * 2) // 2)
 
     def _has_credit(self) -> bool:
         """Whether looking ahead has so far been worth the CPU that it took."""
-        earned = 0.15 + 0.02 * self._guesses.count + 0.2 * self._guesses.saved
+        earned = 0.15 + min(0.5, 0.02 * self._guesses.count) + 0.2 * (self._guesses.saved + self._guesses.banked())
         return self._cpu < earned
 
     def _consider(self) -> None:
@@ -277,7 +287,9 @@ class Director:
         if not self._passes or self._passes.is_running or not knowledge.is_awake:
             return 0
         # While the real thread has work of its own, a little delay ahead of it costs nothing.
-        rest = self._pass_cpu * ((1 if self._waiting_for else 4) if self._has_credit() else 150)
+        # Nor does it with far more calls under way than can end soon.
+        unhurried = (1 if self._waiting_for else 4) * max(1, (self._guesses.under_way() / 80) ** 2)
+        rest = self._pass_cpu * (unhurried if self._has_credit() else 150)
         if (wait := self._reported_at + min(rest, 5.0) - time.monotonic()) > 0.001:
             return wait
         self._checking, self._stepped_at = list(self._unforeseen), len(self._path)

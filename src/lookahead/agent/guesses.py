@@ -9,7 +9,7 @@ from typing import Any, NamedTuple
 from lookahead.agent.policy import SURE, Policy
 from lookahead.core.identity import fences_of
 from lookahead.core.messages import Call, Guess, Plan, Request
-from lookahead.shadow.protocol import Report
+from lookahead.shadow.protocol import Findings
 
 _MOST_CLOSED = 64
 """Closed functions at once. Each is a process."""
@@ -40,7 +40,7 @@ class Guesses:
         self._took: dict[str, float] = {}
         self._taken: set[str] = set()  # Keys that the script has reached, or whose result is here.
         self._rounds: dict[str, int] = {}
-        self._report: Report | None = None
+        self._report: Findings | None = None
 
     def needed(self, key: str, call: Call) -> bool:
         """The script has reached a call. Returns whether it was started early."""
@@ -64,11 +64,18 @@ class Guesses:
             if key in self.started:
                 self._took[key] = seconds
 
+    def banked(self) -> float:
+        """The seconds that sure calls which have ended will save, once the script reaches them."""
+        return sum(seconds for key, seconds in self._took.items() if self.started[key].odds >= SURE)
+
+    def under_way(self) -> int:
+        return len(self._flying)
+
     def sure(self, key: str, call: Call) -> None:
         if guess := self._start(key, call, 1.0):
             self._to_gateway(Plan((guess,), {}, ()))
 
-    def follow(self, report: Report) -> int:
+    def follow(self, report: Findings) -> int:
         """Bring the gateway in line with a pass. Returns how many calls it had taken for sure, and has given up."""
         self._report = report
         wanted, chosen = self._choose(report)
@@ -101,7 +108,7 @@ class Guesses:
         self._taken.add(key)
         self._send({}, {}, {}, [key] if key in self.started else [])
 
-    def _choose(self, report: Report) -> tuple[dict[str, tuple[Call, float]], dict[str, float]]:
+    def _choose(self, report: Findings) -> tuple[dict[str, tuple[Call, float]], dict[str, float]]:
         wanted = {key: entry for key, entry in report.wanted.items() if key not in self._taken and self._may_start(key)}
         done = sum(self.started[key].odds * self.policy.is_costly(self.started[key].call) for key in self._took)
         return wanted, self.policy.choose(wanted, report.foreseen + done, self.started, time.monotonic())

@@ -7,7 +7,7 @@ from pathlib import Path
 
 from lookahead.agent.odds import BranchCounts
 from lookahead.core.messages import Part
-from lookahead.shadow.protocol import Facts, Report
+from lookahead.shadow.protocol import Facts, Findings
 
 _MOST_VALUES = 4000
 _LARGE, _MOST_LARGE_BYTES = 128 << 10, 24 << 20
@@ -60,7 +60,7 @@ class Knowledge:
         self.is_awake, self._wakes, self._since_step = False, [], []
         return news
 
-    def take_report(self, report: Report) -> None:
+    def take_report(self, report: Findings) -> None:
         self._bits = {name: 1 << place for place, name in enumerate(report.names)}
         self._wakes, self._arrived = [int.from_bytes(deps) for deps in report.wakes], 0
         self._check(self._since_step)

@@ -7,7 +7,7 @@ from collections import defaultdict
 
 from lookahead.agent.knowledge import Knowledge
 from lookahead.agent.peers import Peer
-from lookahead.shadow.protocol import Computed, Facts, Renew, Report, Step
+from lookahead.shadow.protocol import Computed, Facts, Renew, Findings, Step
 
 _MOST_WORKERS = 6
 """Enough to stay ahead of the real thread. More would slow it, through shared cores and caches."""
@@ -40,7 +40,7 @@ class Passes:
             process.send(self._step)
             self._step = None
 
-    def reported(self, report: Report, may_reuse: bool) -> None:
+    def reported(self, report: Findings, may_reuse: bool) -> None:
         self.is_running = False
         if self.process and (report.is_last or not may_reuse):
             self.process.close()  # It ends once its local work is done.
@@ -55,7 +55,7 @@ class LocalWork:
         self._pieces: defaultdict[str, bytes] = defaultdict(bytes)
         self.cpu = 0.0
 
-    def add(self, report: Report, snapshot: Peer) -> None:
+    def add(self, report: Findings, snapshot: Peer) -> None:
         if report.workers:
             self._batches.append((set(report.jobs), report.workers, snapshot))
 

@@ -17,7 +17,7 @@ from greenlet import getcurrent, greenlet
 from lookahead.shadow import entries, jobs, routines, sandbox, undo
 from lookahead.shadow.fork import Scene
 from lookahead.shadow.links import describe, send
-from lookahead.shadow.protocol import Report, Step
+from lookahead.shadow.protocol import Findings, Step
 from lookahead.shadow.source import is_library
 from lookahead.shadow.state import Dead, S, Site, cpu_time
 from lookahead.shadow.tracebacks import line_of
@@ -116,8 +116,8 @@ def _note_end(error: BaseException) -> None:
         S.stops.add((line_of(error), f"the shadow ended with {describe(error)}", ""))
 
 
-def _report(cut_short: bool, wanted: list[str], workers: int, imported: list[tuple[str, Any]], cpu: float) -> Report:
-    return Report(
+def _report(cut_short: bool, wanted: list[str], workers: int, imported: list[tuple[str, Any]], cpu: float) -> Findings:
+    return Findings(
         wanted=S.wanted,
         reached=tuple(S.reached),
         foreseen=S.foreseen,

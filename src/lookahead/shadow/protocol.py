@@ -98,7 +98,7 @@ class Sure(NamedTuple):
 
 
 @record
-class Report(NamedTuple):
+class Findings(NamedTuple):
     """From a pass at its end. Sets of pending names are bit masks over `names`."""
 
     wanted: dict[str, tuple[Call, float]]  # Calls with no result yet, in program order, and their odds.
