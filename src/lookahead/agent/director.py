@@ -16,7 +16,7 @@ from lookahead.agent.passes import LocalWork, Passes
 from lookahead.agent.peers import Door, Peer
 from lookahead.core.messages import Call, Notice, Part, Snapshot, Wrote
 from lookahead.shadow.filters import compile_filters
-from lookahead.shadow.protocol import Computed, Failed, Joined, Recipe, Findings, Sure
+from lookahead.shadow.protocol import Computed, Failed, Findings, Joined, Recipe, Sure
 
 Send = Callable[[Any], None]
 

@@ -7,7 +7,7 @@ from collections import defaultdict
 
 from lookahead.agent.knowledge import Knowledge
 from lookahead.agent.peers import Peer
-from lookahead.shadow.protocol import Computed, Facts, Renew, Findings, Step
+from lookahead.shadow.protocol import Computed, Facts, Findings, Renew, Step
 
 _MOST_WORKERS = 6
 """Enough to stay ahead of the real thread. More would slow it, through shared cores and caches."""
