@@ -23,3 +23,17 @@ def test_construct(scripts, source, waves, snapshot_after, wasted):
     for library in re.findall(r"import (pandas|numpy)", source):
         pytest.importorskip(library)
     check_waves(scripts, source + "\n", waves, snapshot_after, wasted)
+
+
+@pytest.mark.parametrize("reading", ["sys.stdin", "iter(input, 'end')"])
+def test_lines_that_the_script_has_buffered_from_a_pipe(scripts, reading):
+    check_waves(
+        scripts, f"import sys\nfor line in {reading}:\n    print(ask(line))\n", [5], stdin="a\nb\nc\nd\ne\nend\n"
+    )
+
+
+def test_a_file_on_standard_input_is_read_ahead(scripts, tmp_path):
+    lines = tmp_path / "lines.txt"
+    lines.write_text("".join(f"{number:9000}\n" for number in range(6)))
+    source = f"import os, sys\nos.dup2(os.open({str(lines)!r}, os.O_RDONLY), 0)\n"
+    check_waves(scripts, source + "for line in sys.stdin:\n    print(ask(line.strip()))\n", [6])

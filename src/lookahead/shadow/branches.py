@@ -6,7 +6,8 @@ import operator
 from typing import Any
 
 from lookahead.shadow.chance import sample
-from lookahead.shadow.heap import has_gaps, length, view
+from lookahead.shadow.heap import has_gaps, view
+from lookahead.shadow.members import length
 from lookahead.shadow.state import S, Site
 from lookahead.shadow.values import ATOMS, GAPS, Split, Unknown
 from lookahead.shadow.worlds import apply

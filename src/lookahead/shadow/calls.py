@@ -120,21 +120,7 @@ def _wrapped(function: FunctionType) -> Any:
 
 def _call_function(function: FunctionType, args: Args, kwargs: Kwargs) -> Any:
     if routine := routine_of(function.__code__):
-        if routine.makes_one_call:
-            return shortcuts.through(
-                routine.id, function, args, kwargs, lambda: _invoke(routine, function, args, kwargs)
-            )
-        before, depth = len(S.trace) + S.blocked, S.depths.get(routine.id, 0)
-        if depth >= BLIND_DEPTH and S.odds() < 0.5 and (deps := _unknown_among(args)):
-            S.note_call()
-            return Unknown(deps | S.doubt)
-        S.depths[routine.id] = depth + 1
-        try:
-            value = _invoke(routine, function, args, kwargs)
-        finally:
-            S.depths[routine.id] = depth
-        routine.makes_one_call = len(S.trace) + S.blocked == before + 1
-        return value
+        return _call_routine(routine, function, args, kwargs)
     if tool := tool_of(function):
         return shortcuts.through(tool.name, function, args, kwargs, lambda: call_tool(tool, args, kwargs, call))
     if model := models.get(identity(function)) or models.get(identity(function.__code__)):
@@ -144,8 +130,21 @@ def _call_function(function: FunctionType, args: Args, kwargs: Kwargs) -> Any:
     return _call_library(function, args, kwargs)
 
 
-def _unknown_among(args: Args) -> int:
-    return deps_of([arg for arg in args if type(arg) in ABSTRACT or has_gaps(arg)])
+def _call_routine(routine: Routine, function: FunctionType, args: Args, kwargs: Kwargs) -> Any:
+    before, depth = len(S.trace) + S.blocked, S.depths.get(routine.id, 0)
+    if depth >= BLIND_DEPTH and S.odds() < 0.5 and any(type(arg) in ABSTRACT or has_gaps(arg) for arg in args):
+        S.note_call()
+        return Unknown(deps_of(args) | S.doubt)
+    S.depths[routine.id] = depth + 1
+    try:
+        if routine.makes_one_call:
+            invoke = functools.partial(_invoke, routine, function, args, kwargs)
+            return shortcuts.through(routine.id, function, args, kwargs, invoke)
+        value = _invoke(routine, function, args, kwargs)
+    finally:
+        S.depths[routine.id] = depth
+    routine.makes_one_call = len(S.trace) + S.blocked == before + 1
+    return value
 
 
 def _construct(cls: Any, args: Args, kwargs: Kwargs) -> Any:

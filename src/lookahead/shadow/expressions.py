@@ -3,27 +3,24 @@
 from __future__ import annotations
 
 import ast
-import builtins
 import operator
 from collections.abc import Callable
 from types import CellType
 from typing import Any
 
-from lookahead.shadow import heap, tracebacks, undo
+from lookahead.shadow import heap, members, tracebacks
 from lookahead.shadow.branches import truth
 from lookahead.shadow.calls import call_at, make_function
-from lookahead.shadow.heap import MISSING, fresh, get_attribute, get_item, merged, view
+from lookahead.shadow.heap import fresh, get_attribute, get_item
 from lookahead.shadow.iteration import Generator, drain, emit, iterate, unpack
-from lookahead.shadow.routines import Routine
 from lookahead.shadow.shapes import leaf_prior
 from lookahead.shadow.source import nested_code
-from lookahead.shadow.state import Dead, Frame, S, Site
-from lookahead.shadow.values import ABSTRACT, ALL, ATOMS, GAPS, NEVER, AtLeast, Maybe, Split, Unknown, choice, identity
+from lookahead.shadow.state import Dead, Frame, S
+from lookahead.shadow.values import ABSTRACT, ATOMS, GAPS, NEVER, AtLeast, Maybe, Split, Unknown, choice
+from lookahead.shadow.variables import Expression, Store, Variables
 from lookahead.shadow.worlds import apply, by_case, deps_of
 
-Expression = Callable[[Frame], Any]
 Test = Callable[[Frame], int]
-Store = Callable[[Frame, Any], None]
 
 OPERATORS = {
     ast.Add: "add", ast.Sub: "sub", ast.Mult: "mul", ast.MatMult: "matmul", ast.Div: "truediv",
@@ -33,7 +30,6 @@ OPERATORS = {
 }  # fmt: skip
 _CONVERSIONS: dict[int, Callable[[Any], Any]] = {-1: lambda value: value, 115: str, 114: repr, 97: ascii}
 _NUMBERS = frozenset({int, float, str})
-_spoilt, _builtins = S.spoilt, vars(builtins)
 
 
 class Given(ast.expr):
@@ -45,9 +41,9 @@ class Given(ast.expr):
 
 def _comparison(op: ast.cmpop) -> Callable[[Any, Any], Any]:
     if isinstance(op, ast.In):
-        return lambda item, container: heap.contains(container, item)
+        return lambda item, container: members.contains(container, item)
     if isinstance(op, ast.NotIn):
-        return lambda item, container: heap.negation(heap.contains(container, item))
+        return lambda item, container: members.negation(members.contains(container, item))
     is_identity = isinstance(op, ast.Is | ast.IsNot)
     name = ("is_" if isinstance(op, ast.Is) else "is_not") if is_identity else f"__{OPERATORS[type(op)]}__"
     compare = getattr(operator, name)
@@ -71,80 +67,12 @@ def _comparison(op: ast.cmpop) -> Callable[[Any, Any], Any]:
     return run
 
 
-class Expressions:
-    def __init__(self, routine: Routine) -> None:
-        self.routine, code = routine, routine.code
-        is_module = code.co_name == "<module>"
-        self.cells = frozenset(() if is_module else code.co_cellvars + code.co_freevars)
-        self.locals = frozenset(() if is_module else code.co_varnames)
-        self.renamed: dict[str, str] = {}  # A comprehension's variables live in its function's frame.
-        self._owner = routine.source.owner.get(routine.node, "").lstrip("_")
-
-    def site(self, node: Any, prior: float = 0.5) -> Site:
-        source = self.routine.source
-        name = f"{source.version}:{node.lineno}:{node.col_offset}:{node.end_lineno}:{node.end_col_offset}"
-        return Site(name, f"{source.name}:{node.lineno}", source.is_script, prior)
-
-    def mangled(self, name: str) -> str:
-        return f"_{self._owner}{name}" if self._owner and name.startswith("__") and not name.endswith("__") else name
-
+class Expressions(Variables):
     def expression(self, node: ast.expr) -> Expression:
         compile_node = getattr(self, f"_{type(node).__name__}", None)
         return compile_node(node) if compile_node else lambda f: Unknown(NEVER)
 
-    # Names and targets.
-
-    def _Name(self, node: ast.Name) -> Expression:
-        name = self.renamed.get(node.id) or self.mangled(node.id)
-
-        def load_global(f: Frame) -> Any:
-            value = f.globals.get(name, MISSING)
-            if value is MISSING and (value := _builtins.get(name, MISSING)) is MISSING:
-                return _unbound(name)
-            return view(value) if type(value) is Split or identity(value) in _spoilt else value
-
-        def load_local(f: Frame) -> Any:
-            try:
-                value = f.vars[name]
-            except KeyError:
-                return load_global(f)
-            return view(value) if type(value) is Split or identity(value) in _spoilt else value
-
-        def load_cell(f: Frame) -> Any:
-            try:
-                return view(f.vars[name].cell_contents)
-            except (KeyError, ValueError):
-                return load_global(f)
-
-        if node.id in self.renamed:
-            return load_local
-        return load_cell if name in self.cells else load_local if name in self.locals else load_global
-
-    def store_name(self, written: str) -> Store:
-        name = self.renamed.get(written) or self.mangled(written)
-        is_own = name in self.routine.code.co_cellvars
-
-        def store_item(f: Frame, value: Any) -> None:
-            f.vars[name] = value
-
-        def store_local(f: Frame, value: Any) -> None:
-            f.vars[name] = value if S.guard == f.entry else merged(value, f.vars.get(name, MISSING), f.entry)
-
-        def store_cell(f: Frame, value: Any) -> None:
-            cell = f.vars.setdefault(name, CellType())
-            undo.before_attribute(cell, "cell_contents")
-            try:
-                cell.cell_contents = merged(value, cell.cell_contents, f.entry if is_own else ALL)
-            except ValueError:
-                cell.cell_contents = value
-
-        def store_global(f: Frame, value: Any) -> None:
-            undo.before_store(f.globals, name)
-            f.globals[name] = merged(value, f.globals.get(name, MISSING), ALL)
-
-        if written in self.renamed:
-            return store_item
-        return store_cell if name in self.cells else store_local if name in self.locals else store_global
+    # Targets.
 
     def target(self, node: ast.expr) -> Store:
         if isinstance(node, ast.Name):
@@ -424,11 +352,6 @@ class Expressions:
                 sent = emit(item, f.entry)
 
         return run
-
-
-def _unbound(name: str) -> Any:
-    """Local work that was skipped may have been what sets it."""
-    return S.stop(f"the shadow has no value for {name}")
 
 
 def _concatenate(*texts: str) -> str:

@@ -14,7 +14,7 @@ from typing import Any
 
 from lookahead.shadow.callees import Callee
 from lookahead.shadow.calls import call
-from lookahead.shadow.expressions import Expression, Given
+from lookahead.shadow.expressions import Given
 from lookahead.shadow.frames import Live
 from lookahead.shadow.heap import MISSING, fresh
 from lookahead.shadow.iteration import drain, iterate, takeovers
@@ -23,6 +23,7 @@ from lookahead.shadow.native import BUILT_IN
 from lookahead.shadow.source import COMPREHENSIONS, span
 from lookahead.shadow.state import Frame, S, Site
 from lookahead.shadow.values import NEVER, Unknown
+from lookahead.shadow.variables import Expression
 
 _ONE_METHOD = (ast.Attribute, ast.Subscript, ast.BinOp, ast.UnaryOp, ast.Compare, ast.FormattedValue)
 

@@ -18,6 +18,8 @@ QUICK = 0.0005
 """Local work that takes less is simply done again."""
 SLOW = 0.008
 """Local work that takes more is put off until a call needs it, and then done beside the pass."""
+_PLAIN_DATA = frozenset({"datetime", "decimal", "fractions", "pathlib", "pathlib._local", "uuid"})
+_named: dict[int, Any] = {}
 
 
 class TooSlow(BaseException):
@@ -28,7 +30,9 @@ def _outline(value: Any, depth: int) -> Any:
     kind = type(value)
     if kind in ATOMS:
         return value if kind is str else repr(value) if kind is not bytes else (0, value)
-    if issubclass(kind, str | int | float):
+    if kind.__module__ == "re" and kind.__name__ == "Match":
+        return 10, value.string, value.regs
+    if issubclass(kind, str | int | float) or kind.__module__ in _PLAIN_DATA:
         return kind.__name__, repr(value)
     if value is ...:
         return 8
@@ -50,7 +54,7 @@ def _outline(value: Any, depth: int) -> Any:
         package = kind.__module__.partition(".")[0]
         is_client = package in CLIENTS and not package.startswith("langchain") and hasattr(kind, "close")
         return 9, kind.__name__, None if is_client else dumps(value) or cpu_time()
-    S.kept_alive.append(value)  # So that no other object of this pass gets its address.
+    _named[identity(value)] = value  # So that no other object gets its address.
     return 7, identity(value)
 
 

@@ -95,6 +95,12 @@ def _may_ask(function: Any, site: Site) -> bool:
     return type(function) is not type and _package(function) in CLIENTS and not (S.body and S.body.waits)
 
 
+def _may_ask_again(function: Any) -> bool:
+    """Whether this may be a chain of requests. A plain client's method makes one."""
+    package = _package(function)
+    return package not in CLIENTS or (package.startswith("langchain") and "chat_models" not in function.__module__)
+
+
 def note_blocked_call(deps: int, worlds: int) -> None:
     """A call that can be made once `deps` have arrived."""
     S.note_call()
@@ -120,6 +126,8 @@ def _run(function: Any, args: tuple[Any, ...], kwargs: dict[str, Any], site: Sit
         asked, call, reads = S.facts.asks[name]
         first = reach(asked, call._replace(line=S.line()), reads)
         if first.key is None:
+            if _may_ask_again(function):
+                S.wakes.add(first.deps)
             return _no_answer(first.deps)
         found, value = memory.recall(f"{name}/{first.key}")
         if found:
@@ -159,11 +167,16 @@ def _watch(function: Any, args: tuple[Any, ...], kwargs: dict[str, Any], site: S
         name = name or _name(function, args, kwargs, site)
         _note_ask(site, name, exchanges[0])
     if exchanges and exchanges[-1].key is None:
+        if _may_ask_again(function):
+            S.wakes.add(exchanges[-1].deps)
         return _no_answer(exchanges[-1].deps)
     if len(S.leaks) > leaks or type(failure) is Blocked:
         if failure is None and S.callbacks == callbacks + 1 and value is S.handed_back:
             return value
-        return Unknown(getattr(failure, "deps", 0) | leaked(leaks))
+        deps = getattr(failure, "deps", 0) | leaked(leaks)
+        if failure is not None and not alone:  # It broke off, perhaps before other calls.
+            S.wakes.add(deps)
+        return Unknown(deps)
     if is_due_to_holes(failure):
         return Unknown(S.holes)
     if failure is not None:

@@ -26,6 +26,9 @@ def reach(
     if recalled and recalled.asked == asked:
         S.trace.append(recalled)
         return recalled
+    worlds, first = S.body.unanswered.get(asked, (0, None)) if S.body else (0, None)
+    if first and worlds & S.guard and worlds != S.guard:
+        return first  # A tool's retry is not guessed at before its first try has failed.
     if reads and not place:
         place = digest(*(site.id.encode() for site in S.stack))
     S.note_call()
@@ -41,6 +44,8 @@ def reach(
     elif request:
         S.built += 1
     S.trace.append(Reached(asked, call, reads, key, deps, place))
+    if S.body and not key:
+        S.body.unanswered[asked] = S.guard, S.trace[-1]
     return S.trace[-1]
 
 

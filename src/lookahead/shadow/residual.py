@@ -11,7 +11,8 @@ from typing import Any
 from lookahead.shadow import tracebacks
 from lookahead.shadow.callees import Callee, Finish
 from lookahead.shadow.calls import is_followed, run
-from lookahead.shadow.expressions import Expression, Given
+from lookahead.shadow.comprehensions import variable_of
+from lookahead.shadow.expressions import Given
 from lookahead.shadow.frames import Live
 from lookahead.shadow.in_progress import InProgress, constant, given
 from lookahead.shadow.iteration import received
@@ -19,8 +20,9 @@ from lookahead.shadow.places import locate, loops_around
 from lookahead.shadow.routines import Routine, routine_of
 from lookahead.shadow.source import COMPREHENSIONS, Emit, bound_by, loops_of, span
 from lookahead.shadow.state import Frame, S
-from lookahead.shadow.statements import Compiler, variable_of
+from lookahead.shadow.statements import Compiler
 from lookahead.shadow.values import NEVER, Unknown
+from lookahead.shadow.variables import Expression
 
 _BLOCKS = ("body", "orelse", "finalbody")
 

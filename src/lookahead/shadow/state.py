@@ -63,11 +63,12 @@ class Frame:
 class Body:
     """A call of a tool that may be prefetched, in progress."""
 
-    __slots__ = ("asked", "depth", "reads", "tool", "waits")
+    __slots__ = ("asked", "depth", "reads", "tool", "unanswered", "waits")
 
     def __init__(self, tool: Tool, reads: tuple[str, ...] | None) -> None:
         self.tool, self.reads, self.depth = tool, reads, len(S.stack)
         self.asked = False
+        self.unanswered: dict[str, tuple[int, Reached]] = {}  # By digest: the worlds that sent it, and the request.
         self.waits = 0  # What its request, or the arguments of that, wait on.
 
 

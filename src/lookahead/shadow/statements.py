@@ -1,4 +1,4 @@
-"""Compiles statements and comprehensions to closures over a `Frame`.
+"""Compiles statements to closures over a `Frame`.
 
 A statement runs for the worlds in `S.guard`, and leaves there the worlds that go on to the next one.
 """
@@ -21,33 +21,28 @@ from typing import Any
 from lookahead.shadow import entries, heap, tracebacks, undo
 from lookahead.shadow.branches import truth
 from lookahead.shadow.calls import adopt, call_at
-from lookahead.shadow.expressions import OPERATORS, Expression, Expressions, Given, Store, as_dict
-from lookahead.shadow.heap import fresh, get_attribute, item_for, view
+from lookahead.shadow.comprehensions import Comprehensions
+from lookahead.shadow.expressions import OPERATORS, Given
+from lookahead.shadow.heap import get_attribute, view
 from lookahead.shadow.hot_loops import HotLoop, is_movable
-from lookahead.shadow.iteration import Generator, emit, iterate, iterate_for_calls
+from lookahead.shadow.iteration import iterate, iterate_for_calls
 from lookahead.shadow.loops import FOREVER, Block, run_loop
 from lookahead.shadow.models.containers import extend
 from lookahead.shadow.shapes import prior_of
-from lookahead.shadow.source import Emit, bound_by, loops_of
-from lookahead.shadow.state import SCRIPT_ERRORS, Dead, Frame, S
+from lookahead.shadow.state import SCRIPT_ERRORS, Frame, S
 from lookahead.shadow.values import ABSTRACT, ALL, Blocked, Unknown
+from lookahead.shadow.variables import Expression, Store
 from lookahead.shadow.worlds import apply
 
 _LOCKS = (_thread.LockType, _thread.RLock, threading.Semaphore, threading.Condition)
 _MOST_CALLS_RETRIED = 4
 
 
-def variable_of(comprehension: Any, name: str) -> str:
-    return f"{name}.{comprehension.lineno}.{comprehension.col_offset}"
-
-
 def _nothing(f: Frame) -> None:
     pass
 
 
-class Compiler(Expressions):
-    _yields = False  # Whether the comprehension being compiled is a generator.
-
+class Compiler(Comprehensions):
     def block(self, nodes: list[ast.stmt]) -> Block:
         statements = [getattr(self, f"_{type(node).__name__}", self._natively)(node) for node in nodes]
 
@@ -356,66 +351,6 @@ class Compiler(Expressions):
                 S.raised.pop()
                 going_on = worlds
             S.guard &= going_on
-
-        return run
-
-    # Comprehensions.
-
-    def comprehension(self, node: Any) -> tuple[Expression, Block]:
-        """What it loops over, which belongs to the enclosing scope, and its loops."""
-        loops = copy.copy(loops_of(node))
-        source, loops.iter = self.expression(loops.iter), Given()
-        loops.iter.produce = lambda f: f.vars.pop(".0")
-        outer = self.renamed, self._yields
-        self.renamed = self.renamed | {name: variable_of(node, name) for name in bound_by(node)}
-        self._yields = isinstance(node, ast.GeneratorExp)
-        block = self.block([loops])
-        self.renamed, self._yields = outer
-        return source, block
-
-    def _Emit(self, node: Emit) -> Block:
-        produce = self.expression(node.value)
-        if self._yields:
-            return lambda f: emit(produce(f), f.entry)
-
-        def run(f: Frame) -> None:
-            value = produce(f)
-            f.items.append(item_for(f.items_scope, value))
-
-        return run
-
-    def _collected(self, node: Any, finish: Callable[[list[Any]], Any]) -> Expression:
-        source, loops = self.comprehension(node)
-        begun = getattr(node, "begun", ())
-
-        def run(f: Frame) -> Any:
-            f.vars[".0"] = source(f)
-            outer = f.items, f.items_scope
-            items = f.items = list(begun)
-            f.items_scope = S.guard
-            loops(f)
-            f.items, f.items_scope = outer
-            if not S.guard:
-                raise Dead
-            return finish(items)
-
-        return run
-
-    def _ListComp(self, node: ast.ListComp) -> Expression:
-        return self._collected(node, fresh)
-
-    def _SetComp(self, node: ast.SetComp) -> Expression:
-        return self._collected(node, lambda items: fresh(apply(set, items)))
-
-    def _DictComp(self, node: ast.DictComp) -> Expression:
-        return self._collected(node, as_dict)
-
-    def _GeneratorExp(self, node: ast.GeneratorExp) -> Expression:
-        source, loops = self.comprehension(node)
-
-        def run(f: Frame) -> Any:
-            inner = Frame({**f.vars, ".0": source(f)}, f.globals)
-            return Generator(lambda: loops(inner))
 
         return run
 

@@ -9,7 +9,7 @@ from collections import ChainMap, OrderedDict, UserDict, defaultdict, deque, nam
 from collections.abc import Mapping
 from typing import Any
 
-from lookahead.shadow import heap, undo
+from lookahead.shadow import heap, members, undo
 from lookahead.shadow.calls import call, try_call
 from lookahead.shadow.expressions import as_dict
 from lookahead.shadow.heap import MISSING, fresh, has_gaps, item_for, scope_of, spoil, view
@@ -187,4 +187,4 @@ def model_simple_queue(kind: type) -> None:
     model((kind, "put"), (kind, "put_nowait"))(lambda queue, item, *args, **kwargs: use("append", queue, item))
     model((kind, "get"), (kind, "get_nowait"))(take)
     model((kind, "qsize"))(lambda queue: call(len, (_contents(queue),), {}))
-    model((kind, "empty"))(lambda queue: heap.negation(call(bool, (_contents(queue),), {})))
+    model((kind, "empty"))(lambda queue: members.negation(call(bool, (_contents(queue),), {})))

@@ -12,7 +12,7 @@ import threading
 from types import GeneratorType
 from typing import Any
 
-from lookahead.shadow import heap
+from lookahead.shadow import heap, members
 from lookahead.shadow.branches import truth
 from lookahead.shadow.calls import try_call
 from lookahead.shadow.expressions import as_bool
@@ -74,7 +74,7 @@ def _len(container: Any) -> Any:
         return by_case(container.cases, container.deps, lambda one: _len(view(one)))
     if type(container) is Unknown:
         return order.kept if (order := heap.shuffled(container)) else container.part(len)
-    return heap.length(container) if has_gaps(container) else apply(len, container)
+    return members.length(container) if has_gaps(container) else apply(len, container)
 
 
 def _resume(name: str, generator: Any, *args: Any) -> Any:

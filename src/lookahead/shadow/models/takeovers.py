@@ -36,6 +36,10 @@ def _resumed(function: Any, source: Any, /, spread: bool = False) -> tuple[Any, 
     return resumed, iterators.chain([[first], source])
 
 
+def _resumed_rows(function: Any, rows: Any) -> tuple[Any, Any]:
+    return _resumed(function, rows, spread=True)
+
+
 class _Stage:
     def __init__(self, run: Callable[..., Any]) -> None:
         self.run = run
@@ -55,7 +59,7 @@ def _takes_over(*kinds: Any) -> Callable[[Callable[[Any], Any]], None]:
 @_takes_over(map)
 def _map(live: Any) -> Any:
     function, *sources = live.__reduce__()[1]
-    return iterators.starmap(*_resumed(function, fresh(iterators.zip_(*sources)), spread=True))
+    return iterators.starmap(*_resumed_rows(function, fresh(iterators.zip_(*sources))))
 
 
 @_takes_over(itertools.chain)
@@ -106,7 +110,7 @@ def _batched(live: Any) -> Any:
 _takes_over(filter)(lambda live: iterators.filter_(*_resumed(*live.__reduce__()[1])))
 _takes_over(enumerate)(lambda live: iterators.enumerate_(*live.__reduce__()[1]))
 _takes_over(zip)(lambda live: iterators.zip_(*live.__reduce__()[1]))
-_takes_over(itertools.starmap)(lambda live: iterators.starmap(*_resumed(*fields(live, "oo"), spread=True)))
+_takes_over(itertools.starmap)(lambda live: iterators.starmap(*_resumed_rows(*fields(live, "oo"))))
 _takes_over(itertools.filterfalse)(lambda live: call(recipes.filterfalse, _resumed(*fields(live, "oo")), {}))
 
 
