@@ -5,6 +5,7 @@ from __future__ import annotations
 import builtins
 import io
 import os
+import stat
 import sys
 
 from lookahead.core.errors import Blocked
@@ -51,8 +52,10 @@ class Stdin:
         return data
 
     def _through_record(self, produce: Callable[[], Any]) -> Any:
-        if self.detached:
-            raise Blocked
+        if self.detached:  # A shadow has its own descriptor for a file. Any other input is the real thread's.
+            if not stat.S_ISREG(os.fstat(0).st_mode):
+                raise Blocked
+            return produce()
         return self._recorder.recorded("stdin", produce)
 
     def _read_on(self, size: int) -> bytes:
