@@ -39,6 +39,8 @@ CASES = {
     "big-heap": Case("chain.py 40 0 2048"),
     "cpu-bound": Case("cpu_bound.py", latency=0.01),
     "cpu-bound-one-core": Case("cpu_bound.py", latency=0.01, cores=1),
+    "deepcopy": Case("local_work.py deepcopy"),
+    "clock": Case("local_work.py clock"),
     "400-calls": Case("pipeline.py 400", latency=0.02, calls=400),
     "4000-calls": Case("pipeline.py 4000", latency=0.02, calls=4000),
 }

@@ -21,16 +21,16 @@ _FLAGS = {
 
 
 def main() -> None:
+    if sys.dont_write_bytecode:
+        from lookahead.core import bytecode
+
+        bytecode.keep_for_this_package()
     command = "".join(sys.argv[1:2])
     parsed = _parse(sys.argv[2:], _FLAGS[command]) if command in _FLAGS else None
     if parsed and command == "run" and hasattr(os, "fork"):
         from lookahead.core import hashing
 
         hashing.settle(portable="run_id" in parsed[2])
-    if sys.dont_write_bytecode:
-        from lookahead.core import bytecode
-
-        bytecode.keep_for_this_package()
     if not parsed:
         from lookahead.cli import cli
 

@@ -467,4 +467,5 @@ def test_a_run_with_no_name_and_no_hash_seed_gets_its_set_order_back(attempts):
     again = attempts.scripts.ahead(attempts.path, options=["--run-id", run["id"]], **attempts.how(unseeded))
     assert (first.code, again.code, again.stdout, again.stderr) == (-9, 0, first.stdout, "")
     assert attempts.notes()[1:] == ["end"]
-    assert attempts.cli("verify", run["id"]).code == 0
+    verdict = attempts.scripts.cli("verify", run["id"], **attempts.how(unseeded))
+    assert verdict.code == 0, verdict.stdout

@@ -7,10 +7,11 @@ from __future__ import annotations
 
 import os
 import sys
-from importlib.machinery import FileFinder, SourceFileLoader
+from _frozen_importlib_external import FileFinder, SourceFileLoader, cache_from_source  # Loaded already.
 from types import CodeType
 
 _PACKAGE = os.path.dirname(os.path.dirname(__file__))
+_LOADED_FIRST = "__init__.py", "__main__.py", "core/__init__.py", "core/marks.py", "core/bytecode.py"
 
 
 class _Loader(SourceFileLoader):
@@ -22,6 +23,16 @@ class _Loader(SourceFileLoader):
             sys.dont_write_bytecode = setting
 
 
+def _finder_for(folder: str) -> FileFinder:
+    if not f"{folder}/".startswith(f"{_PACKAGE}/"):
+        raise ImportError
+    return FileFinder(folder, (_Loader, [".py"]))
+
+
 def keep_for_this_package() -> None:
-    for folder in _PACKAGE, *(entry.path for entry in os.scandir(_PACKAGE) if entry.is_dir()):
-        sys.path_importer_cache[folder] = FileFinder(folder, (_Loader, [".py"]))
+    sys.path_hooks.insert(0, _finder_for)
+    for folder in _PACKAGE, os.path.dirname(__file__):
+        sys.path_importer_cache.pop(folder, None)
+    if not os.path.exists(cache_from_source(__file__)) and os.access(_PACKAGE, os.W_OK):
+        for name in _LOADED_FIRST:
+            _Loader(name, os.path.join(_PACKAGE, name)).get_code(name)

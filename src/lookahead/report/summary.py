@@ -36,7 +36,7 @@ def timeline_of(record: Record) -> list[Span]:
 def unseen_spans(run: Run) -> list[Span]:
     """Calls that ran in order with no HTTP and no quota slot. A local script counts them, and they have no times."""
     return [
-        Span("", tool, line, quota, effect, 1.0, 0.0, seconds / count, 0.0, "needed", 0.0)
+        Span("", tool, line, quota, effect, 1.0, 0.0, seconds / count, 0.0, "needed", 0.0, False, 0.0)
         for tool, quota, line, effect, count, seconds in (run.ending.notes.get("in_order", ()) if run.ending else ())
         for _ in range(count)
     ]

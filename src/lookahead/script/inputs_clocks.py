@@ -56,17 +56,19 @@ class _Clock:
         self.used: list[_Series] = []
         self._lock = RLock()
 
-    def reader(self, depth: int, *, for_waiters: bool = False) -> Callable[[], int]:
-        """A function that gives nanoseconds to the code `depth` frames above it."""
+    def reader(self, depth: int, *, for_waiters: bool = False, seconds: bool = False) -> Callable[[], Any]:
+        """A function that gives nanoseconds, or `seconds`, to the code `depth` frames above it."""
         real, script, tick = self._real, self._script, self._tick
 
-        def read() -> int:
+        def read() -> float:
             now = real()
             # Finding the caller is most of a reading's cost, so a run of the script's serves whoever asks.
             if now < script.until and script.at <= now and not for_waiters and get_ident() == self.thread:
                 script.at = at = script.at + tick
-                return at + script.shift
-            return self._read(now, depth + 1, for_waiters)
+                now = at + script.shift
+            else:
+                now = self._read(now, depth + 1, for_waiters)
+            return now / 1e9 if seconds else now
 
         return read
 
@@ -248,6 +250,5 @@ def _caller(depth: int) -> FrameType:
 
 def _replace_readings(name: str, clock: _Clock) -> None:
     for_waiters = name == "monotonic"
-    read = clock.reader(2, for_waiters=for_waiters)
-    replace(time, name, lambda: read() / 1e9)
+    replace(time, name, clock.reader(1, for_waiters=for_waiters, seconds=True))
     replace(time, f"{name}_ns", clock.reader(1, for_waiters=for_waiters))

@@ -44,6 +44,7 @@ _FAILED = 70
 _LAZY_CODE = 0x20 | 0x80 | 0x200  # The flags of a generator, a coroutine and an async generator.
 _LATE = 0.1  # The longest that news of quick tools waits for company.
 _SHORT_SLEEP = 0.01
+_NUMBERS = int, float
 
 
 class Runtime:
@@ -71,6 +72,7 @@ class Runtime:
         self.tools = Tools(settings)
         self.writes = Writes(self.journal, past.unfinished_writes())
         self._trifles = Trifles(self.journal, self.root, past.passed)
+        self._trifler: int | None = None  # The main thread, while it is in one of those.
         self._settled = 0  # What the agent was last told of them.
         self._repeats: set[str] = set()
         self._told = self._stamped = 0.0
@@ -80,10 +82,11 @@ class Runtime:
 
     def call(self, tool: Tool, args: tuple[Any, ...], kwargs: dict[str, Any]) -> Any:
         if tool.prefetch and self._is_trifle(tool):
-            started = monotonic()
+            started, self._trifler = monotonic(), self.main_thread
             try:
                 return tool.function(*args, **kwargs)
             finally:
+                self._trifler = None
                 if monotonic() - started > QUICK:
                     self.tools.habits_of(tool).streak = 0
         function = partial(tool.function, *args, **kwargs)
@@ -105,10 +108,12 @@ class Runtime:
             self._diverged(error)
 
     def sleep(self, seconds: float) -> None:
+        if not (isinstance(seconds, _NUMBERS) and 0 < seconds < 1e9):
+            return sleep(seconds)
+        if self._trifler == get_ident() and seconds < _SHORT_SLEEP:
+            return None if self.root.earlier and self.root.replaying else sleep(seconds)
         scope = self.scope.get()
         body, ordered = scope.body, scope.thread == get_ident()
-        if not (isinstance(seconds, int | float) and 0 < seconds < 1e9):
-            return sleep(seconds)
         if ordered and scope.replaying and not (self.root.earlier and self.root.earlier.loose):
             return self.turn(scope, stamp=True)
         if body:

@@ -32,6 +32,7 @@ class Tools:
     def __init__(self, settings: Settings) -> None:
         self.limited = {*settings.quotas, *settings.rates}
         self._habits: dict[object, Habits] = {}
+        self._latest: tuple[str, object, Habits] = "", self, Habits()
         self._quotas: set[str] = set()
         self._faulty: set[str] = set()
         self._waits: dict[tuple[Call, bool], tuple[int, float]] = {}
@@ -46,10 +47,13 @@ class Tools:
         return [(*call, effect, *tally) for (call, effect), tally in list(self._waits.items())]
 
     def habits_of(self, tool: Tool) -> Habits:
+        if (latest := self._latest)[0] is tool.name and latest[1] is getattr(tool.function, "__code__", None):
+            return latest[2]  # Hashing a code object reads all of it.
         identity = tool.name, getattr(tool.function, "__code__", None)
         if identity not in self._habits:
             self._check_quota(tool)
             self._habits.setdefault(identity, Habits())
+        self._latest = *identity, self._habits[identity]
         return self._habits[identity]
 
     def resources(self, tool: Tool, args: tuple[Any, ...], kwargs: dict[str, Any]) -> tuple[str, ...]:

@@ -5,7 +5,6 @@ from __future__ import annotations
 import contextlib
 import fcntl
 import os
-import shutil
 import sqlite3
 import time
 from collections.abc import Collection, Iterator, Sequence
@@ -241,5 +240,7 @@ def expire(seconds: float = 0.2) -> None:
             with _reading(folder) as db:
                 run = _run(db) if db else None
             if free and (run is None or run.state == "finished"):
+                import shutil  # It loads every compression library, which no other path here needs.
+
                 shutil.rmtree(folder)
     os.close(os.open(stamp, os.O_CREAT | os.O_WRONLY | os.O_TRUNC, 0o600))
