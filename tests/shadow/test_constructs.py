@@ -37,3 +37,32 @@ def test_a_file_on_standard_input_is_read_ahead(scripts, tmp_path):
     lines.write_text("".join(f"{number:9000}\n" for number in range(6)))
     source = f"import os, sys\nos.dup2(os.open({str(lines)!r}, os.O_RDONLY), 0)\n"
     check_waves(scripts, source + "for line in sys.stdin:\n    print(ask(line.strip()))\n", [6])
+
+
+CHAINS = {
+    "two_requests_in_one_chain": "(prompt | model | StrOutputParser() | (lambda t: {'t': t}) | prompt | model)",
+    "functions_as_steps": "(RunnableLambda(lambda v: model.invoke(v['t']).content) | (lambda t: model.invoke(t)))",
+}
+
+
+@pytest.mark.parametrize("chain", CHAINS.values(), ids=CHAINS)
+def test_later_steps_of_langchain_chains_overlap(scripts, start_sim, chain):
+    pytest.importorskip("langchain_openai")
+    sim = scripts.sim = start_sim()
+    sim.script(["hold"] * 6)
+    script = scripts.write(f"""
+        from langchain_core.output_parsers import StrOutputParser
+        from langchain_core.prompts import ChatPromptTemplate
+        from langchain_core.runnables import RunnableLambda
+        from langchain_openai import ChatOpenAI
+        model, prompt = ChatOpenAI(model="sim"), ChatPromptTemplate([("user", "About {{t}}")])
+        chain = {chain}
+        for topic in "abc":
+            print(chain.invoke({{"t": topic}}).content)
+    """)
+    process = scripts.start("run", "--prefetch", "POST */chat/completions", script)
+    for asked in (3, 6):
+        sim.wait_for(lambda log, asked=asked: len(log) == asked)
+        sim.release()
+    assert process.wait(60) == 0
+    assert len(sim.log()) == 6

@@ -28,6 +28,12 @@ def hook(_: object) -> None:
     _take_notes("load_cert_chain", lambda *_, **__: [None])
 
 
+def only_take_notes() -> None:
+    """For a process that never connects. Loading the roots takes most of the time of making a client."""
+    ssl.SSLContext.load_verify_locations = lambda *_, **__: None  # type: ignore[method-assign]
+    _take_notes("load_verify_locations", sources_of)
+
+
 def _take_notes(method: str, describe: Callable[..., list[Source]]) -> None:
     original = getattr(ssl.SSLContext, method)
 
