@@ -8,7 +8,7 @@ from collections.abc import Iterator
 from typing import Any
 
 from lookahead.shadow.frames import Live
-from lookahead.shadow.source import COMPREHENSIONS, Emit, covers, loops_of, span
+from lookahead.shadow.source import COMPREHENSIONS, Emit, Position, covers, loops_of, span
 
 _WITH_METHODS = ("BEFORE_WITH", "WITH_EXCEPT_START")
 Path = list[Any]
@@ -21,6 +21,8 @@ def locate(root: Any, live: Live, called: Any) -> Path:
     fitting = []
     if isinstance(called, ast.ListComp | ast.SetComp | ast.DictComp):
         fitting = [path for path in paths if path[-1] is called]
+    elif operation == "FOR_ITER" and (inlined := [p for p in paths if _is_called_at(p[-1], position)]):
+        fitting = inlined  # Since 3.14, a call such as `any(... for ...)` is compiled to a loop.
     elif operation == "FOR_ITER":
         fitting = [
             path for path in paths if isinstance(path[-1], ast.For) and loops_around(path) + 1 == len(live.loops)
@@ -45,6 +47,10 @@ def _paths(path: Path, live: Live) -> Iterator[Path]:
                 yield [*path, child]
         elif in_comprehension or not hasattr(child, "lineno") or _covers(child, live):
             yield from _paths([*path, child], live)
+
+
+def _is_called_at(node: Any, position: Position) -> bool:
+    return isinstance(node, ast.Call) and span(node.func) == position
 
 
 def _covers(node: Any, live: Live) -> bool:

@@ -30,9 +30,10 @@ _asking: set[Tool] = set()  # Tools that make requests, even if a cache of their
 
 
 def resources(tool: Tool, args: tuple[Any, ...], kwargs: dict[str, Any]) -> tuple[str, ...] | None:
-    """None if they depend on an unknown argument."""
+    """None if they depend on an unknown argument. A tool inside another one reads what that one does, too."""
+    inherited = S.body.reads if S.body and tool.prefetch else ()
     try:
-        return tool.resources(args, kwargs)
+        return None if inherited is None else (*tool.resources(args, kwargs), *inherited)
     except (Blocked, Exception):
         return None
 
