@@ -35,3 +35,7 @@ Snapshots first began a session of their own, to be out of reach of Ctrl-C. With
 took 30% to 50% of a core each and the scripts starved. Linux's autogroups give every session an equal share, and idle
 priority counts only inside one. A snapshot now has its own process group in the script's session. Guesses that were
 only proposed also earned passes, though the quota never let them start; now only those that have ended do.
+
+True idle priority then failed the other way. At a load average of 100 on 32 cores the workloads fell to 3.3x, with
+screening at 37 s for its usual 10. Passes are short and budgeted, so they now run at niceness 10, and only local work,
+which is neither, is left to idle cores.

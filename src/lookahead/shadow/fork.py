@@ -77,7 +77,7 @@ def connect(address: str, first: object) -> int:
 
 def _become_snapshot(address: str, scene: Scene, megabytes: float) -> None:
     try:
-        os.setpgid(0, 0)  # Out of reach of Ctrl-C. A session would get a CPU share of its own, idle priority or not.
+        os.setpgid(0, 0)  # Out of reach of Ctrl-C. A session would get a CPU share of its own, whatever its priority.
         scene.detach()
         reading = _cut_descriptors()  # The real thread is still waiting, so the offsets are those of this moment.
         sys.addaudithook(_no_threads)

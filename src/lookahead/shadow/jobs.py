@@ -32,6 +32,7 @@ def start(names: list[str], workers: int, link: int) -> None:
         try:
             marks.runtime, S.watching = _Tripwire(), True
             sandbox.limit_cpu(None)
+            sandbox.use_idle_cores_only()
             S.natively = True
             with entries.disarmed():
                 for name in names[worker::workers]:

@@ -13,6 +13,8 @@ _PR_SET_PDEATHSIG, _PR_SET_SECCOMP, _PR_SET_NO_NEW_PRIVS, _MODE_FILTER = 1, 22, 
 _MAP_FIXED = 0x10
 _MORE_MEMORY = 2 << 30
 _MOST_CPU_SECONDS = 600
+_NICENESS = 10
+"""Passes are short and budgeted. At idle priority, a busy machine would get no lookahead at all."""
 _LARGEST_COPIED_MAP = 64 << 20
 
 _libc = ctypes.CDLL(None, use_errno=True)
@@ -53,7 +55,7 @@ def confine_snapshot() -> None:
             resource.setrlimit(limit, (most, most))
     with contextlib.suppress(OSError), open("/proc/self/oom_score_adj", "w") as score:
         score.write("1000")
-    os.sched_setscheduler(0, os.SCHED_IDLE, os.sched_param(0))
+    os.nice(_NICENESS)
     _prctl(_PR_SET_NO_NEW_PRIVS, 1)
 
 
@@ -66,6 +68,10 @@ def fork() -> int:
     if os.getppid() != parent:
         os._exit(0)
     return 0
+
+
+def use_idle_cores_only() -> None:
+    os.sched_setscheduler(0, os.SCHED_IDLE, os.sched_param(0))
 
 
 def limit_cpu(seconds: int | None) -> None:
