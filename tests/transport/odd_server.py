@@ -71,7 +71,9 @@ class _Handler(socketserver.StreamRequestHandler):
         elif name in KEPT_OPEN:
             write(KEPT_OPEN[name] if method != "HEAD" else KEPT_OPEN[name].partition(b"\r\n\r\n")[0] + b"\r\n\r\n")
         elif name in CLOSED:
-            write(CLOSED[name])
+            # The close goes in the same packet, or the client's next request would race with it.
+            self.connection.sendall(CLOSED[name], socket.MSG_MORE)
+            self.connection.shutdown(socket.SHUT_WR)
             return False
         elif name == "echo":
             text = json.dumps([method, target, headers, body.decode("latin-1")])
