@@ -46,6 +46,16 @@ def test_a_sleep_parts_equal_calls_only():
     ]
 
 
+def test_any_sleep_after_a_write_parts_the_reads_of_it():
+    ledger = Ledger()
+    ledger.pause()
+    ledger.write(["job"])
+    assert ledger.next_key("status", ["job"]) == "status.1.0.0"
+    ledger.pause()
+    ledger.pause()
+    assert [ledger.next_key(name, [name]) for name in ("job", "other")] == ["job.1.2.0", "other.0.0.0"]
+
+
 def test_other_spellings_of_a_path_are_the_same_resource():
     ledger = Ledger()
     ledger.write(["work/./tmp/../a.txt"])

@@ -3,6 +3,7 @@
 import functools
 import threading
 from http.server import SimpleHTTPRequestHandler, ThreadingHTTPServer
+from pathlib import Path
 
 import pytest
 
@@ -14,6 +15,10 @@ from lookahead import tool
 @tool(prefetch=True, reads=lambda name: name)
 def read(name):
     return urllib.request.urlopen(os.environ["FILES"] + name).read().decode()
+
+@tool
+def start_job():
+    urllib.request.urlopen(os.environ["FILES"] + "job", b"").read()
 
 """
 
@@ -36,6 +41,65 @@ child = subprocess.Popen("sleep 0.8; echo new > data", shell=True)
 ask("meanwhile")
 child.wait()
 print(read("data"))
+""",
+    "a subprocess that outlasts its tool": """
+@tool(writes="data")
+def start():
+    return subprocess.Popen("sleep 0.8; echo new > data", shell=True)
+
+child = start()
+ask("meanwhile")
+child.wait()
+print(read("data"))
+""",
+    "a response that outlasts its tool": """
+@tool(writes="data")
+def build():
+    return urllib.request.urlopen(os.environ["FILES"] + "stream", b"")
+
+print(build().read(), read("data"))
+""",
+    "a write that takes effect during a sleep": """
+time.sleep(0.05)
+start_job()
+time.sleep(1.5)
+print(read("data"))
+""",
+    "a job that is polled, then fetched": """
+start_job()
+while read("data") != "new":
+    time.sleep(0.2)
+print(read("data?whole"))
+""",
+    "polls that differ": """
+start_job()
+for n in range(4):
+    last = read(f"data?try={n}")
+    time.sleep(0.5)
+print(last)
+""",
+    "a read through an inner tool": """
+@tool(prefetch=True)
+def fetch():
+    return urllib.request.urlopen(os.environ["FILES"] + "data").read()
+
+@tool(prefetch=True, reads="data")
+def outer():
+    return fetch()
+
+@tool(writes="data")
+def slow():
+    urllib.request.urlopen(os.environ["FILES"] + "stream", b"").read()
+
+slow()
+print(outer())
+""",
+    "a mark that would use up an argument": """
+@tool(prefetch=True, reads=lambda names: list(names))
+def read_all(names):
+    return [read(name) for name in names]
+
+print(read_all(name for name in ["data"]))
 """,
     "a side effect around another": """
 @tool(writes="other")
@@ -75,12 +139,25 @@ print(read("data"))
 }
 
 
+class Files(SimpleHTTPRequestHandler):
+    """A POST changes the file `data` after a while: once it has been answered, or for /stream as its answer ends."""
+
+    def do_POST(self):
+        self.send_response(200)
+        self.end_headers()
+        self.wfile.write(b"started")
+        change = threading.Timer(0.7, Path(self.directory, "data").write_text, ["new"])
+        change.start()
+        if self.path == "/stream":
+            change.join()
+
+
 @pytest.mark.parametrize("writer", WRITERS)
 def test_a_read_sees_the_write(scripts, tmp_path, writer):
     cwd = tmp_path / "served"
     cwd.mkdir()
     path = scripts.write(TOOLS + 'ask("warm up"), ask("the shadow")\n' + WRITERS[writer])
-    with ThreadingHTTPServer(("127.0.0.1", 0), functools.partial(SimpleHTTPRequestHandler, directory=cwd)) as server:
+    with ThreadingHTTPServer(("127.0.0.1", 0), functools.partial(Files, directory=cwd)) as server:
         threading.Thread(target=server.serve_forever, daemon=True).start()
         outcomes = []
         for run in scripts.plain, scripts.ahead:

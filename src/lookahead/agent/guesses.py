@@ -24,6 +24,11 @@ class Started(NamedTuple):
     snapshot: int  # Which of the run's snapshots last wanted it.
 
 
+def _pace(asked: str, write: int) -> str:
+    """Reads that follow a write count their rounds together. Any other call counts its own."""
+    return "" if write else asked
+
+
 class Guesses:
     def __init__(self, to_gateway: Callable[[Any], None]) -> None:
         self._to_gateway = to_gateway
@@ -39,14 +44,14 @@ class Guesses:
         self._flying: dict[str, tuple[Call, float]] = {}  # Calls with no result yet, needed ones too, and since when.
         self._took: dict[str, float] = {}
         self._taken: set[str] = set()  # Keys that the script has reached, or whose result is here.
-        self._rounds: dict[str, int] = {}
+        self._rounds: dict[str, int] = {}  # The latest that the script has reached, by `_pace`.
         self._report: Findings | None = None
 
     def needed(self, key: str, call: Call) -> bool:
         """The script has reached a call. Returns whether it was started early."""
-        asked, _, round_ = fences_of(key)
+        asked, write, round_ = fences_of(key)
         if round_:
-            self._rounds[asked] = round_
+            self._rounds[_pace(asked, write)] = round_
         self.policy.needed(call)
         if guess := self.started.pop(key, None):
             self.saved += self._took.pop(key, time.monotonic() - guess.at)
@@ -128,7 +133,7 @@ class Guesses:
     def _may_start(self, key: str) -> bool:
         """Whatever the shadow says, nothing starts before the write or the sleep that its key says it follows."""
         asked, write, round_ = fences_of(key)
-        return write <= self.written and round_ <= self._rounds.get(asked, 0) and asked in self.recipes
+        return write <= self.written and round_ <= self._rounds.get(_pace(asked, write), 0) and asked in self.recipes
 
     def _start(self, key: str, call: Call, odds: float) -> Guess | None:
         if key in self.started or key in self._taken or not self._may_start(key):

@@ -105,7 +105,7 @@ class _Inputs:
     def __init__(self, function: Any) -> None:
         self.parts: list[Any] = []
         self.globals: list[tuple[str, str, Any]] = []
-        self.containers: set[int] = set()
+        self.containers: dict[int, tuple[int, Any]] = {}  # By id: each one's number, and itself to keep the id in use.
         self._seen: set[Any] = set()
         self.draws = self._changes = self._catches = self.connects = False
         self._function(function)
@@ -189,7 +189,9 @@ class _Inputs:
         if depth > 30 or len(value) > 10_000:
             raise _Open("it reads too much data")
         if kind not in (tuple, frozenset):
-            self.containers.add(id(value))
+            if id(value) in self.containers:
+                return ["the same as", self.containers[id(value)][0]]  # `is` tells it from an equal one.
+            self.containers[id(value)] = len(self.containers), value
         items = [*value, *value.values()] if kind is dict else [*value]
         plain = _ATOMS.issuperset(map(type, items))
         return [kind.__name__, items if plain else [self._data(item, name, depth + 1) for item in items]]
@@ -277,7 +279,7 @@ def run_packed(packed: bytes, expected: str) -> bytes | None:
     return pickle.dumps(value)
 
 
-def _is_own(value: Any, shared: set[int]) -> bool:
+def _is_own(value: Any, shared: dict[int, Any]) -> bool:
     """Whether a copy of the value is as good as the value: it is plain, ordered, and no part of the inputs."""
     kind = type(value)
     if kind in (list, tuple, dict):

@@ -4,7 +4,8 @@ A key is `DIGEST.WRITE.ROUND.K`:
 
 - DIGEST covers what is asked: an HTTP request, or a function and its arguments.
 - WRITE numbers the last write to anything that the call reads, or is 0.
-- ROUND goes up when the script sleeps between two equal calls, so polls never start together.
+- ROUND goes up when the script sleeps between two equal calls, so polls never start together. For a read that
+  follows a write, any sleep since then raises it: the script may be waiting for that write to take effect.
 - K counts the earlier calls that share the other three.
 
 A side effect's key is `effect.NUMBER.PLACE`: its number among the run's writes, and the place of the
@@ -59,6 +60,8 @@ class Ledger:
         self._written: dict[str, int] = {}  # The last write to exactly this resource.
         self._written_inside: dict[str, int] = {}  # The last write to it or to anything inside it.
         self._pauses = 0
+        self.is_paused = False  # Nothing has happened since the last sleep, so another adds nothing.
+        self._last_slept_on = 0  # The last write that a sleep has followed.
         self._rounds: dict[str, tuple[int, int]] = {}  # For each digest: its round, and the pauses when last asked.
         self.counts: dict[str, int] = {}  # Occurrences so far, by `DIGEST.WRITE.ROUND`.
 
@@ -67,12 +70,13 @@ class Ledger:
         twin = Ledger()
         twin.writes, twin._pauses, twin.counts = self.writes, self._pauses, self.counts
         twin._written, twin._written_inside = dict(self._written), dict(self._written_inside)
-        twin._rounds = dict(self._rounds)
+        twin._rounds, twin.is_paused, twin._last_slept_on = dict(self._rounds), self.is_paused, self._last_slept_on
         return twin
 
     def write(self, resources: Iterable[str]) -> int:
         """Note a side effect, and return its number."""
         self.writes += 1
+        self.is_paused = False
         for resource in resources:
             lineage = _lineage(resource)
             self._written[lineage[-1]] = self.writes
@@ -81,7 +85,8 @@ class Ledger:
 
     def pause(self) -> None:
         """Note a sleep."""
-        self._pauses += 1
+        self._pauses += not self.is_paused
+        self.is_paused, self._last_slept_on = True, self.writes
 
     def last_write(self, reads: Iterable[str]) -> int:
         last = 0
@@ -98,8 +103,10 @@ class Ledger:
         """Note that a call is reached, and return its key without K."""
         round_, pauses = self._rounds.get(asked, (0, self._pauses))
         round_ += pauses != self._pauses
-        self._rounds[asked] = round_, self._pauses
-        return f"{asked}.{self.last_write(reads)}.{round_}"
+        if write := self.last_write(reads):
+            round_ = self._pauses if write <= self._last_slept_on else 0
+        self._rounds[asked], self.is_paused = (round_, self._pauses), False
+        return f"{asked}.{write}.{round_}"
 
     def next_key(self, asked: str, reads: Iterable[str]) -> str:
         """Count one more occurrence of a call that may be prefetched, and return its key."""

@@ -57,7 +57,11 @@ class Tool:
         mark = self.reads if self.prefetch else self.writes
         if mark is None:
             return () if self.prefetch else ANYTHING
-        return _names(mark(*args, **kwargs) if callable(mark) else mark)
+        if not callable(mark):
+            return _names(mark)
+        if any(hasattr(type(value), "__next__") for value in (*args, *kwargs.values())):
+            return ANYTHING  # The mark's function could use up an iterator or a file that is meant for the tool.
+        return _names(mark(*args, **kwargs))
 
 
 def _names(names: str | Iterable[str]) -> tuple[str, ...]:

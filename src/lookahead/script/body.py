@@ -5,6 +5,7 @@ from __future__ import annotations
 import sys
 from _thread import get_ident
 from collections import deque
+from functools import partial
 from time import monotonic
 from types import AsyncGeneratorType, CoroutineType, GeneratorType
 
@@ -14,12 +15,13 @@ from lookahead.core.messages import Began, Call, Leave, Need, Part, Put, Wrote
 from lookahead.script import audit, origin, outcome, trail
 from lookahead.script.arguments import fingerprint
 from lookahead.script.folder import Listing
-from lookahead.script.reach import Path, Reach
+from lookahead.script.reach import ATOMS, Path, Reach
 from lookahead.script.scope import Diverged, Scope
 from lookahead.script.state import Unsaveable
 from lookahead.script.streams import Print
 from lookahead.script.tools import QUICK, STREAK
 from lookahead.script.trail import LOST, RERUN, SKIP, End, Leg, Spent, Step, Touch
+from lookahead.script.writes import has_children
 
 TYPE_CHECKING = False
 if TYPE_CHECKING:
@@ -39,6 +41,7 @@ class Body:
     """A driver calls `begin`, then for each stretch that the body runs `restore`, or `enter` and `leave`."""
 
     call: Call
+    resources: tuple[str, ...]
 
     def __init__(self, runtime: Runtime, tool: Tool, args: tuple[Any, ...], kwargs: dict[str, Any]) -> None:
         self._runtime, self.tool, self._args, self._kwargs = runtime, tool, args, kwargs
@@ -65,6 +68,8 @@ class Body:
         self._async = type(made) in (CoroutineType, AsyncGeneratorType)
         ordered = parent.thread == get_ident() and not self._async
         self.resources = runtime.tools.resources(tool, self._args, self._kwargs)
+        if tool.prefetch and parent.body and parent.body.tool.prefetch:
+            self.resources += parent.body.resources
         asked, shown = runtime.describer.call(tool, self._args, self._kwargs)
         step = Step(
             0, parent.number, ordered, trail.TOOL, tool.name, asked, shown, origin.line(), "", not tool.prefetch
@@ -101,6 +106,10 @@ class Body:
     @property
     def holds_slot(self) -> bool:
         return self._held is not None
+
+    @property
+    def uses_threads(self) -> bool:
+        return self._habits.threads
 
     def enter(self) -> None:
         runtime = self._runtime
@@ -334,6 +343,7 @@ class Body:
             self._reach = Reach(self.tool.function, self._args, self._kwargs)
             self._habits.http |= self._reach.http
             self._habits.connections |= self._reach.connections
+            self._habits.threads |= self._reach.threads
         return self._reach
 
     def _look(self) -> None:
@@ -356,7 +366,8 @@ class Body:
         return not (self.write and (self._habits.connections or self._left_marks()))
 
     def _save_leg(self, how: int, value: Any) -> None:
-        runtime, reach = self._runtime, self._reach
+        runtime = self._runtime
+        reach = self._survey() if self._closed_key and type(value) not in ATOMS else self._reach  # It may be an input.
         try:
             with runtime.audit:
                 changes = reach.changes(self._before) if reach and self._before is not None else []
@@ -398,12 +409,22 @@ class Body:
 
     def _tell_written(self, how: int, value: object) -> None:
         if self.write:
+            self._hold_write()
             try:
                 data = outcome.dumps(value) if how == RETURNED and not self._runtime.settings.sequential else None
             except Unsaveable:
                 data = None
             small = data if data and len(data) <= _LARGEST_WROTE else None
             self._runtime.wrote(Wrote(self.write, self.tool.name, self._nth, small), late=self._habits.quick)
+
+    def _hold_write(self) -> None:
+        """A process or a response that the body has left running is part of its write."""
+        writes, in_flight = self._runtime.writes, self._runtime.in_flight
+        if audit.PROCESS in self._actions and has_children():
+            writes.hold(self.write, has_children)
+        for key in list(in_flight):
+            if key.startswith(f"effect.{self.write}."):
+                writes.hold(self.write, partial(in_flight.__contains__, key))
 
     def _park_lost(self, what: str) -> None:
         reason = f"has already run, and cannot be skipped on replay: it {what}"

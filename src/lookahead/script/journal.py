@@ -32,7 +32,6 @@ class Journal:
         self.lock = RLock()
         self._link, self._spool, self._length, self._fail = link, spool, length, fail
         self._pending: list[bytes] = []
-        self._paused = False
 
     def add(self, entry: object) -> None:
         with self.lock:
@@ -65,16 +64,14 @@ class Journal:
             self._link.wait(lambda: self._link.trail_kept >= length)
 
     def pause(self) -> None:
-        if not self._paused:
+        if not self.ledger.is_paused:
             self._tally("pause")
-            self._paused = True
 
     def write(self, resources: tuple[str, ...]) -> int:
         number: int = self._tally("write", resources)
         return number
 
     def next_key(self, asked: str, reads: tuple[str, ...]) -> str:
-        self._paused = False
         key: str = self._tally("next_key", asked, reads)
         return key
 

@@ -18,12 +18,13 @@ if TYPE_CHECKING:
 class Earlier:
     """A recorded step, or the script itself, with what happened inside it that replay has not reached yet."""
 
-    __slots__ = ("end", "inputs", "loose", "ordered", "rank", "step", "touched")
+    __slots__ = ("disowned", "end", "inputs", "loose", "ordered", "rank", "step", "touched")
 
     def __init__(self, step: Any) -> None:
         self.step = step
         self.ordered: deque[Earlier] = deque()
         self.loose: dict[tuple[str, str], deque[Earlier]] = {}  # Steps of other threads, by name and digest.
+        self.disowned: set[tuple[str, str]] = set()  # Those that were probably part of a call that is skipped.
         self.inputs: dict[tuple[int, str], deque[Any]] = {}
         self.touched: set[bool] = set()  # The `outside` of each `Touch`.
         self.end: Any = None
@@ -51,6 +52,7 @@ class Past:
         for rank, data in enumerate(entries):
             self._take(trail.decode(data), rank)
         self._forget_last_interrupt()
+        self._disown_helpers()
 
     def unfinished_writes(self) -> list[int]:
         steps = [earlier.step for earlier in self.root.left() if not earlier.end]
@@ -94,6 +96,19 @@ class Past:
                     f"{trail.VERSION}: resume it with the version that started it, or choose a new run id"
                 )
             self.start = entry
+
+    def _disown_helpers(self) -> None:
+        """The threads of a skipped tool will not come, and an equal call must not be taken for one of theirs."""
+        for name, steps in self.root.loose.items():
+            for earlier in list(steps):
+                if any(self._is_skipped(self.steps[number]) for number in earlier.step.employers):
+                    steps.remove(earlier)
+                    self.root.disowned.add(name)
+
+    def _is_skipped(self, earlier: Earlier) -> bool:
+        if settled := self.settled.get(earlier.step.key):
+            return bool(settled.done)
+        return bool(earlier.end and earlier.end.plan == trail.SKIP)
 
     def _forget_last_interrupt(self) -> None:
         """Ctrl-C is replayed if the script went on to other calls. Otherwise it counts as a crash."""

@@ -26,6 +26,7 @@ _MOST_OBJECTS = 3000
 _MOST_ITEMS = 200  # Of one container, from its start.
 _HTTP = frozenset({"httpx", "httpx2", "requests", "aiohttp", "openai", "anthropic", "urllib.request", "urlopen"})
 _DRIVERS = frozenset({"psycopg", "psycopg2", "asyncpg", "MySQLdb", "pyodbc", "duckdb", "grpc", "zmq", "sqlalchemy"})
+_THREADS = frozenset({"threading", "concurrent", "concurrent.futures"})
 _CONNECTION_METHODS = ("cursor", "commit", "sendall", "sendmail", "execute_command", "communicate", "insert_one")
 
 
@@ -58,6 +59,11 @@ class Reach:
             if type(thing) not in ATOMS and (identity := id(thing)) not in self.paths:
                 self.paths[identity], self.objects[path] = path, thing
                 self._visit(thing, type(thing), path)
+
+    @property
+    def threads(self) -> bool:
+        """Whether it can hand work to other threads."""
+        return not (self.libraries.isdisjoint(_THREADS) and self._names.isdisjoint(_THREADS))
 
     def look(self) -> dict[Path, Any]:
         return {path: kind.look(thing) for path, (kind, thing) in self.watched.items()}
@@ -120,6 +126,10 @@ class Reach:
     def _note_names(self, names: tuple[str, ...]) -> None:
         if "random" in names or "uuid" in names:  # It may be imported in the body.
             self._draws()
+        if "environ" in names:
+            self.watched["environ",] = state.ENVIRONMENT, None
+        if "chdir" in names:
+            self.watched["cwd",] = state.WORKING_FOLDER, None
         self.http |= not _HTTP.isdisjoint(names)
         self.connections |= not _DRIVERS.isdisjoint(names)
         if self._unnamed or self._modules:
@@ -188,6 +198,8 @@ class Reach:
         self.connections |= watcher is state.FILE or any(hasattr(kind, name) for name in _CONNECTION_METHODS)
         if hasattr(kind, "cache_info"):
             self._follow([("__wrapped__", getattr(thing, "__wrapped__", None))], path)
+            if (tool := getattr(thing, "__lookahead_tool__", None)) and not tool.prefetch:
+                self.watched[path] = state.CACHED_EFFECT, thing
 
     def _fields(self, thing: Any, kind: type, path: Path) -> None:
         fields = state.peek((thing, "__dict__"))

@@ -14,7 +14,7 @@ from lookahead.core.identity import digest
 from lookahead.core.marks import Tool
 from lookahead.core.messages import Exit, Need, Park, Request, Wrote
 from lookahead.core.settings import Settings, run_folder
-from lookahead.script import audit, drivers, exchanges, inputs, origin, trail
+from lookahead.script import alarms, audit, drivers, exchanges, inputs, origin, trail
 from lookahead.script.arguments import Describer
 from lookahead.script.body import LAZY, Body
 from lookahead.script.folder import Folder
@@ -61,6 +61,7 @@ class Runtime:
         self.folder = Folder(fresh, self.journal, past)
         self.root = Scope(0, None, past.root if saved else None)
         self.scope = ContextVar("lookahead.scope", default=self.root)
+        self._main_scope = self.root
         self.settled, self.effects = past.settled, past.effects
         self.in_flight: dict[str, str | None] = {}  # The call id of each exchange.
         self.routes, self.describer = Routes(settings.routes), Describer(fresh)
@@ -93,10 +94,14 @@ class Runtime:
         if getattr(getattr(tool.function, "__code__", None), "co_flags", 0) & _LAZY_CODE:
             made = function()
         else:
+            timed = alarms.is_set() and get_ident() == self.main_thread
             try:
                 made = drivers.call(Body(self, tool, args, kwargs), function)
             except Diverged as error:
                 self._diverged(error)
+            finally:
+                if timed and self.recorded("rung", lambda: not alarms.is_set()):
+                    alarms.clear()
             if type(made) not in LAZY or not hasattr(tool.function, "__wrapped__"):
                 return made
         return drivers.wrap(Body(self, tool, args, kwargs), made, self._diverged)
@@ -115,6 +120,8 @@ class Runtime:
         scope = self.scope.get()
         body, ordered = scope.body, scope.thread == get_ident()
         if ordered and scope.replaying and not (self.root.earlier and self.root.earlier.loose):
+            if alarms.is_set() and self.recorded("alarm", bool):
+                alarms.ring_within(seconds)
             return self.turn(scope, stamp=True)
         if body:
             body.waits()
@@ -122,6 +129,7 @@ class Runtime:
             return sleep(seconds)
         if pauses := not (body and body.tool.prefetch and not body.exchanged):
             self.journal.pause()
+        timed, interrupted = ordered and alarms.is_set(), True
         try:
             if seconds >= _SHORT_SLEEP:
                 deadline = monotonic() + seconds
@@ -130,10 +138,12 @@ class Runtime:
                     self.wait(bool, body.key, deadline - 0.002)  # A poll's timeout is too coarse for the last bit.
                 seconds = max(0.0, deadline - monotonic())
             sleep(seconds)
-        except BaseException:
+            interrupted = False
+        finally:
             if body:
-                body.broken = True
-            raise
+                body.broken |= interrupted
+            if timed:
+                self.recorded("alarm", lambda: interrupted)
         return self.turn(scope, stamp=True) if pauses else None
 
     def call_id(self) -> str | None:
@@ -163,6 +173,8 @@ class Runtime:
         """Move on to a step, and return its record if it has one."""
         if step.ordered:
             self.turn(scope, stamp=True)
+        for body in self._employers(scope):
+            body.exchanged = True  # Skipping it would leave this step unmatched.
         with self.journal.lock:
             earlier = scope.match(step)
         if earlier is None:
@@ -186,7 +198,8 @@ class Runtime:
     def add_step(self, step: Any, key: str, write: int) -> Any:
         with self.journal.lock:
             self._steps += 1
-            step = step._replace(number=self._steps, key=key, write=write)
+            employers = tuple(body.scope.number for body in self._employers(self.scope.get()))
+            step = step._replace(number=self._steps, key=key, write=write, employers=employers)
             self._trifles.note()
             self.journal.add(step)
             if printed := self._prefix.entry_before(step):
@@ -196,6 +209,7 @@ class Runtime:
     def turn(self, scope: Scope | None, stamp: bool = False) -> None:
         """Inputs are about to be read in another stretch, of `scope`. `stamp` saves the time, if it has moved on."""
         if scope and get_ident() == self.main_thread:
+            self._main_scope = scope
             if stamp := stamp and (scope.earlier is not None or monotonic() > self._stamped + _SHORT_SLEEP):
                 self._stamped = monotonic()
             inputs.step(scope.stream, stamp)
@@ -332,10 +346,15 @@ class Runtime:
         inside = [path for path in map(self.folder.inside, paths) if path]
         if kind == audit.REPLACE and not scope.body:
             self.folder.rewritten.update(inside)
+        outside = not paths or len(inside) < len(paths)
         try:
+            for body in self._employers(scope):
+                with self.audit:
+                    body.act(kind, outside)
+                    body.paths.update(inside)
             if scope.body:
                 with self.audit:
-                    scope.body.act(kind, outside=not paths or len(inside) < len(paths))
+                    scope.body.act(kind, outside)
                     for body in scope.bodies():
                         body.paths.update(inside)
                         if kind != audit.WRITE:
@@ -390,6 +409,12 @@ class Runtime:
         if get_ident() != self.main_thread or self.scope.get() is not self.root:
             return False
         return self._trifles.passes(tool, self.tools.habits_of(tool).streak >= STREAK and not self.shadowed)
+
+    def _employers(self, scope: Scope) -> list[Body]:
+        """The main thread's tool calls for which this thread may be working."""
+        if scope is not self.root or get_ident() == self.main_thread:
+            return []
+        return [body for body in self._main_scope.bodies() if body.uses_threads]
 
     def _replaying(self) -> bool:
         return self.root.replaying or self.scope.get().replaying

@@ -17,6 +17,8 @@ if TYPE_CHECKING:
     from lookahead.script.body import Body
 
 _PATIENCE = 3.0  # Seconds that a thread waits for the others to replay their share.
+# Live calls take time, in which the script starts its other threads and sees each return. Replayed ones need some too.
+_FIRST_RETURN, _NEXT_RETURN = 0.25, 0.01
 
 
 class Diverged(Exception):
@@ -36,7 +38,7 @@ class Diverged(Exception):
 class Scope:
     """The script itself, or a tool call in progress."""
 
-    __slots__ = ("_returning", "body", "earlier", "number", "parent", "stream", "stretch", "thread")
+    __slots__ = ("_next_return", "_returning", "body", "earlier", "number", "parent", "stream", "stretch", "thread")
 
     def __init__(self, number: int, parent: Scope | None, earlier: Earlier | None, body: Body | None = None) -> None:
         self.number, self.parent, self.earlier, self.body = number, parent, earlier, body
@@ -44,6 +46,7 @@ class Scope:
         self.stream: str = parent.stream if parent else ""  # Which of the seeded streams it draws from.
         self.stretch = 0  # Ordered steps so far.
         self._returning: deque[Earlier] | None = None
+        self._next_return = 0.0
         if earlier and earlier.loose:
             ended = (inner for inner in earlier.left() if inner.end and not inner.step.ordered)
             self._returning = deque(sorted(ended, key=lambda inner: inner.rank))
@@ -72,6 +75,8 @@ class Scope:
             if (found.step.name, found.step.asked) != (step.name, step.asked):
                 raise Diverged(found.step, step)
             return found
+        if not step.ordered and (step.name, step.asked) in earlier.disowned:
+            raise Diverged(step._replace(shown="the same, from a thread of a tool that is now skipped"), step)
         if earlier.end and step.write:
             raise Diverged(None, step)
         return None
@@ -101,9 +106,13 @@ class Scope:
             elif monotonic() > deadline:
                 raise Diverged(head.step, mine.step)
             yield
+        self._next_return = self._next_return or monotonic() + _FIRST_RETURN
+        while monotonic() < self._next_return:
+            yield
 
     def returned(self, mine: Earlier) -> None:
         if self._returning and self._returning[0] is mine:
+            self._next_return = monotonic() + _NEXT_RETURN
             self._returning.popleft()
 
     def check_end(self) -> None:

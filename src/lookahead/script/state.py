@@ -108,6 +108,23 @@ def _shared_random(_: None) -> object:
     return getstate and getstate()
 
 
+def _environment_change(_: None, before: dict[str, str]) -> tuple[list[str], list[tuple[str, str]]] | None:
+    change = [name for name in before if name not in os.environ], list(os.environ.items() - before.items())
+    return change if any(change) else None
+
+
+def _folder_change(_: None, before: str) -> str | None:
+    """A nearby folder is named by the way to it, since the next attempt may start in another."""
+    if (now := os.getcwd()) == before:
+        return None
+    return now if os.path.commonpath((now, before)) == os.sep else os.path.relpath(now, before)
+
+
+def _folder_apply(_: None, path: str) -> None:
+    os.makedirs(path, exist_ok=True)  # The body's files are restored only after this.
+    os.chdir(path)
+
+
 def _count_apply(counter: Any, shown: str) -> None:
     for _ in range(1_000_000):
         if repr(counter) == shown:
@@ -162,6 +179,11 @@ def _database_change(connection: Any, before: int | None) -> None:
         raise Unsaveable("changed a SQLite database that is in memory or not committed")
 
 
+def _cache_change(cached: Any, before: int) -> None:
+    if cached.cache_info().misses != before:
+        raise Unsaveable("filled the cache of a side effect, which would be made again")
+
+
 def _iterator_place(iterator: Any) -> object:
     frame = getattr(iterator, "gi_frame", None)
     if frame:
@@ -191,9 +213,12 @@ SET = Kind(set, lambda items, before: None if items == before else (before - ite
 SLOT = Kind(peek, _slot_change, _slot_apply)
 RANDOM = _whole(lambda generator: generator.getstate(), lambda generator, state: generator.setstate(state))
 SHARED_RANDOM = _whole(_shared_random, lambda _, state: __import__("random")._inst.setstate(state))
+ENVIRONMENT = Kind(lambda _: dict(os.environ), _environment_change, lambda _, now: _mapping_apply(os.environ, now))
+WORKING_FOLDER = Kind(lambda _: os.getcwd(), _folder_change, _folder_apply)
 COUNT = _whole(repr, _count_apply)
 BYTES = _whole(lambda data: bytes(data[:_COPIED]), lambda data, start: data.__setitem__(slice(_COPIED), start))
 MEMORY_FILE = _whole(lambda file: None if file.closed else (file.getvalue(), file.tell()), _memory_apply)
 FILE = Kind(_file_size, _file_change, _file_apply)
 DATABASE = Kind(_database_rows, _database_change, lambda connection, change: None)
+CACHED_EFFECT = Kind(lambda cached: cached.cache_info().misses, _cache_change, lambda cached, change: None)
 ITERATOR = Kind(_iterator_place, _iterator_change, _iterator_apply)

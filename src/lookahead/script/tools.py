@@ -18,10 +18,10 @@ STREAK = 16  # Quick calls in a row, after which a tool that only computes is ru
 
 
 class Habits:
-    __slots__ = ("awaited", "connections", "http", "quick", "reruns", "streak")
+    __slots__ = ("awaited", "connections", "http", "quick", "reruns", "streak", "threads")
 
     def __init__(self) -> None:
-        self.http = self.connections = False  # As in `Reach`.
+        self.http = self.connections = self.threads = False  # As in `Reach`.
         self.reruns = False  # Its last call needed nothing saved but its exchanges.
         self.quick = False
         self.streak = 0

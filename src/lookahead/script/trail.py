@@ -42,6 +42,7 @@ class Step(NamedTuple):
     line: str
     key: str
     write: int  # Its number among the side effects, or 0.
+    employers: tuple[int, ...] = ()  # The main thread's tool calls for which its thread may have been working.
 
 
 class Touch(NamedTuple):

@@ -72,7 +72,7 @@ class Writes:
     def __init__(self, journal: Journal, unfinished: Iterable[int]) -> None:
         self._journal = journal
         self._open = set(unfinished)
-        self._lasting: dict[Callable[[], bool], int] = {}  # Writes outside tools, and tests for life.
+        self._lasting: dict[Callable[[], bool], int] = {}  # Tests for life, and the first write that each holds back.
         self._files: dict[str, _File] = {}
 
     def begin(self, resources: tuple[str, ...]) -> int:
@@ -91,8 +91,13 @@ class Writes:
         """A write outside any tool is about to start. It has ended at the first step at which `lasts` is false."""
         with self._journal.lock:
             number = self.begin(ANYTHING)
-            if self._lasting.setdefault(lasts, number) != number:
-                self.end(number)  # The earlier one holds it back.
+            self.hold(number, lasts)
+            self.end(number)
+
+    def hold(self, number: int, lasts: Callable[[], bool]) -> None:
+        """The write goes on, at least until a step at which `lasts` is false."""
+        with self._journal.lock:
+            self._lasting[lasts] = min(number, self._lasting.get(lasts, number))
 
     def opening(self, path: str) -> None:
         path = os.path.abspath(path)
@@ -110,12 +115,9 @@ class Writes:
                         self._journal.write(ANYTHING)
                 elif reads and file.has_changed_for(reads):
                     self._journal.write(file.names)
-            for lasts, number in list(self._lasting.items()):
-                if not lasts():
-                    del self._lasting[lasts]
-                    self.end(number)
+            self._lasting = {lasts: number for lasts, number in self._lasting.items() if lasts()}
 
     def settled(self) -> int:
         """Every write up to this one has ended."""
         with self._journal.lock:
-            return min(self._open.copy(), default=self._journal.ledger.writes + 1) - 1
+            return min((*self._open.copy(), *self._lasting.values(), self._journal.ledger.writes + 1)) - 1
