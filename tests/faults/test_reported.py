@@ -112,31 +112,47 @@ def test_a_runner_paused_past_its_takeover_wakes_up_and_changes_nothing(clustere
     assert printed == [call["args"]["text"] for call in clustered.calls("notify")]
 
 
-@pytest.mark.parametrize("tries_before", [1, 2])
-@pytest.mark.parametrize("mark", ["tool", "tool(prefetch=True)"])
-def test_a_crash_between_the_attempts_of_a_call_that_goes_500_500_200(place, mark, tries_before, tmp_path):
-    go = tmp_path / "go"
-    place.steps(500, 500, 200)
-    place.start(f"""
-import time
+STUBBORN = """
+import sys, time
 
 @{mark}
 def stubborn():
     statuses = []
     while 200 not in statuses:
         statuses.append(chat("try").status_code)
-        while len(statuses) == {tries_before} and not os.path.exists({str(go)!r}):
-            time.sleep(0.05)
+        {log}
+        if len(statuses) == {tries} and not os.path.exists({go!r}):
+            print("between tries", file=sys.stderr, flush=True)
+            time.sleep(600)
     return statuses
 
 print(stubborn())
-""")
-    wait_until(lambda: sum("end" in call for call in place.calls()) >= tries_before)
+"""
+
+
+def crash_between_tries(place, go, tries, mark, log=""):
+    """The script has consumed exactly `tries` answers when it is killed, and has sent no other request."""
+    place.steps(500, 500, 200)
+    process = place.start(STUBBORN.format(mark=mark, log=log, tries=tries, go=str(go)))
+    assert "between tries\n" in process.stderr
+    assert len(place.calls()) == tries
     place.crash()
     go.touch()
     place.resume()
+
+
+@pytest.mark.parametrize("tries_before", [1, 2])
+@pytest.mark.parametrize("mark", ["tool", "tool(prefetch=True)"])
+def test_a_crash_between_the_attempts_of_a_call_that_goes_500_500_200(place, mark, tries_before, tmp_path):
+    crash_between_tries(place, tmp_path / "go", tries_before, mark)
     assert place.finish() == "[500, 500, 200]\n"
     assert len(place.calls()) == 3
+
+
+def test_the_same_crash_parks_a_side_effect_that_also_writes_a_file_elsewhere(place, tmp_path):
+    crash_between_tries(place, tmp_path / "go", 2, "tool", log="seen(statuses)")
+    place.finish(PARKED)
+    assert len(place.calls()) == 2 and place.seen() == ["[500]", "[500, 500]"]
 
 
 @pytest.mark.parametrize("call", ["ask", "notify"])
