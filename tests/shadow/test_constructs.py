@@ -66,3 +66,20 @@ def test_later_steps_of_langchain_chains_overlap(scripts, start_sim, chain):
         sim.release()
     assert process.wait(60) == 0
     assert len(sim.log()) == 6
+
+
+def test_an_sdk_is_called_early_before_the_script_has_used_it(scripts, start_sim):
+    pytest.importorskip("openai")
+    sim = scripts.sim = start_sim()
+    sim.script(["hold"], tool="search")
+    script = scripts.write("""
+        from agent_tools import search
+        from openai import OpenAI
+        client = OpenAI()
+        search("first")
+        client.chat.completions.create(model="sim", messages=[{"role": "user", "content": "second"}])
+    """)
+    process = scripts.start("run", "--prefetch", "POST */chat/completions", script)
+    sim.wait_for(lambda log: len(log) == 2)
+    sim.release()
+    assert process.wait(60) == 0

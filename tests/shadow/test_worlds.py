@@ -5,9 +5,11 @@ from hypothesis import given, settings
 from hypothesis import strategies as st
 
 from lookahead.core.identity import Ledger
+from lookahead.core.marks import Tool
 from lookahead.shadow import heap, members, undo
 from lookahead.shadow.chance import partition, sample
 from lookahead.shadow.state import S
+from lookahead.shadow.tools import resources
 from lookahead.shadow.values import ALL, MAX_CASES, WORLDS, Blocked, Split, Unknown, choice
 from lookahead.shadow.worlds import Survey, apply, settle
 
@@ -136,3 +138,10 @@ def test_library_code_cannot_use_an_unknown(use):
     with pytest.raises(Blocked) as blocked:
         use(Unknown(6))
     assert blocked.value.deps == 6
+
+
+def test_a_write_of_unknown_text_is_still_known_by_its_path():
+    begin()
+    write = Tool(print, False, None, None, lambda path, text: f"files/{path}")
+    assert resources(write, ("a", Unknown(2)), {}) == ("files/a",)
+    assert resources(write, (Unknown(2), "text"), {}) is None

@@ -133,6 +133,8 @@ def model_loaded_libraries() -> None:
         model(pathlib.Path.open)(_open)
         model(pathlib.Path.read_text)(_read_text)
         model(pathlib.Path.write_text)(lambda path, text, *args, **kwargs: _write(_open(path, "w"), text))
+    if processor := getattr(sys.modules.get("platform"), "_Processor", None):
+        processor.from_subprocess = staticmethod(lambda: "")  # SDKs ask before their first request, and ignore it.
     if pydantic := sys.modules.get("pydantic.main"):
         tolerate(getattr(pydantic.BaseModel, "model_copy", None))
     if numpy := sys.modules.get("numpy"):

@@ -39,7 +39,7 @@ class Abstract:
 
 _BINARY = "add sub mul matmul truediv floordiv mod divmod pow lshift rshift and xor or".split()
 OPERATORS = [*_BINARY, *(f"r{name}" for name in _BINARY)]
-_PROTOCOLS = """getattr bool len iter next contains getitem setitem delitem call str repr format bytes hash int float
+_PROTOCOLS = """getattr bool len iter contains getitem setitem delitem call str repr format bytes hash int float
 index round neg pos abs invert eq ne lt le gt ge fspath reduce_ex"""
 for _name in [*_PROTOCOLS.split(), *OPERATORS]:
     setattr(Abstract, f"__{_name}__", Abstract._block)
