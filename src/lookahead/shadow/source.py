@@ -137,6 +137,8 @@ class Source:
         if len(found) == 1:
             return found[0]
         positions: list[Any] = [p for p in code.co_positions() if None not in p and (p[2] or p[3])]
+        if not positions:  # A lambda that returns a constant, on 3.12. It may as well run natively.
+            return None
         return max(reversed(found), key=lambda node: sum(covers(node, p) for p in positions))
 
 
