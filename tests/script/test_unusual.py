@@ -53,6 +53,29 @@ print(os.environ.get("STAGE"), os.path.basename(os.getcwd()))
 """,
         "two work\n",
     ),
+    "a tool moves data through the standard library's objects": (
+        """
+import array, csv, pathlib, queue
+
+pathlib.Path("in").write_text("a\\nb\\n")
+source, target, numbers, done = open("in"), open("out", "w"), array.array("i", [0]), queue.Queue()
+rows = csv.reader(open("in"))
+writer = csv.DictWriter(target, ["name"], lineterminator=";")
+
+@tool
+def move():
+    writer.writerow({"name": source.readline().strip() + next(rows)[0]})
+    numbers[0] += 1
+    done.put(1)
+
+move()
+checkpoint()
+move()
+target.close()
+print(open("out").read(), numbers[0], done.qsize())
+""",
+        "aa;bb; 2 2\n",
+    ),
     "an alarm cuts a sleep short": (TIMER.format(wait="time.sleep(30)"), "late 0.0\n"),
     "an alarm cuts a tool short": (TIMER.format(wait="wait()"), "late 0.0\n"),
 }
@@ -132,6 +155,27 @@ def test_a_cached_side_effect_is_not_made_again(attempts):
     attempts.crash()
     assert "filled the cache of a side effect" in attempts.park()
     assert attempts.notes() == ["registered"]
+
+
+def test_a_login_that_cannot_be_restored_parks_the_run(attempts):
+    attempts.write(
+        """
+        import httpx
+
+        client = httpx.Client()
+
+        @tool
+        def log_in():
+            note("logged in")
+            client.cookies.set("user", "bob")
+
+        log_in()
+        crash()
+        """
+    )
+    attempts.crash()
+    assert "cookies or headers" in attempts.park()
+    assert attempts.notes() == ["logged in"]
 
 
 def test_one_list_given_twice_is_another_call_than_two_equal_lists(attempts):

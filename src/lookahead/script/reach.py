@@ -5,6 +5,7 @@ This is a best effort: it does not look inside libraries, and it stops after a f
 
 from __future__ import annotations
 
+import gc
 import io
 import sys
 from collections import deque
@@ -27,6 +28,7 @@ _MOST_ITEMS = 200  # Of one container, from its start.
 _HTTP = frozenset({"httpx", "httpx2", "requests", "aiohttp", "openai", "anthropic", "urllib.request", "urlopen"})
 _DRIVERS = frozenset({"psycopg", "psycopg2", "asyncpg", "MySQLdb", "pyodbc", "duckdb", "grpc", "zmq", "sqlalchemy"})
 _THREADS = frozenset({"threading", "concurrent", "concurrent.futures"})
+_HOLDERS = frozenset({"csv", "_csv", "argparse"})  # Their objects hold the script's own files and data.
 _CONNECTION_METHODS = ("cursor", "commit", "sendall", "sendmail", "execute_command", "communicate", "insert_one")
 
 
@@ -196,6 +198,11 @@ class Reach:
         if watcher := _watcher_of(thing, kind):
             self.watched[path] = watcher, thing
         self.connections |= watcher is state.FILE or any(hasattr(kind, name) for name in _CONNECTION_METHODS)
+        if kind.__module__ in _HOLDERS and not watcher:
+            if type(fields := state.peek((thing, "__dict__"))) is dict:
+                self._queue.append((fields, (*path, "__dict__")))
+            else:
+                self._follow(enumerate(gc.get_referents(thing)), path)
         if hasattr(kind, "cache_info"):
             self._follow([("__wrapped__", getattr(thing, "__wrapped__", None))], path)
             if (tool := getattr(thing, "__lookahead_tool__", None)) and not tool.prefetch:
@@ -225,7 +232,17 @@ def _watcher_of(thing: Any, kind: type) -> state.Kind | None:
         return state.MEMORY_FILE
     if issubclass(kind, io.IOBase):
         printing = thing in (sys.stdout, sys.stderr, sys.__stdout__, sys.__stderr__)
-        return None if printing or thing.closed or not thing.writable() else state.FILE
+        if printing or thing.closed:
+            return None
+        return state.FILE if thing.writable() else state.READER if thing.seekable() and thing is not sys.stdin else None
+    if (kind.__module__, kind.__name__) in (("array", "array"), ("numpy", "ndarray")):
+        return state.ARRAY
+    if kind.__module__ == "_csv" and hasattr(thing, "line_num"):
+        return state.CSV_READER
+    if kind.__module__ == "queue" and hasattr(thing, "queue"):
+        return state.QUEUE
+    if kind.__name__ in ("Client", "AsyncClient", "Session") and kind.__module__.startswith(("httpx", "requests.")):
+        return state.CLIENT
     if hasattr(kind, "getrandbits"):
         return None if kind.__name__ == "SystemRandom" else state.RANDOM
     if hasattr(kind, "total_changes"):

@@ -9,6 +9,7 @@ from __future__ import annotations
 import os
 import stat
 import sys
+from _thread import _count as other_threads
 from itertools import islice
 from operator import is_
 
@@ -18,6 +19,7 @@ if TYPE_CHECKING:
     from typing import Any
 
 _COPIED = 20_000  # Past this many items, only additions at the end are noticed.
+_LARGEST_ARRAY = 1 << 20  # In bytes. Changes to a larger one are not noticed.
 _GONE = object()
 
 
@@ -165,6 +167,59 @@ def _file_apply(file: Any, change: tuple[int, bytes]) -> None:
         os.write(file.fileno(), change[1])
 
 
+def _reader_place(file: Any) -> int | None:
+    try:
+        return int(file.tell())
+    except (OSError, ValueError):  # It is closed, or a text file in the middle of a loop.
+        return None
+
+
+def _reader_change(file: Any, before: int | None) -> int | None:
+    now = _reader_place(file)
+    if now is None and before is not None and not file.closed:
+        raise Unsaveable("left a loop over a file of the script's part way")
+    return None if now == before else now
+
+
+def _rows_apply(reader: Any, line: int) -> None:
+    while reader.line_num < line:
+        next(reader)
+
+
+def _array_copy(array: Any) -> Any:
+    items = array.size if hasattr(array, "size") else len(array)
+    return array.__copy__() if items * array.itemsize <= _LARGEST_ARRAY else None
+
+
+def _array_change(array: Any, before: Any) -> Any:
+    return None if before is None or array.tobytes() == before.tobytes() else array.__copy__()
+
+
+def _array_apply(array: Any, now: Any) -> None:
+    array[... if hasattr(array, "shape") else slice(None)] = now
+
+
+def _queue_change(queue: Any, before: list[Any]) -> tuple[Any, int] | None:
+    """With other threads about, a change may be theirs, and they will make it again."""
+    change = None if other_threads() else _sequence_change(queue.queue, before)
+    return change and (change, queue.unfinished_tasks)
+
+
+def _queue_apply(queue: Any, change: tuple[Any, int]) -> None:
+    _sequence_apply(queue.queue, change[0])
+    queue.unfinished_tasks = change[1]
+
+
+def _credentials(client: Any) -> object:
+    cookies = getattr(client.cookies, "jar", client.cookies)
+    return [(cookie.name, cookie.value) for cookie in cookies], dict(client.headers)
+
+
+def _client_change(client: Any, before: object) -> None:
+    if _credentials(client) != before:
+        raise Unsaveable("changed an HTTP client's cookies or headers, which are never stored")
+
+
 def _database_rows(connection: Any) -> int | None:
     try:
         return int(connection.total_changes)
@@ -219,6 +274,11 @@ COUNT = _whole(repr, _count_apply)
 BYTES = _whole(lambda data: bytes(data[:_COPIED]), lambda data, start: data.__setitem__(slice(_COPIED), start))
 MEMORY_FILE = _whole(lambda file: None if file.closed else (file.getvalue(), file.tell()), _memory_apply)
 FILE = Kind(_file_size, _file_change, _file_apply)
+READER = Kind(_reader_place, _reader_change, lambda file, place: file.seek(place))
+CSV_READER = _whole(lambda reader: reader.line_num, _rows_apply)
+ARRAY = Kind(_array_copy, _array_change, _array_apply)
+QUEUE = Kind(lambda queue: list(queue.queue), _queue_change, _queue_apply)
+CLIENT = Kind(_credentials, _client_change, lambda client, change: None)
 DATABASE = Kind(_database_rows, _database_change, lambda connection, change: None)
 CACHED_EFFECT = Kind(lambda cached: cached.cache_info().misses, _cache_change, lambda cached, change: None)
 ITERATOR = Kind(_iterator_place, _iterator_change, _iterator_apply)
