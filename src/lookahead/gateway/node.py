@@ -175,7 +175,7 @@ def main(config: Config, name: str, mount: Mount | None = None) -> None:
     """Run a gateway until a signal has drained it. A second signal ends it at once."""
     logging.basicConfig(level=logging.INFO, format="%(asctime)s %(levelname)s %(message)s")
     machine.allow_most_files()
-    # A collection holds up every call. Young ones are kept small, and those that walk every live run are rare.
+    # A collection holds up every call, so young ones are kept small. Ended runs wait for a full one.
     gc.freeze()
-    gc.set_threshold(2000, 5, 1000)
+    gc.set_threshold(2000, 5, 50)
     uvloop.run(_serve(config, name, mount))
