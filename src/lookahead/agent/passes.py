@@ -9,8 +9,7 @@ from lookahead.agent.knowledge import Knowledge
 from lookahead.agent.peers import Peer
 from lookahead.shadow.protocol import Computed, Facts, Findings, Renew, Step
 
-_MOST_WORKERS = 6
-"""Enough to stay ahead of the real thread. More would slow it, through shared cores and caches."""
+_MOST_WORKERS = 16
 
 
 class Passes:
