@@ -10,7 +10,7 @@ simulator's log. That also proves that the result was served for those arguments
 The first checksum was a CRC-32. With 150 calls a run, two of them collide about once in 400,000 runs, which is one false
 alarm in ten hours of today's load. It is now 64 bits of SHA-256.
 
-The replay skips local work (`crunch` gives the same number without it) and does not import an HTTP library, so one client
+The replay skips local work (`crunch` gives the same number without it), so one client
 can check runs as they end, and then drop their logs.
 
 ## Plain Python's CPU
