@@ -294,7 +294,10 @@ class Director:
             return wait
         self._checking, self._stepped_at = list(self._unforeseen), len(self._path)
         self._notes["passes"] += 1
-        self._passes.start(self._guesses.written, len(self._path) + self._window, self._work)
+        # Local work that only the very next call needs is done as soon by the real thread, and so is done for nothing.
+        pays = self._work.cpu < 0.05 + self._guesses.saved + self._guesses.banked()
+        workers = self._work.free_workers() if pays else 0
+        self._passes.start(self._guesses.written, len(self._path) + self._window, self._work.busy(), workers)
         return 0
 
     def _reconsider(self) -> float:
