@@ -39,3 +39,7 @@ only proposed also earned passes, though the quota never let them start; now onl
 True idle priority then failed the other way. At a load average of 100 on 32 cores the workloads fell to 3.3x, with
 screening at 37 s for its usual 10. Passes are short and budgeted, so they now run at niceness 10, and only local work,
 which is neither, is left to idle cores.
+
+Idle priority still does not yield to other sessions. Twenty chains with local work on two cores took 1.58x the plain
+time, as each shadow did its script's work over again for no gain. Local work now stops once it has cost more than the
+run has saved, which gave 1.30x (one pair each). The rest is start-up, on cores that had no time to spare.

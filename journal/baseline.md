@@ -1,0 +1,21 @@
+# The baseline
+
+The tag `baseline` is commit af20f2a, the first at which the whole job was seen to run: scripts submitted to a cluster,
+sped up by a shadow, with results on 2 of 3 replicas. Just before it, the 12 workloads gave 4.16x through
+`lookahead submit --wait` at scale 0.25, with none wrong and 5% extra model time (one run, load average 35 to 60).
+
+## Against it
+`lookahead run` at scale 0.25 on an idle 32-core machine, the two commits in turn, a new seed for each pair.
+
+| Seed | `baseline` | 7674146 | asyncio by hand, in those two runs |
+|---|---|---|---|
+| 0 | 4.62x | 4.93x | 4.55x, 4.56x |
+| 11 | 5.00x | 4.95x | 4.38x, 4.33x |
+| 12 | 4.89x | 4.92x | 4.57x, 4.47x |
+
+The median is within the baseline's range, so on these twelve scripts no gain is shown. Screening went from 4.9x, 8.8x and
+5.4x to 9.9x, 10.0x and 6.7x, and the beam search gained too, while the scripts with local work lost 2% to 14%. I
+suspected the cut from 16 to 6 workers for that work. Three more pairs on three such scripts had 16 ahead in six of nine
+timings, by up to 13%, and behind in three, by up to 10%. It is 16 again, but the cause is not established.
+
+What did change is reach. The first blind batch went from 2.70x at the baseline to 4.71x: see [reach.md](reach.md).
