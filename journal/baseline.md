@@ -14,7 +14,7 @@ sped up by a shadow, with results on 2 of 3 replicas. Just before it, the 12 wor
 | 12 | 4.89x | 4.92x | 4.57x, 4.47x |
 
 The median is within the baseline's range, so on these twelve scripts no gain is shown. Screening went from 4.9x, 8.8x and
-5.4x to 9.9x, 10.0x and 6.7x, and the beam search gained too, while the scripts with local work lost 2% to 14%. I
+5.4x to 9.9x, 10.0x and 6.7x, and the beam search gained too, while the scripts with local work lost up to 14%. I
 suspected the cut from 16 to 6 workers for that work. Three more pairs on three such scripts had 16 ahead in six of nine
 timings, by up to 13%, and behind in three, by up to 10%. It is 16 again, but the cause is not established.
 
