@@ -48,9 +48,7 @@ class Director:
 
         # Snapshots.
         self._passes: Passes | None = None
-        self._asked_at: int | None = (
-            None  # The length of the path when a snapshot, which has yet to come, was asked for.
-        )
+        self._asked_at: int | None = None  # The path's length when the snapshot that is awaited was asked for.
         self._is_lost = True
         self._megabytes = self._forking_cost = self._snapshot_cpu = 0.0
         self._next_snapshot = 0.0
@@ -65,7 +63,7 @@ class Director:
         self._stepped_at = 0
         self._reported_at = self._reconsidered_at = self._pass_cpu = self._cpu = 0.0
         self._work = LocalWork()
-        self._notes: Counter[str] = Counter()
+        self._pass_count = 0
         self._stops: Counter[tuple[str, str, str]] = Counter()
 
     # News of the real thread and of its calls.
@@ -114,7 +112,8 @@ class Director:
             {"line": line, "reason": reason, "remedy": remedy, "count": count}
             for (line, reason, remedy), count in self._stops.most_common(50)
         ]
-        return {"passes": 0, "snapshots": 0, **self._notes, "stops": stops, "shadow_cpu": self._cpu + self._work.cpu}
+        cpu = self._cpu + self._work.cpu
+        return {"passes": self._pass_count, "snapshots": self._guesses.snapshot, "stops": stops, "shadow_cpu": cpu}
 
     def granted(self, key: str) -> None:
         """The gateway holds a slot for a guess that is a closed function."""
@@ -170,9 +169,9 @@ class Director:
         self._unforeseen, self._stepped_at, self._reported_at = [], 0, 0.0
         self._megabytes, self._snapshot_cpu = joined.megabytes, 0.0
         self._forking_cost += joined.megabytes * SECONDS_PER_MEGABYTE
-        self._guesses.snapshot = self._notes["snapshots"] = self._guesses.snapshot + 1
+        self._guesses.snapshot += 1
         self._next_snapshot = time.monotonic() + (
-            0.05 if self._has_credit() else min(5.0, 0.1 * 2 ** self._notes["snapshots"])
+            0.05 if self._has_credit() else min(5.0, 0.1 * 2**self._guesses.snapshot)
         )
 
     def _take_report(self, report: Findings) -> None:
@@ -293,7 +292,7 @@ class Director:
         if (wait := self._reported_at + min(rest, 5.0) - time.monotonic()) > 0.001:
             return wait
         self._checking, self._stepped_at = list(self._unforeseen), len(self._path)
-        self._notes["passes"] += 1
+        self._pass_count += 1
         # Local work that only the very next call needs is done as soon by the real thread, and so is done for nothing.
         pays = self._work.cpu < 0.05 + self._guesses.saved + self._guesses.banked()
         workers = self._work.free_workers() if pays else 0
