@@ -259,7 +259,7 @@ class Body:
             self._survey()
             only_http = self.places or self._habits.http or (runtime.folder.fresh and self._touched)
             if not only_http or self._habits.connections or self._left_marks():
-                runtime.park_unknown(step, self.scope, "was cut short, so whether it took effect is unknown")
+                runtime.ends.park_unknown(step, self.scope, "was cut short, so whether it took effect is unknown")
 
     def _start(self) -> Iterator[None]:
         runtime, habits, link = self._runtime, self._habits, self._runtime.link
@@ -401,7 +401,7 @@ class Body:
     def _check_rerun(self, end: Any, value: object) -> None:
         self.scope.check_end()
         if end.plan == LOST and fingerprint(None if isinstance(value, BaseException) else value) != end.check:
-            self._runtime.park(
+            self._runtime.ends.park(
                 f"{self._step.shown} could not be skipped on replay, as it {end.note}; run again, it gave another "
                 "result. Start afresh under a new run id, and have the tool return plain data.",
                 self._step.line,
@@ -428,4 +428,4 @@ class Body:
 
     def _park_lost(self, what: str) -> None:
         reason = f"has already run, and cannot be skipped on replay: it {what}"
-        self._runtime.park_unknown(self._step, self.scope, reason)
+        self._runtime.ends.park_unknown(self._step, self.scope, reason)

@@ -16,7 +16,8 @@ from lookahead.core import hashing, marks
 from lookahead.core.settings import Settings
 from lookahead.script import inputs, trail
 from lookahead.script.past import Past
-from lookahead.script.runtime import Runtime, Sleep
+from lookahead.script.runtime import Runtime
+from lookahead.script.sleeps import Sleep
 from lookahead.script.spool import Spool
 
 TYPE_CHECKING = False
@@ -58,7 +59,7 @@ def execute(
     if new:
         runtime.journal.add(past.start)
     code = 0
-    atexit.register(lambda: runtime.finish(code))
+    atexit.register(lambda: runtime.ends.finish(code))
     _follow_forks(runtime)
     marks.runtime = runtime
     transport.install(settings.volatile_headers)
@@ -94,7 +95,7 @@ def _follow_forks(runtime: Runtime) -> None:
             listener.close()
 
     def in_child() -> None:
-        runtime.detach()
+        runtime.ends.detach()
         if listener := listeners.pop(get_ident(), None):
             from lookahead.script.child import ChildRuntime
 

@@ -101,7 +101,7 @@ class _Needed:
             part = self._send_directly()
         if self._once and part.failure and part.failure.kind in _AMBIGUOUS:
             reason = f"was sent, but no whole answer came ({part.failure.message}), so its outcome is unknown"
-            self._runtime.park_unknown(self._step, self._scope, reason)
+            self._runtime.ends.park_unknown(self._step, self._scope, reason)
         if part.last:
             self._end()
         return part  # type: ignore[no-any-return]

@@ -1,0 +1,72 @@
+"""What the runtime does about a process, socket or file that the script is about to act on."""
+
+from __future__ import annotations
+
+from lookahead.core.identity import digest
+from lookahead.script import audit, origin, trail
+from lookahead.script.scope import Diverged, Scope
+from lookahead.script.trail import Spent, Step
+from lookahead.script.writes import has_children, is_open
+
+TYPE_CHECKING = False
+if TYPE_CHECKING:
+    from typing import Any
+
+    from lookahead.script.runtime import Runtime
+
+
+class Actions:
+    def __init__(self, runtime: Runtime) -> None:
+        self._runtime = runtime
+        self._repeats: set[str] = set()
+
+    def notice(self, kind: str, paths: list[str], subject: Any) -> None:
+        runtime = self._runtime
+        scope = runtime.scope.get()
+        inside = [path for path in map(runtime.folder.inside, paths) if path]
+        if kind == audit.REPLACE and not scope.body:
+            runtime.folder.rewritten.update(inside)
+        outside = not paths or len(inside) < len(paths)
+        try:
+            for body in runtime.employers(scope):
+                with runtime.audit:
+                    body.act(kind, outside)
+                    body.paths.update(inside)
+            if scope.body:
+                with runtime.audit:
+                    scope.body.act(kind, outside)
+                    for body in scope.bodies():
+                        body.paths.update(inside)
+                        if kind != audit.WRITE:
+                            body.list_folder()
+            elif kind in (audit.PROCESS, audit.SOCKET):
+                self._act_outside(scope, kind)
+                runtime.writes.outside(has_children if kind == audit.PROCESS else is_open(subject))
+            else:
+                for path in paths:
+                    runtime.writes.opening(path)
+                if not scope.replaying:
+                    runtime.writes.outside()
+        except Diverged as error:
+            runtime.ends.diverged(error)
+
+    def _act_outside(self, scope: Scope, kind: str) -> None:
+        """A process or socket outside any tool has no result to save, so replay cannot get past it unaided."""
+        runtime = self._runtime
+        line = origin.line()
+        key = f"{kind}.{digest(line.encode(errors='replace'))}"
+        step = Step(0, 0, False, trail.OUTSIDE, kind, key, f"a {kind} opened outside any tool", line, key, 0)
+        if scope.earlier and scope.earlier.loose.get((kind, key)) and key not in self._repeats:
+            settled = runtime.settled.get(key)
+            if not settled or settled.done:
+                runtime.ends.park(
+                    f"replay would open a {kind} that the script opened before, outside any tool. If that is harmless, "
+                    "settle it as not done. To have such work skipped on replay, move it into a @tool function.",
+                    line,
+                    key,
+                )
+            runtime.journal.add(Spent(key))
+        elif key not in self._repeats:
+            runtime.add_step(step, key, 0)
+        self._repeats.add(key)
+        runtime.journal.save()

@@ -1,0 +1,62 @@
+"""`time.sleep`: skipped on replay, and otherwise a wait in which to look ahead."""
+
+from __future__ import annotations
+
+from _thread import get_ident
+from time import monotonic, sleep
+
+from lookahead.core import marks
+from lookahead.script import alarms
+
+TYPE_CHECKING = False
+if TYPE_CHECKING:
+    from lookahead.script.runtime import Runtime
+
+SHORT = 0.01
+_NUMBERS = int, float
+
+
+def take(runtime: Runtime, seconds: float) -> None:
+    if not (isinstance(seconds, _NUMBERS) and 0 < seconds < 1e9):
+        return sleep(seconds)
+    if runtime.trifler == get_ident() and seconds < SHORT:
+        return None if runtime.root.earlier and runtime.root.replaying else sleep(seconds)
+    scope = runtime.scope.get()
+    body, ordered = scope.body, scope.thread == get_ident()
+    if ordered and scope.replaying and not (runtime.root.earlier and runtime.root.earlier.loose):
+        if alarms.is_set() and runtime.recorded("alarm", bool):
+            alarms.ring_within(seconds)
+        return runtime.turn(scope, stamp=True)
+    if body:
+        body.waits()
+    if get_ident() != runtime.main_thread:
+        return sleep(seconds)
+    if pauses := not (body and body.tool.prefetch and not body.exchanged):
+        runtime.journal.pause()
+    timed, interrupted = ordered and alarms.is_set(), True
+    try:
+        if seconds >= SHORT:
+            deadline = monotonic() + seconds
+            runtime.release()
+            if body and not body.exchanged:
+                runtime.wait(bool, body.key, deadline - 0.002)  # A poll's timeout is too coarse for the last bit.
+            seconds = max(0.0, deadline - monotonic())
+        sleep(seconds)
+        interrupted = False
+    finally:
+        if body:
+            body.broken |= interrupted
+        if timed:
+            runtime.recorded("alarm", lambda: interrupted)
+    return runtime.turn(scope, stamp=True) if pauses else None
+
+
+class Sleep:
+    """Its method stands in for `time.sleep`: like a built-in, it does not bind when kept in a class."""
+
+    def sleep(self, seconds: float, /) -> None:
+        try:
+            marks.runtime.sleep(seconds) if marks.runtime else sleep(seconds)
+        except BaseException as error:
+            error.__traceback__ = marks.without_runtime_frames(error.__traceback__)
+            raise
