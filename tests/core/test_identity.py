@@ -53,7 +53,29 @@ def test_any_sleep_after_a_write_parts_the_reads_of_it():
     assert ledger.next_key("status", ["job"]) == "status.1.0.0"
     ledger.pause()
     ledger.pause()
-    assert [ledger.next_key(name, [name]) for name in ("job", "other")] == ["job.1.2.0", "other.0.0.0"]
+    assert [ledger.next_key(name, [name]) for name in ("job", "other")] == ["job.1.1.0", "other.0.0.0"]
+
+
+def rounds_of(ledger, *reads):
+    return [fences_of(ledger.next_key(asked, ["job"], ("get", line, stack)))[2] for asked, line, stack in reads]
+
+
+def test_reads_after_a_write_go_together_only_from_one_place_and_never_twice_running():
+    ledger = Ledger()
+    ledger.write(["job"])
+    assert rounds_of(ledger, "a1x", "b1x", "c2x", "d2x", "e2y", "e2y", "f2y") == [0, 0, 1, 1, 2, 3, 3]
+    ledger.write(["job"])
+    assert rounds_of(ledger, "a3x", "b3x") == [0, 0]
+
+
+def test_a_shadow_comes_to_expect_a_wait_that_has_surprised_it_twice():
+    ledger = Ledger()
+    ledger.write(["job"])
+    for asked in "ab":
+        assert len(set(rounds_of(ledger.branch(), "y1s", "z1s"))) == 1
+        ledger.wait(surprise=True)
+        rounds_of(ledger, f"{asked}1x")
+    assert rounds_of(ledger.branch(), "c1s", "d1s") == rounds_of(ledger, "c1x", "d1x") == [3, 4]
 
 
 def test_other_spellings_of_a_path_are_the_same_resource():

@@ -2,6 +2,7 @@
 
 import functools
 import threading
+import time
 from http.server import SimpleHTTPRequestHandler, ThreadingHTTPServer
 from pathlib import Path
 
@@ -78,6 +79,60 @@ for n in range(4):
     time.sleep(0.5)
 print(last)
 """,
+    "a long poll": """
+start_job()
+read("wait")
+print(read("data"))
+""",
+    "a long poll through the same helper, on the same line": """
+def get(name):
+    return read(name)
+
+@tool(prefetch=True, reads="job")
+def read(name):
+    return urllib.request.urlopen(os.environ["FILES"] + name).read().decode()
+
+start_job()
+print(get("wait"), get("data"))
+""",
+    "long polls that time out": """
+start_job()
+for _ in range(8):
+    if read("wait?briefly") == "new":
+        print("done")
+        break
+""",
+    "jobs that are each awaited, then fetched": """
+start_job()
+for poll in "data?1", "data?2", "wait":
+    read(poll)
+    last = read("data?after=" + poll)
+print(last)
+""",
+    "polls with no sleep": """
+start_job()
+while read("data") != "new":
+    pass
+print(read("data?whole"))
+""",
+    "a sleep in the reading tool": """
+@tool(prefetch=True, reads="data")
+def patient_read(name):
+    time.sleep(1.5)
+    return urllib.request.urlopen(os.environ["FILES"] + name).read().decode()
+
+start_job()
+print(patient_read("data"))
+""",
+    **{
+        f"a wait by {name}": f"import asyncio, select\nstart_job()\n{wait}\nprint(read('data'))"
+        for name, wait in {
+            "asyncio": "asyncio.run(asyncio.sleep(1.5))",
+            "an event": "threading.Event().wait(1.5)",
+            "select": "select.select([], [], [], 1.5)",
+            "a busy loop": "while open('data').read() != 'new': pass",
+        }.items()
+    },
     "a read through an inner tool": """
 @tool(prefetch=True)
 def fetch():
@@ -142,11 +197,22 @@ print(read("data"))
 class Files(SimpleHTTPRequestHandler):
     """A POST changes the file `data` after a while: once it has been answered, or for /stream as its answer ends."""
 
+    def do_GET(self):
+        """/wait answers once the file has changed, and /wait?briefly after 0.3 s at the latest."""
+        if self.path.startswith("/wait"):
+            deadline = time.monotonic() + (0.3 if "briefly" in self.path else 60)
+            while Path(self.directory, "data").read_text() != "new" and time.monotonic() < deadline:
+                time.sleep(0.01)
+            self.path = "/data"
+        super().do_GET()
+
     def do_POST(self):
         self.send_response(200)
         self.end_headers()
         self.wfile.write(b"started")
-        change = threading.Timer(0.7, Path(self.directory, "data").write_text, ["new"])
+        draft = Path(self.directory, "draft")
+        draft.write_text("new")
+        change = threading.Timer(0.7, draft.replace, [draft.with_name("data")])
         change.start()
         if self.path == "/stream":
             change.join()

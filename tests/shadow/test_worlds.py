@@ -8,6 +8,7 @@ from lookahead.core.identity import Ledger
 from lookahead.core.marks import Tool
 from lookahead.shadow import heap, members, undo
 from lookahead.shadow.chance import partition, sample
+from lookahead.shadow.protocol import Facts, Step
 from lookahead.shadow.state import S
 from lookahead.shadow.tools import resources
 from lookahead.shadow.values import ALL, MAX_CASES, WORLDS, Blocked, Split, Unknown, choice
@@ -28,7 +29,7 @@ class Record:
 
 def begin():
     S.undo.clear()
-    S.begin(Ledger(), {}, None, 0, 100)
+    S.begin(Ledger(), {}, None, Step(Facts.none(), 0, 0, 100, (), 0))
 
 
 def mask_of(kinds):

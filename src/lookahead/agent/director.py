@@ -226,7 +226,8 @@ class Director:
         before = self._path[: self._path.index(key)][-1:] if key in self._path else []
         if before and before[0] in reached:
             instead = next((one for one in reached[reached.index(before[0]) + 1 :] if "#" not in one), "?")
-            if (guess := self._guesses.started.get(instead)) and guess.odds == 1:
+            is_other_call = instead.partition(".")[0] != key.partition(".")[0]  # Not the same one after a wait.
+            if is_other_call and (guess := self._guesses.started.get(instead)) and guess.odds == 1:
                 self._suspect = instead
                 self._knowledge.forget_requests()
 
@@ -296,7 +297,8 @@ class Director:
         # Local work that only the very next call needs is done as soon by the real thread, and so is done for nothing.
         pays = self._work.cpu < 0.05 + self._guesses.saved + self._guesses.banked()
         workers = self._work.free_workers() if pays else 0
-        self._passes.start(self._guesses.written, len(self._path) + self._window, self._work.busy(), workers)
+        guesses = self._guesses
+        self._passes.start(guesses.written, guesses.round, len(self._path) + self._window, self._work.busy(), workers)
         return 0
 
     def _reconsider(self) -> float:

@@ -50,8 +50,9 @@ class Guesses:
     def needed(self, key: str, call: Call) -> bool:
         """The script has reached a call. Returns whether it was started early."""
         asked, write, round_ = fences_of(key)
-        if round_:
+        if round_ > self._rounds.get(_pace(asked, write), 0):
             self._rounds[_pace(asked, write)] = round_
+            self.is_held_back |= bool(write)  # The other reads of this round may now start.
         self.policy.needed(call)
         if guess := self.started.pop(key, None):
             self.saved += self._took.pop(key, time.monotonic() - guess.at)
@@ -68,6 +69,10 @@ class Guesses:
             self.policy.took(call, seconds := time.monotonic() - since)
             if key in self.started:
                 self._took[key] = seconds
+
+    @property
+    def round(self) -> int:
+        return self._rounds.get("", 0)
 
     def banked(self) -> float:
         """The seconds that sure calls which have ended will save, once the script reaches them."""

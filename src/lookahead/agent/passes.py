@@ -21,12 +21,12 @@ class Passes:
         self._untold = Facts.none()  # What the snapshot has not heard.
         self._step: Step | None = None  # Waiting for a process.
 
-    def start(self, written: int, window: int, busy: tuple[str, ...], workers: int) -> None:
+    def start(self, written: int, round_: int, window: int, busy: tuple[str, ...], workers: int) -> None:
         knowledge = self._knowledge
         news = knowledge.take_news()
         self._untold.absorb(news)
         self.is_running = True
-        step = Step(news, written, window, busy, workers)
+        step = Step(news, written, round_, window, busy, workers)
         if self.process:
             self.reuses += 1
             return self.process.send(step)

@@ -5,7 +5,7 @@ A key is `DIGEST.WRITE.ROUND.K`:
 - DIGEST covers what is asked: an HTTP request, or a function and its arguments.
 - WRITE numbers the last write to anything that the call reads, or is 0.
 - ROUND goes up when the script sleeps between two equal calls, so polls never start together. For a read that
-  follows a write, any sleep since then raises it: the script may be waiting for that write to take effect.
+  follows a write, it goes up after anything by which the script may have waited for that write to take effect.
 - K counts the earlier calls that share the other three.
 
 A side effect's key is `effect.NUMBER.PLACE`: its number among the run's writes, and the place of the
@@ -52,6 +52,57 @@ def _lineage(name: str) -> list[str]:
     return ["/".join(steps[:length]) for length in range(len(steps) + 1)]
 
 
+Place = tuple[str, str, str]
+"""Where a read is made: its tool, its line, and a name for the calls that led there."""
+NOWHERE: Place = "", "", ""
+
+
+class Rounds:
+    """Parts the reads that follow a write. It may have started a job, so they go together only with no wait between.
+
+    A wait is a sleep, other time spent between calls, or a read that may itself be a poll or a long poll: one made
+    from another place, or the very same read just before.
+    """
+
+    def __init__(self) -> None:
+        self.number = 0
+        self._is_over = False  # There has been a wait since this round began.
+        self._waited_on = 0  # The last write that a wait has followed.
+        self._last: tuple[Place, int] | None = None  # The last such read, and the writes before it.
+        self._is_surprise = False  # No shadow could foresee the wait.
+        self._surprises: dict[str, int] = {}  # By line. After two, one is expected there every time.
+
+    def branch(self) -> Rounds:
+        twin = Rounds()
+        vars(twin).update(vars(self))
+        if self._last:  # The shadow has its own names for calls in progress.
+            twin._last = (*self._last[0][:2], ""), self._last[1]
+        return twin
+
+    def wait(self, writes: int, surprise: bool = False) -> None:
+        if not self.has_waited(writes):
+            self._is_over, self._waited_on, self._is_surprise = True, writes, surprise
+
+    def has_waited(self, writes: int) -> bool:
+        return self._is_over and self._waited_on >= writes
+
+    def read(self, write: int, writes: int, place: Place, again: bool) -> int:
+        """The round of a read that must see `write`, when there have been `writes` in all."""
+        tool, line, _ = place
+        if self._last and (again or self._last[0] not in (place, (tool, line, ""))):
+            self.wait(max(self._last[1], self._waited_on))
+        if self._surprises.get(line, 0) > 1:
+            self.wait(writes)
+        self._last = place, writes
+        if write > self._waited_on:
+            return 0
+        if self._is_surprise:
+            self._surprises = {**self._surprises, line: self._surprises.get(line, 0) + 1}
+        self.number += self._is_over
+        self._is_over = self._is_surprise = False
+        return self.number
+
+
 class Ledger:
     """The counters of one path through a script."""
 
@@ -61,7 +112,8 @@ class Ledger:
         self._written_inside: dict[str, int] = {}  # The last write to it or to anything inside it.
         self._pauses = 0
         self.is_paused = False  # Nothing has happened since the last sleep, so another adds nothing.
-        self._last_slept_on = 0  # The last write that a sleep has followed.
+        self.rounds = Rounds()
+        self._last_asked = ""
         self._rounds: dict[str, tuple[int, int]] = {}  # For each digest: its round, and the pauses when last asked.
         self.counts: dict[str, int] = {}  # Occurrences so far, by `DIGEST.WRITE.ROUND`.
 
@@ -70,7 +122,8 @@ class Ledger:
         twin = Ledger()
         twin.writes, twin._pauses, twin.counts = self.writes, self._pauses, self.counts
         twin._written, twin._written_inside = dict(self._written), dict(self._written_inside)
-        twin._rounds, twin.is_paused, twin._last_slept_on = dict(self._rounds), self.is_paused, self._last_slept_on
+        twin._rounds, twin.is_paused, twin._last_asked = dict(self._rounds), self.is_paused, self._last_asked
+        twin.rounds = self.rounds.branch()
         return twin
 
     def write(self, resources: Iterable[str]) -> int:
@@ -86,7 +139,12 @@ class Ledger:
     def pause(self) -> None:
         """Note a sleep."""
         self._pauses += not self.is_paused
-        self.is_paused, self._last_slept_on = True, self.writes
+        self.is_paused = True
+        self.wait()
+
+    def wait(self, surprise: bool = False) -> None:
+        """Note that time has passed, in which earlier writes may have taken effect."""
+        self.rounds.wait(self.writes, surprise)
 
     def last_write(self, reads: Iterable[str]) -> int:
         last = 0
@@ -99,18 +157,22 @@ class Ledger:
         """None if nothing with this digest has been asked."""
         return self._rounds[asked][0] if asked in self._rounds else None
 
-    def series(self, asked: str, reads: Iterable[str]) -> str:
+    def is_poll(self, asked: str) -> bool:
+        """Whether asking this now would repeat the last call, or repeat one after a sleep."""
+        return asked == self._last_asked or self._rounds.get(asked, (0, self._pauses))[1] != self._pauses
+
+    def series(self, asked: str, reads: Iterable[str], place: Place = NOWHERE) -> str:
         """Note that a call is reached, and return its key without K."""
         round_, pauses = self._rounds.get(asked, (0, self._pauses))
         round_ += pauses != self._pauses
         if write := self.last_write(reads):
-            round_ = self._pauses if write <= self._last_slept_on else 0
-        self._rounds[asked], self.is_paused = (round_, self._pauses), False
+            round_ = self.rounds.read(write, self.writes, place, asked == self._last_asked)
+        self._rounds[asked], self.is_paused, self._last_asked = (round_, self._pauses), False, asked
         return f"{asked}.{write}.{round_}"
 
-    def next_key(self, asked: str, reads: Iterable[str]) -> str:
+    def next_key(self, asked: str, reads: Iterable[str], place: Place = NOWHERE) -> str:
         """Count one more occurrence of a call that may be prefetched, and return its key."""
-        series = self.series(asked, reads)
+        series = self.series(asked, reads, place)
         k = self.counts.get(series, 0)
         self.counts[series] = k + 1
         return f"{series}.{k}"

@@ -182,6 +182,8 @@ class Body:
             yield from self.scope.parent.await_turn(self.scope.earlier)
 
     def returned(self) -> None:
+        if self.scope.parent is self._runtime.root:
+            self._runtime.waits.left_call()
         self._args, self._kwargs, self._reach = (
             (),
             {},
@@ -236,7 +238,7 @@ class Body:
                 key = f"effect.{write}.body"
                 runtime.effects[tool.name] = runtime.effects.get(tool.name, 0) + 1
             elif asked:
-                key = self._closed_key = runtime.journal.next_key(asked, self.resources)
+                key = self._closed_key = runtime.waits.next_key(asked, self.resources, self.call)
             return runtime.add_step(step, key, write)
 
     def _choose_replay(self, end: Any) -> None:

@@ -52,7 +52,7 @@ def begin(runtime: Runtime, request: Request, direct: Callable[[], Exchange]) ->
     elif not effect:
         identity = transport.digest_of(request)
         with runtime.journal.lock:
-            step = runtime.add_step(step, runtime.journal.next_key(identity, reads), 0)
+            step = runtime.add_step(step, runtime.waits.next_key(identity, reads, call), 0)
     elif body and body.write:
         with runtime.journal.lock:
             step = runtime.add_step(step, effect_key(body.write, body.places), body.write)
@@ -144,6 +144,8 @@ class _Needed:
         self._ended = True
         runtime, body = self._runtime, self._scope.body
         del runtime.link.inboxes[self._key], runtime.in_flight[self._key]
+        if not body:
+            runtime.waits.left_call()
         if self._step.write and not (body and body.write):
             runtime.wrote(Wrote(self._step.write))
 

@@ -4,8 +4,8 @@ from __future__ import annotations
 
 import os
 import sys
-from functools import cache
-from types import FrameType
+from functools import cache, lru_cache
+from types import CodeType, FrameType
 
 _LIBRARIES = (os.path.dirname(os.__file__) + os.sep, os.path.dirname(os.path.dirname(__file__)) + os.sep, "<frozen ")
 _BUNDLED = os.path.join(_LIBRARIES[1], "bench", "workloads")
@@ -45,3 +45,19 @@ def line() -> str:
         while frame and not is_users(frame.f_code.co_filename):
             frame = frame.f_back
     return f"{frame.f_code.co_filename.rpartition('/')[2]}:{frame.f_lineno}" if frame else ""
+
+
+def stack() -> str:
+    """A name for the user's calls that are in progress, which tells two on one line apart."""
+    frame: FrameType | None = sys._getframe(1)
+    calls = []
+    while frame:
+        if is_users(frame.f_code.co_filename):
+            calls.append((frame.f_code.co_filename, _positions(frame.f_code)[frame.f_lasti // 2]))
+        frame = frame.f_back
+    return f"{hash(tuple(calls)):x}"
+
+
+@lru_cache(256)
+def _positions(code: CodeType) -> tuple[object, ...]:
+    return tuple(code.co_positions())

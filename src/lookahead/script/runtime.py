@@ -27,6 +27,7 @@ from lookahead.script.streams import Print, Streams
 from lookahead.script.tools import QUICK, STREAK, Tools
 from lookahead.script.trail import Input
 from lookahead.script.trifles import Trifles
+from lookahead.script.waits import Waits
 from lookahead.script.writes import Writes
 from lookahead.transport.routes import Routes
 
@@ -68,6 +69,7 @@ class Runtime:
         self._id = digest(past.start.seed)[:20]
         self._steps = len(past.steps) - 1
         self.tools = Tools(settings)
+        self.waits = Waits(self.journal)
         self.writes = Writes(self.journal, past.unfinished_writes())
         self.trifles = Trifles(self.journal, self.root, past.passed)
         self.trifler: int | None = None  # The main thread, while it is in one of those.
@@ -146,6 +148,8 @@ class Runtime:
         if earlier is None:
             if step.ordered and scope is self.root:
                 self.ends.check_output()
+            if scope is self.root:
+                self.waits.entered_call()
             self.writes.before_step(reads)
             if self.journal.ledger.writes != self._settled != self.writes.settled():
                 self.wrote(Wrote(0))

@@ -33,6 +33,8 @@ def take(runtime: Runtime, seconds: float) -> None:
         return sleep(seconds)
     if pauses := not (body and body.tool.prefetch and not body.exchanged):
         runtime.journal.pause()
+    elif body and body.resources and not body.key:
+        runtime.waits.note()
     timed, interrupted = ordered and alarms.is_set(), True
     try:
         if seconds >= SHORT:

@@ -8,8 +8,6 @@ from lookahead.shadow.protocol import Recipe, Sure
 from lookahead.shadow.state import UNLIKELY, Reached, S
 from lookahead.shadow.values import ALL, NEVER, WORLDS
 
-EARLY = "0.0.early"
-"""Ends the key of a read that is sent before the writes that it must follow. Only the shadow uses its result."""
 _announced: set[str] = set()
 
 
@@ -56,25 +54,29 @@ def _result(asked: str, call: Call, reads: tuple[str, ...], place: str) -> tuple
         return (key, 0) if _arrived(key) else (None, S.pending(key))
     if repeated and not S.guard & ~S.dozed:
         return None, S.doubt or NEVER  # A retry or a poll, which starts only once the real thread has slept.
-    key, odds = _next_key(S.ledger.series(asked, reads))
+    is_poll = S.ledger.is_poll(asked)
+    key, odds = _next_key(S.ledger.series(asked, reads, (call.tool, call.line, place)))
     S.reached.append(key)
-    write = fences_of(key)[1]
-    early = f"{asked}.{EARLY}"
-    if write and _arrived(early):
-        S.probes.append((place, early, key))
+    _, write, round_ = fences_of(key)
+    # A read that has to wait may be sent ahead, after its write or even before. Only the shadow uses that result.
+    after = f"{place} after", f"{asked}.{write}.0.early", not is_poll
+    before = place, f"{asked}.0.0.early", not repeated
+    probes = [after, before] if write and call.quota is None else []
+    S.probes += [(name, early, key) for name, early, _ in probes if _arrived(early)]
     if _arrived(key):
         return key, 0
     if write <= S.written:
         _want(key, call, odds)
     else:
         S.wakes.add(S.pending(f"write {write}"))
-    if write and call.quota is None and S.facts.trust.get(place, not repeated):
-        if _arrived(early):
-            S.wakes.add(S.pending(key))
-            return early, 0
-        if write > S.written:
-            _want(early, call, odds)
-            return None, S.pending(early)
+    trusted = [early for name, early, at_first in probes if S.facts.trust.get(name, at_first)]
+    if arrived := next(filter(_arrived, trusted), None):
+        S.wakes.add(S.pending(key))
+        return arrived, 0
+    early = before[1] if write > S.written else after[1] if round_ > S.round else ""
+    if early in trusted:
+        _want(early, call, odds)
+        return None, S.pending(early)
     return None, S.pending(key)
 
 

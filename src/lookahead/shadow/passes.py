@@ -38,7 +38,7 @@ def serve(rest: Callable[[], Any], scene: Scene, steps: Iterator[Step], link: in
     S.draws, spent = scene.draws, 0.0
     for step in steps:
         S.facts.absorb(step.facts)
-        S.begin(scene.ledger, scene.effects, scene.key, step.written, step.window)
+        S.begin(scene.ledger, scene.effects, scene.key, step)
         undo.before_change(scene.draws)
         undo.before_change(random._inst)
         routines.compiled.clear()

@@ -52,6 +52,7 @@ class Step(NamedTuple):
 
     facts: Facts
     written: int  # Writes that the real thread has finished.
+    round: int  # The last that it has begun, of reads that follow a write.
     window: int  # Calls to look at, counted from the snapshot.
     busy: tuple[str, ...]  # Local work that is being computed.
     workers: int  # Processes that the pass may start for more.

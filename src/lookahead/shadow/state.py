@@ -10,7 +10,7 @@ from typing import Any, NamedTuple, NoReturn
 from lookahead.core.identity import Ledger
 from lookahead.core.marks import Tool
 from lookahead.core.messages import Call
-from lookahead.shadow.protocol import Facts
+from lookahead.shadow.protocol import Facts, Step
 from lookahead.shadow.values import ALL, NEVER, WORLDS, Rest, Unknown
 
 SCRIPT_ERRORS = (Exception, SystemExit, KeyboardInterrupt)
@@ -99,9 +99,9 @@ class State:
         self.send: Callable[[object], None]
         self.finish: Callable[[bool], NoReturn]
 
-    def begin(self, ledger: Ledger, effects: dict[str, int], in_flight: str | None, written: int, window: int) -> None:
+    def begin(self, ledger: Ledger, effects: dict[str, int], in_flight: str | None, step: Step) -> None:
         """Start a pass."""
-        self.written, self.window = written, window
+        self.written, self.round, self.window = step.written, step.round, step.window
         self.deadline = cpu_time() + PASS_SECONDS
 
         # The path.

@@ -193,10 +193,13 @@ class ShadowRuntime:
     def sleep(self, seconds: float) -> None:
         if S.body and S.body.waits:
             raise Dead
-        if S.replaying or (S.body and not S.body.asked):
+        is_prelude = S.body and not S.body.asked  # It parts reads from a write, but not equal calls from each other.
+        if S.replaying or (S.body and is_prelude and not S.body.reads):
             return
         S.oldest_change = -1
-        if S.guard & S.limit == ALL:
+        if is_prelude:
+            S.ledger.wait()
+        elif S.guard & S.limit == ALL:
             S.ledger.pause()
         else:
             S.dozed |= S.guard
