@@ -29,3 +29,22 @@ A fenced read is also sent at once under a key that the real thread never comput
 and the real thread still reads after the write. If the two agree, the calls built on it are already done. A place in
 the script where they have once differed is not probed again. On the repair workload this is why lookahead passes the
 referee's "ideal", which lets reads wait: 1.67x with no guesses at all and 2.1x with them, against an ideal of 1.21x.
+
+## Writes that start a job
+At first only `time.sleep` parted a read from the write before it. Six of ten new tests then read stale data: a long
+poll, polls with no sleep, `asyncio.sleep`, a sleep inside the reading tool.
+
+| Rule | Why not |
+|---|---|
+| Every read of a write runs in order | Sound, and simplest. But one bare `@tool` would put every later read in order. Not built. |
+| Distrust a read that ended sooner than the one before it | Any two reads differ in latency, and a long poll may be quick. Not built. |
+| Part reads only when the tool changes, or at a place's first visit | Misses `get("wait"); get("result")`, or a loop that awaits and fetches each job. Not built. |
+| Count any gap between calls as a wait | The shadow cannot foresee it, so each read in a loop with local work would be a miss, and resend all the rest. |
+| **Part reads whenever the stack of calls changes, and after any gap; expect a gap at a line that has had two** | Chosen. |
+
+The price is that a loop with two reads in it, after a write, makes those reads in order. To keep that from putting the
+model calls in order too, such a read gets a second early copy, sent once its write has ended. `tests/shadow/test_reads.py`
+shows the model calls of four such loops still going in one wave.
+
+A gap counts only if the process used 20 ms of CPU or blocked in it. By the wall clock alone, a busy machine would make
+waits up.
