@@ -1,4 +1,4 @@
-"""Directs one script's shadow: when to take a snapshot, when to run a pass, and what that may cost."""
+"""Directs one script's shadow: when to take a snapshot, and when to run a pass."""
 
 from __future__ import annotations
 
@@ -9,9 +9,10 @@ from collections.abc import Callable
 from pathlib import Path
 from typing import Any
 
+from lookahead.agent.budget import Budget
 from lookahead.agent.closed_calls import ClosedCalls
 from lookahead.agent.guesses import Guesses
-from lookahead.agent.knowledge import Knowledge
+from lookahead.agent.knowledge import Knowledge, size_of
 from lookahead.agent.passes import LocalWork, Passes
 from lookahead.agent.peers import Door, Peer
 from lookahead.core.messages import Call, Notice, Part, Snapshot, Wrote
@@ -24,8 +25,6 @@ FIRST_WINDOW, WIDEST_WINDOW = 256, 512
 REFRESH_AFTER = 96
 """Calls after which a snapshot is so far behind that a new one is cheaper than passing them again and again."""
 RECENT = 32
-SECONDS_PER_MEGABYTE = 0.0004
-"""What a snapshot can cost the real thread: copying page tables, then a fault on each page that it writes."""
 _MISMATCH = "the script asked for something else than the shadow foresaw, so early calls were wasted"
 
 
@@ -36,7 +35,7 @@ class Director:
         self._door = Door(self._from_shadow)
         self._knowledge, self._guesses = Knowledge(cache), Guesses(to_gateway)
         self.closed = ClosedCalls(to_script, to_gateway, self._guesses)
-        self._born = time.monotonic()
+        self._budget = Budget(self._guesses)
         self._timer: asyncio.TimerHandle | None = None
         self._is_off = False
 
@@ -50,7 +49,7 @@ class Director:
         self._passes: Passes | None = None
         self._asked_at: int | None = None  # The path's length when the snapshot that is awaited was asked for.
         self._is_lost = True
-        self._megabytes = self._forking_cost = self._snapshot_cpu = 0.0
+        self._megabytes = self._snapshot_cpu = 0.0
         self._next_snapshot = 0.0
 
         # Passes.
@@ -61,7 +60,7 @@ class Director:
         self._report: Findings | None = None
         self._foreseen: set[str] = set()
         self._stepped_at = 0
-        self._reported_at = self._reconsidered_at = self._pass_cpu = self._cpu = 0.0
+        self._reported_at = self._reconsidered_at = 0.0
         self._work = LocalWork()
         self._pass_count = 0
         self._stops: Counter[tuple[str, str, str]] = Counter()
@@ -100,7 +99,7 @@ class Director:
         if part.last:
             parts = tuple(self._incoming.pop(part.key))
             self._knowledge.add_result(part.key, parts)
-            self._guesses.arrived(part.key, sum(len(piece.data) for piece in parts))
+            self._guesses.arrived(part.key, size_of(parts))
             if part.key == self._waiting_for:
                 self._waiting_for = None
             self._consider()
@@ -112,7 +111,7 @@ class Director:
             {"line": line, "reason": reason, "remedy": remedy, "count": count}
             for (line, reason, remedy), count in self._stops.most_common(50)
         ]
-        cpu = self._cpu + self._work.cpu
+        cpu = self._budget.cpu + self._work.cpu
         return {"passes": self._pass_count, "snapshots": self._guesses.snapshot, "stops": stops, "shadow_cpu": cpu}
 
     def granted(self, key: str) -> None:
@@ -151,7 +150,7 @@ class Director:
             self._adopt(peer, joined)
         elif joined.role == "passes" and self._passes:
             self._passes.joined(peer)
-            self._cpu += max(0.0, joined.cpu - self._snapshot_cpu)
+            self._budget.cpu += max(0.0, joined.cpu - self._snapshot_cpu)
             self._snapshot_cpu = joined.cpu
 
     def _adopt(self, peer: Peer, joined: Joined) -> None:
@@ -168,18 +167,15 @@ class Director:
         self._passes, self._asked_at, self._is_lost = Passes(peer, self._knowledge), None, False
         self._unforeseen, self._stepped_at, self._reported_at = [], 0, 0.0
         self._megabytes, self._snapshot_cpu = joined.megabytes, 0.0
-        self._forking_cost += joined.megabytes * SECONDS_PER_MEGABYTE
+        self._budget.forked(joined.megabytes)
         self._guesses.snapshot += 1
-        self._next_snapshot = time.monotonic() + (
-            0.05 if self._has_credit() else min(5.0, 0.1 * 2**self._guesses.snapshot)
-        )
+        self._next_snapshot = time.monotonic() + self._budget.rest_after_snapshot()
 
     def _take_report(self, report: Findings) -> None:
         assert self._passes
         self._report, self._foreseen = report, set(report.reached)
         self._reported_at = time.monotonic()
-        self._pass_cpu = min(report.cpu, 1.5 * self._pass_cpu + 0.01)  # Building new requests is no waste.
-        self._cpu += report.cpu
+        self._budget.passed(report.cpu)
         self._stops.update(stop for stop in report.stops if stop not in self._stops)
         knowledge = self._knowledge
         knowledge.take_report(report)
@@ -245,11 +241,6 @@ class Director:
         """Sure calls were wrong."""
         self._window = max(2, min(self._window, len(self._foreseen) * 2) // 2)
 
-    def _has_credit(self) -> bool:
-        """Whether looking ahead has so far been worth the CPU that it took."""
-        earned = 0.15 + min(0.5, 0.02 * self._guesses.count) + 0.2 * (self._guesses.saved + self._guesses.banked())
-        return self._cpu < earned
-
     def _consider(self) -> None:
         if self._is_off:
             return
@@ -271,14 +262,13 @@ class Director:
         is_stale = len(self._path) > REFRESH_AFTER + RECENT
         if self._asked_at is not None or not (self._is_lost or is_stale):
             return 0
-        now = time.monotonic()
-        allowed = 0.15 + 0.02 * (now - self._born) + 0.25 * self._guesses.saved - self._forking_cost
-        if allowed < self._megabytes * SECONDS_PER_MEGABYTE:
+        now, allowed = time.monotonic(), self._budget.megabytes()
+        if allowed < self._megabytes:
             return 1.0
         if now < self._next_snapshot:
             return self._next_snapshot - now
         self._asked_at = len(self._path)
-        self._to_script(Snapshot(f"{self._door.address} {allowed / SECONDS_PER_MEGABYTE:.0f}"))
+        self._to_script(Snapshot(f"{self._door.address} {allowed:.0f}"))
         return 0
 
     def _step(self) -> float:
@@ -286,17 +276,12 @@ class Director:
         knowledge = self._knowledge
         if not self._passes or self._passes.is_running or not knowledge.is_awake:
             return 0
-        # While the real thread has work of its own, a little delay ahead of it costs nothing.
-        # Nor does it with far more calls under way than can end soon.
-        unhurried = (1 if self._waiting_for else 4) * max(1, (self._guesses.under_way() / 80) ** 2)
-        rest = self._pass_cpu * (unhurried if self._has_credit() else 150)
-        if (wait := self._reported_at + min(rest, 5.0) - time.monotonic()) > 0.001:
+        rest = self._budget.rest_after_pass(self._waiting_for is not None)
+        if (wait := self._reported_at + rest - time.monotonic()) > 0.001:
             return wait
         self._checking, self._stepped_at = list(self._unforeseen), len(self._path)
         self._pass_count += 1
-        # Local work that only the very next call needs is done as soon by the real thread, and so is done for nothing.
-        pays = self._work.cpu < 0.05 + self._guesses.saved + self._guesses.banked()
-        workers = self._work.free_workers() if pays else 0
+        workers = self._work.free_workers() if self._budget.allows_work(self._work.cpu) else 0
         guesses = self._guesses
         self._passes.start(guesses.written, guesses.round, len(self._path) + self._window, self._work.busy(), workers)
         return 0

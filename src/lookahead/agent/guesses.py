@@ -74,9 +74,9 @@ class Guesses:
     def round(self) -> int:
         return self._rounds.get("", 0)
 
-    def banked(self) -> float:
-        """The seconds that sure calls which have ended will save, once the script reaches them."""
-        return sum(seconds for key, seconds in self._took.items() if self.started[key].odds >= SURE)
+    def gain(self) -> float:
+        """The seconds saved, and those that sure calls which have ended will save once the script reaches them."""
+        return self.saved + sum(seconds for key, seconds in self._took.items() if self.started[key].odds >= SURE)
 
     def under_way(self) -> int:
         return len(self._flying)

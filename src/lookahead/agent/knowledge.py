@@ -13,6 +13,10 @@ _MOST_VALUES = 4000
 _LARGE, _MOST_LARGE_BYTES = 128 << 10, 24 << 20
 
 
+def size_of(parts: Iterable[Part]) -> int:
+    return sum(len(part.data) for part in parts)
+
+
 class Knowledge:
     def __init__(self, cache: Path | None) -> None:
         self.all = Facts.none()
@@ -31,7 +35,7 @@ class Knowledge:
         self._news.absorb(facts)
 
     def add_result(self, key: str, parts: tuple[Part, ...]) -> None:
-        size = sum(len(part.data) for part in parts)
+        size = size_of(parts)
         if size > _LARGE and self._large_bytes + size > _MOST_LARGE_BYTES:
             return  # Every shadow process would hold a copy. A later snapshot will see what the script made of it.
         self._large_bytes += size * (size > _LARGE)
@@ -87,7 +91,7 @@ class Knowledge:
         """A new snapshot knows nothing. It will not come to the keys in `past`, and needs only the digests `asked`."""
         facts, gone = self.all, set(past)
         for key in gone:
-            size = sum(len(part.data) for part in facts.results.pop(key, ()))
+            size = size_of(facts.results.pop(key, ()))
             self._large_bytes -= size * (size > _LARGE)
         values = [name for name in facts.values if name.rpartition("/")[2] not in gone]
         self.all = facts._replace(

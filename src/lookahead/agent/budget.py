@@ -1,0 +1,60 @@
+"""What looking ahead may cost: a little to begin with, and then a share of the time that it saves. No I/O."""
+
+from __future__ import annotations
+
+import time
+
+from lookahead.agent.guesses import Guesses
+
+FIRST_SECONDS = 0.15
+"""Of CPU for passes, and again of the real thread's time for snapshots."""
+PASS_SHARE, FORK_SHARE = 0.2, 0.25
+"""Of the time saved, for each of those two."""
+PER_GUESS, MOST_FOR_GUESSES = 0.02, 0.5
+"""Seconds of CPU that are lent on calls which have saved nothing yet."""
+FORK_SHARE_OF_RUN = 0.02
+SECONDS_PER_MEGABYTE = 0.0004
+"""What a snapshot can cost the real thread: copying page tables, then a fault on each page that it writes."""
+FIRST_WORK_SECONDS = 0.05
+LONGEST_REST = 5.0
+BUSY_REST, BROKE_REST = 4, 150
+"""In passes' worth of CPU: the rest between two while the script has work of its own, and with no credit."""
+CROWD = 80
+"""Calls under way beyond which passes slow down."""
+
+
+class Budget:
+    def __init__(self, guesses: Guesses) -> None:
+        self._guesses = guesses
+        self._born = time.monotonic()
+        self.cpu = 0.0  # Of snapshots and passes.
+        self._pass_cpu = self._forking_cost = 0.0
+
+    def passed(self, cpu: float) -> None:
+        self.cpu += cpu
+        self._pass_cpu = min(cpu, 1.5 * self._pass_cpu + 0.01)  # Building new requests is no waste.
+
+    def forked(self, megabytes: float) -> None:
+        self._forking_cost += megabytes * SECONDS_PER_MEGABYTE
+
+    def has_credit(self) -> bool:
+        """Whether looking ahead has so far been worth the CPU that it took."""
+        lent = min(MOST_FOR_GUESSES, PER_GUESS * self._guesses.count)
+        return self.cpu < FIRST_SECONDS + lent + PASS_SHARE * self._guesses.gain()
+
+    def megabytes(self) -> float:
+        """The largest script that may be forked now."""
+        earned = FORK_SHARE_OF_RUN * (time.monotonic() - self._born) + FORK_SHARE * self._guesses.saved
+        return (FIRST_SECONDS + earned - self._forking_cost) / SECONDS_PER_MEGABYTE
+
+    def rest_after_snapshot(self) -> float:
+        return 0.05 if self.has_credit() else min(LONGEST_REST, 0.1 * 2.0 ** min(10, self._guesses.snapshot))
+
+    def rest_after_pass(self, is_waiting: bool) -> float:
+        """A little delay costs nothing while the script is busy, or with far more calls under way than can end soon."""
+        unhurried = (1 if is_waiting else BUSY_REST) * max(1, (self._guesses.under_way() / CROWD) ** 2)
+        return min(LONGEST_REST, self._pass_cpu * (unhurried if self.has_credit() else BROKE_REST))
+
+    def allows_work(self, spent: float) -> bool:
+        """Local work that only the very next call needs is done as soon by the real thread, and so gains nothing."""
+        return spent < FIRST_WORK_SECONDS + self._guesses.gain()
