@@ -125,10 +125,11 @@ class Leave(NamedTuple):
 
 @record
 class Trail(NamedTuple):
-    """The next entries of the run's ordered record. They are opaque to the gateway. Answered by `TrailKept`."""
+    """The next entries of the run's ordered record. They are opaque to the gateway."""
 
     first: int
     entries: tuple[bytes, ...]
+    awaited: bool = True  # Save them at once, and answer `TrailKept`. Otherwise they may wait for the next write.
 
 
 @record

@@ -48,12 +48,9 @@ class Hub:
         self.tasks: set[asyncio.Task[None]] = set()
         self.counters: Counter[str] = Counter()  # Those named `..._seconds` count in floats.
         self.on_span: Callable[[str, Span], None] | None = None
-        self._savers = [Saver(store, self.counters) for _ in range(lanes)]
+        self.saver = Saver(store, self.counters, lanes)
         self._hosts: dict[str, Host] = {}
         self._sweep_at = 256
-
-    def saver(self, run: str) -> Saver:
-        return self._savers[hash(run) % len(self._savers)]
 
     def host(self, url: str) -> Host:
         name = url.partition("://")[2].partition("/")[0].partition("?")[0].rpartition("@")[2].lower()
@@ -94,6 +91,5 @@ class Hub:
         for task in tasks:
             task.cancel()
         await asyncio.gather(*tasks, return_exceptions=True)
-        for saver in self._savers:
-            saver.close()
+        self.saver.close()
         self.upstream.close()

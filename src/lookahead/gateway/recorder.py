@@ -1,4 +1,8 @@
-"""One attempt's writes to its run's record, saved in the order in which they are made."""
+"""One attempt's writes to its run's record. None is saved before one that was made earlier.
+
+Nobody waits for most of the trail, for output or for the timeline. Those are held for a moment, so that pieces join
+into one row, and go with the attempt's next write if that comes first.
+"""
 
 from __future__ import annotations
 
@@ -6,12 +10,13 @@ import asyncio
 import time
 from collections.abc import Callable
 
-from lookahead.core.messages import Output, Part
+from lookahead.core.messages import Output, Part, Trail
 from lookahead.gateway.hub import Hub
 from lookahead.gateway.saver import Draft
 from lookahead.store.base import UNFENCED, Ending, Kind, Row
-from lookahead.store.record import Mark, Record, Span, part_row, timeline_row
+from lookahead.store.record import Mark, Record, Span, part_row, timeline_row, trail_row
 
+_HELD_BYTES = 64 << 10
 _SPANS_A_ROW = 64
 _SPAN_SECONDS = 2.0  # So that the timeline of a live run is not far behind.
 
@@ -19,12 +24,17 @@ _SPAN_SECONDS = 2.0  # So that the timeline of a live run is not far behind.
 class Recorder:
     def __init__(self, hub: Hub, run: str, epoch: int, on_fenced: Callable[[], None]) -> None:
         self._hub, self._run, self._epoch, self._on_fenced = hub, run, epoch, on_fenced
-        self._saver = hub.saver(run)
+        self._saver = hub.saver
         self._latest: Draft | None = None
         self._flushed = asyncio.Event()
         self._flushed.set()
         self._intents = 0
         self._written = {1: 0, 2: 0}
+        self._held = 0  # The size of the next three.
+        self._trail: list[bytes] = []
+        self._output: dict[int, bytearray] = {}  # The last bytes of each stream.
+        self._rows: list[Row] = []
+        self._trail_start = 0
         self._spans: list[Span] = []
         self._span_rows = 0
         self._spans_saved_at = time.monotonic()
@@ -44,6 +54,7 @@ class Recorder:
         """`then` is called once the row is saved, and never if it is fenced."""
         draft = self._draft(then, row.kind in UNFENCED)
         draft.rows.append(row)
+        draft.size += len(row.data)
 
     def part(self, part: Part, effect: bool, whole: bool, then: Callable[[], None] | None) -> None:
         """`whole` says that the call's last part is saved along with this one."""
@@ -57,6 +68,17 @@ class Recorder:
         self._intents -= 1
         self.row(Row(Kind.UNSENT, key, self._epoch, b""))
 
+    def trail(self, trail: Trail, then: Callable[[], None] | None) -> None:
+        """`then` is called once these entries and all before them are saved."""
+        if trail.first != self._trail_start + len(self._trail):
+            self._release()
+            self._trail_start = trail.first
+        if trail.entries:
+            self._trail += trail.entries
+            self._hold(len(trail.entries) + sum(map(len, trail.entries)))
+        if then:
+            self._draft(then)
+
     def output(self, output: Output) -> None:
         """Save what is new in it. A resumed script writes everything again."""
         written = self._written[output.stream]
@@ -64,7 +86,8 @@ class Recorder:
             raise ValueError(f"output at offset {output.offset} leaves a gap after the {written} bytes so far")
         if data := output.data[written - output.offset :]:
             self._written[output.stream] += len(data)
-            self.row(Row(Kind.OUTPUT, str(output.stream), written, data))
+            self._output.setdefault(output.stream, bytearray()).extend(data)
+            self._hold(len(data))
 
     def forget(self, key: str, then: Callable[[], None]) -> None:
         self._draft(then).forget.append(key)
@@ -80,12 +103,35 @@ class Recorder:
 
     def save_spans(self) -> None:
         if self._spans:
-            self.row(timeline_row(self._epoch, self._span_rows, self._spans))
+            self._rows.append(row := timeline_row(self._epoch, self._span_rows, self._spans))
             self._spans, self._span_rows, self._spans_saved_at = [], self._span_rows + 1, time.monotonic()
+            self._hold(len(row.data))
 
     async def flushed(self) -> None:
+        self._release()
         while self._latest:
             await self._flushed.wait()
+            self._release()
+
+    def _hold(self, size: int) -> None:
+        self._held += size
+        if self._held >= _HELD_BYTES:
+            self._release()
+        else:
+            self._saver.later(self._release)
+
+    def _release(self) -> None:
+        if self._held:
+            self._draft(None)
+
+    def _take_held(self) -> list[Row]:
+        rows = [trail_row(Trail(self._trail_start, tuple(self._trail)))] if self._trail else []
+        for stream, data in self._output.items():
+            rows.append(Row(Kind.OUTPUT, str(stream), self._written[stream] - len(data), bytes(data)))
+        rows += self._rows
+        self._trail_start += len(self._trail)
+        self._held, self._trail, self._output, self._rows = 0, [], {}, []
+        return rows
 
     def _draft(self, then: Callable[[], None] | None, unfenced: bool = False) -> Draft:
         draft = self._saver.draft(self._run, self._epoch)
@@ -93,6 +139,9 @@ class Recorder:
             self._latest = draft
             self._flushed.clear()
             draft.waiters.append(lambda fenced: self._written_out(draft, fenced))
+        if self._held:
+            draft.size += self._held
+            draft.rows += self._take_held()
         if then:
             draft.waiters.append(lambda fenced: then() if unfenced or not fenced else None)
         return draft

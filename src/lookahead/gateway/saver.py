@@ -1,4 +1,8 @@
-"""Group commit: whatever comes while one write is under way goes into the next, in order."""
+"""Group commit: the writes of many runs share a transaction, and each run's are saved in order.
+
+A transaction costs the gateway and the store more than tens of rows do. So a busy gateway spaces its writes, and
+rows that nobody waits for gather first. A lone run's write starts at once.
+"""
 
 from __future__ import annotations
 
@@ -14,7 +18,9 @@ from lookahead.store.base import Batch, Ending, Row, Store
 
 T = TypeVar("T")
 _log = logging.getLogger(__name__)
-_WRITE_BYTES = 8 << 20  # A write takes no more runs once it is this large. One run's rows always go together.
+GAP_SECONDS = 0.005  # Between the starts of a busy gateway's writes.
+HOLD_SECONDS = 0.1  # The longest that rows gather if nobody waits for them.
+_WRITE_BYTES = 1 << 20  # No run joins a write that it would take past this. One run's rows always go together.
 
 
 @dataclass(slots=True)
@@ -22,16 +28,24 @@ class Draft:
     """One attempt's next batch."""
 
     rows: list[Row] = field(default_factory=list)
+    size: int = 0  # Of the rows' data.
     forget: list[str] = field(default_factory=list)
     ending: Ending | None = None
     waiters: list[Callable[[bool], None]] = field(default_factory=list)  # Each is told whether it was fenced.
 
 
 class Saver:
-    def __init__(self, store: Store, counters: Counter[str]) -> None:
-        self._store, self._counters = store, counters
+    def __init__(self, store: Store, counters: Counter[str], lanes: int = 1) -> None:
+        """Up to `lanes` writes go to the store at once, and no run is in two of them."""
+        self._store, self._counters, self._lanes = store, counters, lanes
         self._drafts: dict[tuple[str, int], Draft] = {}
-        self._task: asyncio.Task[None] | None = None
+        self._writes: set[asyncio.Task[None]] = set()
+        self._busy: set[str] = set()  # The runs in those writes.
+        self._holders: set[Callable[[], None]] = set()
+        self._next_write: asyncio.Handle | None = None
+        self._next_release: asyncio.Handle | None = None
+        self._gap_ends = 0.0
+        self._shared = self._closed = False  # Whether the last write had several runs.
         self.trouble: tuple[float, Exception] | None = None  # Since when the store has been failing, and how.
 
     def draft(self, run: str, epoch: int) -> Draft:
@@ -39,8 +53,14 @@ class Saver:
         draft = self._drafts.get((run, epoch))
         if draft is None:
             draft = self._drafts[run, epoch] = Draft()
-            self._task = self._task or asyncio.create_task(self._write_all())
+            self._plan_write()
         return draft
+
+    def later(self, release: Callable[[], None]) -> None:
+        """Call `release` within `HOLD_SECONDS`. All are called together, so what they add shares a write."""
+        self._holders.add(release)
+        if self._next_release is None:
+            self._next_release = asyncio.get_running_loop().call_later(HOLD_SECONDS, self._release)
 
     async def persist(self, action: Callable[[], Awaitable[T]]) -> T:
         """Try something on the store until it works: a stall costs time, and nothing else."""
@@ -60,23 +80,49 @@ class Saver:
                 return result
 
     def close(self) -> None:
-        if self._task:
-            self._task.cancel()
+        self._closed = True
+        for pending in (*self._writes, self._next_write, self._next_release):
+            if pending:
+                pending.cancel()
 
-    async def _write_all(self) -> None:
-        try:
-            while self._drafts:
-                await self._write(self._take())
-        finally:
-            self._task = None
+    def _release(self) -> None:
+        holders, self._holders, self._next_release = self._holders, set(), None
+        for release in holders:
+            release()
+
+    def _plan_write(self) -> None:
+        if self._next_write or self._closed or not self._drafts or len(self._writes) >= self._lanes:
+            return
+        loop = asyncio.get_running_loop()
+        wait = self._gap_ends - loop.time() if self._writes or self._shared else 0.0
+        self._next_write = loop.call_later(wait, self._start_write) if wait > 0 else loop.call_soon(self._start_write)
+
+    def _start_write(self) -> None:
+        self._next_write = None
+        if drafts := self._take():
+            runs = {run for run, _ in drafts}
+            self._busy |= runs
+            self._shared, self._gap_ends = len(runs) > 1, asyncio.get_running_loop().time() + GAP_SECONDS
+            self._writes.add(task := asyncio.create_task(self._write(drafts)))
+            task.add_done_callback(lambda _: self._end_write(task, runs))
+            self._plan_write()
+
+    def _end_write(self, task: asyncio.Task[None], runs: set[str]) -> None:
+        self._writes.remove(task)
+        self._busy -= runs
+        self._plan_write()
 
     def _take(self) -> dict[tuple[str, int], Draft]:
-        taken, size = {}, 0
-        for attempt in list(self._drafts):
-            taken[attempt] = draft = self._drafts.pop(attempt)
-            size += sum(len(row.data) for row in draft.rows)
-            if size > _WRITE_BYTES:
-                break
+        taken: dict[tuple[str, int], Draft] = {}
+        size = 0
+        for attempt, draft in self._drafts.items():
+            if attempt[0] not in self._busy:
+                size += draft.size
+                if taken and size > _WRITE_BYTES:
+                    break
+                taken[attempt] = draft
+        for attempt in taken:
+            del self._drafts[attempt]
         return taken
 
     async def _write(self, drafts: dict[tuple[str, int], Draft]) -> None:

@@ -31,7 +31,7 @@ from lookahead.gateway.recorder import Recorder
 from lookahead.gateway.waste import Waste
 from lookahead.quota.ranking import Ranking
 from lookahead.store.base import Ending, Kind
-from lookahead.store.record import Record, trail_row
+from lookahead.store.record import Record
 
 Orphan = Callable[[str, int], Awaitable[None]]
 
@@ -293,8 +293,8 @@ class Session:
             call.close(last)
 
     def _on_trail(self, trail: Trail) -> None:
-        if trail.entries:
-            self.recorder.row(trail_row(trail), lambda: self.send(TrailKept(trail.first + len(trail.entries))))
+        length = trail.first + len(trail.entries)
+        self.recorder.trail(trail, (lambda: self.send(TrailKept(length))) if trail.awaited else None)
 
     def _on_output(self, output: Output) -> None:
         self.recorder.output(output)

@@ -212,7 +212,7 @@ def _watch_script(settings: Settings, sock: socket.socket) -> None:
 
 async def _unless_stalled(hub: Hub, session: Session, task: asyncio.Task[Any], patience: float) -> Exception | None:
     """Wait for a task. Give up, and return the error, if the store keeps failing."""
-    saver = hub.saver(session.run)
+    saver = hub.saver
     while not (await asyncio.wait([task], timeout=patience / 2))[0]:
         if saver.trouble and time.monotonic() - saver.trouble[0] > patience:
             task.cancel()

@@ -47,7 +47,7 @@ class Journal:
                 return
             first, self._length = self._length, self._length + len(entries)
             if self._spool is None:
-                self._link.send(Trail(first, tuple(entries)))
+                self._link.send(Trail(first, tuple(entries), False))
                 return
             try:
                 self._spool.write(entries)
@@ -58,10 +58,15 @@ class Journal:
 
     def save(self, sync: bool = True) -> None:
         """Return once every entry is saved. Locally, they outlast a power cut only with `sync`."""
-        self.flush(sync)
-        if self._spool is None:
-            length = self._length
-            self._link.wait(lambda: self._link.trail_kept >= length)
+        if self._spool is not None:
+            return self.flush(sync)
+        with self.lock:
+            entries, self._pending = self._pending, []
+            first = self._length
+            length = self._length = first + len(entries)
+            if self._link.trail_kept < length:
+                self._link.send(Trail(first, tuple(entries), True))
+        self._link.wait(lambda: self._link.trail_kept >= length)
 
     def pause(self) -> None:
         if not self.ledger.is_paused:

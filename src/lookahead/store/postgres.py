@@ -14,19 +14,20 @@ from psycopg.conninfo import conninfo_to_dict
 from lookahead.core.errors import UsageError
 from lookahead.core.messages import Output
 from lookahead.core.wire import pack, unpack
+from lookahead.store import arrays
 from lookahead.store.base import UNFENCED, Batch, Kind, Row, Run
 from lookahead.store.primary import Lane, NoQuorum, Primary
 
 VERSION = 1
-WRITE_LANES = 2
+WRITE_LANES = 3
 QUORUM_WAIT_SECONDS = 20.0  # Patroni may turn quorum commit on a little after it starts a server.
 _OUTPUT_PAGE = 64
 _EXPIRY_PAGE = 50
 
 _RUN = "id, title, state, epoch, extract(epoch FROM submitted)::float8, extract(epoch FROM ended)::float8, ending"
-_SAVE = """
-    SELECT save(%b::text[], %b::int[], %b::text[], %b::bytea[], %b::text[], %b::int[], %b::smallint[], %b::text[],
-                %b::bigint[], %b::bytea[], %b::int[], %b::text[], %b::smallint[], %b::smallint)
+_SAVE = f"""
+    SELECT save(%b, %b, %b, %b, %b, %b, %b, %b, %b, %b, %b, %b, '{{{", ".join(f"{kind:d}" for kind in UNFENCED)}}}',
+                '{Kind.RESULT:d}')
 """
 _OUTPUT = f"""
     SELECT {_RUN}, stream, number, data FROM runs LEFT JOIN LATERAL (
@@ -129,20 +130,18 @@ class PostgresStore:
         endings = [batch.ending for batch in batches]
         rows = [row for batch in batches for row in batch.rows]
         values = (
-            [batch.run for batch in batches],
-            [batch.epoch for batch in batches],
-            [ending and ("parked" if ending.park else "finished") for ending in endings],
-            [ending and pack(ending) for ending in endings],
-            [ending and ending.park and ending.park.key for ending in endings],
-            [place for place, batch in enumerate(batches, 1) for _ in batch.rows],
-            [int(row.kind) for row in rows],
-            [row.key for row in rows],
-            [row.number for row in rows],
-            [row.data for row in rows],
-            [place for place, batch in enumerate(batches, 1) for _ in batch.forget],
-            [key for batch in batches for key in batch.forget],
-            [int(kind) for kind in UNFENCED],
-            int(Kind.RESULT),
+            arrays.of_text([batch.run for batch in batches]),
+            arrays.of_int([batch.epoch for batch in batches]),
+            arrays.of_text([ending and ("parked" if ending.park else "finished") for ending in endings]),
+            arrays.of_bytea([ending and pack(ending) for ending in endings]),
+            arrays.of_text([ending and ending.park and ending.park.key for ending in endings]),
+            arrays.of_int([place for place, batch in enumerate(batches, 1) for _ in batch.rows]),
+            arrays.of_smallint([row.kind for row in rows]),
+            arrays.of_text([row.key for row in rows]),
+            arrays.of_bigint([row.number for row in rows]),
+            arrays.of_bytea([row.data for row in rows]),
+            arrays.of_int([place for place, batch in enumerate(batches, 1) for _ in batch.forget]),
+            arrays.of_text([key for batch in batches for key in batch.forget]),
         )
         [(owned,)] = await self._writes.run(_SAVE, values, barrier=False)
         fenced = set()

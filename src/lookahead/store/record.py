@@ -52,7 +52,8 @@ class Mark(NamedTuple):
 
 def _encode(value: object) -> bytes:
     data = pack(value)
-    if len(data) in _WORTH_DEFLATING and len(smaller := zlib.compress(data, 1)) < len(data):
+    window = min(len(data).bit_length(), zlib.MAX_WBITS)  # Setting up a large one takes longer than a small row does.
+    if len(data) in _WORTH_DEFLATING and len(smaller := zlib.compress(data, 1, window)) < len(data):
         return _DEFLATED + smaller
     return _PLAIN + data
 

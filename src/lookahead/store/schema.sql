@@ -39,7 +39,7 @@ CREATE TABLE records (
     number bigint,
     data bytea NOT NULL,
     PRIMARY KEY (run, kind, key, number)
-) WITH (autovacuum_vacuum_scale_factor = 0.02);
+) WITH (autovacuum_vacuum_scale_factor = 0.02, toast_tuple_target = 8160);  -- A row that fits a page stays whole.
 ALTER TABLE records ALTER data SET STORAGE EXTERNAL;
 
 -- One row for each life of a gateway's process.
