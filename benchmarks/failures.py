@@ -1,98 +1,131 @@
-"""The three failures at scale, timed, on one machine.
+"""The three failures at scale, timed.
 
-    python benchmarks/failures.py flood|votes|deaths [--size 0.1]
+    python benchmarks/failures.py flood|votes|deaths [--size 0.1] [--only TEXT]
 
 Size 1 is 5,000 slots with guesses that want 15,000; 600 killed loops; and 2,000 scripts that die at once.
+Each case gets a new cluster on this machine. For a cluster on several machines:
+
+    python benchmarks/failures.py flood --cluster DIR --host ADDRESS [--first-come]
+    python benchmarks/failures.py deaths --cluster DIR --host ADDRESS --at UNIXTIME
+
+The simulator listens on ADDRESS, and enforces the cluster's quota `model`, which should be in no other use. For
+`deaths`, begin with only the runners that are to die, and start the others when told to. At UNIXTIME, kill, freeze
+or cut off the first.
 """
 
 import argparse
 import signal
 import statistics
 import tempfile
-from contextlib import contextmanager
+from contextlib import ExitStack, contextmanager
 from pathlib import Path
 
 from lookahead.chaos import scale
 from lookahead.chaos.controls import Operator
+from lookahead.chaos.deaths import Appointed, Signalled, deaths
+from lookahead.core.config import load
 from lookahead.sim.process import Simulator
 
 SECONDS = 5.0
-"""The median model call."""
+"""A model call."""
 
 
 @contextmanager
-def stage(size, quota, cancellable, rate="", **settings):
-    options = ["--runners", str(max(4, round(40 * size))), "--gateways", "3", "--quota", f"model={quota}{rate}"]
-    options += ["--cancellable", "model"] * cancellable
-    hang_up = "at-once" if cancellable else "never"
-    with tempfile.TemporaryDirectory(prefix="lookahead-failures-") as name:
-        folder = Path(name)
+def stage(options, limits=None, cancellable=True):
+    with ExitStack() as stack:
+        folder = Path(stack.enter_context(tempfile.TemporaryDirectory(prefix="lookahead-failures-")))
         folder.chmod(0o711)
-        with (
-            Simulator(latency={"ask": SECONDS}, quota=quota, hang_up=hang_up, **settings) as sim,
-            Operator.up(folder / "cluster", *options) as cluster,
-        ):
-            yield scale.Stage(cluster, sim, folder)
+        if options.cluster:
+            cluster = Operator(options.cluster)
+        else:
+            flags = ["--runners", str(options.runners), "--gateways", "3", "--quota", f"model={limits}"]
+            flags += ["--cancellable", "model"] * cancellable
+            cluster = stack.enter_context(Operator.up(folder / "cluster", *flags))
+        quota = load(cluster.config).quotas["model"]
+        sim = Simulator(
+            options.host,
+            options.port,
+            latency={"ask": SECONDS},
+            quota=quota.slots,
+            hang_up="at-once" if quota.cancellable else "never",
+            requests_per_minute=quota.requests_per_minute,
+            tokens_per_minute=quota.tokens_per_minute,
+        )
+        yield scale.Stage(cluster, stack.enter_context(sim), folder)
 
 
-def gaps(seconds):
-    return f"median {statistics.median(seconds) * 1000:.0f} ms, worst {max(seconds) * 1000:.0f} ms"
+def chosen(options, cases):
+    if options.cluster:
+        return [(str(load(options.cluster).quotas["model"]), ())]
+    return [(name, case) for name, case in cases.items() if options.only in name]
 
 
-def flood(size, only):
-    quota = round(5000 * size)
+def delays(gaps, waits):
+    return (
+        f"between their calls median {statistics.median(gaps) * 1000:.0f} ms, worst {max(gaps) * 1000:.0f} ms, and "
+        f"{len(waits)} waited for quota (at most {max(waits, default=0):.2f} s)"
+    )
+
+
+def time_flood(options):
+    quota = round(5000 * options.size)
     per_minute = round(quota * 60 / SECONDS / 2)
     cases = {
-        "hang-ups honoured": {"cancellable": True},
-        "hang-ups ignored": {"cancellable": False},
-        "requests a minute": {"cancellable": True, "rate": f",{per_minute}rpm", "requests_per_minute": per_minute},
-        "tokens a minute": {
-            "cancellable": True,
-            "rate": f",{per_minute * 20}tpm",
-            "tokens_per_minute": per_minute * 20,
-        },
-        "first come, first served": {"cancellable": True},
+        "hang-ups honoured": (quota, True),
+        "hang-ups ignored": (quota, False),
+        "requests a minute": (f"{quota},{per_minute}rpm", True),
+        "tokens a minute": (f"{quota},{per_minute * 300}tpm", True),
+        "first come, first served": (quota, True),
     }
-    for name, case in cases.items():
-        if only not in name:
-            continue
-        with stage(size, quota, **case) as staged:
-            eager = name.startswith("first")
+    for name, case in chosen(options, cases):
+        with stage(options, *case) as staged:
+            eager = options.first_come or name.startswith("first")
             seen = scale.flood(staged, quota // 50, 8, wide=quota * 3 // 50, width=50, lead=20, eager=eager)
         print(
             f"{name}: chains took {statistics.median(seen.slowdowns):.3f}x their plain time, at worst "
-            f"{max(seen.slowdowns):.3f}x; between their calls {gaps(seen.gaps)}; "
-            f"{len(seen.flood_calls)} other calls; peak {seen.peak} of {quota}; {seen.refused} refused",
+            f"{max(seen.slowdowns):.3f}x; {delays(seen.gaps, seen.waits)}; {len(seen.flood_calls)} other calls; "
+            f"{seen.wanted} slots wanted, peak {seen.peak} of {quota}; {seen.refused} refused",
             flush=True,
         )
 
 
-def votes(size):
-    with stage(0, 10_000, True) as staged:
-        runs, faults = scale.votes(staged, copies=max(1, round(20 * size)))
+def time_votes(options):
+    with stage(options, 10_000) as staged:
+        runs, faults = scale.votes(staged, copies=max(1, round(20 * options.size)))
     print(f"{runs} runs killed, {len(faults)} wrong", *faults, sep="\n")
 
 
-def deaths(size):
-    scripts = round(2000 * size)
-    for death in (signal.SIGKILL, signal.SIGSTOP):
-        with stage(size, scripts * 4, True) as staged:
-            seen = scale.deaths(staged, scripts, width=3, chains=max(4, scripts // 20), length=8, number=death)
+def time_deaths(options):
+    scripts, quota = round(2000 * options.size), round(5000 * options.size)
+    signals = {"killed": signal.SIGKILL, "frozen": signal.SIGSTOP}
+    ways = {"honoured": True, "ignored": False}
+    cases = {f"{how}, hang-ups {way}": (quota, ways[way]) for how in signals for way in ways}
+    for name, case in chosen(options, cases):
+        with stage(options, *case) as staged:
+            blow = Appointed(staged, options.at) if options.cluster else Signalled(staged, signals[name.split(",")[0]])
+            seen = deaths(staged, blow, scripts, width=2, chains=max(4, scripts // 20), length=8, drain=SECONDS)
         print(
-            f"{death.name}, {scripts} scripts: {seen.guesses} guesses freed in {seen.guesses_freed:.1f} s; "
-            f"all running again in {seen.resumed:.1f} s; between survivors' calls {gaps(seen.survivors_gaps)}; "
-            f"{seen.refused} refused",
+            f"{name}: {seen.guesses} guesses freed in {seen.guesses_freed:.1f} s; {scripts} scripts running again in "
+            f"{max(seen.resumed):.1f} s (median {statistics.median(seen.resumed):.1f} s), {seen.restarts} restarts; "
+            f"survivors: {delays(seen.survivors_gaps, seen.survivors_waits)}; "
+            f"peak {seen.peak} of {quota}; {seen.refused} refused",
             flush=True,
         )
 
 
 if __name__ == "__main__":
+    failures = {"flood": time_flood, "votes": time_votes, "deaths": time_deaths}
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawTextHelpFormatter)
-    parser.add_argument("failure", choices=["flood", "votes", "deaths"])
+    parser.add_argument("failure", choices=failures)
     parser.add_argument("--size", type=float, default=1.0)
-    parser.add_argument("--only", default="", help="the flood's cases whose names have this text")
+    parser.add_argument("--only", default="", help="the cases whose names have this text")
+    parser.add_argument("--runners", type=int, default=8)
+    parser.add_argument("--cluster", type=Path, help="the folder of a running cluster's cluster.toml")
+    parser.add_argument("--host", default="127.0.0.1")
+    parser.add_argument("--port", type=int, default=0)
+    parser.add_argument("--at", type=float)
+    parser.add_argument("--first-come", action="store_true", help="the flood's scripts send all their calls at once")
     arguments = parser.parse_args()
-    if arguments.failure == "flood":
-        flood(arguments.size, arguments.only)
-    else:
-        (votes if arguments.failure == "votes" else deaths)(arguments.size)
+    if arguments.cluster and (arguments.failure == "votes" or (arguments.failure == "deaths" and not arguments.at)):
+        parser.error("with --cluster, choose flood, or deaths with --at")
+    failures[arguments.failure](arguments)

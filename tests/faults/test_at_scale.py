@@ -5,6 +5,7 @@ import signal
 import pytest
 
 from lookahead.chaos import scale
+from lookahead.chaos.deaths import Signalled, deaths
 
 HELD = 60.0
 """Guesses take this long, so a needed call that waited for one could not end before it."""
@@ -39,10 +40,14 @@ def test_a_loop_of_equal_random_calls_survives_a_kill_at_every_point(own_cluster
     assert (runs, faults) == (30, [])
 
 
-@pytest.mark.parametrize("death", [signal.SIGKILL, signal.SIGSTOP])
-def test_scripts_that_die_at_once_lose_their_guesses_and_run_again(own_cluster, start_sim, tmp_path, death):
-    sim = start_sim(quota=120)
-    with own_cluster("--runners", "4", "--gateways", "2", "--quota", "model=120", "--cancellable", "model") as cluster:
-        seen = scale.deaths(scale.Stage(cluster, sim, tmp_path), scripts=12, width=4, chains=4, length=30, number=death)
-    assert seen.guesses == 36 and seen.guesses_freed < float("inf")
+@pytest.mark.parametrize(
+    ("death", "hang_up"), [(signal.SIGKILL, "at-once"), (signal.SIGSTOP, "at-once"), (signal.SIGKILL, "never")]
+)
+def test_scripts_that_die_at_once_lose_their_guesses_and_run_again(own_cluster, start_sim, tmp_path, death, hang_up):
+    sim = start_sim(quota=120, hang_up=hang_up)
+    cancellable = ["--cancellable", "model"] * (hang_up == "at-once")
+    with own_cluster("--runners", "4", "--gateways", "2", "--quota", "model=120", *cancellable) as cluster:
+        stage = scale.Stage(cluster, sim, tmp_path)
+        seen = deaths(stage, Signalled(stage, death), scripts=12, width=4, chains=4, length=30)
+    assert seen.guesses == 36 and len(seen.resumed) == 12
     assert seen.survivors_gaps and seen.refused == 0

@@ -1,4 +1,4 @@
-"""Three failures that matter at scale, at any size. Each acts one out on a cluster, and returns what was seen."""
+"""Failures that matter at scale, at any size. Each acts one out on a cluster, and returns what was seen."""
 
 from __future__ import annotations
 
@@ -11,14 +11,15 @@ from collections import defaultdict
 from collections.abc import Callable, Sequence
 from concurrent.futures import ThreadPoolExecutor
 from itertools import pairwise, product
-from math import inf
 from pathlib import Path
-from typing import NamedTuple
+from typing import Any, NamedTuple
 
 from lookahead.chaos.controls import Operator
 from lookahead.chaos.load import WORKLOAD, witness_env
 from lookahead.chaos.record import Received, read_traces
 from lookahead.client import Client
+from lookahead.client.gateways import Gateways
+from lookahead.core.config import load
 from lookahead.sim.client import SimClient
 from lookahead.sim.state import Entry
 
@@ -26,7 +27,7 @@ VOTES = 7
 PATIENCE_SECONDS = 600.0
 
 
-def _wait(condition: Callable[[], object], what: str) -> None:
+def wait_for(condition: Callable[[], object], what: str) -> None:
     deadline = time.monotonic() + PATIENCE_SECONDS
     while not condition():
         if time.monotonic() > deadline:
@@ -39,6 +40,7 @@ class Stage:
 
     def __init__(self, cluster: Operator, sim: SimClient, folder: Path) -> None:
         self.cluster, self.sim, self.folder, self.client = cluster, sim, folder, Client(cluster.config)
+        self.config = load(cluster.config)
         self._old_traces: set[Path] = set()
 
     def names(self, kind: str, count: int) -> list[str]:
@@ -61,6 +63,13 @@ class Stage:
             raise RuntimeError(f"{run} exited with {result.code}: {result.stderr.decode()} {result.run}")
         return result.stdout.decode()
 
+    def release_until_ended(self, runs: Sequence[str]) -> dict[str, str]:
+        """Let every held call go on, now and later. Returns each run's output."""
+        with ThreadPoolExecutor(1) as pool:
+            outputs = pool.submit(lambda: {run: self.output(run) for run in runs})
+            wait_for(lambda: self.sim.release() or outputs.done(), "the runs to end")  # type: ignore[func-returns-value]
+            return outputs.result()
+
     def cancel(self, runs: Sequence[str]) -> None:
         with ThreadPoolExecutor(16) as pool:
             list(pool.map(self.client.cancel, runs))
@@ -71,8 +80,17 @@ class Stage:
             logs[entry["run"]].append(entry)
         return logs
 
+    def ask_gateways(self, operation: str) -> list[Any]:
+        """Each gateway's own answer."""
+        alone = [self.config._replace(nodes=(node,)) for node in self.config.of_role("gateway")]
+        return [Gateways(config).ask(operation) for config in alone]
+
+    def waits(self, runs: Sequence[str]) -> list[float]:
+        """How long each needed call of these runs that had to wait for quota did, as the gateways recorded it."""
+        return [span.waited for run in runs for span in self.client.timeline(run) if span.waited]
+
     def started(self, runs: Sequence[str]) -> None:
-        _wait(lambda: set(runs) <= set(self.logs()), "each run's first call")
+        wait_for(lambda: set(runs) <= set(self.logs()), "each run's first call")
 
     def restarted(self, runs: Sequence[str], since: float) -> float:
         """Wait until each run has begun a trace after `since`, and return when the last one did."""
@@ -84,7 +102,7 @@ class Stage:
                     began.setdefault(path.name.partition("@")[0], written)
             return began.keys() >= set(runs)
 
-        _wait(all_have, "the runs to start again")
+        wait_for(all_have, "the runs to start again")
         return max(began[run] for run in runs)
 
     def hit(self, runners: Sequence[str], number: int) -> float:
@@ -95,7 +113,7 @@ class Stage:
         return read_traces(self.folder / "traces")
 
 
-def _gaps(logs: dict[str, list[Entry]], chains: Sequence[str]) -> list[float]:
+def gaps(logs: dict[str, list[Entry]], chains: Sequence[str]) -> list[float]:
     """In a chain, the time between one answer and the next request: its wait for quota, and the runtime's costs."""
     return [following["start"] - one["end"] for run in chains for one, following in pairwise(logs[run])]
 
@@ -103,6 +121,8 @@ def _gaps(logs: dict[str, list[Entry]], chains: Sequence[str]) -> list[float]:
 class Flood(NamedTuple):
     slowdowns: list[float]  # Of each chain, against a plain run of it.
     gaps: list[float]
+    waits: list[float]  # Of the chains' calls.
+    wanted: int  # Slots that all calls wanted when the first chain ended. 0 if the quota has no slots.
     peak: int
     refused: int
     flood_calls: list[Entry]
@@ -115,6 +135,7 @@ def flood(stage: Stage, chains: int, length: int, wide: int, width: int, lead: f
     A chain's first call lasts `lead` seconds, in which the flood builds up, and is not timed.
     """
     env = os.environ | witness_env(stage.sim.url, "plain", stage.folder / "traces")
+    stage.sim.script([{"seconds": 0}], run="plain")
     plain = float(subprocess.check_output([sys.executable, "-B", WORKLOAD / "chain.py", str(length)], env=env))
     timed, others = stage.names("chain", chains), stage.names("wide", wide)
     for run in timed:
@@ -122,11 +143,14 @@ def flood(stage: Stage, chains: int, length: int, wide: int, width: int, lead: f
     stage.submit(timed, "chain.py", length)
     stage.started(timed)
     stage.submit(others, "wide.py", width, 10_000, "eager" if eager else "", sequential=eager)
+    stage.output(timed[0])
+    pools = [pool for pool in stage.ask_gateways("quotas")[0] if pool["kind"] == "slots"]
+    wanted = sum(gateway["guesses"] for pool in pools for gateway in pool["gateways"])
     slowdowns = [float(stage.output(run)) / plain for run in timed]
     logs, stats = stage.logs(), stage.sim.stats()
     stage.cancel(others)
     calls = [[entry for run in runs for entry in logs[run]] for runs in (others, timed)]
-    return Flood(slowdowns, _gaps(logs, timed), stats["peak"], stats["refused"], *calls)
+    return Flood(slowdowns, gaps(logs, timed), stage.waits(timed), wanted, stats["peak"], stats["refused"], *calls)
 
 
 def votes(stage: Stage, copies: int) -> tuple[int, list[str]]:
@@ -153,16 +177,12 @@ def votes(stage: Stage, copies: int) -> tuple[int, list[str]]:
                 return False
         return True
 
-    _wait(in_place, "each run to reach its point in the loop")
+    wait_for(in_place, "each run to reach its point in the loop")
     stage.cluster.start(others, wait=True)
     killed = stage.hit([first], signal.SIGKILL)
     stage.restarted(list(points), killed)
     go.touch()
-    outputs: dict[str, str] = {}
-    with ThreadPoolExecutor(1) as pool:
-        finishing = pool.submit(lambda: outputs.update({run: stage.output(run) for run in points}))
-        _wait(lambda: stage.sim.release() or finishing.done(), "the runs to end")  # type: ignore[func-returns-value]
-        finishing.result()
+    outputs = stage.release_until_ended(list(points))
     logs, traces = stage.logs(), stage.traces()
     stage.cluster.start([first], wait=True)
     faults = [(run, _vote_fault(outputs[run].splitlines(), traces[run], logs[run], killed)) for run in points]
@@ -178,42 +198,3 @@ def _vote_fault(printed: list[str], attempts: list[list[Received]], log: list[En
     if (again := sum(entry["start"] > killed for entry in log)) > VOTES - len(before):
         return f"it had consumed {len(before)} votes, and asked for {again} more"
     return None
-
-
-class Deaths(NamedTuple):
-    guesses: int  # At the server when their scripts died.
-    guesses_freed: float  # Seconds until the last of them was hung up on. Infinite if one never was.
-    resumed: float  # Seconds until every script was running again.
-    survivors_gaps: list[float]
-    peak: int
-    refused: int
-
-
-def deaths(stage: Stage, scripts: int, width: int, chains: int, length: int, number: int) -> Deaths:
-    """Half of the runners get signal `number`, while they hold `scripts` scripts whose calls the server is holding."""
-    runners = stage.cluster.named("runner")
-    victims, survivors = runners[::2], runners[1::2]
-    stage.cluster.signal(survivors, signal.SIGKILL)
-    doomed, timed = stage.names("doomed", scripts), stage.names("chain", chains)
-    for run in doomed:
-        stage.sim.script(["hold"] * width, run=run)
-    stage.submit(doomed, "wide.py", width, 1)
-    _wait(lambda: stage.sim.stats()["calls"] >= scripts * width, "the scripts' guesses")
-    stage.started(doomed)
-    stage.cluster.start(survivors, wait=True)
-    stage.submit(timed, "chain.py", length)
-    stage.started(timed)
-    died = stage.hit(victims, number)
-    resumed = stage.restarted(doomed, died) - died
-    logs = stage.logs()
-    held = [entry for run in doomed for entry in logs[run][:width] if entry["start"] < died < entry.get("end", inf)]
-    guesses = [entry for entry in held if not entry["args"]["prompt"].endswith(" 0")]
-    freed = max(entry.get("hung_up", inf) for entry in guesses) - died
-    stage.sim.release()
-    for run in doomed + timed:
-        stage.output(run)
-    stage.cluster.signal(victims, signal.SIGCONT)
-    stage.cluster.start(victims, wait=True)
-    unhurt = [run for run in timed if len(stage.traces()[run]) == 1]
-    stats = stage.sim.stats()
-    return Deaths(len(guesses), freed, resumed, _gaps(stage.logs(), unhurt), stats["peak"], stats["refused"])

@@ -78,6 +78,12 @@ class Operations:
         pinned = await self._desk.job(run)
         yield Answer((pinned, await self._desk.store.bundle(pinned.bundle)))
 
+    async def nodes(self) -> Values:
+        yield Answer(self._desk.nodes())
+
+    async def quotas(self) -> Values:
+        yield Answer(self._desk.quotas())
+
     async def cancel(self, run: str) -> Values:
         await self._desk.cancel(run)
         yield Answer(None)
