@@ -13,7 +13,7 @@ from lookahead.core.wire import record
 
 BEAT_SECONDS = 0.5
 SILENT_SECONDS = 2.0  # A runner not heard for this long loses its guesses, and gets no new runs.
-LOST_SECONDS = 8.0  # After this long the gateway hangs up, and the runs start again elsewhere.
+LOST_SECONDS = 8.0  # After this long with no `Behind` either, the gateway hangs up, and the runs start elsewhere.
 ABANDON_SECONDS = 20.0  # A runner hangs up on a gateway that it has not heard for this long, and calls again.
 
 
@@ -27,6 +27,14 @@ class Hello(NamedTuple):
     name: str
     machine: str  # `core.machine.identity()`. A gateway sends a script's loopback requests only from its machine.
     capacity: int  # Scripts at once, from all gateways together.
+    boot: str = ""  # Names this life of the runner's process.
+
+
+@record
+class Behind(NamedTuple):
+    """Instead of `Hello`, and then repeated: this runner is at work, though too far behind to beat."""
+
+    boot: str
 
 
 @record

@@ -11,7 +11,7 @@ from typing import Any, Protocol
 
 from lookahead.core import machine
 from lookahead.core.channel import Channel
-from lookahead.core.nodes import LOST_SECONDS, SILENT_SECONDS, Alive, Beat, Ended, Envelope, Hello
+from lookahead.core.nodes import LOST_SECONDS, SILENT_SECONDS, Alive, Beat, Behind, Ended, Envelope, Hello
 
 log = logging.getLogger(__name__)
 
@@ -32,6 +32,7 @@ class Guest(Protocol):
 class Runner:
     def __init__(self, channel: Channel, hello: Hello) -> None:
         self.channel, self.name, self.capacity = channel, hello.name, hello.capacity
+        self.boot = hello.boot
         self.local = hello.machine == machine.identity()
         self.guests: dict[str, Guest] = {}
         self.elsewhere = hello.capacity  # Other gateways' scripts. Until its first beat it counts as full.
@@ -39,6 +40,7 @@ class Runner:
         self.finishing: tuple[str, ...] = ()
         self.rest = 0.0  # Seconds for which it gets no runs, having failed to start one.
         self.silence = 0.0
+        self.absence = 0.0  # The part of that silence since it last said that it is only behind.
         self.heard = channel.heard
 
     @property
@@ -93,29 +95,38 @@ class Fleet:
             await asyncio.sleep(CHECK_SECONDS)
             checks += 1
             for place, runner in enumerate(list(self.runners)):
-                self._check(runner)
+                self.check(runner)
                 if (checks + place) % round(_ALIVE_SECONDS / CHECK_SECONDS) == 0:
                     runner.channel.send(Alive())
 
-    def _check(self, runner: Runner) -> None:
+    def check(self, runner: Runner) -> None:
         runner.rest = max(0.0, runner.rest - CHECK_SECONDS)
         was_silent = runner.silent
         runner.silence = runner.silence + CHECK_SECONDS if runner.heard == runner.channel.heard else 0.0
+        runner.absence = min(runner.absence + CHECK_SECONDS, runner.silence)
         runner.heard = runner.channel.heard
         if runner.silent != was_silent:
             log.warning("%s is %s", runner.name, "silent" if runner.silent else "back")
             for guest in list(runner.guests.values()):
                 guest.mute(runner.silent)
-        if runner.silence >= LOST_SECONDS:
+        if runner.absence >= LOST_SECONDS:
             self.vanished[runner.name] = asyncio.get_running_loop().time()
             runner.channel.abort()
 
-    def _greet(self, channel: Channel, hello: Hello) -> None:
+    def _greet(self, channel: Channel, hello: Hello | Behind) -> None:
+        if isinstance(hello, Behind):
+            return self._excuse(hello.boot)
         runner = Runner(channel, hello)
         self.runners.append(runner)
         self.vanished.pop(runner.name, None)
         channel.closed.add_done_callback(lambda _: self._part(runner))
         channel.start(partial(self._hear, runner))
+
+    def _excuse(self, boot: str) -> None:
+        """A runner that is behind keeps its runs. It stays silent, so it gets neither guesses nor more runs."""
+        for runner in self.runners:
+            if runner.boot == boot:
+                runner.absence = 0.0
 
     def _hear(self, runner: Runner, message: Any) -> None:
         if type(message) is Envelope:

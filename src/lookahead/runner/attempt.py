@@ -10,17 +10,19 @@ import signal
 import socket
 from collections.abc import Callable
 from contextlib import suppress
+from functools import partial
 from typing import Any
 
 from lookahead.agent.relay import Agent
 from lookahead.core import wire
 from lookahead.core.bundle import BadBundle
 from lookahead.core.job import MAX_OUTPUT, MIB
-from lookahead.core.messages import Exit, Granted, Kept, Leave, Need, Park, Part, Put
+from lookahead.core.messages import Began, Exit, Granted, Kept, Leave, Need, Park, Part, Put, Snapshot
 from lookahead.core.nodes import Assign, Ended, Envelope, Outcome
 from lookahead.runner.dependencies import CannotInstall
 from lookahead.runner.launch import Finished
 from lookahead.runner.output import Stream
+from lookahead.runner.starts import Starts
 from lookahead.runner.warm import CannotStart
 from lookahead.runner.workshop import Fetch, Process, Workshop
 
@@ -46,6 +48,8 @@ class Attempt:
         self._agent: Agent | None = None
         self._notes: dict[str, Any] = {}
         self._park: Park | None = None  # The script's own, held back until its output has been sent.
+        self._snapshot: Snapshot | None = None  # Held back while other scripts wait to start.
+        self._snapshot_awaited = False
         self._asked: set[str] = set()  # Side effects that the script would send itself, not yet granted.
         self._sending: dict[str, list[Part]] = {}  # Those that are granted, with their parts so far.
         self.runner_unfit = False  # It could not start for want of disk, memory or descriptors.
@@ -67,7 +71,7 @@ class Attempt:
             if not self._starting.cancelled():
                 self._process = self._starting.result()
                 self._agent = Agent(
-                    self._to_script,
+                    partial(self._from_agent, workshop.starts),
                     self._to_gateway,
                     sequential=self.assign.job.sequential,
                     cache=workshop.branch_counts,
@@ -184,6 +188,18 @@ class Attempt:
 
     # Messages.
 
+    def _from_agent(self, starts: Starts, message: Any) -> None:
+        if type(message) is Snapshot and not self._snapshot_awaited:
+            self._snapshot = message
+            starts.after_scripts(self._pass_on_snapshot)
+        else:
+            self._to_script(message)
+
+    def _pass_on_snapshot(self) -> None:
+        snapshot, self._snapshot = self._snapshot, None
+        if snapshot and not self.over:
+            self._to_script(snapshot)
+
     def _from_script(self, message: Any) -> None:
         kind = type(message)
         if kind is Need and message.effect and message.request is None:
@@ -192,6 +208,9 @@ class Attempt:
             self._sending[message.part.key].append(message.part)
             if self.over:
                 self._see_through(message.part.key)
+        elif kind is Began and message.awaits_snapshot:
+            self._snapshot_awaited = True
+            self._pass_on_snapshot()
         elif kind is Leave:
             self._sending.pop(message.key, None)
         if self.over:

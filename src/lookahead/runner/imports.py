@@ -29,6 +29,7 @@ LIBRARIES: dict[str, tuple[str, ...]] = {
     "pandas": (),
     "pydantic": ("pydantic.main", "pydantic.fields"),
     "requests": ("encodings.idna",),
+    "urllib.request": ("encodings.idna",),
 }
 _CHANGES_IMPORTS = re.compile(
     rb"environb?\s*(\[[^\]]*\]\s*[|+]?=(?!=)|\|=|\.(update|setdefault|pop|clear))|del\s+(os\.)?environ"
@@ -46,8 +47,13 @@ class _Import(NamedTuple):
 def preloadable(script: str, search_path: list[str]) -> tuple[str, ...]:
     """Modules to import early. Those that follow a "?" may be missing. `search_path` holds the user's own modules."""
     found = dict.fromkeys(_Walk(search_path).through(script))
-    extras = (f"?{extra}" for name in found for extra in LIBRARIES[name.partition(".")[0]])
+    extras = (f"?{extra}" for name in found for extra in _extras(name) or ())
     return (*sorted(found), *sorted(set(extras)))
+
+
+def _extras(module: str) -> tuple[str, ...] | None:
+    """None unless the module is listed, or is part of a package that is."""
+    return LIBRARIES.get(module, LIBRARIES.get(module.partition(".")[0]))
 
 
 class _Walk:
@@ -83,7 +89,7 @@ class _Walk:
         elif own := next((folder for folder in self._search_path if _provides(folder, parts[0])), None):
             root = own
         else:
-            if parts[0] in LIBRARIES:
+            if _extras(step.module) is not None:
                 yield step.module
             return
         packages = [parts[:end] for end in range(1, len(parts) + 1)]

@@ -33,6 +33,7 @@ class Descriptors(NamedTuple):
     """What is passed to a warm interpreter for each script."""
 
     launch: int  # A file that holds the `Launch`.
+    place: int  # Among the scripts that are starting. The keeper closes it to give that up.
     folder_lock: int
     keeper: int  # The keeper writes `Finished` here, and kills the script when the other end closes.
     agent: int

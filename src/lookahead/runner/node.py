@@ -31,6 +31,7 @@ from lookahead.core.nodes import (
     Revoke,
 )
 from lookahead.runner.attempt import Attempt
+from lookahead.runner.pulse import Pulse
 from lookahead.runner.workshop import Workshop
 
 log = logging.getLogger(__name__)
@@ -48,6 +49,14 @@ class Link:
         self.channel = channel
         self.attempts: dict[str, Attempt] = {}  # The latest for each run.
         self._bundles: dict[str, asyncio.Future[bytes | None]] = {}
+        self._heard, self._silence = channel.heard, 0.0
+
+    def check(self) -> None:
+        """Silence is counted in beats, so the time that this runner is itself held up is not blamed on the gateway."""
+        self._silence = self._silence + BEAT_SECONDS if self._heard == self.channel.heard else 0.0
+        self._heard = self.channel.heard
+        if self._silence > ABANDON_SECONDS:
+            self.channel.abort()
 
     async def fetch(self, name: str) -> bytes | None:
         if name not in self._bundles:
@@ -65,6 +74,8 @@ class Runner:
         self._config, self._node = config, node
         self._capacity = node.capacity or _default_capacity()
         self._workshop = Workshop(config, node)
+        self._boot = os.urandom(8).hex()
+        self._pulse = Pulse(config, self._boot)
         self._links: set[Link] = set()
         self._attempts: dict[Attempt, asyncio.Task[None]] = {}
         self._outcomes: dict[tuple[str, str], tuple[Outcome, float]] = {}  # Not yet saved, and when to send each.
@@ -81,6 +92,8 @@ class Runner:
             chores.append(group.create_task(self._prune()))
             while not self._leaving and (not self._draining or self._attempts or self._outcomes):
                 await asyncio.sleep(BEAT_SECONDS)
+                for link in self._links:
+                    link.check()
                 self._beat()
             for link in self._links:
                 link.channel.close()
@@ -113,7 +126,7 @@ class Runner:
     async def _serve_link(self, link: Link) -> None:
         self._links.add(link)
         try:
-            link.channel.send(Hello(self._node.name, machine.identity(), self._capacity))
+            link.channel.send(Hello(self._node.name, machine.identity(), self._capacity, self._boot))
             link.channel.send(self._state())
             link.channel.start(partial(self._receive, link))
             await asyncio.shield(link.channel.closed)
@@ -182,10 +195,9 @@ class Runner:
         return Beat(self._running(), self._draining, tuple(finishing.union(run for run, _ in self._outcomes)))
 
     def _beat(self) -> None:
-        now, state = asyncio.get_running_loop().time(), self._state()
+        self._pulse.beaten()
+        state = self._state()
         for link in self._links:
-            if now - link.channel.heard > ABANDON_SECONDS:
-                link.channel.abort()
             link.channel.send(state)
         self._send_outcomes()
         self._workshop.interpreters.expire()

@@ -21,6 +21,7 @@ from lookahead.core.nodes import Assign
 from lookahead.runner import dependencies, imports
 from lookahead.runner.folders import Folder, Folders
 from lookahead.runner.launch import Descriptors, Launch, search_path
+from lookahead.runner.starts import Starts
 from lookahead.runner.warm import CannotStart, Interpreters
 
 BUNDLE_CACHE_BYTES = 1024 * MIB
@@ -48,6 +49,7 @@ class Workshop:
             folder.mkdir(0o700, parents=True, exist_ok=True)
         self._base_env = _without_secrets(config) | {"PYTHONHASHSEED": "0"}
         self._installer = dependencies.Installer(self._packages, self._base_env)
+        self.starts = Starts(config, node)
         self.interpreters = Interpreters(self._base_env)
 
     async def start(self, assign: Assign, claimed: Folder, fetch: Fetch) -> Process:
@@ -65,12 +67,14 @@ class Workshop:
             env["PATH"] = os.pathsep.join([str(packages / "bin"), full.get("PATH", os.defpath)])
         own = {name for path in own_path if Path(path).is_relative_to(folder) for name in _modules_in(path)}
         libraries = await asyncio.to_thread(imports.preloadable, script, own_path)
-        interpreter = await self.interpreters.pick(libraries, env, own)
-        shadowed = tuple(own.intersection(interpreter.warmed.modules))
+        await self.interpreters.pick(libraries, env, own)  # Warming one takes long, and must not hold a place.
         quotas = {name: Quota(*fields) for name, fields in assign.quotas.items()}
         settings = job.settings(assign.run, quotas)._replace(loopback_is_remote=not assign.local)
-        launch = Launch(str(folder), job._replace(stdin=b""), env, settings, assign.trail, shadowed)
         with ExitStack() as theirs, ExitStack() as ours:
+            place = await self.starts.place(theirs)
+            interpreter = await self.interpreters.pick(libraries, env, own)
+            shadowed = tuple(own.intersection(interpreter.warmed.modules))
+            launch = Launch(str(folder), job._replace(stdin=b""), env, settings, assign.trail, shadowed)
             keeper, agent = socket.socketpair(), socket.socketpair()
             for near, far in (keeper, agent):
                 ours.enter_context(near).setblocking(False)
@@ -78,7 +82,7 @@ class Workshop:
             out, err = _pipe(ours, theirs), _pipe(ours, theirs)
             told, stdin = _memory_file(wire.pack(launch), theirs), _memory_file(job.stdin, theirs)
             await interpreter.fork(
-                Descriptors(told, claimed.lock, keeper[1].fileno(), agent[1].fileno(), stdin, out[1], err[1])
+                Descriptors(told, place, claimed.lock, keeper[1].fileno(), agent[1].fileno(), stdin, out[1], err[1])
             )
             ours.pop_all()
         return Process(keeper[0], agent[0], {1: out[0], 2: err[0]})

@@ -96,7 +96,7 @@ def _attempt(fds: Descriptors) -> NoReturn:
     for target, fd in enumerate((fds.stdin, fds.stdout, fds.stderr)):
         os.dup2(fd, target)
         os.close(fd)
-    keeper.fork(fds.keeper, (fds.agent, 0, 1, 2), launch.job.time_limit, launch.job.memory_limit)
+    keeper.fork(fds.keeper, fds.place, (fds.agent, 0, 1, 2), launch.job.time_limit, launch.job.memory_limit)
     os.close(fds.folder_lock)
     _settle_in(launch)
     boot.execute(fds.agent, launch.job.script, launch.job.args, launch.settings, launch.trail)

@@ -1,0 +1,109 @@
+"""A runner that is short of CPU: it is not taken for dead, and starts only what its cores can serve."""
+
+import asyncio
+import os
+import signal
+import sys
+from contextlib import ExitStack
+
+import pytest
+from support.stand_in_gateway import SECRET, StandInGateway
+from support.stand_in_runner import until
+
+from lookahead.core import channel
+from lookahead.core.config import Config, Node
+from lookahead.core.nodes import LOST_SECONDS
+from lookahead.gateway.fleet import CHECK_SECONDS, Fleet
+from lookahead.runner.starts import Starts
+
+STARVED_RUNNER = """
+import os, signal, sys
+from lookahead.core.config import Config, Node
+from lookahead.runner.node import main
+
+def starve(*_):
+    print("starved", flush=True)
+    while not os.path.exists(sys.argv[2] + "/fed"):
+        pass
+
+signal.signal(signal.SIGUSR1, starve)
+gateway = Node("gateway1", "gateway", "127.0.0.1", "127.0.0.1", {"channel": int(sys.argv[1])}, "")
+runner = Node("runner1", "runner", "127.0.0.1", "127.0.0.1", {}, sys.argv[2])
+main(Config("", sys.argv[3], (gateway, runner), {}), runner.name)
+"""
+CHECKS_TO_LOSE = round(LOST_SECONDS / CHECK_SECONDS)
+
+
+@pytest.fixture
+async def starved(tmp_path):
+    """A runner whose event loop gets no turn, and a fleet whose time passes only when the test checks on it."""
+    fleet = Fleet(lambda runner, message: None)
+    server = await channel.listen("127.0.0.1", 0, SECRET, fleet.accept)
+    arguments = str(server.sockets[0].getsockname()[1]), str(tmp_path), SECRET
+    process = await asyncio.create_subprocess_exec(
+        sys.executable, "-c", STARVED_RUNNER, *arguments, stdout=asyncio.subprocess.PIPE
+    )
+    try:
+        [runner] = await until(lambda: fleet.runners and fleet.runners[0].room and fleet.runners)
+        process.send_signal(signal.SIGUSR1)
+        await process.stdout.readline()
+        yield fleet, runner, process
+    finally:
+        process.kill()
+        await process.wait()
+        fleet.close()
+        server.close()
+
+
+async def test_a_starved_runner_keeps_its_runs_and_gets_no_more(starved, tmp_path):
+    fleet, runner, _ = starved
+    while runner.silence < 3 * LOST_SECONDS:
+        for _ in range(CHECKS_TO_LOSE - 1):
+            fleet.check(runner)
+        await until(lambda: not runner.absence)
+    assert not fleet.vanished and not runner.channel.closed.done()
+    assert runner.silent and fleet.choose(None) is None
+    (tmp_path / "fed").touch()
+    await until(lambda: fleet.check(runner) if runner.heard != runner.channel.heard else not runner.silent)
+    assert fleet.choose(None) is runner
+
+
+async def test_a_starved_runner_that_freezes_is_lost(starved):
+    fleet, runner, process = starved
+    process.send_signal(signal.SIGSTOP)
+    while not runner.channel.closed.done():
+        for _ in range(CHECKS_TO_LOSE + 1):
+            fleet.check(runner)
+        await asyncio.sleep(0)
+    assert list(fleet.vanished) == ["runner1"]
+
+
+async def test_scripts_start_a_few_at_a_time_and_before_any_shadow(monkeypatch):
+    monkeypatch.setattr(os, "sched_getaffinity", lambda pid: {0, 1, 2})
+    runners = tuple(Node(f"runner{n}", "runner", f"host{n // 2}", "", {}, "") for n in range(4))
+    starts, order = Starts(Config("", SECRET, runners, {}), runners[0]), []
+    starts.after_scripts(lambda: order.append("first shadow"))
+    stacks = [ExitStack() for _ in range(5)]
+    placed = [asyncio.create_task(starts.place(stack)) for stack in stacks]
+    await placed[2]
+    starts.after_scripts(lambda: order.append("second shadow"))
+    assert [task.done() for task in placed] == [True, True, True, False, False]
+    for number in (3, 4):
+        stacks[number - 3].close()
+        await placed[number]
+        order.append(number)
+    await until(lambda: "second shadow" in order)
+    assert order[:2] == ["first shadow", 3] and len(order) == 4
+    for stack in stacks:
+        stack.close()
+
+
+@pytest.mark.parametrize("source", ["import time; print(); time.sleep(600)", "print()\nwhile True: pass"])
+async def test_scripts_that_never_call_do_not_keep_others_from_starting(tmp_path, source):
+    (tmp_path / "sitecustomize.py").write_text("import os; os.sched_getaffinity = lambda pid: {0}")
+    async with StandInGateway(tmp_path, env={"PYTHONPATH": str(tmp_path)}) as gateway:
+        stuck = [gateway.start(source) for _ in range(3)]
+        for attempt in stuck:
+            await attempt.line()
+        last = gateway.start("import os; print(os.nice(0))")
+        assert int(await last.output()) == min(19, os.nice(0) + 5)
