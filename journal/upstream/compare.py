@@ -1,6 +1,6 @@
 """CPU a request of three ways to send: the product's sender, and the two that lost.
 
-    python journal/upstream/compare.py [--uvloop]
+python journal/upstream/compare.py [--uvloop]
 """
 
 import asyncio

@@ -71,7 +71,8 @@ class Appointed:
 
     def _all_there(self) -> bool:
         runners = set(self._stage.cluster.named("runner"))
-        return all(runners <= {node["name"] for node in nodes} for nodes in self._stage.ask_gateways("nodes"))
+        views = self._stage.ask_gateways("nodes", "runner")
+        return all(runners <= {node["name"] for node in nodes} for nodes in views)
 
     def _wait_until(self, when: float) -> None:
         if (left := when - time.time()) < 0:
@@ -134,5 +135,5 @@ def deaths(stage: Stage, blow: Blow, scripts: int, width: int, chains: int, leng
 
 
 def _draining(stage: Stage) -> int:
-    holders = (holder for pools in stage.ask_gateways("quotas") for pool in pools for holder in pool["holders"])
-    return sum(state == State.DRAINING.value for _, _, state in holders)
+    pools = (pool for view in stage.ask_gateways("quota", "model") for pool in view)
+    return sum(state == State.DRAINING.value for pool in pools for _, _, state in pool["holders"])

@@ -80,10 +80,10 @@ class Stage:
             logs[entry["run"]].append(entry)
         return logs
 
-    def ask_gateways(self, operation: str) -> list[Any]:
+    def ask_gateways(self, operation: str, subject: str) -> list[Any]:
         """Each gateway's own answer."""
         alone = [self.config._replace(nodes=(node,)) for node in self.config.of_role("gateway")]
-        return [Gateways(config).ask(operation) for config in alone]
+        return [Gateways(config).ask(operation, subject) for config in alone]
 
     def waits(self, runs: Sequence[str]) -> list[float]:
         """How long each needed call of these runs that had to wait for quota did, as the gateways recorded it."""
@@ -144,7 +144,7 @@ def flood(stage: Stage, chains: int, length: int, wide: int, width: int, lead: f
     stage.started(timed)
     stage.submit(others, "wide.py", width, 10_000, "eager" if eager else "", sequential=eager)
     stage.output(timed[0])
-    pools = [pool for pool in stage.ask_gateways("quotas")[0] if pool["kind"] == "slots"]
+    pools = [pool for pool in stage.ask_gateways("quota", "model")[0] if pool["kind"] == "slots"]
     wanted = sum(gateway["guesses"] for pool in pools for gateway in pool["gateways"])
     slowdowns = [float(stage.output(run)) / plain for run in timed]
     logs, stats = stage.logs(), stage.sim.stats()

@@ -78,11 +78,11 @@ class Operations:
         pinned = await self._desk.job(run)
         yield Answer((pinned, await self._desk.store.bundle(pinned.bundle)))
 
-    async def nodes(self) -> Values:
-        yield Answer(self._desk.nodes())
+    async def nodes(self, role: str) -> Values:
+        yield Answer([node for node in self._desk.nodes() if node["role"] == role])
 
-    async def quotas(self) -> Values:
-        yield Answer(self._desk.quotas())
+    async def quota(self, name: str) -> Values:
+        yield Answer([pool for pool in self._desk.quotas() if pool["name"] == name])
 
     async def cancel(self, run: str) -> Values:
         await self._desk.cancel(run)
