@@ -8,7 +8,8 @@ from support.waves import check_waves
 
 
 def constructs():
-    for entry in Path(__file__).with_name("constructs.txt").read_text().split("\n## ")[1:]:
+    tables = sorted(Path(__file__).parent.glob("*.txt"))
+    for entry in [entry for table in tables for entry in table.read_text().split("\n## ")[1:]]:
         heading, source = entry.split("\n", 1)
         name, *numbers = heading.split()
         waves = [int(number) for number in numbers if number[0] != "+"]

@@ -14,7 +14,7 @@ from types import ModuleType, TracebackType
 from lookahead import transport
 from lookahead.core import hashing, marks
 from lookahead.core.settings import Settings
-from lookahead.script import inputs, trail
+from lookahead.script import handoffs, inputs, trail
 from lookahead.script.past import Past
 from lookahead.script.runtime import Runtime
 from lookahead.script.sleeps import Sleep
@@ -64,6 +64,8 @@ def execute(
     marks.runtime = runtime
     transport.install(settings.volatile_headers)
     inputs.install(runtime, past.start.seed)
+    if not settings.sequential:
+        handoffs.install(runtime)
     time.sleep = Sleep().sleep  # type: ignore[assignment]
     del past, saved
     gc.freeze()  # The script's collections need not walk the runtime.

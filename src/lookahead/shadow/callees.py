@@ -9,7 +9,7 @@ from types import FrameType, FunctionType, GeneratorType, MethodType
 from typing import Any, NamedTuple
 
 from lookahead.shadow import entries
-from lookahead.shadow.calls import tool_of
+from lookahead.shadow.calls import COROUTINE, tool_of
 from lookahead.shadow.heap import rest
 from lookahead.shadow.iteration import Generator, drain, emit, iterate, takeovers
 from lookahead.shadow.models.takeovers import Unfinished
@@ -49,6 +49,10 @@ class Callee(NamedTuple):
         """Whether this is the function of a built-in iterator such as `map`, or of one that feeds it."""
         parts = gc.get_referents(iterator) if type(iterator) in (*takeovers, tuple) else ()
         return any(self.is_reached_by(part) if callable(part) else self.is_called_by(part) for part in parts)
+
+    def is_task(self) -> bool:
+        """Whether the frame is a coroutine that an event loop is running. It is taken for the loop's main one."""
+        return bool(self.frame and not self.direct and self.frame.f_code.co_flags & COROUTINE)
 
     def generator(self) -> Generator:
         assert self.frame and self.finish

@@ -33,11 +33,16 @@ models: dict[Any, Callable[..., Any]] = {}
 One that is filed under the `identity` of a code object serves all its functions, and is given the function first."""
 _CALLABLE = frozenset({FunctionType, MethodType, functools.partial})
 _MARKS = "lookahead.core.marks"
+COROUTINE = 0x80
 
 
 def tool_of(function: FunctionType) -> Any:
     """Other decorators copy the mark's attribute, so look at whose code this is."""
-    return getattr(function, "__lookahead_tool__", None) if function.__globals__.get("__name__") == _MARKS else None
+    if function.__globals__.get("__name__") != _MARKS:
+        return None
+    if function.__code__.co_flags & COROUTINE and function.__closure__:  # It awaits the marked wrapper.
+        function = function.__closure__[0].cell_contents
+    return getattr(function, "__lookahead_tool__", None)
 
 
 def call(function: Any, args: Args, kwargs: Kwargs) -> Any:
@@ -171,9 +176,14 @@ def _drained(value: Any) -> Any:
     return undo.own_iterator(value) if type(value) not in ABSTRACT and hasattr(type(value), "__next__") else value
 
 
+def _is_async(function: Any) -> bool:
+    """A library that calls one of these expects a real coroutine."""
+    return bool(getattr(getattr(function, "__code__", None), "co_flags", 0) & COROUTINE)
+
+
 def _for_library(value: Any) -> Any:
     kind = type(value)
-    if kind in _CALLABLE and (kind is not FunctionType or is_followed(value)):
+    if kind in _CALLABLE and (kind is not FunctionType or is_followed(value)) and not _is_async(value):
         return Callback(value)
     return _drained(value)
 
@@ -215,7 +225,7 @@ S.interpret = _for_native_caller
 def call_back(function: Any, args: Args, kwargs: Kwargs) -> Any:
     """A call from library code, which knows nothing of worlds: all return, or all raise."""
     inner = function.__func__ if type(function) is MethodType else function
-    if type(inner) is FunctionType and not is_followed(inner):
+    if type(inner) is FunctionType and (not is_followed(inner) or _is_async(inner)):
         return function(*args, **kwargs)
     guard, raised, leaks = S.guard, len(S.raised), len(S.leaks)
     S.callbacks += 1
@@ -238,7 +248,7 @@ def _invoke(routine: Routine, function: FunctionType, args: Args, kwargs: Kwargs
     if len(S.stack) > DEEPEST or (S.doubt and S.odds() < 0.02):
         return Unknown(S.doubt or NEVER)
     S.tick()
-    if weight or S.body:
+    if weight or S.body or routine.is_async:
         return run(routine.body, frame)
     before = S.guard, S.murky, len(S.raised)
     S.frames.append(frame)

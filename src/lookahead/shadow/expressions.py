@@ -13,6 +13,7 @@ from lookahead.shadow.branches import truth
 from lookahead.shadow.calls import call_at, make_function
 from lookahead.shadow.heap import fresh, get_attribute, get_item
 from lookahead.shadow.iteration import Generator, drain, emit, iterate, unpack
+from lookahead.shadow.models.futures import Finished
 from lookahead.shadow.shapes import leaf_prior
 from lookahead.shadow.source import nested_code
 from lookahead.shadow.state import Dead, Frame, S
@@ -334,6 +335,16 @@ class Expressions(Variables):
         return run
 
     _Lambda = function
+
+    def _Await(self, node: ast.Await) -> Expression:
+        """A coroutine has already run, where it was called."""
+        produce, site = self.expression(node.value), self.site(node)
+
+        def run(f: Frame) -> Any:
+            value = produce(f)
+            return call_at(site, value.result, (), {}) if type(value) is Finished else value
+
+        return run
 
     def _Yield(self, node: ast.Yield) -> Expression:
         produce = self.expression(node.value or ast.Constant(None))

@@ -15,7 +15,9 @@ from lookahead.shadow.shapes import changes_things
 from lookahead.shadow.source import COMPREHENSIONS, Emit, bound_by, nested_code
 from lookahead.shadow.state import Frame
 
+_TIED_TO_FRAME: tuple[type, ...]
 _TIED_TO_FRAME = (ast.Return, ast.Yield, ast.YieldFrom, ast.Global, ast.Nonlocal, ast.FunctionDef, Emit, Given)
+_TIED_TO_FRAME += (ast.Await, ast.AsyncFor, ast.AsyncWith)
 
 
 def is_movable(loop: ast.For | ast.While) -> bool:

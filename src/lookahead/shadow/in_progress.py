@@ -25,7 +25,7 @@ from lookahead.shadow.state import Frame, S, Site
 from lookahead.shadow.values import NEVER, Unknown
 from lookahead.shadow.variables import Expression
 
-_ONE_METHOD = (ast.Attribute, ast.Subscript, ast.BinOp, ast.UnaryOp, ast.Compare, ast.FormattedValue)
+_ONE_METHOD = (ast.Attribute, ast.Subscript, ast.BinOp, ast.UnaryOp, ast.Compare, ast.FormattedValue, ast.Await)
 
 
 def given(produce: Expression, like: Any) -> Given:
@@ -83,7 +83,7 @@ class InProgress:
             return self._again_if_first(f, consume) if is_own else consume()
         if CACHE in (type(function), type(getattr(function, "__func__", None))) and self._is_repeatable:
             return self._again(f)  # So that the cache gets its value.
-        if callee.is_reached_by(function):
+        if callee.is_reached_by(function) or callee.is_task():
             return self._at_site(callee.finish)
         if callee.constructs(function):
             self._at_site(callee.finish)

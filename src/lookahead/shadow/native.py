@@ -6,6 +6,7 @@ import errno
 import gc
 import io
 import sys
+from collections.abc import Callable
 from types import BuiltinMethodType, MethodType, ModuleType
 from typing import Any
 
@@ -29,6 +30,9 @@ _MUTATORS = frozenset(
 )
 _CHANGE_FIRST_ARGUMENT = frozenset("heapify heappushpop heapreplace insort_left insort_right".split())
 _REFUSALS = (errno.EPERM, errno.EBADF, errno.EROFS)
+
+finishers: dict[type, Callable[[Any], Any]] = {}
+"""For what a library returns before it has done its work, such as a coroutine: how to get the value."""
 
 
 def _package(function: Any) -> str:
@@ -158,6 +162,8 @@ def _watch(function: Any, args: tuple[Any, ...], kwargs: dict[str, Any], site: S
     failure: BaseException | None = None
     try:
         value = function(*args, **kwargs)
+        if finish := finishers.get(type(value)):
+            value = finish(value)
     except (Blocked, Exception) as error:
         failure = error
     finally:

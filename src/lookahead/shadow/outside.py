@@ -11,7 +11,7 @@ from typing import Any
 from lookahead.core.marks import ANYTHING
 from lookahead.shadow.calls import call, try_call
 from lookahead.shadow.heap import despite_spoiling, fresh, merged, view
-from lookahead.shadow.models import plain  # noqa: F401  (Importing it registers its models.)
+from lookahead.shadow.models import concurrency, plain  # noqa: F401  (Importing one registers its models.)
 from lookahead.shadow.models.containers import model_simple_queue
 from lookahead.shadow.models.databases import model_sqlite
 from lookahead.shadow.models.ranking import model_heapq
@@ -21,8 +21,8 @@ from lookahead.shadow.models.wrappers import patch_cached_property
 from lookahead.shadow.source import has_own
 from lookahead.shadow.state import S
 from lookahead.shadow.tools import unmarked_effect
-from lookahead.shadow.values import ABSTRACT, ALL, NEVER, Blocked, Unknown
-from lookahead.shadow.worlds import deps_of
+from lookahead.shadow.values import ABSTRACT, ALL, NEVER, Blocked, Split, Unknown
+from lookahead.shadow.worlds import by_case, deps_of
 
 _WRITING = os.O_WRONLY | os.O_RDWR | os.O_CREAT | os.O_TRUNC | os.O_APPEND
 _PROCESSES = frozenset({"subprocess.Popen", "os.system", "os.posix_spawn", "os.exec", "socket.connect"})
@@ -91,8 +91,14 @@ def _print(*values: Any, file: Any = None, sep: Any = " ", end: Any = "\n", flus
     if type(file) is Unknown or issubclass(type(file), io.StringIO):
         return _write(file, try_call(_line, values, sep, end))  # type: ignore[no-any-return]
     for value in values:
-        if has_own(type(value), "__str__"):
-            try_call(str, value)
+        _show(value)
+
+
+def _show(value: Any) -> None:
+    if type(value) is Split:
+        by_case(value.cases, value.deps, _show)
+    elif has_own(type(value), "__str__"):
+        try_call(str, value)
 
 
 @model((io.TextIOWrapper, "write"), (io.TextIOWrapper, "writelines"), (io.TextIOWrapper, "flush"))
@@ -152,5 +158,4 @@ def model_loaded_libraries() -> None:
     if tqdm := sys.modules.get("tqdm.std"):
         kinds = [tqdm.tqdm, *tqdm.tqdm.__subclasses__()]
         model(*kinds)(lambda iterable=None, *args, **kwargs: Unknown(NEVER) if iterable is None else iterable)
-    if threads := sys.modules.get("concurrent.futures.thread"):
-        model(threads.ThreadPoolExecutor.submit)(lambda *args, **kwargs: Unknown(NEVER))
+    concurrency.model_loaded()

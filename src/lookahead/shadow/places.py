@@ -42,7 +42,7 @@ def _paths(path: Path, live: Live) -> Iterator[Path]:
     for child in [loops_of(node)] if isinstance(node, COMPREHENSIONS) else ast.iter_child_nodes(node):
         if isinstance(child, ast.GeneratorExp) and _covers(child.generators[0].iter, live):
             yield from _paths([*path, child, loops_of(child), child.generators[0].iter], live)
-        elif isinstance(child, ast.Lambda | ast.FunctionDef | ast.ClassDef | ast.GeneratorExp):
+        elif isinstance(child, ast.Lambda | ast.FunctionDef | ast.AsyncFunctionDef | ast.ClassDef | ast.GeneratorExp):
             if _covers(child, live):
                 yield [*path, child]
         elif in_comprehension or not hasattr(child, "lineno") or _covers(child, live):

@@ -16,7 +16,7 @@ from lookahead.shadow.source import Source, is_interpreted, nested_code, source_
 from lookahead.shadow.state import Frame
 from lookahead.shadow.values import identity
 
-_VARIADIC, _GENERATOR, _ASYNC = 0x04 | 0x08, 0x20, 0x80 | 0x200
+_VARIADIC, _GENERATOR, _ASYNC = 0x04 | 0x08, 0x20 | 0x200, 0x80 | 0x200
 _routines: dict[int, tuple[CodeType, Routine | None]] = {}
 
 compiled: list[tuple[str, int, str]] = []
@@ -28,6 +28,7 @@ class Routine:
         self.code, self.source, self.node = code, source, node
         self.id = f"{source.version}:{code.co_firstlineno}:{code.co_name}"
         self.is_generator = bool(code.co_flags & _GENERATOR)
+        self.is_async = bool(code.co_flags & _ASYNC)
         self.makes_one_call = False  # It has been seen to.
         simple = not code.co_flags & _VARIADIC and not code.co_kwonlyargcount
         self._positional = code.co_varnames[: code.co_argcount] if simple else None
@@ -80,7 +81,7 @@ def routine_of(code: CodeType) -> Routine | None:
     except KeyError:
         if (original := entries.original(code)) is not code:
             return _routines.setdefault(identity(code), (code, routine_of(original)))[1]
-        source = source_of(code.co_filename) if is_interpreted(code) and not code.co_flags & _ASYNC else None
+        source = source_of(code.co_filename) if is_interpreted(code) else None
         node = source and source.node_of(code)
         routine = Routine(code, source, node) if source and node else None
         _routines[identity(code)] = code, routine

@@ -11,8 +11,8 @@ _EXITS = frozenset({"exit", "_exit", "quit", "abort"})
 
 def _called(statement: ast.AST) -> str | None:
     """The name of the function, if this statement is a call made for its effect."""
-    if isinstance(statement, ast.Expr) and isinstance(statement.value, ast.Call):
-        function = statement.value.func
+    if isinstance(statement, ast.Expr) and isinstance(statement.value, ast.Call | ast.Await):
+        function = getattr(statement.value, "func", None)
         return getattr(function, "attr", None) or getattr(function, "id", "")
     return None
 

@@ -24,7 +24,7 @@ _OPAQUE = CLIENTS | frozenset(
 """Packages that always run natively, even with the script's calls inside them."""
 _STDLIB = os.path.dirname(os.__file__) + os.sep
 _OWN = os.path.dirname(os.path.dirname(__file__)) + os.sep
-_AS_USERS = (f"{_OWN}bench/workloads/", f"{_OWN}shadow/models/recipes.py")
+_AS_USERS = (f"{_OWN}bench/workloads/", f"{_OWN}shadow/models/recipes.py", f"{_OWN}shadow/models/futures.py")
 """Files that are interpreted although they are not the user's."""
 _CALLING_BACK = {
     f"{_STDLIB}{file}": classes
@@ -119,8 +119,8 @@ class Source:
 
     def _index(self, node: ast.AST, owner: str) -> None:
         for child in ast.iter_child_nodes(node):
-            if isinstance(child, ast.FunctionDef):
-                first = min(part.lineno for part in [child, *child.decorator_list])  # type: ignore[attr-defined]
+            if isinstance(child, ast.FunctionDef | ast.AsyncFunctionDef):
+                first = min(part.lineno for part in [child, *child.decorator_list])
                 self._scopes[first, child.name] = [child]
                 self.owner[child] = owner
             elif isinstance(child, (ast.Lambda, *COMPREHENSIONS)):
@@ -130,7 +130,7 @@ class Source:
             self._index(child, child.name if isinstance(child, ast.ClassDef) else owner)
 
     def node_of(self, code: CodeType) -> Any:
-        """The definition that `code` was compiled from. None for a class body or a coroutine."""
+        """The definition that `code` was compiled from. None for a class body."""
         if code.co_name == "<module>":
             return self.tree
         found = self._scopes.get((code.co_firstlineno, code.co_name), [None])

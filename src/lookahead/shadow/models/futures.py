@@ -1,0 +1,128 @@
+"""Plain Python for thread pools and tasks. The shadow interprets this file, and does each job where it is handed in."""
+
+from __future__ import annotations
+
+from collections.abc import Iterator
+from typing import Any
+
+
+class Finished:
+    """A future, or a task."""
+
+    def __init__(self, function: Any, args: Any, kwargs: Any) -> None:
+        self.value: Any = None
+        self.error: Exception | None = None
+        try:
+            self.value = function(*args, **kwargs)
+        except Exception as error:
+            self.error = error
+
+    def result(self, timeout: Any = None) -> Any:
+        if self.error is not None:
+            raise self.error
+        return self.value
+
+    def exception(self, timeout: Any = None) -> Any:
+        return self.error
+
+    def done(self) -> bool:
+        return True
+
+    def cancel(self, msg: Any = None) -> bool:
+        return False
+
+    cancelled = running = cancel
+
+    def add_done_callback(self, function: Any, context: Any = None) -> None:
+        function(self)
+
+
+def submit(pool: Any, function: Any, /, *args: Any, **kwargs: Any) -> Finished:
+    return Finished(function, args, kwargs)
+
+
+def map_(pool: Any, function: Any, *sources: Any, **options: Any) -> Iterator[Any]:
+    futures = [Finished(function, row, {}) for row in zip(*sources, strict=False)]
+    return (future.result() for future in futures)
+
+
+def as_completed(fs: Any, timeout: Any = None) -> Iterator[Any]:
+    yield from fs
+
+
+def wait(fs: Any, *args: Any, **kwargs: Any) -> Any:
+    return Waited(list(fs), [])
+
+
+class Waited:
+    def __init__(self, done: list[Any], not_done: list[Any]) -> None:
+        self.done, self.not_done = done, not_done
+
+    def __iter__(self) -> Iterator[Any]:
+        return iter((self.done, self.not_done))
+
+
+def start(thread: Any) -> None:
+    """A thread with no arguments is more often a heartbeat or a worker than one job of several."""
+    if thread._target is not None and (thread._args or thread._kwargs):
+        Finished(thread._target, thread._args, thread._kwargs)
+
+
+# Calling a coroutine function runs it to its end, so what stands for a coroutine is its value.
+
+
+def awaited(value: Any, *args: Any, **kwargs: Any) -> Any:
+    return value.result() if is_future(value) else value
+
+
+def is_future(value: Any) -> bool:
+    return type(value) is Finished
+
+
+def task(value: Any, **options: Any) -> Finished:
+    return Finished(awaited, (value,), {})
+
+
+def gather(*values: Any, return_exceptions: bool = False) -> list[Any]:
+    return [awaited(value) for value in values]
+
+
+def to_thread(function: Any, /, *args: Any, **kwargs: Any) -> Any:
+    return function(*args, **kwargs)
+
+
+def sleep(delay: Any, result: Any = None) -> Any:
+    return result
+
+
+class Loop:
+    """An event loop, or a task group."""
+
+    def __init__(self, *args: Any) -> None:
+        pass
+
+    def create_task(self, value: Any, **options: Any) -> Finished:
+        return task(value)
+
+    def run_until_complete(self, value: Any) -> Any:
+        return awaited(value)
+
+    def run_in_executor(self, pool: Any, function: Any, *args: Any) -> Finished:
+        return Finished(function, args, {})
+
+    def close(self, *args: Any) -> None:
+        pass
+
+    def __aenter__(self) -> Loop:
+        return self
+
+    __aexit__ = close
+
+
+def call_each(method: str, runnable: Any, inputs: Any, config: Any = None, **options: Any) -> list[Any]:
+    """LangChain's `batch` and `abatch`."""
+    options.pop("return_exceptions", None)
+    invoke = getattr(runnable, method)
+    if isinstance(config, list):
+        return [invoke(one, own, **options) for one, own in zip(inputs, config, strict=True)]
+    return [invoke(one, config, **options) for one in inputs]

@@ -1,0 +1,154 @@
+"""Compiles the statements by which worlds leave a block, and those that catch them on the way out."""
+
+from __future__ import annotations
+
+import _thread
+import ast
+import contextlib
+import threading
+from typing import Any
+
+from lookahead.shadow import tracebacks
+from lookahead.shadow.bindings import Bindings
+from lookahead.shadow.calls import call_at
+from lookahead.shadow.heap import get_attribute
+from lookahead.shadow.loops import Block
+from lookahead.shadow.state import SCRIPT_ERRORS, Frame, S
+from lookahead.shadow.values import ABSTRACT
+from lookahead.shadow.variables import Store
+
+_LOCKS = (_thread.LockType, _thread.RLock, threading.Semaphore, threading.Condition)
+_MOST_CALLS_RETRIED = 4
+
+
+class Unwinding(Bindings):
+    def _optional(self, nodes: list[ast.stmt] | None) -> Block | None:
+        return self.block(nodes) if nodes else None
+
+    # Leaving.
+
+    def _Return(self, node: ast.Return) -> Block:
+        produce = self.expression(node.value or ast.Constant(None))
+
+        def run(f: Frame) -> None:
+            value = produce(f)
+            f.returned.append((S.guard, value))
+            S.guard = 0
+
+        return run
+
+    def _Break(self, node: ast.stmt) -> Block:
+        def run(f: Frame) -> None:
+            f.broke, S.guard = f.broke | S.guard, 0
+
+        return run
+
+    def _Continue(self, node: ast.stmt) -> Block:
+        def run(f: Frame) -> None:
+            f.continued, S.guard = f.continued | S.guard, 0
+
+        return run
+
+    def _Raise(self, node: ast.Raise) -> Block:
+        produce, routine = node.exc and self.expression(node.exc), self.routine
+
+        def run(f: Frame) -> None:
+            if not produce:
+                raise
+            error = produce(f)
+            error = RuntimeError() if type(error) in ABSTRACT else error() if isinstance(error, type) else error
+            tracebacks.note(error, 0, routine, node)
+            raise error
+
+        return run
+
+    # Exceptions.
+
+    def _Try(self, node: ast.Try) -> Block:
+        body, orelse, final = self.block(node.body), self._optional(node.orelse), self._optional(node.finalbody)
+        handlers = [
+            (h.type and self.expression(h.type), h.name and self.store_name(h.name), self.block(h.body))
+            for h in node.handlers
+        ]
+        recovers = any(not isinstance(h.body[-1], ast.Raise) or len(h.body) > 1 for h in node.handlers)
+
+        def run(f: Frame) -> None:
+            entered, before, traced = S.guard, len(S.raised), len(S.trace)
+            body(f)
+            if recovers and not S.body and len(S.trace) - traced <= _MOST_CALLS_RETRIED:
+                S.wakes.update(call.deps for call in S.trace[traced:])  # Its result may well lead to a handler.
+            caught = S.raised[before:]
+            del S.raised[before:]
+            if orelse and S.guard:
+                orelse(f)
+            going_on = S.guard
+            for S.guard, error in caught:
+                _handle(f, error, handlers)
+                going_on |= S.guard
+            S.guard = entered
+            if final:
+                final(f)
+            S.guard &= going_on
+
+        return run
+
+    _TryStar = _Try
+
+    def _With(self, node: ast.With) -> Block:
+        item, *others = node.items
+        body = self._With(ast.copy_location(type(node)(others, node.body), node)) if others else self.block(node.body)
+        produce, store = self.expression(item.context_expr), item.optional_vars and self.target(item.optional_vars)
+        site, is_entered = self.site(item.context_expr), hasattr(item, "is_entered")
+        enter, leave = ("__enter__", "__exit__") if type(node) is ast.With else ("__aenter__", "__aexit__")
+
+        def run(f: Frame) -> None:
+            manager = produce(f)
+            if issubclass(type(manager), _LOCKS):  # The shadow has one thread, and the real one may hold it.
+                return body(f)
+            value = manager if is_entered else call_at(site, get_attribute(manager, enter), (), {})
+            if store:
+                store(f, value)
+            entered, before = S.guard, len(S.raised)
+            try:
+                body(f)
+            except SCRIPT_ERRORS as failure:
+                S.throw(failure)
+            going_on, S.guard = S.guard, entered
+            if type(manager) is contextlib.suppress:
+                S.guard = going_on | _suppress(manager, before)
+                return None
+            worlds, error = S.raised[-1] if len(S.raised) > before and not going_on else (0, None)
+            details = (type(error), error, None) if error else (None, None, None)
+            if call_at(site, get_attribute(manager, leave), details, {}) is True and error:
+                S.raised.pop()
+                going_on = worlds
+            S.guard &= going_on
+
+        return run
+
+    _AsyncWith = _With
+
+
+def _suppress(manager: Any, since: int) -> int:
+    """The worlds whose errors it swallows."""
+    worlds, raised = 0, S.raised[since:]
+    del S.raised[since:]
+    for mask, error in raised:
+        if isinstance(error, manager._exceptions):
+            worlds |= mask
+        else:
+            S.raised.append((mask, error))
+    return worlds
+
+
+def _handle(f: Frame, error: BaseException, handlers: list[tuple[Any, Store | Any, Block]]) -> None:
+    for kinds, store, body in handlers:
+        if kinds is None or (type(wanted := kinds(f)) not in ABSTRACT and isinstance(error, wanted)):
+            try:
+                raise error
+            except SCRIPT_ERRORS:  # So that `raise` and `traceback.format_exc` find it.
+                error.__traceback__ = tracebacks.restore(error)
+                if store:
+                    store(f, error)
+                return body(f)
+    S.throw(error)
