@@ -60,7 +60,7 @@ def test_dependencies_are_read_from_a_file_with_a_bom_and_crlf():
         ("dependencies = [", "not valid"),
         ('dependencies = "six"', "must be a list"),
         ('dependencies = ["--index-url=x"]', "not valid"),
-        ('requires-python = "<3"', "requires Python <3, and this runner has"),
+        ('requires-python = "<3"', "requires Python <3, and would run on 3"),
     ],
 )
 def test_a_bad_block_is_explained(text, message):

@@ -3,9 +3,9 @@
 import os
 import subprocess
 import sys
-import zipfile
 
 import pytest
+from support.wheels import greeting
 
 from lookahead.core.nodes import Ended
 
@@ -93,15 +93,7 @@ async def test_an_environment_that_python_rejects_is_reported(gateway):
 
 
 async def test_declared_dependencies_are_installed_once(gateway, tmp_path):
-    wheel = tmp_path / "greeting-1.0-py3-none-any.whl"
-    with zipfile.ZipFile(wheel, "w") as archive:
-        archive.writestr("greeting.py", "TEXT = 'hello'")
-        archive.writestr("greeting-1.0.dist-info/METADATA", "Metadata-Version: 2.1\nName: greeting\nVersion: 1.0\n")
-        archive.writestr(
-            "greeting-1.0.dist-info/WHEEL", "Wheel-Version: 1.0\nRoot-Is-Purelib: true\nTag: py3-none-any\n"
-        )
-        archive.writestr("greeting-1.0.dist-info/RECORD", "")
-    env = {"UV_FIND_LINKS": str(tmp_path), "UV_OFFLINE": "1", "UV_NO_CACHE": "1"}
+    wheel, env = greeting(tmp_path)
     source = """
         # /// script
         # dependencies = ["greeting{}", "lookahead-runtime"]

@@ -7,7 +7,6 @@ from __future__ import annotations
 
 import codecs
 import os
-import re
 import stat
 import sys
 from collections.abc import Callable, Sequence
@@ -16,6 +15,7 @@ from typing import Any
 from lookahead.client.client import Client
 from lookahead.client.describe import CANCELLED, describe, exit_code, flags_for, target, trouble
 from lookahead.client.folder import Shipment
+from lookahead.core import limits
 from lookahead.core.errors import UsageError, say
 from lookahead.core.job import MAX_STDIN
 from lookahead.core.messages import Output
@@ -43,8 +43,8 @@ def submit(
         shipment,
         args,
         env=_environment(env),
-        time_limit=None if time_limit is None else _seconds(time_limit),
-        memory_limit=None if memory_limit is None else _size(memory_limit),
+        time_limit=None if time_limit is None else limits.seconds(time_limit, "--time-limit"),
+        memory_limit=None if memory_limit is None else limits.size(memory_limit, "--memory-limit"),
         stdin=_standard_input(stdin, shipment),
         line_buffered=not wait or os.isatty(1),
         **options,
@@ -64,18 +64,6 @@ def _environment(settings: Sequence[str]) -> dict[str, str]:
     if os.isatty(2) and (unset := [name for name, given, _ in pairs if not given and name not in os.environ]):
         say(f"--env {', '.join(unset)} is not passed on: this shell has not exported it")
     return {name: value if given else os.environ[name] for name, given, value in pairs if given or name in os.environ}
-
-
-def _seconds(text: str) -> float:
-    if not (match := re.fullmatch(r"(\d*\.?\d+) ?([smh]?)", text)):
-        raise UsageError(f"--time-limit takes seconds, or a time such as 90s, 10m or 2h, not {text!r}")
-    return float(match[1]) * {"m": 60, "h": 3600}.get(match[2], 1)
-
-
-def _size(text: str) -> int:
-    if not (match := re.fullmatch(r"(\d*\.?\d+) ?([KMG])(?:i?B)?", text, re.IGNORECASE)):
-        raise UsageError(f"--memory-limit takes a size with its unit, such as 512M or 2G, not {text!r}")
-    return int(float(match[1]) * 1024 ** " KMG".index(match[2].upper()))
 
 
 def _standard_input(wanted: bool | None, shipment: Shipment) -> bytes:

@@ -23,6 +23,9 @@ class Settings(NamedTuple):
     max_waste: float | None = None  # Most time in unused calls, as a share of the time in needed ones.
     loopback_is_remote: bool = False  # The gateway is on another machine, so it cannot reach this one's loopback.
     rates: dict[str, tuple[int | None, int | None]] = {}  # noqa: RUF012  # Requests and tokens a minute, by quota.
+    time_limit: float | None = None  # Seconds, for each attempt.
+    memory_limit: int | None = None  # Resident bytes of the script and its children.
+    install: bool = False  # A local script gets its PEP 723 dependencies.
 
 
 def state_folder() -> str:

@@ -32,6 +32,13 @@ def launch(script: str, args: Sequence[str], settings: Settings) -> NoReturn:
     while (fd := os.open(os.devnull, os.O_RDWR)) <= 2:  # A closed standard stream must not become one of our files.
         pass
     os.close(fd)
+    limited = settings.time_limit or settings.memory_limit
+    if limited and sys.platform != "linux":
+        raise UsageError("limits on time and memory need Linux: leave them out")
+    if settings.install:
+        from lookahead.local import packages
+
+        installed = packages.install(script)
     folder = run_folder(settings.run_id)
     try:
         for level in state_folder(), os.path.dirname(folder), folder:
@@ -50,12 +57,28 @@ def launch(script: str, args: Sequence[str], settings: Settings) -> NoReturn:
 
         if reason := unsupported():
             say(reason)
+    if limited:
+        from lookahead.local import keeper
+
+        keeper.fork(settings)
+    if settings.install:
+        packages.use(installed)
     held = [lock]
     os.register_at_fork(after_in_child=lambda: os.close(held.pop()) if held else None)
 
     from lookahead.script import boot
 
-    boot.execute(fd, script, args, settings, record.saved, record, fresh=False)
+    path = os.path.abspath(script)
+    try:
+        boot.execute(fd, script, args, settings, record.saved, record, fresh=False)
+    except ModuleNotFoundError:
+        if os.isatty(2) and not settings.install:
+            import atexit
+
+            from lookahead.local import packages
+
+            atexit.register(packages.suggest, path)  # After the traceback.
+        raise
 
 
 def _restore_hashing(seed: str | None) -> None:

@@ -1,4 +1,4 @@
-"""The packages that a script declares in its PEP 723 block, installed once for each runner."""
+"""The packages that a script declares in its PEP 723 block, installed once for each list."""
 
 from __future__ import annotations
 
@@ -10,11 +10,16 @@ import re
 import shutil
 import sys
 import tempfile
+import time
 import tomllib
 from collections import defaultdict
+from contextlib import suppress
 from pathlib import Path
 
+from lookahead.runner.launch import search_path
+
 INSTALL_SECONDS = 600.0
+UNUSED_SECONDS = 7 * 24 * 3600.0  # What no script has used for this long is deleted.
 _BLOCK = re.compile(r"(?m)^# /// script$\s(?P<content>(^#(| .*)$\s)+)^# ///$")  # As PEP 723 gives it.
 _INSTALLER_VARIABLES = ("UV_", "SSL_CERT_", "HTTP_PROXY", "HTTPS_PROXY", "NO_PROXY")
 
@@ -25,9 +30,11 @@ class CannotInstall(Exception):
 
 def declared(source: bytes) -> list[str]:
     """The requirements of a script, without lookahead itself, which the runner provides."""
-    block = _BLOCK.search(source.decode("utf-8-sig", "replace").replace("\r\n", "\n"))
-    if block is None:
-        return []
+    text = source.decode("utf-8-sig", "replace").replace("\r\n", "\n")
+    if len(_BLOCK.findall(text)) > 1:
+        raise CannotInstall("the script has more than one `# /// script` block: merge them")
+    if not (block := _BLOCK.search(text)):
+        return []  # PEP 723 says that a block with no end is ignored.
     from packaging.requirements import Requirement
     from packaging.specifiers import SpecifierSet
     from packaging.utils import canonicalize_name
@@ -42,10 +49,18 @@ def declared(source: bytes) -> list[str]:
         raise CannotInstall(f"the script's `# /// script` block is not valid: {error}") from None
     if not pythons.contains(platform.python_version(), prereleases=True):
         raise CannotInstall(
-            f"the script requires Python {pythons}, and this runner has {platform.python_version()}: "
-            "change requires-python, or install lookahead on the runners with such a Python"
+            f"the script requires Python {pythons}, and would run on {platform.python_version()}: "
+            "change requires-python, or install lookahead with such a Python"
         )
     return sorted(str(each) for each in requirements if canonicalize_name(each.name) != "lookahead-runtime")
+
+
+def environment(packages: Path, env: dict[str, str]) -> dict[str, str]:
+    """The changes to `env` that make these packages and their commands available."""
+    return {
+        "PYTHONPATH": os.pathsep.join([*search_path(env), str(packages)]),
+        "PATH": os.pathsep.join([str(packages / "bin"), env.get("PATH", os.defpath)]),
+    }
 
 
 class Installer:
@@ -65,10 +80,20 @@ class Installer:
                 try:
                     await _run_uv(requirements, partial, self._base_env | settings)
                     os.rename(partial, target)
+                except OSError:
+                    if not target.exists():  # Or another process has installed the same meanwhile.
+                        raise
                 finally:
                     shutil.rmtree(partial, ignore_errors=True)
         os.utime(target)
         return target
+
+    def prune(self) -> None:
+        """It blocks."""
+        for path in list(self._folder.glob("*")):
+            with suppress(FileNotFoundError):
+                if time.time() - path.stat().st_mtime > UNUSED_SECONDS:
+                    shutil.rmtree(path.rename(path.with_name(f"old-{path.name}")), ignore_errors=True)
 
 
 async def _run_uv(requirements: list[str], target: str, env: dict[str, str]) -> None:

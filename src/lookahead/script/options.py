@@ -15,7 +15,7 @@ if TYPE_CHECKING:
 
 FILE = "lookahead.toml"
 _LISTS = ("cancellable", "prefetch", "volatile_headers")
-_KEYS = (*_LISTS, "quota", "max_waste")
+_KEYS = (*_LISTS, "quota", "max_waste", "time_limit", "memory_limit", "install")
 
 
 def settings_for(
@@ -27,6 +27,9 @@ def settings_for(
     prefetch: Sequence[str] = (),
     volatile_headers: Sequence[str] = (),
     max_waste: float | str | None = None,
+    time_limit: str | None = None,
+    memory_limit: str | None = None,
+    install: bool = False,
 ) -> Settings:
     """Flags add to the lists in the file, and override its other values."""
     file = read_file(script)
@@ -45,7 +48,12 @@ def settings_for(
     waste = file.get("max_waste") if max_waste is None else _share(max_waste, "--max-waste")
     headers = (*file.get("volatile_headers", ()), *volatile_headers)
     run_id = os.urandom(6).hex() if run_id is None else run_id
-    return Settings(run_id, sequential, slots, cancellable, routes, headers, waste, rates=rates)
+    seconds = file.get("time_limit") if time_limit is None else _limit("time_limit", time_limit, "--time-limit")
+    size = file.get("memory_limit") if memory_limit is None else _limit("memory_limit", memory_limit, "--memory-limit")
+    install = install or file.get("install", False)
+    return Settings(
+        run_id, sequential, slots, cancellable, routes, headers, waste, False, rates, seconds, size, install
+    )
 
 
 def read_file(script: str) -> dict[str, Any]:
@@ -74,6 +82,12 @@ def _checked(file: dict[str, Any]) -> dict[str, Any]:
                 raise UsageError(f'{written} takes a list of strings, such as {written} = ["..."], not {value!r}')
         elif key == "max_waste":
             checked[key] = _share(value, written)
+        elif key in ("time_limit", "memory_limit"):
+            checked[key] = _limit(key, value, written)
+        elif key == "install":
+            if not isinstance(value, bool):
+                raise UsageError(f"install takes true or false, with no quotes, not {value!r}")
+            checked[key] = value
         elif key == "quota":
             checked[key] = _quotas(value)
         else:
@@ -98,6 +112,12 @@ def _quotas(table: object) -> list[str]:
                 f'quota {name} = {size!r}: write a whole number above 0, or text such as "16,600rpm,90000tpm"'
             ) from None
     return [f"{name}={size}" for name, size in table.items()]
+
+
+def _limit(key: str, value: object, name: str) -> Any:
+    from lookahead.core import limits
+
+    return (limits.seconds if key == "time_limit" else limits.size)(value, name)
 
 
 def _share(value: Any, name: str) -> float:

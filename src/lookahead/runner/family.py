@@ -1,0 +1,105 @@
+"""A script and the processes that it starts, as its parent sees them: measured against limits, and ended."""
+
+from __future__ import annotations
+
+import ctypes
+import os
+import signal
+import time
+from collections import defaultdict
+from contextlib import suppress
+
+_PR_SET_PDEATHSIG, _PR_SET_CHILD_SUBREAPER = 1, 36
+_MEMORY_CHECK_SECONDS = 0.1
+_FAMILY_CHECK_SECONDS = 1.0  # Finding children means reading all of /proc.
+_LONGEST_PAUSE = 3600.0
+_prctl = ctypes.CDLL(None).prctl
+
+
+def fork() -> int:
+    """As `os.fork`. This process adopts whatever the child orphans, and the child does not outlive it."""
+    _prctl(_PR_SET_CHILD_SUBREAPER, 1, 0, 0, 0)
+    parent = os.getpid()
+    if script := os.fork():
+        return script
+    _prctl(_PR_SET_PDEATHSIG, signal.SIGKILL, 0, 0, 0)
+    if os.getppid() != parent:
+        os._exit(1)
+    return 0
+
+
+class Family:
+    def __init__(self, script: int, time_limit: float | None, memory_limit: int | None) -> None:
+        self._script, self._memory_limit = script, memory_limit
+        self._deadline = time.monotonic() + (time_limit or float("inf"))
+        self._members, self._listed = [script], time.monotonic()
+
+    def pause(self) -> float:
+        """How long it is until `passed` has to be asked again."""
+        longest = _MEMORY_CHECK_SECONDS if self._memory_limit else _LONGEST_PAUSE
+        return max(0.0, min(longest, self._deadline - time.monotonic()))
+
+    def code(self) -> int | None:
+        """Wait for the children that have ended. If the script is one, its exit code, negative for a signal."""
+        while (ended := os.waitpid(-1, os.WNOHANG))[0]:
+            if ended[0] == self._script:
+                return os.waitstatus_to_exitcode(ended[1])
+        return None
+
+    def passed(self) -> str | None:
+        """The limit that has been passed: time or memory."""
+        if time.monotonic() >= self._deadline:
+            return "time"
+        if self._memory_limit:
+            if time.monotonic() - self._listed > _FAMILY_CHECK_SECONDS:
+                self._members, self._listed = [self._script, *_descendants(self._script)], time.monotonic()
+            if sum(map(_resident, self._members)) > self._memory_limit:
+                return "memory"
+        return None
+
+
+def reap() -> bool:
+    """Wait for the children that have ended, and say whether any are left."""
+    try:
+        while os.waitpid(-1, os.WNOHANG)[0]:
+            pass
+    except ChildProcessError:
+        return False
+    return True
+
+
+def kill_descendants() -> None:
+    while reap():
+        for pid in _descendants(os.getpid()):
+            with suppress(ProcessLookupError, PermissionError):
+                os.kill(pid, signal.SIGKILL)
+        with suppress(ChildProcessError):
+            os.wait()
+
+
+def status(pid: int) -> list[bytes]:
+    """The fields of /proc/PID/stat from the state on, or none if the process is gone."""
+    return _proc(pid, "stat").rpartition(b")")[2].split()
+
+
+def _descendants(ancestor: int) -> list[int]:
+    children = defaultdict(list)
+    for pid in map(int, filter(str.isdigit, os.listdir("/proc"))):
+        if fields := status(pid):
+            children[int(fields[1])].append(pid)
+    found = children.pop(ancestor, [])
+    for pid in found:
+        found += children.pop(pid, [])
+    return found
+
+
+def _resident(pid: int) -> int:
+    return int(statm.split()[1]) * os.sysconf("SC_PAGE_SIZE") if (statm := _proc(pid, "statm")) else 0
+
+
+def _proc(pid: int, name: str) -> bytes:
+    try:
+        with open(f"/proc/{pid}/{name}", "rb", buffering=0) as file:
+            return file.read(4096)
+    except OSError:
+        return b""
