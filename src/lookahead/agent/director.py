@@ -49,6 +49,7 @@ class Director:
         self._passes: Passes | None = None
         self._asked_at: int | None = None  # The path's length when the snapshot that is awaited was asked for.
         self._is_lost = True
+        self._saved_by_then = 0.0
         self._megabytes = self._snapshot_cpu = 0.0
         self._next_snapshot = 0.0
 
@@ -103,6 +104,18 @@ class Director:
             if part.key == self._waiting_for:
                 self._waiting_for = None
             self._consider()
+
+    def rest(self, unless_saved: float) -> bool:
+        """Give up the snapshot, unless it has saved so many seconds since this was last asked. No guess follows."""
+        guesses = self._guesses
+        saved, self._saved_by_then = guesses.saved - self._saved_by_then, guesses.saved
+        if saved > unless_saved or guesses.started or guesses.is_held_back or self._work.busy():
+            return False
+        if self._asked_at is not None and not self._is_off:
+            return False
+        self._passes, self._is_lost = None, True
+        self._retire_snapshots()
+        return True
 
     def close(self) -> dict[str, Any]:
         self._switch_off()

@@ -2,6 +2,7 @@
 
 from __future__ import annotations
 
+import time
 from collections import defaultdict
 from collections.abc import Callable
 from pathlib import Path
@@ -10,18 +11,35 @@ from typing import Any
 from lookahead.agent.director import Director
 from lookahead.agent.forks import Forks
 from lookahead.core.identity import may_be_early
-from lookahead.core.messages import Arrived, Began, Granted, Kept, Leave, Need, Part, Put, Revoked, Wrote
+from lookahead.core.messages import Arrived, Began, Granted, Kept, Leave, Need, Part, Put, Rest, Revoked, Wrote
 from lookahead.shadow.fork import unsupported
 
 Send = Callable[[Any], None]
+
+_QUICK = 0.05  # Relaying a longer call adds under 2% to it.
+_STREAK = 16
+_RELAY_SECONDS = 0.001
+_FIRST_REST, _LONGEST_REST = 1.0, 8.0
 
 
 class Agent:
     """Feed it each side's messages in order, from a running event loop. It never blocks."""
 
-    def __init__(self, to_script: Send, to_gateway: Send, *, sequential: bool, cache: Path | None = None) -> None:
-        """`cache` is a folder in which branch counts are kept from run to run."""
-        self._to_script, self._to_gateway = to_script, to_gateway
+    def __init__(
+        self,
+        to_script: Send,
+        to_gateway: Send,
+        *,
+        sequential: bool,
+        cache: Path | None = None,
+        before_rest: Callable[[], None] | None = None,
+    ) -> None:
+        """`cache` is a folder in which branch counts are kept from run to run.
+
+        With `before_rest`, a script that gains nothing is left to send its reads itself.
+        """
+        self._to_script, self._to_gateway, self._before_rest = to_script, to_gateway, before_rest
+        self._streak, self._asked_at, self._rest = 0, 0.0, _FIRST_REST
         self._held: defaultdict[str, list[Part]] = defaultdict(list)
         self._kept: dict[str, int] = {}
         self._needed: set[str] = set()
@@ -33,6 +51,8 @@ class Agent:
             return
         kind, director = type(message), self._director
         if kind is Need:
+            is_relayed_read = message.request and not (message.effect or self._needed or message.key in self._held)
+            self._streak, self._asked_at = self._streak + 1 if is_relayed_read else 0, time.monotonic()
             self._needed.add(message.key)
             self._release(message.key)
         elif kind is Leave:
@@ -83,8 +103,21 @@ class Agent:
         parts = self._held[key]
         while parts and parts[0].number <= self._kept[key]:
             part = parts.pop(0)
-            self._to_script(part)
             if part.last:
                 self._needed.discard(key)
+                self._consider_rest(part)
+            self._to_script(part)
         if not parts:
             del self._held[key], self._kept[key]
+
+    def _consider_rest(self, last: Part) -> None:
+        """The script hears of it along with the result that it is waiting for, and so before it asks for another."""
+        if last.number or time.monotonic() - self._asked_at > _QUICK:
+            self._streak = 0
+        if self._streak < _STREAK or not self._before_rest:
+            return
+        self._streak = 0
+        if not self._director or self._director.rest(unless_saved=_STREAK * _RELAY_SECONDS):
+            self._before_rest()
+            self._to_script(Rest(self._rest))
+            self._rest = min(2 * self._rest, _LONGEST_REST)

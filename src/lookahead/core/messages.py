@@ -107,6 +107,24 @@ class Need(NamedTuple):
     request: Request | None
     effect: bool = False
     call_id: str | None = None  # For `Park`, if the outcome turns out to be unknown.
+    sent: float = 0.0  # When the script sent this read by itself, if it has. The response then comes as `Heard`.
+
+
+@record
+class Heard(NamedTuple):
+    """A part of the response to a `Need` that the script has sent. The gateway treats it as if it had read it."""
+
+    part: Part
+
+
+@record
+class Made(NamedTuple):
+    """For the timeline: a local script has sent this read, and saved its result in its trail."""
+
+    key: str
+    call: Call
+    started: float
+    ended: float
 
 
 @record
@@ -214,6 +232,13 @@ class Snapshot(NamedTuple):
     """To the script: fork a snapshot the next time you wait on a call, and have it connect here."""
 
     address: str
+
+
+@record
+class Rest(NamedTuple):
+    """To a local script: there is no snapshot and no guess, so send reads yourself until you fork another."""
+
+    seconds: float  # For so long, only a slow call is worth that.
 
 
 @record

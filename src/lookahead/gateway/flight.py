@@ -29,6 +29,7 @@ class Flight:
         self.run, self.key, self.call, self.effect = session.run, owner.key, owner.call, owner.effect
         self.request: Request | None = owner.request
         self.by_gateway = owner.request is not None
+        self.sent, owner.sent = owner.sent, 0.0  # When the script sent it, if the script holds its connection.
         self.timeout = owner.request.read_timeout if owner.request else None
         self.began_early = self.guess = owner.needed_at is None  # `guess` turns false when the script reaches it.
         self.odds = owner.odds if self.guess else 1.0
@@ -61,13 +62,16 @@ class Flight:
             self.host.users += 1
         self._gate.stir()
         session.flights.add(self)
+        if self.sent:
+            self.send()
 
     # From the gate.
 
     def admit(self, waited: float, behind_guess: bool) -> None:
         self.admitted, self._waited, self._behind_guess = True, waited, behind_guess
         assert self.owner
-        self.owner.admitted(self)
+        if not self.sent:
+            self.owner.admitted(self)
 
     def preempt(self) -> None:
         assert self.owner
@@ -76,13 +80,15 @@ class Flight:
     # From the owner.
 
     def send(self) -> None:
-        self.started = time.time()
+        self.started = self.sent or time.time()
         request, self.request = self.request, None
         if request is None:
             self.session.send(Granted(self.key))
             return
         if self.host:
             self.stamp = self.host.sent(self, self.guess)
+        if self.sent:
+            return
         if self.timeout and (self._drains or (self.host and self.guess)):
             # The script's timeout is kept here, so that the call can be drained after it.
             request = request._replace(read_timeout=min(self.timeout * _DRAIN_TIMEOUTS, self.timeout + _DRAIN_SECONDS))
@@ -173,15 +179,15 @@ class Flight:
         try:
             async with contextlib.aclosing(upstream.send(self.key, request, effect=self.effect)) as parts:
                 async for part in parts:
-                    self._receive(part)
+                    self.receive(part)
                     if self.ended and not part.last:
                         break
         except Exception as error:
             _log.exception("a call of run %r failed in the gateway", self.run)
             failure = Failure("disconnected", f"lookahead's gateway failed: {type(error).__name__}")
-            self._receive(Part(self.key, self._parts, b"", True, failure=failure))
+            self.receive(Part(self.key, self._parts, b"", True, failure=failure))
 
-    def _receive(self, part: Part) -> None:
+    def receive(self, part: Part) -> None:
         if self.ended:
             return
         self._parts += 1

@@ -48,6 +48,7 @@ class Occurrence:
         self.effect = False
         self.odds = 1.0
         self.needed_at: float | None = None
+        self.sent = 0.0  # As in `Need`, for the first try.
         self.flight: Flight | None = None
         self.done = False  # Its last part has come.
         self.inherited = False  # An earlier attempt started it.

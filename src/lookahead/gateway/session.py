@@ -12,8 +12,10 @@ from lookahead.core.messages import (
     Arrived,
     Exit,
     Guess,
+    Heard,
     Kept,
     Leave,
+    Made,
     Need,
     Output,
     Park,
@@ -31,7 +33,7 @@ from lookahead.gateway.recorder import Recorder
 from lookahead.gateway.waste import Waste
 from lookahead.quota.ranking import Ranking
 from lookahead.store.base import Ending, Kind
-from lookahead.store.record import Record
+from lookahead.store.record import Record, span_of
 
 Orphan = Callable[[str, int], Awaitable[None]]
 
@@ -216,6 +218,7 @@ class Session:
         if not need.effect:
             self._wastes[need.call.quota].missed()
         self._calls[need.key] = call = Occurrence(self, need.key, need.call, None)
+        call.sent = need.sent
         call.need(need.call, _sendable(need.request), need.effect)
 
     def _replay(self, key: str) -> bool:
@@ -274,6 +277,14 @@ class Session:
             if part.last:
                 self._spent.add(part.key)
             self.recorder.part(part, False, part.last, lambda: self.send(Kept(part.key, part.number)))
+
+    def _on_heard(self, heard: Heard) -> None:
+        if (call := self._calls.get(heard.part.key)) and call.flight and call.flight.sent:
+            call.flight.receive(heard.part)
+
+    def _on_made(self, made: Made) -> None:
+        self._wastes[made.call.quota].finished(made.key, made.ended - made.started, needed=True)
+        self.recorder.span(span_of(made))
 
     def _on_leave(self, leave: Leave) -> None:
         call = self._calls.get(leave.key)
@@ -388,6 +399,8 @@ _HANDLERS: dict[type, Callable[[Session, Any], None]] = {
     Need: Session._on_need,
     Plan: Session._on_plan,
     Put: Session._on_put,
+    Heard: Session._on_heard,
+    Made: Session._on_made,
     Leave: Session._on_leave,
     Trail: Session._on_trail,
     Output: Session._on_output,

@@ -133,7 +133,10 @@ async def _serve(
     hub = Hub(store, limits_of(settings.quotas, settings.rates, settings.cancellable), newcomers=0)
     link = _Link(from_script, gone)
     session = Session(hub, settings.run_id, epoch, to_agent, settings.max_waste)
-    agent = Agent(link.send, session.receive, sequential=settings.sequential, cache=Path(state_folder(), "odds"))
+    odds = Path(state_folder(), "odds")
+    agent = Agent(
+        link.send, session.receive, sequential=settings.sequential, cache=odds, before_rest=hub.upstream.close
+    )
     await session.open(fresh=epoch == 1)
     if not (settings.sequential or unsupported()):
         loop.run_in_executor(None, _prepare_sandbox)

@@ -14,7 +14,7 @@ import time
 from contextlib import closing, suppress
 
 from lookahead.core import wire
-from lookahead.core.messages import Began, Exit, Forked, Need, Park
+from lookahead.core.messages import Began, Exit, Forked, Made, Need, Park
 from lookahead.core.settings import Settings, state_folder
 
 TYPE_CHECKING = False
@@ -36,7 +36,7 @@ def stand_by(fd: int, pid: int, settings: Settings, script: str, args: tuple[str
     arrived = os.fstat(turn).st_mtime
     if cores == 1:
         select.select([fd], [], [])  # Until the script's first call, it is using that core.
-    reader, heard = wire.reader(), bytearray()
+    reader, heard, made = wire.reader(), bytearray(), []
     pause = _PAUSE if _lacks_cpu(pid) else 0.0  # In which the rest of a crowd arrives.
     try_at = time.monotonic() + pause
     while len(heard) < _BACKLOG:
@@ -44,12 +44,13 @@ def stand_by(fd: int, pid: int, settings: Settings, script: str, args: tuple[str
             heard += (data := os.read(fd, 1 << 16))
             reader.feed(data)
             news = list(reader)
+            made += [message for message in news if type(message) is Made]
             if not data or any(map(_is_urgent, news)):
                 break
             if news and type(last := news[-1]) is Exit:
                 if pause:  # The rest of its crowd is likely to be ending too.
                     time.sleep(_WAIT_TO_END)
-                return _record_end(settings.run_id, script, args, last)
+                return _record_end(settings.run_id, script, args, made, last)
         if time.monotonic() >= try_at:
             latest = os.fstat(turn).st_mtime
             in_crowd = latest != arrived and 0 <= time.time() - latest < _CROWD_SECONDS and _lacks_cpu(pid)
@@ -97,11 +98,14 @@ def _switch_policy(old: str, new: str) -> bool:
     return False
 
 
-def _record_end(run: str, script: str, args: tuple[str, ...], end: Exit) -> None:
+def _record_end(run: str, script: str, args: tuple[str, ...], made: list[Made], end: Exit) -> None:
     """The script has ended without needing anything, and its trail has all of its results."""
     from lookahead.store.base import Batch, Ending
+    from lookahead.store.record import span_of, timeline_row
     from lookahead.store.sqlite import SqliteStore
 
     with closing(SqliteStore(run)) as store, suppress(StopIteration):
-        batch = Batch(run, store.begin(script, args), (), ending=Ending(end.code, None, end.notes))
+        epoch = store.begin(script, args)
+        rows = [timeline_row(epoch, 0, [*map(span_of, made)])] if made else []
+        batch = Batch(run, epoch, rows, ending=Ending(end.code, None, end.notes))
         store.write([batch]).send(None)  # It never awaits, so it needs no event loop.

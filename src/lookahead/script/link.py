@@ -11,7 +11,7 @@ from time import monotonic
 
 from lookahead.core import wire
 from lookahead.core.errors import say
-from lookahead.core.messages import Granted, Kept, Notice, Offered, Park, Part, Snapshot, TrailKept
+from lookahead.core.messages import Granted, Kept, Notice, Offered, Park, Part, Rest, Snapshot, TrailKept
 
 TYPE_CHECKING = False
 if TYPE_CHECKING:
@@ -19,13 +19,20 @@ if TYPE_CHECKING:
     from typing import Any, NoReturn
 
 _AT_ONCE = _socket.MSG_DONTWAIT | getattr(_socket, "MSG_NOSIGNAL", 0)
+_SHORTEST_POLL = 0.002
 _LONGEST_POLL = 1.0  # A signal handler that calls a tool may read the message that its thread was waiting for.
 
 
 class Link:
-    def __init__(self, fd: int, on_park: Callable[[Park], NoReturn], on_lost: Callable[[], NoReturn]) -> None:
-        self._socket = _socket.socket(fileno=fd)
-        self._on_park, self._on_lost = on_park, on_lost
+    def __init__(
+        self,
+        fd: int,
+        on_park: Callable[[Park], NoReturn],
+        on_lost: Callable[[], NoReturn],
+        on_rest: Callable[[float], None] = lambda _: None,
+    ) -> None:
+        self._fd, self._socket = fd, _socket.socket(fileno=fd)
+        self._on_park, self._on_lost, self._on_rest = on_park, on_lost, on_rest
         self._reader = wire.reader()
         self._poller = select.poll()
         self._poller.register(fd, select.POLLIN)
@@ -80,6 +87,18 @@ class Link:
             else:
                 self._follow(ready, seconds)
 
+    def wait_beside(self, fd: int, events: int, deadline: float) -> None:
+        """Wait until something has arrived, or another descriptor has one of these poll events. It may end early."""
+        seconds = max(0.0, min(_LONGEST_POLL, deadline - monotonic()))
+        if self._unsent:
+            self.push()
+        poller = select.poll()
+        poller.register(fd, events)
+        if self._reading.acquire(blocking=False):
+            self._read(seconds, poller)
+        else:
+            poller.poll(min(seconds, _SHORTEST_POLL) * 1000)
+
     def abandon(self) -> None:
         """Get the last words out before the process ends, reading nothing more."""
         with self._sending, suppress(OSError):
@@ -103,20 +122,19 @@ class Link:
         self._waiters.append(woken)
         if self._unsent:
             self.push()
-            seconds = min(seconds, 0.002)
+            seconds = min(seconds, _SHORTEST_POLL)
         if self._reading.acquire(blocking=False):
             self._read(0)
         if not ready():
             woken.acquire(timeout=seconds)
 
-    def _read(self, seconds: float) -> None:
+    def _read(self, seconds: float, poller: Any = None) -> None:
         """Called with the reading lock, which it releases."""
         try:
-            poller = self._poller
-            if seconds:
-                poller = select.poll()  # One that is in use cannot be entered again from a signal handler.
-                poller.register(self._socket, select.POLLIN | (select.POLLOUT if self._unsent else 0))
-            if poller.poll(seconds * 1000):
+            if seconds or poller:
+                poller = poller or select.poll()  # One that is in use cannot be entered again from a signal handler.
+                poller.register(self._fd, select.POLLIN | (select.POLLOUT if self._unsent else 0))
+            if self._fd in dict((poller or self._poller).poll(seconds * 1000)):
                 self._receive()
         finally:
             self._reading.release()
@@ -147,6 +165,8 @@ class Link:
                 self.offered.add(message.key)
             elif kind is Snapshot:
                 self.snapshot = message.address
+            elif kind is Rest:
+                self._on_rest(message.seconds)
             elif kind is Notice and not self._noticed:
                 self._noticed = True
                 say(message.text)

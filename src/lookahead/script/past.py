@@ -46,6 +46,7 @@ class Past:
         self.effects: dict[str, int] = {}  # Calls begun of each side-effecting tool.
         self.settled: dict[str, Any] = {}
         self.passed: dict[int, int] = {}
+        self.fetched: dict[str, Any] = {}
         self.contents: dict[str, Any] = {}
         self.versions: dict[str, set[str]] = {}  # For each file, the digest of every state that a tool left it in.
         self.steps = {0: self.root}
@@ -77,6 +78,8 @@ class Past:
                     self.versions.setdefault(path, set()).add(digest)
         elif kind is Input:
             self.steps[entry.step].inputs.setdefault((entry.stretch, entry.kind), deque()).append(entry.value)
+        elif kind is trail.Fetched:
+            self.fetched[entry.key] = entry.part()
         elif kind is Passed:
             self.passed[entry.stretch] = entry.calls
         elif kind is Printed:

@@ -8,6 +8,7 @@ from __future__ import annotations
 
 import msgpack
 
+from lookahead.core.messages import Failure, Head, Part
 from lookahead.core.tuples import NamedTuple
 
 TYPE_CHECKING = False
@@ -77,6 +78,22 @@ class Content(NamedTuple):
     tail: bytes
 
 
+class Fetched(NamedTuple):
+    """The whole result of a read that a local script sent by itself, with the fields of a `Part`."""
+
+    key: str
+    number: int
+    data: bytes
+    last: bool
+    head: Any
+    failure: Any
+    cuts: tuple[int, ...]
+
+    def part(self) -> Part:
+        head, failure = self.head and Head(*self.head), self.failure and Failure(*self.failure)
+        return Part(self.key, self.number, self.data, self.last, head, failure, self.cuts)
+
+
 class Input(NamedTuple):
     """A clock reading or the like, after `stretch` steps inside `step`. On other threads `stretch` is -1."""
 
@@ -122,7 +139,7 @@ class Spent(NamedTuple):
     key: str
 
 
-_KINDS: tuple[Any, ...] = (Start, Step, Touch, End, Content, Input, Tally, Settled, Spent, Passed, Printed)
+_KINDS: tuple[Any, ...] = (Start, Step, Touch, End, Content, Input, Tally, Settled, Spent, Passed, Printed, Fetched)
 _TAGS = {kind: tag for tag, kind in enumerate(_KINDS)}
 _pack = msgpack.Packer(unicode_errors="surrogatepass").pack
 

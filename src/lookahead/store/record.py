@@ -7,7 +7,7 @@ from collections import defaultdict
 from collections.abc import Iterable, Sequence
 from typing import Any, NamedTuple
 
-from lookahead.core.messages import Part, Trail
+from lookahead.core.messages import Made, Part, Trail
 from lookahead.core.wire import pack, record, unpack
 from lookahead.store.base import Kind, Row
 
@@ -41,6 +41,11 @@ class Span(NamedTuple):
     waited: float  # Seconds that the script waited for its quota.
     behind_guess: bool  # Whether a guess held quota that it waited for.
     saving: float  # Seconds from its last part's arrival until that was saved.
+
+
+def span_of(made: Made) -> Span:
+    (tool, quota, line), times = made.call[:3], (made.started, made.ended, made.started)
+    return Span(made.key, tool, line, quota, False, 1.0, *times, "needed", 0.0, False, 0.0)
 
 
 class Mark(NamedTuple):
