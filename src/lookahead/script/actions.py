@@ -31,14 +31,14 @@ class Actions:
             for body in runtime.employers(scope):
                 with runtime.audit:
                     body.act(kind, outside)
-                    body.paths.update(inside)
+                    body.legs.paths.update(inside)
             if scope.body:
                 with runtime.audit:
                     scope.body.act(kind, outside)
                     for body in scope.bodies():
-                        body.paths.update(inside)
+                        body.legs.paths.update(inside)
                         if kind != audit.WRITE:
-                            body.list_folder()
+                            body.legs.list_folder()
             elif kind in (audit.PROCESS, audit.SOCKET):
                 self._act_outside(scope, kind)
                 runtime.writes.outside(has_children if kind == audit.PROCESS else is_open(subject))

@@ -23,7 +23,7 @@ _BY_TEXT = frozenset({"pathlib", "datetime", "decimal", "fractions", "uuid"})
 
 
 @cache
-def _is_credential(name: str) -> bool:
+def is_credential(name: str) -> bool:
     return name.lower().endswith((*_CREDENTIALS, "token", "credentials"))
 
 
@@ -39,7 +39,7 @@ def _canonical(value: Any) -> object:
     if hasattr(kind, "_member_map_"):
         return kind.__name__, value.name
     fields = getattr(kind, "__dataclass_fields__", None) or getattr(kind, "__pydantic_fields__", ())
-    return kind.__name__, [getattr(value, name, None) for name in fields if not _is_credential(name)]
+    return kind.__name__, [getattr(value, name, None) for name in fields if not is_credential(name)]
 
 
 def _pack(value: object) -> bytes:
@@ -67,7 +67,7 @@ class Describer:
         hidden = _hidden_places(getattr(tool.function, "__code__", None), hasattr(tool.function, "__self__"))
         values = [value for place, value in enumerate(args) if place not in hidden] if hidden else args
         shown = [self._show(value) for value in values]
-        named = {name: value for name, value in kwargs.items() if not _is_credential(name)}
+        named = {name: value for name, value in kwargs.items() if not is_credential(name)}
         shown += [f"{name}={self._show(value)}" for name, value in named.items()]
         data = _pack((values, named))
         if self._folder and os.fsencode(self._folder) in data:
@@ -107,4 +107,4 @@ class Describer:
 @cache
 def _hidden_places(code: CodeType | None, bound: bool) -> frozenset[int]:
     names = code.co_varnames[bound : code.co_argcount] if code else ()
-    return frozenset(place for place, name in enumerate(names) if _is_credential(name))
+    return frozenset(place for place, name in enumerate(names) if is_credential(name))

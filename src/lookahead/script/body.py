@@ -11,14 +11,13 @@ from types import AsyncGeneratorType, CoroutineType, GeneratorType
 
 from lookahead.core import chance, closed
 from lookahead.core.marks import Tool
-from lookahead.core.messages import Began, Call, Leave, Need, Part, Put, Wrote
-from lookahead.script import audit, origin, outcome, trail
+from lookahead.core.messages import Began, Call, Wrote
+from lookahead.script import alarms, audit, origin, outcome, trail
 from lookahead.script.arguments import fingerprint
-from lookahead.script.folder import Listing
-from lookahead.script.reach import ATOMS, Path, Reach
+from lookahead.script.legs import Legs
 from lookahead.script.scope import Diverged, Scope
+from lookahead.script.slot import Slot
 from lookahead.script.state import Unsaveable
-from lookahead.script.streams import Print
 from lookahead.script.tools import QUICK, STREAK
 from lookahead.script.trail import LOST, RERUN, SKIP, End, Leg, Spent, Step, Touch
 from lookahead.script.writes import has_children
@@ -26,7 +25,7 @@ from lookahead.script.writes import has_children
 TYPE_CHECKING = False
 if TYPE_CHECKING:
     from collections.abc import Iterator
-    from typing import Any
+    from typing import Any, NoReturn
 
     from lookahead.script.runtime import Runtime
 
@@ -49,16 +48,9 @@ class Body:
         self.exchanged = False  # It, or a tool inside it, has made an HTTP request.
         self.broken = False  # An exception came from outside while it waited, so a rerun would go another way.
         self.places = 0
-        self.prints: list[Print] = []
-        self.paths: set[str] = set()
         self._actions: set[str] = set()
         self._touched: set[bool] = set()
-        self._legs: list[Leg] = []
-        self._lost = ""
-        self._reach: Reach | None = None
-        self._before: dict[Path, Any] | None = None
-        self._listing: Listing | None = None
-        self._held: str | None = None  # The key under which it holds a slot of its quota.
+        self._unsaved = False  # It has yielded with nothing saved, as it was to run again on replay.
         self._closed_key: str | None = None
 
     def begin(self, made: object = None) -> Iterator[None]:
@@ -77,6 +69,7 @@ class Body:
         quota = tool.quota or (parent.body.call.quota if parent.body else None)
         self.call = Call(tool.name, quota, step.line)
         self._habits = runtime.tools.habits_of(tool)
+        self.slot, self.legs = Slot(runtime, self.call), Legs(runtime, tool, self._habits, self._args, self._kwargs)
         self._main = ordered and get_ident() == runtime.main_thread
         if parent.earlier:
             yield from parent.await_others(step)
@@ -105,7 +98,7 @@ class Body:
 
     @property
     def holds_slot(self) -> bool:
-        return self._held is not None
+        return self.slot.key is not None
 
     @property
     def uses_threads(self) -> bool:
@@ -118,60 +111,56 @@ class Body:
             runtime.streams.watch()
         self._apart = chance.Apart() if self._closed_key and closed.draws(self.tool) else None
         self._token = runtime.scope.set(self.scope)
-        self.prints, self.paths, self._before, self._listing = [], set(), None, None
-        if not (self._habits.reruns or self._closed_key or self._reruns(assume=False)):
-            self._look()
+        self.legs.open(self._async)
+        habits, earlier = self._habits, self.scope.earlier
+        self._may_assume = habits.reruns
+        will_rerun = habits.reruns and not (self.write or habits.varies or alarms.is_set())
+        if not (will_rerun or self._closed_key or self._reruns(assume=False) or (earlier and earlier.end)):
+            self.legs.look()
         self._started = monotonic()
 
-    def leave(self, how: int, value: Any) -> None:
+    def leave(self, how: int, value: Any, is_alone: bool) -> None:
+        """`is_alone`: nothing else refers to the value."""
         runtime = self._runtime
         if runtime.detached:
             return
         if self._apart:
             self._apart.end()
-        seconds = monotonic() - self._started
+        self._habits.seconds = seconds = monotonic() - self._started
         self._habits.quick = seconds < QUICK
-        if not (self._habits.quick or self.exchanged or self._held) and self.scope.parent is runtime.root:
+        if not (self._habits.quick or self.exchanged or self.slot.key) and self.scope.parent is runtime.root:
             runtime.tools.note_wait(self.call, bool(self.write), seconds)
         self._count_streak()
         if not self._closed_key:
             runtime.turn(self.scope.parent)
             runtime.streams.unwatch()
         runtime.scope.reset(self._token)
-        if self._closed_key and how == RETURNED and (runtime.shadowed or self._held or not self._habits.quick):
-            self._put(value)
-        self.release()
+        if self._closed_key and how == RETURNED and (runtime.shadowed or self.slot.key or not self._habits.quick):
+            self.slot.put(self._closed_key, value, self._habits.quick)
+        self.slot.release()
         earlier = self.scope.earlier
         if earlier and earlier.end:
             if how != YIELDED:
                 self._check_rerun(earlier.end, value)
         else:
-            reruns = self._reruns(assume=self._before is None or type(value) in LAZY)
+            reruns = self._reruns(assume=self._may_assume or type(value) in LAZY)
             if not reruns:
-                self._save_leg(how, value)
+                self.legs.save(how, value, is_alone, bool(self._closed_key))
+            self._unsaved |= reruns and how == YIELDED
             if how != YIELDED:
                 self._end(reruns, value if how == RETURNED else None, value if how == RAISED else None)
-        self._before = self._reach = None
+        self.legs.close()
         if how != YIELDED:
             self._tell_written(how, value)
 
     def restore(self) -> tuple[int, Any]:
         """Do what the next stretch of a skipped body did."""
-        runtime = self._runtime
         if not self.skipped:
             raise Diverged(None, self._step)
-        leg = Leg(*self.skipped.popleft())
-        with runtime.audit:
-            try:
-                shares, data = leg.outcome
-                reach = Reach(self.tool.function, self._args, self._kwargs) if shares else None
-                how, value, changes = outcome.loads(data, reach)
-                if reach:
-                    reach.apply(changes)
-                runtime.folder.restore(leg.files)
-            except Exception as error:
-                self._park_lost(f"left changes that do not fit the script's data now ({type(error).__name__})")
-        runtime.streams.repeat(leg.prints)
+        try:
+            how, value = self.legs.restore(Leg(*self.skipped.popleft()))
+        except Unsaveable as error:
+            self._park_lost(str(error))
         if how != YIELDED:
             self._tell_written(how, value)
         return how, value
@@ -184,11 +173,8 @@ class Body:
     def returned(self) -> None:
         if self.scope.parent is self._runtime.root:
             self._runtime.waits.left_call()
-        self._args, self._kwargs, self._reach = (
-            (),
-            {},
-            None,
-        )  # The script's objects are freed when they would have been.
+        self._args, self._kwargs = (), {}
+        self.legs.let_go()
         if self.scope.earlier and self.scope.parent:
             self.scope.parent.returned(self.scope.earlier)
 
@@ -207,26 +193,14 @@ class Body:
                 runtime.journal.save()
         if kind in (audit.PROCESS, audit.SOCKET):
             self.waits()
-        self._look()
+        self._expect_skip()
 
     def waits(self) -> None:
         """The body is about to wait in some way other than HTTP."""
         if not self.exchanged:
-            if not self._closed_key:
-                self._look()
+            self._expect_skip()
             if self._ask_slot():
-                self._runtime.wait(self._granted, self.key)
-
-    def list_folder(self) -> None:
-        """What follows may change files unseen. That matters only if the next attempt gets a fresh folder."""
-        if self._listing is None and self._runtime.folder.fresh:
-            self._listing = self._runtime.folder.listing()
-
-    def release(self) -> None:
-        if self._held:
-            key, self._held = self._held, None
-            del self._runtime.link.inboxes[key]
-            self._runtime.link.send(Leave(key))
+                self._runtime.wait(self.slot.is_granted, self.key)
 
     def _record(self, step: Any, whole: bool) -> Any:
         runtime, tool, key, write = self._runtime, self.tool, "", 0
@@ -258,7 +232,7 @@ class Body:
         elif end and end.plan == LOST and self.write:
             self._park_lost(end.note)
         elif not end and self.write:
-            self._survey()
+            self.legs.survey()
             only_http = self.places or self._habits.http or (runtime.folder.fresh and self._touched)
             if not only_http or self._habits.connections or self._left_marks():
                 runtime.ends.park_unknown(step, self.scope, "was cut short, so whether it took effect is unknown")
@@ -268,7 +242,7 @@ class Body:
         if self.scope.replaying:
             return
         if not (habits.reruns or self._closed_key):
-            self._survey()
+            self.legs.survey()
         if self.write and (habits.connections or not habits.http):
             runtime.journal.save()
         if self._main:
@@ -284,26 +258,24 @@ class Body:
                 runtime.serve_snapshot(self.key)
         if self._closed_key in link.offered:
             link.offered.remove(self._closed_key)
-            self._ask(self._closed_key)
+            self.slot.ask(self._closed_key)
         elif (habits.http and not self._async and not self._closed_key) or not self._ask_slot():
             return
         try:
-            while self._async and not self._granted():
+            while self._async and not self.slot.is_granted():
                 yield
                 link.poll()
-            runtime.wait(self._granted, self.key)
+            runtime.wait(self.slot.is_granted, self.key)
         except BaseException:
-            self.release()
+            self.slot.release()
             raise
-        if type(answer := link.inboxes[self._held][0]) is Part:  # type: ignore[index]
-            del link.inboxes[answer.key]
-            self._held = None
-            self._answer(outcome.loads(answer.data))
+        if (answer := self.slot.take_answer()) is not None:
+            self._answer(outcome.loads(answer))
             runtime.journal.add(End(self._step.number, SKIP, list(self.skipped or ()), "", "", False))
             runtime.journal.flush()
 
     def _answer(self, value: object) -> None:
-        self.skipped = deque([Leg((False, outcome.dumps((RETURNED, value, ()))), (), ())])
+        self.skipped = deque([Leg((True, outcome.dumps((RETURNED, value, ()))), (), ())])
 
     def _ask_slot(self) -> bool:
         quota = self.call.quota
@@ -311,49 +283,20 @@ class Body:
             return False
         if any(body.holds_slot and body.call.quota == quota for body in self.scope.bodies()):
             return False
-        self._ask(self._closed_key or f"slot.{self._step.number}")
+        self.slot.ask(self._closed_key or f"slot.{self._step.number}")
         return True
-
-    def _ask(self, key: str) -> None:
-        self._held = key
-        self._runtime.link.inboxes[key] = deque()
-        self._runtime.link.send(Need(key, self.call, None))
-
-    def _granted(self) -> bool:
-        return not self._held or bool(self._runtime.link.inboxes[self._held])
-
-    def _put(self, value: object) -> None:
-        try:
-            part = Part(self._closed_key, 0, outcome.dumps(value), True)  # type: ignore[arg-type]
-        except Unsaveable:
-            return
-        held, self._held = self._held, None
-        self._runtime.link.inboxes.pop(part.key, None)
-        if held or self._runtime.shadowed:
-            self._runtime.tell(Put(part), late=self._habits.quick and not held)
-        else:
-            self._runtime.link.queue(Put(part))  # Nothing waits for it.
 
     def _count_streak(self) -> None:
         habits = self._habits
-        habits.streak = habits.streak + 1 if habits.quick and self._closed_key and not self._held else 0
-        if habits.streak == STREAK and not self._survey().libraries <= sys.stdlib_module_names - {"socket"}:
+        habits.streak = habits.streak + 1 if habits.quick and self._closed_key and not self.slot.key else 0
+        if habits.streak == STREAK and not self.legs.survey().libraries <= sys.stdlib_module_names - {"socket"}:
             habits.streak = 0
 
-    def _survey(self) -> Reach:
-        if self._reach is None:
-            self._reach = Reach(self.tool.function, self._args, self._kwargs)
-            self._habits.http |= self._reach.http
-            self._habits.connections |= self._reach.connections
-            self._habits.threads |= self._reach.threads
-        return self._reach
-
-    def _look(self) -> None:
-        if self._before is None and not (self.scope.earlier and self.scope.earlier.end):
-            reach = self._survey()
-            self._before = reach.look()
-            if reach.connections:
-                self.list_folder()
+    def _expect_skip(self) -> None:
+        """Replay may have to skip it, even if it makes no request."""
+        self._may_assume = False
+        if not (self._closed_key or (self.scope.earlier and self.scope.earlier.end)) and self.legs.survey().connections:
+            self.legs.list_folder()
 
     def _left_marks(self) -> bool:
         """Whether it has changed something that the next attempt would find changed."""
@@ -361,29 +304,15 @@ class Body:
 
     def _reruns(self, assume: bool) -> bool:
         """Whether replay can run it again against its exchanges. `assume` says so for a body that made none."""
-        if self.broken or self._closed_key or not (self.exchanged or (assume and not self._legs)):
+        if self.broken or self._closed_key or not (self.exchanged or (assume and not self.legs.saved)):
             return False
         if not self._actions.isdisjoint((audit.PROCESS, audit.SOCKET)):
             return False
         return not (self.write and (self._habits.connections or self._left_marks()))
 
-    def _save_leg(self, how: int, value: Any) -> None:
-        runtime = self._runtime
-        reach = self._survey() if self._closed_key and type(value) not in ATOMS else self._reach  # It may be an input.
-        try:
-            with runtime.audit:
-                changes = reach.changes(self._before) if reach and self._before is not None else []
-                files = (
-                    runtime.folder.save(self.paths, self._listing) if self.paths or self._listing is not None else ()
-                )
-                self._legs.append(Leg(outcome.with_changes(how, value, changes, reach), self.prints, files))
-        except Unsaveable as error:
-            self._lost = str(error)
-        except Exception as error:  # Another thread changed the data meanwhile, or a class of the user's objected.
-            self._lost = f"left changes that could not be read ({type(error).__name__})"
-
     def _end(self, reruns: bool, value: object, error: BaseException | None) -> None:
         journal, number = self._runtime.journal, self._step.number
+        self._habits.varies |= self._habits.reruns and not reruns
         self._habits.reruns = reruns and self.exchanged
         self.scope.check_end()
         if self._async and type(error).__name__ == "CancelledError":
@@ -393,11 +322,13 @@ class Body:
             journal.add(End(number, RERUN, (), "", "", False))
             return
         if reruns:
-            self._save_leg(RAISED, error)
-        if self._lost:
-            journal.add(End(number, LOST, (), self._lost, fingerprint(value), interrupted))
+            self.legs.save(RAISED, error, True, False)
+        if self._unsaved and not interrupted:
+            self.legs.lost = "began to do more than HTTP after it had yielded"
+        if self.legs.lost:
+            journal.add(End(number, LOST, (), self.legs.lost, fingerprint(value), interrupted))
         else:
-            journal.add(End(number, SKIP, self._legs, "", "", interrupted))
+            journal.add(End(number, SKIP, self.legs.saved, "", "", interrupted))
         journal.flush() if interrupted else journal.save(sync=False)
 
     def _check_rerun(self, end: Any, value: object) -> None:
@@ -428,6 +359,6 @@ class Body:
             if key.startswith(f"effect.{self.write}."):
                 writes.hold(self.write, partial(in_flight.__contains__, key))
 
-    def _park_lost(self, what: str) -> None:
+    def _park_lost(self, what: str) -> NoReturn:
         reason = f"has already run, and cannot be skipped on replay: it {what}"
         self._runtime.ends.park_unknown(self._step, self.scope, reason)

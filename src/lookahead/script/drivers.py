@@ -2,6 +2,7 @@
 
 from __future__ import annotations
 
+from sys import getrefcount
 from time import sleep
 from types import CoroutineType, GeneratorType
 
@@ -15,6 +16,14 @@ if TYPE_CHECKING:
     from typing import Any, NoReturn
 
 _TICK = 0.001
+
+
+def _count_of_one_variable() -> int:
+    value = object()
+    return getrefcount(value)
+
+
+_ALONE = _count_of_one_variable()
 
 
 class _Guard:
@@ -58,7 +67,7 @@ def _run(body: Body, function: Callable[[], Any], success: int) -> tuple[int, An
     except BaseException as error:
         ended = success == YIELDED and isinstance(error, StopIteration)
         how, value = (RETURNED, error.value) if ended else (RAISED, error)  # type: ignore[attr-defined]
-    body.leave(how, value)
+    body.leave(how, value, getrefcount(value) <= _ALONE)
     sit_out(body.await_turn())
     try:
         return _deliver(body, how, value)
@@ -76,7 +85,7 @@ async def _run_async(body: Body, function: Callable[[], Any], success: int) -> t
     except BaseException as error:
         ended = success == YIELDED and isinstance(error, StopAsyncIteration)
         how, value = (RETURNED, None) if ended else (RAISED, error)
-    body.leave(how, value)
+    body.leave(how, value, getrefcount(value) <= _ALONE)
     await _await_out(body.await_turn())
     try:
         return _deliver(body, how, value)

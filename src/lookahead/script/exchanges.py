@@ -43,7 +43,7 @@ def begin(runtime: Runtime, request: Request, direct: Callable[[], Exchange]) ->
     for outer in scope.bodies():
         outer.exchanged = True
         if outer.call.quota == quota:
-            outer.release()
+            outer.slot.release()
 
     sit_out(scope.await_others(step))
     reads = (*(body.resources if body and marked else ()), *(route.reads if route else ()))

@@ -4,16 +4,19 @@ from __future__ import annotations
 
 import _pickle  # The `pickle` module adds nothing that is needed here, and takes several milliseconds to import.
 import io
-from types import FunctionType, TracebackType
+import sys
+from types import BuiltinFunctionType, FunctionType, TracebackType
 
 from lookahead.core.marks import without_runtime_frames
 from lookahead.core.messages import MAX_RESULT
-from lookahead.script.reach import ATOMS, Path, Reach
+from lookahead.script.data.paths import ATOMS, follow
 from lookahead.script.state import Unsaveable
 
 TYPE_CHECKING = False
 if TYPE_CHECKING:
     from typing import Any
+
+    from lookahead.script.data.watch import Watch
 
 _CARRY_HEADERS = frozenset({"httpx", "httpx2", "requests", "urllib3", "aiohttp", "urllib.request", "http.client"})
 
@@ -36,29 +39,67 @@ class _Pickler(_pickle.Pickler):
 class _SharingPickler(_Pickler):
     """Writes an object that the script already had as the way to it, so that it stays the same object."""
 
-    paths: dict[int, Path]
+    watch: Watch
+    twins: set[int]  # Parts of data that was not walked. Replay finds them by their content.
 
     def persistent_id(self, thing: Any) -> Any:
-        if type(thing) in ATOMS or type(thing) is tuple or isinstance(thing, type | FunctionType):
+        kind = type(thing)
+        if kind in ATOMS or (kind is tuple and id(thing) not in self.twins):
             return None
-        return self.paths.get(id(thing))
+        if id(thing) in self.twins:
+            return id(thing), _pickled(thing, self.watch, set())
+        if isinstance(thing, type | FunctionType | BuiltinFunctionType) and _has_name(thing):
+            return None
+        path = self.watch.path_of(thing)
+        return None if path is None else (kind.__name__, path)
+
+
+def _has_name(thing: Any) -> bool:
+    return getattr(sys.modules.get(thing.__module__), thing.__qualname__, None) is thing
 
 
 class _Unpickler(_pickle.Unpickler):
-    objects: dict[Path, Any]
+    roots: tuple[Any, ...]
+    twins: dict[object, Any]
 
-    def persistent_load(self, path: Any) -> Any:
-        return self.objects[path]
+    def persistent_load(self, reference: tuple[Any, Any]) -> Any:
+        name, way = reference
+        if type(way) is bytes:
+            from lookahead.script.data.twins import Finder
+
+            if name not in self.twins:
+                finder = self.twins.get(Finder) or self.twins.setdefault(Finder, Finder(self.roots))
+                self.twins[name] = finder.twin_of(loads(way, self.roots))
+            return self.twins[name]
+        thing = follow(self.roots, way)
+        if type(thing).__name__ != name:
+            raise LookupError(f"a {name} is missing")
+        return thing
 
 
-def dumps(value: Any, reach: Reach | None = None) -> bytes:
-    """With no `reach`, this is an ordinary pickle."""
-    if type(value) in ATOMS:
-        return _within_limit(_pickle.dumps(value))
+def dumps(value: Any) -> bytes:
+    """An ordinary pickle."""
+    return _within_limit(_pickle.dumps(value)) if type(value) in ATOMS else _pickled(value, None, set())
+
+
+def with_changes(how: int, value: Any, is_alone: bool, watch: Watch | None) -> bytes:
+    """The pickle of `(how, value, changes)`. `is_alone` says that nothing else refers to the value."""
+    changes = watch.changes(lambda change: _pickled(change, watch, set())) if watch else []
+    if type(value) in ATOMS and not changes:
+        return _within_limit(_pickle.dumps((how, value, ())))
+    twins: set[int] = set()
+    if watch and watch.is_partial:
+        from lookahead.script.data.twins import shared
+
+        twins = shared(value, is_alone, [items for *_, items in changes if items], watch.reach.holders)
+    return _pickled((how, value, changes), watch, twins)
+
+
+def _pickled(value: Any, watch: Watch | None, twins: set[int]) -> bytes:
     file = io.BytesIO()
-    pickler: Any = _SharingPickler(file) if reach else _Pickler(file)
-    if reach:
-        pickler.paths = reach.paths
+    pickler: Any = _SharingPickler(file) if watch else _Pickler(file)
+    if watch:
+        pickler.watch, pickler.twins = watch, twins
     try:
         pickler.dump(value)
     except Unsaveable:
@@ -68,23 +109,24 @@ def dumps(value: Any, reach: Reach | None = None) -> bytes:
     return _within_limit(file.getvalue())
 
 
-def with_changes(how: int, value: Any, changes: list[Any], reach: Reach | None) -> tuple[bool, bytes]:
-    """Returns whether loading it takes a `Reach`, and the pickle of `(how, value, changes)`."""
-    if type(value) in ATOMS and not changes:
-        return False, _within_limit(_pickle.dumps((how, value, ())))
-    return reach is not None, dumps((how, value, changes), reach)
-
-
 def _within_limit(data: bytes) -> bytes:
     if len(data) > MAX_RESULT:
         raise Unsaveable(f"gave a value of more than {MAX_RESULT >> 20} MiB")
     return data
 
 
-def loads(data: bytes, reach: Reach | None = None) -> Any:
+def loads(data: bytes, roots: tuple[Any, ...] = ()) -> Any:
     unpickler = _Unpickler(io.BytesIO(data))
-    unpickler.objects = reach.objects if reach else {}
+    unpickler.roots, unpickler.twins = roots, {}
     return unpickler.load()
+
+
+def restore(data: bytes, roots: tuple[Any, ...]) -> tuple[int, Any]:
+    """Make the changes that `with_changes` saved, and return how the body ended and its value."""
+    how, value, changes = loads(data, roots)
+    for make, thing, details, items in changes:
+        make(thing, details) if items is None else make(thing, details, items)
+    return how, value
 
 
 def _frames(traceback: TracebackType | None) -> list[Frame]:

@@ -225,7 +225,7 @@ class Runtime:
 
     def _printed(self, text: Print) -> None:
         for body in self.scope.get().bodies():
-            body.prints.append(text)
+            body.legs.prints.append(text)
 
     def release(self) -> None:
         """Output may be shown only once what it came from is on its way to being saved."""

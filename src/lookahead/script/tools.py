@@ -4,6 +4,7 @@ from __future__ import annotations
 
 from lookahead.core.errors import likeliest, say
 from lookahead.core.marks import ANYTHING
+from lookahead.script.data.watch import Budget
 
 TYPE_CHECKING = False
 if TYPE_CHECKING:
@@ -18,12 +19,14 @@ STREAK = 16  # Quick calls in a row, after which a tool that only computes is ru
 
 
 class Habits:
-    __slots__ = ("awaited", "connections", "http", "quick", "reruns", "streak", "threads")
+    __slots__ = ("awaited", "connections", "http", "quick", "reruns", "seconds", "streak", "threads", "varies")
 
     def __init__(self) -> None:
         self.http = self.connections = self.threads = False  # As in `Reach`.
         self.reruns = False  # Its last call needed nothing saved but its exchanges.
+        self.varies = False  # A call has needed more than that after one that did not.
         self.quick = False
+        self.seconds = 0.0  # How long its last call took.
         self.streak = 0
         self.awaited = False  # A call has waited for the agent to ask for a snapshot.
 
@@ -31,6 +34,7 @@ class Habits:
 class Tools:
     def __init__(self, settings: Settings) -> None:
         self.limited = {*settings.quotas, *settings.rates}
+        self.budget = Budget()
         self._habits: dict[object, Habits] = {}
         self._latest: tuple[str, object, Habits] = "", self, Habits()
         self._quotas: set[str] = set()

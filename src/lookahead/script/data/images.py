@@ -1,0 +1,244 @@
+"""Shallow copies of many containers at once. Taking and comparing them runs in C, with no Python step for each item."""
+
+from __future__ import annotations
+
+from collections import deque
+from itertools import accumulate, chain, compress, count, repeat
+from operator import is_, is_not
+
+from lookahead.script.data import paths
+from lookahead.script.data.paths import ATOMS, GONE, Label
+
+TYPE_CHECKING = False
+if TYPE_CHECKING:
+    from collections.abc import Callable, Iterator
+    from typing import Any
+
+    Change = tuple[Callable[..., object], Any, Any, list[Any]]
+    """The function that makes it, the object changed, details, and the objects that were put into it."""
+
+_flat = chain.from_iterable
+_ORDERED_SET = 2000  # Up to this size, the order of a changed set is saved.
+
+
+def _same(one: list[Any], other: list[Any]) -> bool:
+    return len(one) == len(other) and all(map(is_, one, other))
+
+
+def _common(one: Any, other: Any) -> int:
+    """The length of the start that they share."""
+    return next(compress(count(), map(is_not, one, other)), min(len(one), len(other)))
+
+
+class Image:
+    """What some containers of one built-in type held, laid end to end."""
+
+    def __init__(self, base: Any, things: list[Any]) -> None:
+        self.base, self.things = base, things
+        self.lengths, self.items, self.values = self._take()
+        self._starts: list[int] = []
+        self._places: dict[int, int] = {}
+
+    def changes(self) -> Iterator[Change]:
+        if self.base in (tuple, frozenset):
+            return
+        lengths, items, values = self._take()
+        if lengths == self.lengths and _same(items, self.items) and _same(values, self.values):
+            return
+        old = new = 0
+        for thing, was, now in zip(self.things, self.lengths, lengths, strict=True):
+            before = self.items[old : old + was], self.values[old : old + was]
+            after = items[new : new + now], values[new : new + now]
+            old, new = old + was, new + now
+            if not (_same(before[0], after[0]) and _same(before[1], after[1])):
+                if issubclass(self.base, dict):
+                    yield _mapping_change(thing, before, after)
+                else:
+                    yield (_set_change if self.base is set else _sequence_change)(thing, before[0], after[0])
+
+    def holder(self, thing: Any) -> tuple[Any, Label]:
+        """Which container held this object, and where."""
+        from bisect import bisect
+
+        if not self._starts:
+            self._starts = [0, *accumulate(self.lengths)]
+        place = self._place(thing)
+        is_value, place = divmod(place, len(self.items))
+        number = bisect(self._starts, place) - 1
+        owner, key, offset = self.things[number], self.items[place], place - self._starts[number]
+        if self.base in (set, frozenset):
+            return owner, (paths.MEMBER, None)
+        if is_value and type(key) in (str, int):
+            return owner, (paths.KEY, key)
+        return owner, (paths.VALUE if is_value else paths.ITEM, offset)
+
+    def values_of(self, mapping: Any) -> list[Any] | None:
+        number = next(compress(count(), map(is_, self.things, repeat(mapping))), None)
+        return None if number is None else self.values[sum(self.lengths[:number]) :][: self.lengths[number]]
+
+    def _place(self, thing: Any) -> int:
+        if len(self._places) == 8:  # More searches are likely, so index them all.
+            self._places = dict(zip(map(id, chain(self.items, self.values)), count()))
+        if (identity := id(thing)) not in self._places:
+            self._places[identity] = next(compress(count(), map(is_, chain(self.items, self.values), repeat(thing))))
+        return self._places[identity]
+
+    def _take(self) -> tuple[list[int], list[Any], list[Any]]:
+        base, things = self.base, self.things
+        while True:
+            lengths, items = list(map(base.__len__, things)), list(_flat(map(base.__iter__, things)))
+            values = list(_flat(map(base.values, things))) if issubclass(base, dict) else []
+            if sum(lengths) == len(items) == len(values or items):  # Otherwise another thread came in between.
+                return lengths, items, values
+
+
+class Fields:
+    """One attribute of many objects."""
+
+    def __init__(self, name: str, things: list[Any]) -> None:
+        self.name, self.things = name, things
+        self.values = list(map(paths.peek, things, repeat(name)))
+        self._owners: dict[int, Any] = {}
+
+    def changes(self) -> Iterator[Change]:
+        now = list(map(paths.peek, self.things, repeat(self.name)))
+        for thing, value in compress(zip(self.things, now, strict=True), map(is_not, now, self.values)):
+            yield slot_change(thing, self.name, value)
+
+    def holder(self, thing: Any) -> tuple[Any, Label]:
+        self._owners = self._owners or dict(zip(map(id, self.values), self.things, strict=True))
+        return self._owners[id(thing)], (paths.FIELD, self.name)
+
+
+class Edge:
+    """A large list or dict that can only grow at its end, or change at known keys. It costs the same at any size."""
+
+    def __init__(self, thing: Any, keys: list[Any]) -> None:
+        self._thing, self._base = thing, paths.built_in(type(thing))
+        self._length, self._before = self._base.__len__(thing), {key: self._at(key) for key in keys}
+
+    def changes(self) -> Iterator[Change]:
+        thing, length = self._thing, self._base.__len__(self._thing)
+        now = {key: self._at(key) for key in self._before}
+        changed = [key for key, value in now.items() if value is not self._before[key]]
+        if self._base is list:
+            if length != self._length:
+                yield splice, thing, (self._length, 0), list.__getitem__(thing, slice(self._length, None))
+            if places := [place for place in changed if place < self._length]:
+                yield assign, thing, places, [now[place] for place in places]
+            return
+        added = length - self._length - sum((now[key] is not GONE) - (self._before[key] is not GONE) for key in now)
+        last = []  # A key that was removed and set again has moved to the end.
+        for key in self._base.__reversed__(thing):
+            if key not in now and (added := added - 1) < 0:
+                break
+            last.append(key)
+        if changed or last:
+            gone = [key for key in changed if now[key] is GONE] + last
+            keys = [*dict.fromkeys(key for key in changed if key not in gone), *reversed(last)]
+            yield update, thing, len(gone), [*gone, *_flat((key, self._at(key)) for key in keys)]
+
+    def _at(self, key: Any) -> Any:
+        if self._base is list:
+            return list.__getitem__(self._thing, key) if key < list.__len__(self._thing) else GONE
+        return dict.get(self._thing, key, GONE)
+
+
+def slot_change(owner: Any, name: str, value: Any) -> Change:
+    return fill, owner, name, [] if value is GONE else [value]
+
+
+def _sequence_change(thing: Any, before: list[Any], after: list[Any]) -> Change:
+    if len(before) == len(after):
+        places = list(compress(count(), map(is_not, before, after)))
+        return assign, thing, places, [after[place] for place in places]
+    start = _common(before, after)
+    end = _common(before[start:][::-1], after[start:][::-1])
+    return splice, thing, (start, end), after[start : len(after) - end]
+
+
+def _mapping_change(thing: Any, before: tuple[list[Any], list[Any]], after: tuple[list[Any], list[Any]]) -> Change:
+    """Keys that kept their order stay where they are. The rest are removed, and added at the end."""
+    (old_keys, old_values), (keys, values) = before, after
+    kept = _common(old_keys, keys)
+    places = list(compress(range(kept), map(is_not, old_values, values)))
+    gone = []
+    for key, value in zip(old_keys[kept:], old_values[kept:], strict=True):
+        if kept < len(keys) and key is keys[kept]:
+            places += [kept] * (value is not values[kept])
+            kept += 1
+        else:
+            gone.append(key)
+    places += range(kept, len(keys))
+    return update, thing, len(gone), [*gone, *_flat((keys[place], values[place]) for place in places)]
+
+
+def _set_change(thing: Any, before: list[Any], after: list[Any]) -> Change:
+    old, new = set(map(id, before)), set(map(id, after))
+    gone, added = [item for item in before if id(item) not in new], [item for item in after if id(item) not in old]
+    repeatable = len(after) <= _ORDERED_SET and ATOMS.issuperset(map(type, after))
+    return exchange, thing, (len(gone), _order(after) if repeatable else None), gone + added
+
+
+def _order(items: Any) -> list[int]:
+    return [hash(item) & 0xFFFFFFFF for item in items]
+
+
+# Each of these may be applied twice with the same result, since a generator or another thread may have done it first.
+
+
+def fill(owner: Any, name: str, items: list[Any]) -> None:
+    paths.poke(owner, name, items[0] if items else GONE)
+
+
+def assign(thing: Any, places: list[int], items: list[Any]) -> None:
+    put = paths.built_in(type(thing)).__setitem__
+    for place, item in zip(places, items, strict=True):
+        put(thing, place, item)
+
+
+def splice(thing: Any, kept: tuple[int, int], items: list[Any]) -> None:
+    """Keep so many items at the start and at the end, and put `items` between them."""
+    if isinstance(thing, list):
+        list.__setitem__(thing, slice(kept[0], list.__len__(thing) - kept[1]), items)
+        return
+    whole = list(deque.__iter__(thing))
+    splice(whole, kept, items)
+    deque.clear(thing)
+    deque.extend(thing, whole)
+
+
+def update(thing: Any, gone: int, items: list[Any]) -> None:
+    base = paths.built_in(type(thing))
+    for key in items[:gone]:
+        if base.__contains__(thing, key):
+            base.__delitem__(thing, key)
+    for key, value in zip(items[gone::2], items[gone + 1 :: 2], strict=True):
+        base.__setitem__(thing, key, value)
+
+
+def exchange(thing: Any, details: tuple[int, list[int] | None], items: list[Any]) -> None:
+    gone, order = details
+    for item in items[:gone]:
+        set.discard(thing, item)
+    for item in items[gone:]:
+        set.add(thing, item)
+    if order and _order(set.__iter__(thing)) != order:
+        _reorder(thing, order)
+
+
+def _reorder(thing: Any, order: list[int]) -> None:
+    """A set's order depends on the order in which colliding members came, so search for one that gives it."""
+    places = {code: place for place, code in enumerate(order)}
+    wanted = sorted(set.__iter__(thing), key=lambda item: places.get(hash(item) & 0xFFFFFFFF, 0))
+    arrivals, seed = list(wanted), 1
+    for _ in range(200_000 // len(wanted)):
+        trial = list(set(arrivals))
+        if (place := _common(trial, wanted)) == len(wanted):
+            set.clear(thing)
+            set.update(thing, arrivals)
+            return
+        seed = seed * 48271 % 2147483647
+        moved = wanted[place] if seed & 12 else wanted[seed % len(wanted)]
+        arrivals.remove(moved)
+        arrivals.insert(seed % (len(arrivals) + 1), moved)

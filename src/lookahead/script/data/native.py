@@ -1,0 +1,255 @@
+"""State that is kept in C: arrays, data frames, iterators, and any other object of an extension."""
+
+from __future__ import annotations
+
+import _pickle
+import gc
+import io
+import sys
+from types import BuiltinFunctionType, CodeType, FunctionType, GeneratorType, ModuleType
+
+from lookahead.script.data.paths import ATOMS, built_in, peek, sources_of
+from lookahead.script.state import Kind, Unsaveable
+
+TYPE_CHECKING = False
+if TYPE_CHECKING:
+    from typing import Any
+
+_BLOCK = 1 << 10
+_BYTES_AN_ITEM = 256  # So many bytes cost as much to copy and compare as one item of a list.
+_MOST_STEPS = 10_000_000
+_HEAD = object.__basicsize__
+_PURE = frozenset("builtins itertools json _json math operator _operator re string textwrap".split())
+_IMPURE = frozenset("breakpoint eval exec input open print".split())
+
+
+def _patches(before: bytes, now: bytes) -> list[tuple[int, bytes]]:
+    """The blocks that differ. Halving finds them with few comparisons."""
+    found, spans = [], [(0, len(now))]
+    view = memoryview(now)
+    while spans:
+        start, end = spans.pop()
+        if before.startswith(view[start:end], start):
+            continue
+        if end - start <= _BLOCK:
+            found.append((start, now[start:end]))
+        else:
+            spans += [((start + end) // 2, end), (start, (start + end) // 2)]
+    return found
+
+
+def _patched(before: Any, size: int, patches: list[tuple[int, bytes]]) -> bytearray:
+    data = bytearray(before)[:size].ljust(size, b"\0")
+    for start, block in patches:
+        data[start : start + len(block)] = block
+    return data
+
+
+def _buffer_look(thing: Any) -> tuple[object, bytes]:
+    return getattr(thing, "shape", None), thing.tobytes() if hasattr(thing, "tobytes") else bytes(thing)
+
+
+def _buffer_change(thing: Any, before: tuple[object, bytes]) -> object:
+    now = _buffer_look(thing)
+    return None if now == before else (now[0], len(now[1]), _patches(before[1], now[1]))
+
+
+def _buffer_apply(thing: Any, change: tuple[Any, int, list[tuple[int, bytes]]]) -> None:
+    data = _patched(_buffer_look(thing)[1], *change[1:])
+    if isinstance(thing, memoryview):
+        thing.cast("B")[:] = data
+    elif change[0] is None:
+        thing[:] = type(thing)(thing.typecode, data) if hasattr(thing, "typecode") else data
+    else:
+        if thing.shape != change[0]:
+            thing.resize(change[0], refcheck=False)
+        thing[...] = sys.modules["numpy"].frombuffer(data, thing.dtype).reshape(change[0])
+
+
+def _cells_change(array: Any, before: list[Any]) -> list[tuple[int, Any]] | None:
+    cells = zip(array.flat, before, strict=True)
+    return [(place, now) for place, (now, was) in enumerate(cells) if now is not was] or None
+
+
+def _cells_apply(array: Any, change: list[tuple[int, Any]]) -> None:
+    for place, value in change:
+        array[sys.modules["numpy"].unravel_index(place, array.shape)] = value
+
+
+def _pickled(value: Any) -> tuple[bytes, list[bytes]]:
+    """Large buffers are kept out of the pickle, so that only their changed blocks need saving."""
+    file = io.BytesIO()
+    buffers: list[Any] = []
+    _pickle.Pickler(file, 5, buffer_callback=buffers.append).dump(value)
+    return file.getvalue(), [bytes(buffer.raw()) for buffer in buffers]
+
+
+def _whole_look(thing: Any) -> Any:
+    """What it is built from, less objects that are watched themselves, and the state that it is then given."""
+    parts: list[Any] = [*thing.__reduce_ex__(5), None]
+    _, arguments, state, *items = parts
+    held = set(map(id, gc.get_referents(thing)))
+    built = [one for one in arguments if type(one) in ATOMS or id(one) not in held]
+    return _pickled((built, [list(one) for one in items if one])), _pickled(state)
+
+
+def _whole_change(thing: Any, before: Any) -> object:
+    now = _whole_look(thing)
+    if now == before:
+        return None
+    if now[0] != before[0] or not hasattr(thing, "__setstate__"):
+        raise Unsaveable(f"changed a {type(thing).__name__}, whose state cannot be set from outside")
+    from zlib import crc32
+
+    (_, old), (head, new) = before[1], now[1]
+    sources = [place if place < len(old) and len(old[place]) == len(data) else -1 for place, data in enumerate(new)]
+    return head, [
+        (source, len(data), _patches(old[source] if source >= 0 else b"", data), crc32(data))
+        for source, data in zip(sources, new, strict=True)
+    ]
+
+
+def _whole_apply(thing: Any, change: tuple[bytes, list[Any]]) -> None:
+    from zlib import crc32
+
+    old = _whole_look(thing)[1][1]
+    buffers = [_patched(old[source] if source >= 0 else b"", size, patches) for source, size, patches, _ in change[1]]
+    if list(map(crc32, buffers)) != [check for *_, check in change[1]]:
+        raise ValueError("it held other data before the call")
+    thing.__setstate__(_pickle.loads(change[0], buffers=buffers))
+
+
+def _words(thing: Any) -> list[int]:
+    """The fields of its C structure."""
+    from lookahead.core import cpython
+
+    return list(cpython.words((type(thing).__basicsize__ - _HEAD) // 8).from_address(id(thing) + _HEAD))
+
+
+def _sealed_look(thing: Any) -> object:
+    if hasattr(thing, "ag_frame"):
+        frame = None if thing.ag_running else thing.ag_frame
+        return frame and (frame.f_lasti, list(map(id, frame.f_locals.values())))
+    return thing.copy().digest(*[16][thing.digest_size > 0 :]) if hasattr(thing, "hexdigest") else _words(thing)
+
+
+def _sealed_change(thing: Any, before: object) -> None:
+    if _sealed_look(thing) != before:
+        raise Unsaveable(f"changed a {type(thing).__name__}, whose state cannot be saved")
+
+
+def _place(iterator: Any, depth: int = 0) -> Any:
+    """How far it has come, in terms that are the same in every attempt."""
+    kind = built_in(type(iterator))
+    if kind is object or depth > 50:
+        return [value for value in getattr(iterator, "__dict__", {}).values() if type(value) in ATOMS]
+    if kind is GeneratorType:
+        frame = iterator.gi_frame
+        if frame is None:
+            return None
+        own = frame.f_lasti, [repr(value) for value in frame.f_locals.values() if type(value) in ATOMS - {object}]
+        return own, [_place(one, depth + 1) for one in sources_of(iterator)]
+    if hasattr(kind, "__length_hint__") and kind.__name__ != "repeat":
+        return iterator.__length_hint__()
+    if issubclass(kind, io.IOBase | io.TextIOWrapper):
+        return _file_place(iterator)
+    inner = [_place(one, depth + 1) for one in sources_of(iterator)]
+    if kind.__name__ in ("count", "repeat"):
+        return repr(iterator).rpartition(",")[2] if kind.__name__ == "repeat" else repr(iterator)
+    if kind.__module__ == "itertools" or kind is enumerate:
+        return [word for word in _words(iterator) if word < 1 << 20], inner  # Larger words may be addresses.
+    return getattr(iterator, "line_num", None), inner
+
+
+def _file_place(file: Any) -> Any:
+    if file.closed or not file.seekable():
+        return None
+    try:
+        return file.tell()
+    except OSError:  # A text file in the middle of a loop. Its structure holds the place in the decoded block.
+        return file.buffer.tell(), [word for word in _words(file) if 1 < word < 1 << 14]
+
+
+def _is_pure(thing: Any, depth: int = 0) -> bool:
+    """Whether advancing or calling it only computes, so that replay may do that again."""
+    kind = type(thing)
+    if kind in ATOMS or kind in (list, dict, set, frozenset) or isinstance(thing, io.IOBase):
+        return thing is not sys.stdin
+    if kind is GeneratorType or kind is FunctionType:
+        frame = getattr(thing, "gi_frame", None)
+        if kind is GeneratorType and frame is None:
+            return False  # Its code's globals are out of reach, so it is judged before the call.
+        code, names = (frame.f_code, frame.f_globals) if frame else (thing.__code__, thing.__globals__)
+        used = _names(code)
+        held = [*frame.f_locals.values(), *sources_of(thing)] if frame else [*(thing.__closure__ or ())]
+        held += [names[name] for name in used if name in names and names[name] is not thing]
+        return depth < 8 and _IMPURE.isdisjoint(used) and all(_is_pure(one, depth + 1) for one in held)
+    if kind is ModuleType:
+        return thing.__name__ in _PURE
+    if kind is BuiltinFunctionType or kind is type:
+        return (thing.__module__ or type(thing.__self__).__module__) in _PURE and thing.__name__ not in _IMPURE
+    if kind.__module__ not in (*_PURE, "_csv", "_collections"):
+        return False
+    return depth < 8 and all(_is_pure(one, depth + 1) for one in gc.get_referents(thing) if one is not kind)
+
+
+def _names(code: CodeType) -> set[str]:
+    return set(code.co_names).union(*(_names(inner) for inner in code.co_consts if type(inner) is CodeType))
+
+
+def _iterator_change(iterator: Any, before: tuple[Any, bool]) -> tuple[Any] | None:
+    if getattr(iterator, "gi_running", False) or (now := _place(iterator)) == before[0]:
+        return None
+    if not before[1]:
+        raise Unsaveable("advanced a generator of the script's that does more than compute")
+    return (now,)
+
+
+def _iterator_apply(iterator: Any, change: tuple[Any]) -> None:
+    (place,) = change
+    if isinstance(iterator, io.IOBase) and not isinstance(place, tuple):
+        iterator.close() if place is None else iterator.seek(place)
+        return
+    for _ in range(_MOST_STEPS):
+        if _place(iterator) == place:
+            return
+        if next(iterator, _iterator_apply) is _iterator_apply and _place(iterator) != place:
+            break
+    raise ValueError("the iterator does not pass the place where it was left")
+
+
+def _iterator_look(iterator: Any) -> tuple[Any, bool]:
+    if getattr(iterator, "gi_running", False):  # It is the one that calls the tool.
+        return None, False
+    return _place(iterator), hasattr(iterator, "__length_hint__") or _is_pure(iterator)
+
+
+BUFFER = Kind(_buffer_look, _buffer_change, _buffer_apply)
+CELLS = Kind(lambda array: list(array.flat), _cells_change, _cells_apply)
+WHOLE = Kind(_whole_look, _whole_change, _whole_apply)
+SEALED = Kind(_sealed_look, _sealed_change, None)
+ITERATOR = Kind(_iterator_look, _iterator_change, _iterator_apply, is_place=True)
+
+
+def kind_of(thing: Any) -> tuple[Kind, int]:
+    """How to watch it, and what that costs, in items."""
+    kind = type(thing)
+    if hasattr(kind, "__next__"):
+        is_known = (
+            kind.__module__ in (*_PURE, "_csv") or hasattr(kind, "__length_hint__") or isinstance(thing, io.IOBase)
+        )
+        return ITERATOR if is_known else SEALED, 0
+    if hasattr(kind, "ag_frame") or hasattr(kind, "hexdigest"):
+        return SEALED, 0
+    if hasattr(kind, "__array_interface__") and hasattr(kind, "flat"):
+        if thing.dtype.kind == "O":
+            return CELLS, thing.size * 2
+        if not thing.dtype.hasobject and not hasattr(kind, "mask"):
+            return BUFFER, thing.nbytes // _BYTES_AN_ITEM
+    if isinstance(thing, bytearray | memoryview) or kind.__module__ == "array":
+        return BUFFER, memoryview(thing).nbytes // _BYTES_AN_ITEM
+    if manager := peek(thing, "_mgr") if kind.__module__.startswith("pandas") or hasattr(kind, "_mgr") else None:
+        columns = [block.values for block in getattr(manager, "blocks", ())]
+        return WHOLE, sum(one.size * 2 if one.dtype.kind == "O" else one.nbytes // 64 for one in columns)
+    size = getattr(thing, "nbytes", 0)
+    return WHOLE, size // 64 if type(size) is int else 0

@@ -1,0 +1,111 @@
+"""The way from a tool and its arguments to an object, by which another attempt finds its own copy of that object.
+
+A path is a tuple of labels, and a label is a kind of step and its operand.
+"""
+
+from __future__ import annotations
+
+import gc
+import sys
+from itertools import islice
+from types import GeneratorType
+
+from lookahead.script.origin import is_users
+
+TYPE_CHECKING = False
+if TYPE_CHECKING:
+    from collections.abc import Iterable
+    from typing import Any
+
+Label = tuple[int, object]
+Path = tuple[Label, ...]
+
+FIELD, KEY, ITEM, VALUE, MEMBER, BASE, CELL, REFERENT, MODULE, RESULT = range(10)
+
+ATOMS = frozenset({type(None), bool, int, float, complex, str, bytes, range, object})
+GONE = object()  # An atom, which stands for an empty slot.
+
+
+def is_users_module(name: object) -> bool:
+    filename = getattr(sys.modules.get(name), "__dict__", {}).get("__file__") if isinstance(name, str) else None
+    return name == "__main__" or (isinstance(filename, str) and is_users(filename))
+
+
+def peek(owner: Any, name: str) -> Any:
+    """A name's value in a namespace, a class or an object. It runs none of the user's code."""
+    if type(owner) is dict:
+        return owner.get(name, GONE)
+    if issubclass(type(owner), type):
+        return owner.__dict__.get(name, GONE)
+    try:
+        return object.__getattribute__(owner, name)
+    except (AttributeError, ValueError):
+        return GONE
+
+
+def poke(owner: Any, name: str, value: Any) -> None:
+    base: Any = type if isinstance(owner, type) else object
+    if value is not GONE:
+        owner.update({name: value}) if type(owner) is dict else base.__setattr__(owner, name, value)
+    elif peek(owner, name) is not GONE:
+        owner.pop(name) if type(owner) is dict else base.__delattr__(owner, name)
+
+
+def built_in(kind: type) -> Any:
+    """The nearest base that is written in C, whose methods run none of the user's code."""
+    return next(base for base in kind.__mro__ if base.__flags__ & 1 << 8)  # Such types are immutable.
+
+
+def features(fields: Iterable[Any]) -> list[Any]:
+    """What tells apart the members of a set, whose order depends on their addresses."""
+    return [field for field in fields if type(field) in ATOMS and type(field) is not object]
+
+
+def fields_of(thing: Any) -> list[Any]:
+    fields = peek(thing, "__dict__")
+    return list(fields.values()) if type(fields) is dict else gc.get_referents(thing)
+
+
+def sources_of(iterator: Any) -> list[Any]:
+    """The iterators that it draws from."""
+    held = [one for part in gc.get_referents(iterator) for one in (part if type(part) is tuple else [part])]
+    return [one for one in held if hasattr(type(one), "__next__") and one is not iterator]
+
+
+def held_by(thing: Any) -> list[Any]:
+    """What an object that is written in C refers to, in an order that every attempt shares."""
+    if type(thing) is not GeneratorType:
+        return [one for one in gc.get_referents(thing) if not isinstance(one, type)]
+    return [*thing.gi_frame.f_locals.values(), *sources_of(thing)] if thing.gi_frame and not thing.gi_running else []
+
+
+def step(thing: Any, label: tuple[int, Any]) -> Any:
+    how, operand = label
+    if how == FIELD:
+        return peek(thing, operand)
+    if how == KEY:
+        return dict.get(thing, operand, GONE)
+    if how in (ITEM, VALUE):
+        base = built_in(type(thing))
+        if base in (list, tuple):
+            return base.__getitem__(thing, operand)
+        return next(islice(base.__iter__(thing) if how == ITEM else base.values(thing), operand, None))
+    if how == MEMBER:
+        (member,) = (member for member in thing if features(fields_of(member)) == operand)
+        return member
+    if how == BASE:
+        return (thing if isinstance(thing, type) else type(thing)).__mro__[operand]
+    if how == CELL:
+        return thing.__closure__[operand]
+    if how == REFERENT:
+        return held_by(thing)[operand]
+    if how == MODULE:
+        return sys.modules[operand]
+    found = getattr(thing, operand)
+    return found() if callable(found) else found
+
+
+def follow(thing: Any, path: Path) -> Any:
+    for label in path:
+        thing = step(thing, label)
+    return thing

@@ -1,0 +1,193 @@
+"""The values that `foresight` computes with, and what reading from or writing to them does.
+
+A value is a set of places, each of which it may be:
+
+    IS, id            this object of the script's
+    IN, id            this object, or anything inside it
+    NEW, site         something that the body makes at this place in its code
+    OUT, None         something that holds none of the script's data: text, a number, a response
+    METHOD, place, name        an attribute of that place, which is not known until it is called or used
+    BOUND, function, place     a method of the script's, bound to that place
+"""
+
+from __future__ import annotations
+
+from collections import defaultdict
+from itertools import islice
+
+from lookahead.script.data.paths import ATOMS, GONE, ITEM, KEY, VALUE, Label
+from lookahead.script.data.roles import role_of
+
+TYPE_CHECKING = False
+if TYPE_CHECKING:
+    from collections.abc import Iterable
+    from typing import Any
+
+    from lookahead.script.data.reach import Reach
+
+Place = tuple["Any", ...]
+Value = set[Place]
+
+IS, IN, NEW, OUT, METHOD, BOUND, CODE = range(7)
+OUTSIDE: Place = (OUT, None)
+
+_FEW, _MOST_OBJECTS = 16, 2000  # A container with few items is told apart item by item, up to so many in all.
+
+
+class CannotTell(Exception):
+    """The body does something that cannot be followed."""
+
+
+class Places:
+    def __init__(self, reach: Reach) -> None:
+        self.reach = reach
+        self.objects: dict[int, Any] = {}
+        self.deep: dict[int, Any] = {}  # Anything inside these may change.
+        self.shallow: dict[int, Any] = {}  # Their own items or attributes may.
+        self.edges: dict[int, dict[Any, None]] = {}  # They may grow at the end, or change at these keys.
+        self.growth = 0  # It rises for as long as something new is learnt.
+        self._sets: dict[object, Value] = defaultdict(set)
+        self._surprising = any(hasattr(kind, "__missing__") and kind.__name__ != "Counter" for kind in reach.sampled)
+        self._surprising |= any(hasattr(kind, "__next__") for kind in reach.sampled)
+
+    def get(self, name: object) -> Value:
+        return set(self._sets[name])
+
+    def add(self, name: object, value: Value) -> None:
+        known = self._sets[name]
+        self.growth += len(value - known)
+        known |= value
+
+    def exact(self, thing: Any, holder: Any = None, label: Label | None = None) -> Value:
+        if thing is GONE:
+            return set()
+        if label:
+            self.reach.link(thing, holder, label, visit=False)
+        self.objects[id(thing)] = thing
+        role = role_of(type(thing))
+        is_data = role.users or role.container or role.code or is_table(thing)
+        if not (type(thing) in ATOMS or is_data) and id(thing) in self.reach.holders:
+            self.deep[id(thing)] = thing  # Merely using it may change it, as with an iterator.
+        return {(IS, id(thing))}
+
+    def new(self, site: object, held: Value) -> Value:
+        self.add((NEW, site), held)
+        return {(NEW, site)}
+
+    def stored_in(self, place: Place) -> Value:
+        """What the body itself may have put there."""
+        if place[0] == NEW:
+            return self.get(place)
+        return self.get(place) | self.get(IN) if place[0] == IS else self.get(IN) | self.get(IS)
+
+    def plain(self, value: Value) -> Value:
+        """With each attribute that is used as data taken for something inside its owner."""
+        found: Value = set()
+        pending = list(value)
+        while pending:
+            if (place := pending.pop()) not in found:
+                found.add(place)
+                if place[0] == METHOD:
+                    owner = (IN, place[1][1]) if place[1][0] == IS else place[1]
+                    pending += [owner, *self.stored_in(owner)]
+        return {place for place in found if place[0] != METHOD}
+
+    def items(self, value: Value, keys: Value | None = None) -> Value:
+        """What subscripting it with `keys` gives, or iterating over it."""
+        found: Value = set()
+        for place in self.plain(value):
+            if place[0] == OUT or (place[0] == IS and type(self.objects[place[1]]) in ATOMS):
+                found.add(OUTSIDE)
+            elif place[0] == IS:
+                found |= self._exact_items(self.objects[place[1]], keys) | self.stored_in(place)
+            elif place[0] == IN:
+                found |= {place} | self.stored_in(place)
+                if self._surprising:
+                    self.deep[place[1]] = self.objects[place[1]]
+            elif place[0] == NEW:
+                found |= self.stored_in(place) | {OUTSIDE}
+        return found
+
+    def within(self, value: Value) -> Value:
+        """It, and everything that it holds at any depth."""
+        found: Value = set()
+        pending = list(value)
+        while pending:
+            if (place := pending.pop()) not in found:
+                found.add(place)
+                if place[0] == METHOD:
+                    pending.append(place[1])
+                elif place[0] in (NEW, IN):
+                    pending += self.stored_in(place)
+                elif place[0] == IS and self.is_mutable(place):
+                    pending += [(IN, place[1])]
+        return found
+
+    def are_lists(self, value: Value) -> bool:
+        return all(place[0] == IS and isinstance(self.objects[place[1]], list | tuple | str) for place in value)
+
+    def is_mutable(self, place: Place) -> bool:
+        kind = type(self.objects[place[1]])
+        return not (kind in ATOMS or role_of(kind).code)
+
+    def change(self, value: Value, put: Value, keys: Value | None = None, appends: bool = False) -> None:
+        """Its own items or attributes change: those at `keys`, or at its end, or else any."""
+        for place in self.plain(value):
+            if place[0] == NEW:
+                self.add(place, put)
+            elif place[0] == IN:
+                self.add(IN, put)
+                self.deep[place[1]] = self.objects[place[1]]
+            elif place[0] == IS and type(thing := self.objects[place[1]]) not in ATOMS:
+                self.add(place, put)
+                self.add(IS, put)
+                known, base = self._known(keys), role_of(type(thing)).container
+                is_list = base is list and known is not None and all(type(key) is int and key >= 0 for key in known)
+                if is_list or (appends and base is list) or (base and issubclass(base, dict) and known is not None):
+                    self.edges.setdefault(place[1], {}).update(dict.fromkeys(known or ()))
+                else:
+                    self.shallow[place[1]] = thing
+
+    def change_all(self, value: Value) -> None:
+        everything = self.within(value)
+        self.change({place for place in everything if place[0] in (IN, NEW)}, everything)
+
+    def _known(self, keys: Value | None) -> list[Any] | None:
+        if keys is None or any(key[0] != IS or type(self.objects[key[1]]) not in (str, int) for key in keys):
+            return None
+        return [self.objects[key[1]] for key in keys]
+
+    def _exact_items(self, thing: Any, keys: Value | None) -> Value:
+        base, known = role_of(type(thing)).container, self._known(keys)
+        if role_of(type(thing)).code:
+            return {OUTSIDE}
+        if base is None or len(self.objects) > _MOST_OBJECTS:
+            return {(IN, id(thing))}
+        is_mapping = issubclass(base, dict)
+        made: Value = set()
+        if keys is not None and getattr(thing, "default_factory", None):
+            self.edges.setdefault(id(thing), {})
+            made = self.new(id(thing), set())
+        pairs: Iterable[tuple[Any, Label]]
+        if is_mapping and known is not None:
+            pairs = [(dict.get(thing, key, GONE), (KEY, key)) for key in known]
+        elif base in (list, tuple) and known is not None and all(type(key) is int and key >= 0 for key in known):
+            pairs = [(base.__getitem__(thing, key), (ITEM, key)) for key in known if key < base.__len__(thing)]
+        elif base.__len__(thing) <= _FEW and base not in (set, frozenset):
+            pairs = [(item, (ITEM, place)) for place, item in enumerate(base.__iter__(thing))]
+            pairs += [(item, (VALUE, place)) for place, item in enumerate(base.values(thing))] if is_mapping else []
+        elif is_mapping and all(map(callable, islice(base.values(thing), _MOST_OBJECTS))):
+            pairs = [(item, (VALUE, place)) for place, item in enumerate(base.values(thing))]
+            made |= {OUTSIDE}
+        else:
+            return made | {(IN, id(thing))}
+        if id(thing) in self.shallow and base.__len__(thing) > _FEW:  # Its items may have moved.
+            made |= {(IN, id(thing))}
+        elif id(thing) in self.shallow and keys is not None:
+            made |= self._exact_items(thing, None)
+        return made.union(*(self.exact(item, thing, label) for item, label in pairs))
+
+
+def is_table(thing: Any) -> bool:
+    """An array or a data frame, whose methods are known by name."""
+    return type(thing).__module__.partition(".")[0] in ("numpy", "pandas") and hasattr(type(thing), "shape")

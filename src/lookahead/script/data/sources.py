@@ -1,0 +1,65 @@
+"""The syntax tree of a function that is running, and the classes that the script has."""
+
+from __future__ import annotations
+
+import ast
+import sys
+from functools import cache, lru_cache
+from types import CodeType
+
+from lookahead.script.data.paths import is_users_module
+from lookahead.script.data.places import CannotTell
+
+TYPE_CHECKING = False
+if TYPE_CHECKING:
+    from collections.abc import Iterator
+    from typing import Any
+
+DEFINITIONS = ast.FunctionDef, ast.AsyncFunctionDef, ast.Lambda
+
+
+def _codes(code: CodeType) -> Iterator[CodeType]:
+    yield code
+    for constant in code.co_consts:
+        if type(constant) is CodeType:
+            yield from _codes(constant)
+
+
+@cache
+def _parsed(filename: str) -> tuple[set[CodeType], dict[tuple[str, int], list[Any]]]:
+    import warnings
+
+    definitions: dict[tuple[str, int], list[Any]] = {}
+    try:
+        with open(filename, "rb") as file, warnings.catch_warnings(action="ignore"):
+            tree = ast.parse(file.read())
+            codes = set(_codes(compile(tree, filename, "exec", dont_inherit=True)))
+    except (OSError, SyntaxError, ValueError):
+        return set(), definitions
+    for node in ast.walk(tree):
+        if isinstance(node, DEFINITIONS):
+            line = min(one.lineno for one in (node, *getattr(node, "decorator_list", ())))
+            definitions.setdefault((getattr(node, "name", "<lambda>"), line), []).append(node)
+    return codes, definitions
+
+
+@cache
+def definitions_of(code: CodeType) -> list[Any]:
+    """There are several if lambdas share a line. The file must still compile to this code."""
+    codes, definitions = _parsed(code.co_filename)
+    if code not in codes:
+        raise CannotTell
+    return definitions[code.co_name, code.co_firstlineno]
+
+
+@lru_cache(1)
+def _users_modules(_count: int) -> list[str]:
+    return [name for name in list(sys.modules) if is_users_module(name)]
+
+
+def classes() -> Iterator[tuple[str, str, type]]:
+    """Each with its module and its name there."""
+    for module in _users_modules(len(sys.modules)):
+        for name, value in list(getattr(sys.modules.get(module), "__dict__", {}).items()):
+            if issubclass(type(value), type) and value.__module__ == module:
+                yield module, name, value

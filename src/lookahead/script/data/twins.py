@@ -1,0 +1,98 @@
+"""Keeps a skipped tool's value one with the script's data, where that data was too large to walk.
+
+Searching it would slow every call. So a call only notes which parts of its outcome something else refers to, and
+replay, which may take its time, looks for the one object that equals each.
+"""
+
+from __future__ import annotations
+
+import _pickle
+import gc
+import io
+from collections import Counter
+from itertools import compress, repeat
+from operator import eq, is_
+from sys import getrefcount
+
+from lookahead.script.data.paths import ATOMS, features, fields_of
+from lookahead.script.data.reach import Reach
+from lookahead.script.data.roles import role_of
+
+TYPE_CHECKING = False
+if TYPE_CHECKING:
+    from typing import Any
+
+
+def _is_data(thing: Any) -> bool:
+    role = role_of(type(thing))
+    if type(thing) in ATOMS or role.code or role.opaque or isinstance(thing, BaseException):
+        return False
+    return not isinstance(thing, tuple | frozenset) or any(map(_is_data, thing))
+
+
+def _explore(things: list[Any], known: Any) -> tuple[dict[int, Any], Counter[int]]:
+    """The data in and below `things`, and how often that data and the list refer to each part."""
+    found: dict[int, Any] = {}
+    references: Counter[int] = Counter()
+    while things:
+        things = [thing for thing in things if id(thing) not in known and _is_data(thing)]
+        references.update(map(id, things))
+        fresh = {id(thing): thing for thing in things if id(thing) not in found}
+        found |= fresh
+        things = gc.get_referents(*fresh.values())
+    return found, references
+
+
+def shared(value: Any, is_alone: bool, put: list[list[Any]], known: Any) -> set[int]:
+    """The parts of an outcome that are also part of something else. Each list in `put` is what went into an object."""
+    found, references = _explore([value, [], *(item for items in put for item in items * 2)], known)
+    counts = {identity: getrefcount(found[identity]) - references[identity] for identity in found}
+    usual = min(count for identity, count in counts.items() if identity != id(value)) + 1  # The empty list's.
+    others = [found[identity] for identity, count in counts.items() if count > usual and identity != id(value)]
+    return set(_explore(others if is_alone else [value, *others], known)[0])
+
+
+def _content(thing: Any) -> bytes:
+    pickler = _pickle.Pickler(file := io.BytesIO())
+    pickler.fast = True  # Equal data then gives equal bytes, whichever of its parts are one object.
+    try:
+        pickler.dump(thing)
+    except Exception:  # It holds itself.
+        return repr(features(fields_of(thing))).encode()
+    return file.getvalue()
+
+
+class Finder:
+    def __init__(self, roots: tuple[Any, ...]) -> None:
+        reach = Reach(roots, float("inf"))
+        reach.extend()
+        self._things = reach.visited()
+
+    def twin_of(self, copy: Any) -> Any:
+        """If nothing equals it, what else refers to it is no data of the script's."""
+        kind = type(copy)
+        alike = list(compress(self._things, map(is_, map(type, self._things), repeat(kind))))
+        if kind in (dict, list, tuple, set):
+            try:
+                alike = list(compress(alike, map(eq, alike, repeat(copy)))) or alike * any(
+                    map(_is_object, _parts(copy))
+                )
+            except (ValueError, RecursionError):  # It holds an array, or itself.
+                alike = [thing for thing in alike if len(thing) == len(copy)]
+        elif role_of(kind).users:
+            marks = features(fields_of(copy))
+            alike = [thing for thing in alike if features(fields_of(thing)) == marks]
+        content = _content(copy)
+        twins = [thing for thing in alike if _content(thing) == content or (kind is set and thing == copy)]
+        if len(twins) > 1:
+            raise LookupError(f"{len(twins)} objects equal one that it gave")
+        return twins[0] if twins else copy
+
+
+def _parts(thing: Any) -> list[Any]:
+    return list(_explore([thing], ())[0].values())
+
+
+def _is_object(thing: Any) -> bool:
+    """Whether a copy of it may be unequal to it."""
+    return not role_of(type(thing)).container

@@ -1,0 +1,107 @@
+"""What each stretch of a body did to the script's data, output and files: noted as it runs, or done again."""
+
+from __future__ import annotations
+
+from _thread import _count as other_threads
+
+from lookahead.script import outcome
+from lookahead.script.data.paths import ATOMS
+from lookahead.script.data.watch import Watch
+from lookahead.script.state import Unsaveable
+from lookahead.script.trail import Leg
+
+TYPE_CHECKING = False
+if TYPE_CHECKING:
+    from typing import Any
+
+    from lookahead.core.marks import Tool
+    from lookahead.script.data.reach import Reach
+    from lookahead.script.folder import Listing
+    from lookahead.script.runtime import Runtime
+    from lookahead.script.streams import Print
+    from lookahead.script.tools import Habits
+
+
+class Legs:
+    def __init__(
+        self, runtime: Runtime, tool: Tool, habits: Habits, args: tuple[Any, ...], kwargs: dict[str, Any]
+    ) -> None:
+        self._runtime, self._habits = runtime, habits
+        self._roots, self._names = (tool.function, *args, *kwargs.values()), list(kwargs)
+        self.saved: list[Leg] = []
+        self.lost = ""  # What could not be saved.
+        self.prints: list[Print] = []
+        self.paths: set[str] = set()
+        self._watch: Watch | None = None
+        self._listing: Listing | None = None
+
+    @property
+    def is_watched(self) -> bool:
+        return bool(self._watch and self._watch.has_looked)
+
+    def open(self, is_async: bool) -> None:
+        self.prints, self.paths, self._listing = [], set(), None
+        if is_async or other_threads():  # Others may have changed the data since a survey.
+            self._watch = None
+
+    def close(self) -> None:
+        self._watch = None
+
+    def let_go(self) -> None:
+        """The script's objects are freed when they would have been."""
+        self._roots, self._watch = (), None
+
+    def survey(self) -> Reach:
+        habits = self._habits
+        if self._watch is None:
+            self._watch = Watch(self._runtime.tools.budget, self._roots, self._names, habits.seconds)
+            habits.http |= self._watch.reach.http
+            habits.connections |= self._watch.reach.connections
+            habits.threads |= self._watch.reach.threads
+        return self._watch.reach
+
+    def look(self, late: bool = False) -> None:
+        """`late`: the body has begun already."""
+        if not self.is_watched:
+            if late:
+                self._watch = None  # A survey may have been made part way.
+            if self.survey().connections and not late:
+                self.list_folder()
+            with self._runtime.audit:
+                self._watch.look(late)  # type: ignore[union-attr]
+
+    def list_folder(self) -> None:
+        """What follows may change files unseen. That matters only if the next attempt gets a fresh folder."""
+        if self._listing is None and self._runtime.folder.fresh:
+            self._listing = self._runtime.folder.listing()
+
+    def save(self, how: int, value: Any, is_alone: bool, is_closed: bool) -> None:
+        runtime = self._runtime
+        try:
+            if not is_closed:
+                self.look(late=True)
+            elif type(value) not in ATOMS:  # It may be one of its inputs.
+                self.survey()
+            with runtime.audit:
+                data = outcome.with_changes(how, value, is_alone, self._watch)
+                changed_files = self.paths or self._listing is not None
+                files = runtime.folder.save(self.paths, self._listing) if changed_files else ()
+                self.saved.append(Leg((True, data), self.prints, files))
+        except Unsaveable as error:
+            self.lost = str(error)
+        except Exception as error:  # Another thread changed the data meanwhile, or a class of the user's objected.
+            self.lost = f"left changes that could not be read ({type(error).__name__})"
+
+    def restore(self, leg: Leg) -> tuple[int, Any]:
+        """Raises `Unsaveable` if it does not fit."""
+        runtime = self._runtime
+        with runtime.audit:
+            try:
+                ending = outcome.restore(leg.outcome[1], self._roots)
+                runtime.folder.restore(leg.files)
+            except Exception as error:
+                raise Unsaveable(
+                    f"left changes that do not fit the script's data now ({type(error).__name__})"
+                ) from None
+        runtime.streams.repeat(leg.prints)
+        return ending

@@ -1,0 +1,178 @@
+"""Each kind of object is left by a skipped tool as the tool left it, or else the tool is marked as not skippable."""
+
+import importlib
+import re
+
+import pytest
+
+from lookahead.script.state import Unsaveable
+
+IMPORTS = """
+import array, collections, contextvars, csv, dataclasses, hashlib, heapq, io, itertools, json, logging, mmap, pathlib
+import queue, random, re, subprocess, threading, types, zlib
+import numpy as np, pandas as pd, pydantic
+from ledgers import *
+"""
+LIBRARY = """
+import threading
+
+class Ledger:
+    def __init__(self):
+        self._lock, self._rows, self.total = threading.Lock(), [], 0
+
+    def add(self, amount):
+        with self._lock:
+            self._rows.append({"amount": amount})
+            self.total += amount
+
+class Pool:
+    def __init__(self):
+        self._open, self._count = [], 0
+
+    def use(self):
+        self._count += 1
+        self._open.append(threading.Lock())
+
+class Account:
+    def __init__(self):
+        self._token = None
+
+    def use(self):
+        self._token = "hunter" + "2222"
+"""
+ROWS = "data = [{'n': n, 'tags': []} for n in range(30_000)]"
+MODEL = "class Note(pydantic.BaseModel):\n    words: list = []\n    n: int = 0\ndata = Note()"
+POINT = "class Point:\n    def __init__(self, n): self.n = n\n"
+NUMBERS = "def numbers():\n    n = 0\n    while True:\n        n += 1\n        yield f'id{n}'\ndata = numbers()"
+FRAME = "data = pd.DataFrame({'a': range(50_000), 'b': 1.5, 'c': 'text'})"
+
+RESTORED = {  # What the script has, what its tool does, and what is then compared.
+    "past the first items": ("data = [[n] for n in range(500)]", "data[450].append(1)", "data"),
+    "past the first objects": (ROWS, "data[20_000 + k]['tags'].append(k)", "data"),
+    "every row": (ROWS, "for row in data: row['n'] += 1", "data"),
+    "the middle of a long list": ("data = list(range(90_000))", "del data[500 + k]; data[70_000] = k", "data"),
+    "an old key of a long dict": (
+        "data = dict.fromkeys(range(90_000))",
+        "data[k] = data.pop(k + 5)",
+        "[*data.items()]",
+    ),
+    "a long set": ("data = set(range(90_000))", "data.discard(k); data.add(-k)", "sorted(data)"),
+    "the order of a set": ("data = set()", "data.update([16 + k, 8 + k, k])", "list(data)"),
+    "members of a set": (
+        POINT + "data = {Point(n) for n in range(5)}",
+        "for p in data: p.n += 9",
+        "{p.n for p in data}",
+    ),
+    "keys of a dict": (POINT + "data = {Point(1): 2}", "next(iter(data)).n += 1", "[p.n for p in data]"),
+    "a deep chain": ("data = last = []\nfor _ in range(4000): last.append(last := [])", "last.append(k)", "last"),
+    "a deque": ("data = collections.deque(range(300), 300)", "data.append(k); data.rotate(7)", "data"),
+    "a Counter": ("data = collections.Counter(range(300))", "data.update([299, -k]); del data[k]", "data"),
+    "an OrderedDict": ("data = collections.OrderedDict(a=1, b=2)", "data.move_to_end('ab'[k % 2], 0)", "[*data]"),
+    "a defaultdict": ("data = collections.defaultdict(list, {n: [] for n in range(9000)})", "data[-k]", "data"),
+    "a ChainMap": ("data = collections.ChainMap({}, {'a': []})", "data['a'].append(k); data[k] = 1", "data"),
+    "a UserDict": ("class D(collections.UserDict): pass\ndata = D()", "data[k] = 1", "data.data"),
+    "a model": (MODEL, "data.words.append(k); data.n += 1", "data.model_dump(exclude_unset=True)"),
+    "reflection": (POINT + "data = Point([])", "getattr(data, 'n').append(k); globals()['x'] = k", "data.n, x"),
+    "a large array": ("data = np.zeros((2000, 1000))", "data[1500, k] = 7", "data.nonzero()[1].tolist()"),
+    "a view": ("base = np.zeros((9, 9)); data = base[::2, 3]", "data[k] += 1", "base.tolist()"),
+    "an array of objects": ("data = np.array([{}, None])", "data[0][k] = data[1] = k", "data.tolist()"),
+    "a masked array": ("data = np.ma.array([1, 2, 3, 4])", "data[k] = np.ma.masked", "data.tolist()"),
+    "bytes": ("data = bytearray(90_000), array.array('i')", "data[0][-k] = 1; data[1].append(k)", "data"),
+    "a data frame": (FRAME, "data.loc[k, ['b', 'c']] = 0, 'new'; data[f'x{k}'] = k", "data.to_csv()"),
+    "a frame's rows": (FRAME, "data.drop(k, inplace=True); data.loc[-k] = 1, 2, 'z'", "data.to_csv()"),
+    "a series": ("data = pd.Series([1, 2], name='s')", "data[k] = 9; data.name += '!'", "data.to_dict(), data.name"),
+    "numpy's generator": ("data = np.random.default_rng(1)", "data.random(k)", "data.random()"),
+    "a library's object": ("data = Ledger()", "data.add(k)", "data._rows, data.total"),
+    "a library's connections": ("data = Pool(), []", "data[0].use(); data[1].append(k)", "data[1]"),
+    "a path's cache": ("data = pathlib.Path('a') / 'b'", "str(data)", "data"),
+    "an iterator": ("data = iter({n: n for n in range(9)})", "next(data)", "list(data)"),
+    "what an iterator gives": ("rows = [[], [], []]; data = iter(rows)", "next(data).append(k)", "rows, list(data)"),
+    "enumerate and zip": ("a = iter('abcdefg'); data = enumerate(zip(a, range(9)))", "a, next(data)", "list(data)"),
+    "a cycle": ("data = itertools.cycle('ab')", "next(data)", "next(data)"),
+    "a count": ("data = itertools.count(5, 2)", "next(data)", "next(data)"),
+    "a chain": ("data = itertools.chain('ab', map(str.upper, 'cde'))", "next(data)", "list(data)"),
+    "a generator": (NUMBERS, "next(data)", "next(data)"),
+    "a generator to its end": ("data = (n * 2 for n in range(2))", "next(data, None)", "list(data)"),
+    "a loop over a file": ("data = open(__file__); next(data)", "next(data)", "[next(data), data.close()]"),
+    "a heap in a queue": ("data = queue.PriorityQueue()", "data.put(-k)", "data.queue, data.unfinished_tasks"),
+    "an event": ("data = threading.Event()", "data.set()", "data.is_set()"),
+    "a thread's own": ("data = threading.local(); data.n = []", "data.n.append(k); data.k = k", "data.n, data.k"),
+    "an exception": ("data = ValueError([])", "data.args[0].append(k); data.k = k", "data.args, data.k"),
+    "a default": ("def log(k, seen=[]): seen.append(k); return seen", "log(k)", "log(0)"),
+}
+REFUSED = {
+    "a hash": ("data = hashlib.sha256()", "data.update(b'x')", "changed a HASH"),
+    "a compressor": ("data = zlib.compressobj()", "data.compress(b'x')", "changed a Compress"),
+    "a generator that prints": ("data = (print(n) for n in range(9))", "next(data)", "does more than compute"),
+    "a function kept in a library": ("data = Ledger()", "data.total = lambda: 1", "cannot be pickled"),
+    "too much": ("data = [[]] * 20_000_000", "data.reverse()", "more of the script's data"),
+}
+
+
+@pytest.fixture
+def load(twins, tmp_path, monkeypatch):
+    (packages := tmp_path / "site-packages").mkdir()
+    (packages / "ledgers.py").write_text(LIBRARY)
+    monkeypatch.syspath_prepend(packages)
+    importlib.invalidate_caches()
+    monkeypatch.setattr("lookahead.script.data.roles.other_threads", int)  # The test runner has threads.
+    return lambda setup, body: twins.load(f"{IMPORTS}\n{setup}\ndef act(k):\n    {body}\n")
+
+
+@pytest.mark.parametrize("name", RESTORED)
+def test_a_change_is_restored(twins, load, name):
+    setup, body, shown = RESTORED[name]
+    load(setup, body)
+    for k in 1, 2, 3:
+        twins.call(f"act, {k}")
+    ran, skipped = twins.both(shown)
+    assert ran == skipped
+
+
+@pytest.mark.parametrize("name", REFUSED)
+def test_a_change_that_cannot_be_restored_is_never_lost_silently(twins, load, name):
+    setup, body, reason = REFUSED[name]
+    load(setup, body)
+    with pytest.raises(Unsaveable, match=re.escape(reason)):
+        twins.record("act, 1")
+
+
+def test_a_librarys_token_is_not_stored(twins, load):
+    load("data = Account()", "data.use()")
+    assert b"hunter2222" not in twins.record("act, 1")[1]
+
+
+LARGE = """
+rows = [{'n': n, 'text': f'row {n}', 'tags': []} for n in range(40_000)]
+index, log, table = {row['text']: row for row in rows}, [], np.zeros(50_000_000, 'b')
+class Agent:
+    def __init__(self): self.rows, self.steps = rows, 0
+    def step(self, k): self.steps += 1; return self.rows[k]
+agent = Agent()
+"""
+NARROW = {
+    "reads": "return subprocess.list2cmdline([rows[k * 7]['text'].upper(), json.dumps(rows[-1]), str(table[k:9].sum())])",
+    "searches": "return sorted((row for row in rows if row['n'] % 9999 == k), key=lambda row: -row['n'])[0]",
+    "collects": "hits = []\n    for row in rows[k:9]: hits.append(row)\n    log.append(hits); return hits[0]",
+    "appends": "rows.append({'n': k, 'tags': []}); return rows[-1]",
+    "changes one row": "rows[k]['tags'].append(k); return rows[k]",
+    "sets a key": "index[k] = index.pop('row 7', {'tags': []}); return index['row 9']",
+    "calls a method": "return agent.step(k)",
+}
+
+
+@pytest.mark.parametrize("name", NARROW)
+def test_large_data_is_not_copied_for_a_tool_that(twins, load, name):
+    load(LARGE, NARROW[name])
+    for k in 1, 2:
+        twins.call(f"act, {k}")
+        assert twins.items < 6000 and len(twins.saved) < 3000 and twins.budget.allowance() > 3_000_000
+        twins.both("isinstance(result, dict) and result['tags'].append('seen')")
+    ran, skipped = twins.both("rows, list(index.items()), log, agent.steps, result")
+    assert ran == skipped
+
+
+def test_a_result_that_equals_several_parts_of_large_data_is_not_guessed_at(twins, load):
+    load("rows = [[] for _ in range(40_000)]", "return rows[k * 999]")
+    with pytest.raises(LookupError, match="40000 objects equal"):
+        twins.call("act, 9")
