@@ -151,7 +151,7 @@ class Agent:
 agent = Agent()
 """
 NARROW = {
-    "reads": "return subprocess.list2cmdline([rows[k * 7]['text'].upper(), json.dumps(rows[-1]), str(table[k:9].sum())])",
+    "reads": "return ' '.join([rows[k * 7]['text'].upper(), json.dumps(rows[-1]), str(table[k:9].sum())])",
     "searches": "return sorted((row for row in rows if row['n'] % 9999 == k), key=lambda row: -row['n'])[0]",
     "collects": "hits = []\n    for row in rows[k:9]: hits.append(row)\n    log.append(hits); return hits[0]",
     "appends": "rows.append({'n': k, 'tags': []}); return rows[-1]",
