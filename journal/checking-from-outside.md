@@ -29,8 +29,28 @@ made earlier, so the fault now forces log switches. Runners kept their runs' fol
 the small disk. And finished runs freed as much as new ones needed: 9 runs started on a "full" runner, against 9 and 11
 on the others. The disk is now kept full. A fault needs evidence that it struck, just as a checker needs planted bugs.
 
-Reading the gateway showed that "no fencing" would seldom show, since an intent is unsaved for only a moment. So the
-load does 0.4 s of local work before a side effect, and the bug is caught in 14 of 70 runs.
+## Faults that struck by luck
+
+The test of the missing start gate once found nothing. `amnesia` cut one replica off for 6 s, killed the other two, and
+healed the cut. But a machine here is a network namespace, and its kernel outlived the "power loss": it went on
+retransmitting the dead primary's log, and the replica that should have been behind caught up. TCP's fifth retry comes
+after about 6.4 s, so the faster the machine, the likelier that was. Bytes by which that replica was behind, one trial each:
+
+| Cut for about | Processes killed: at the loss, and 8 s later | Namespace replaced too |
+|---|---|---|
+| 6 s | 221,000, then 0 | 216,592, then the same |
+| 6.4 s | 173,672, then 106,624 | 181,464, then the same |
+| 7.5 s | 292,432, then the same | 309,984, then the same |
+
+So a machine that loses power now gets a new namespace, in every fault. `amnesia` also waits for a whole run to finish on
+the two replicas, and until there is a primary or the old copy is seen to be held back.
+
+The other two bugs were caught by cutting a gateway off from the store under load, in 10 of 63 and 14 of 70 runs. Those
+counts looked safe, but the runs share their luck. A missing fence shows only if a run is just before a side effect, its next
+attempt goes to another runner, and the old gateway's write comes back before its heartbeat, which is one race for all its
+runs. `usurp` arranges each: two scripts wait for a cue, the runner is cut off from the other gateways, and a lock holds up
+heartbeats. That lock is the one place where a fault knows the store's tables. Planting a larger bug, with the heartbeat's check
+removed too, would have been simpler, and would have shown less.
 
 ## What the checks found
 

@@ -14,6 +14,7 @@ from lookahead.core.errors import UsageError
 pytestmark = pytest.mark.timeout(900)
 
 DEPOSED = "--fault unstore:gateway --steps 2 --hold 10 10 --doubles 0 --gateways 2 --clients 16 --quota 100"
+USURPED = "--fault usurp:gateway --hold 0 0 --gateways 2"
 # For each bug: the file, the text to replace, its replacement, the faults that expose it, and what they then break.
 BUGS = {
     "consume before save": (
@@ -26,14 +27,14 @@ BUGS = {
         "    return part\n\n"
         "@lambda cls: setattr(cls, 'part', _at_once(cls.part)) or cls\n"
         "class Recorder:",
-        DEPOSED,
+        USURPED,
         "saved",
     ),
     "no fencing": (
         "store/schema.sql",
         "epoch = b.epoch AND state IN ('running', 'finished', 'parked')",
         "true",
-        DEPOSED,
+        USURPED,
         "effects",
     ),
     "no start gate": (
@@ -70,6 +71,7 @@ def chaos(scripts, tmp_path):
         "--fault kill:runner --fault cut:runner --fault kill:gateway --fault kill:primary --hold 3 12",
         "--fault unplug:cluster --fault amnesia:store --hold 0 0 --doubles 0",
         DEPOSED,
+        USURPED,
     ],
 )
 def test_the_promises_hold(chaos, options):

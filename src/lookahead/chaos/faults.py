@@ -9,9 +9,9 @@ import time
 from collections.abc import Callable, Iterator, Sequence
 from contextlib import AbstractContextManager, ExitStack, contextmanager
 from fnmatch import fnmatch
-from itertools import product
 from typing import TYPE_CHECKING, NamedTuple
 
+from lookahead.chaos.staged import amnesia, usurp
 from lookahead.core.errors import UsageError
 
 if TYPE_CHECKING:
@@ -20,8 +20,6 @@ if TYPE_CHECKING:
 Nodes = Sequence[str]
 WRITING_SECONDS = 6.0
 """Long enough under load for results to be saved and consumed."""
-FAILOVER_SECONDS = 30.0
-"""Long enough for the store to choose another primary, if it is going to."""
 
 
 @contextmanager
@@ -38,23 +36,8 @@ def pause(lab: Lab, nodes: Nodes) -> Iterator[None]:
     lab.signal(nodes, signal.SIGCONT)
 
 
-@contextmanager
-def freeze(lab: Lab, nodes: Nodes) -> Iterator[None]:
-    for node in nodes:
-        lab.machines[node].signal(signal.SIGSTOP)
-    yield
-    for node in nodes:
-        lab.machines[node].signal(signal.SIGCONT)
-
-
-@contextmanager
-def _losing(lab: Lab, senders: Nodes, receivers: Nodes) -> Iterator[None]:
-    links = [(lab.machines[one], lab.machines[other]) for one, other in product(senders, receivers)]
-    for sender, receiver in links:
-        sender.lose_packets(receiver, True)
-    yield
-    for sender, receiver in links:
-        sender.lose_packets(receiver, False)
+def freeze(lab: Lab, nodes: Nodes) -> AbstractContextManager[None]:
+    return lab.frozen(nodes)
 
 
 def _others(lab: Lab, nodes: Nodes) -> Nodes:
@@ -62,24 +45,19 @@ def _others(lab: Lab, nodes: Nodes) -> Nodes:
 
 
 def mute(lab: Lab, nodes: Nodes) -> AbstractContextManager[None]:
-    return _losing(lab, nodes, _others(lab, nodes))
+    return lab.losing(nodes, _others(lab, nodes))
 
 
 def deafen(lab: Lab, nodes: Nodes) -> AbstractContextManager[None]:
-    return _losing(lab, _others(lab, nodes), nodes)
+    return lab.losing(_others(lab, nodes), nodes)
 
 
-@contextmanager
-def cut(lab: Lab, nodes: Nodes) -> Iterator[None]:
-    with mute(lab, nodes), deafen(lab, nodes):
-        yield
+def cut(lab: Lab, nodes: Nodes) -> AbstractContextManager[None]:
+    return lab.parted(nodes, _others(lab, nodes))
 
 
-@contextmanager
-def unstore(lab: Lab, nodes: Nodes) -> Iterator[None]:
-    stores = [node for node in lab.named("store") if node not in nodes]
-    with _losing(lab, nodes, stores), _losing(lab, stores, nodes):
-        yield
+def unstore(lab: Lab, nodes: Nodes) -> AbstractContextManager[None]:
+    return lab.parted(nodes, [node for node in lab.named("store") if node not in nodes])
 
 
 @contextmanager
@@ -133,35 +111,12 @@ def wipe(lab: Lab, nodes: Nodes) -> Iterator[None]:
 
 
 @contextmanager
-def _backup(lab: Lab, node: str) -> Iterator[Callable[[], None]]:
-    """Copies the disk at one moment, and gives the means to put that copy back."""
-    copy = lab.folder / f"{node}.copy"
-    with freeze(lab, [node]):
-        lab.disks[node].copy_to(copy)
-    yield lambda: lab.disks[node].replace(copy)
-
-
-@contextmanager
 def rewind(lab: Lab, nodes: Nodes) -> Iterator[None]:
-    with _backup(lab, nodes[0]) as restore:
-        time.sleep(WRITING_SECONDS)
-        with unplug(lab, nodes):
-            restore()
-            yield
-
-
-@contextmanager
-def amnesia(lab: Lab, nodes: Nodes) -> Iterator[None]:
-    """Results are saved on the primary and one replica. Both die, and the replica returns first, without them."""
-    primary, forgetful, behind = nodes
-    with _backup(lab, forgetful) as restore, unstore(lab, [behind]):
-        time.sleep(WRITING_SECONDS)
-        lab.power_off([primary, forgetful])
+    restore = lab.back_up(nodes[0])
+    time.sleep(WRITING_SECONDS)
+    with unplug(lab, nodes):
         restore()
-    lab.start([forgetful])
-    time.sleep(FAILOVER_SECONDS)
-    yield
-    lab.start([primary])
+        yield
 
 
 def _replicas(lab: Lab, rng: random.Random) -> list[str]:
@@ -192,7 +147,7 @@ class Kind(NamedTuple):
     apply: Callable[[Lab, Nodes], AbstractContextManager[None]]
     targets: tuple[str, ...]
     meaning: str
-    loses_data: bool = False
+    alone: bool = False  # It needs a cluster that is well, and no other fault at the same time.
 
 
 KINDS = {
@@ -206,11 +161,12 @@ KINDS = {
     "mute": Kind(mute, _SINGLE, "one way: what it sends to other nodes is lost"),
     "deafen": Kind(deafen, _SINGLE, "one way: what other nodes send to it is lost"),
     "unstore": Kind(unstore, ("gateway", "primary", "replica"), "cut off from the store's replicas alone"),
+    "usurp": Kind(usurp, ("gateway",), "its runs are taken over, and it learns that after its next writes", alone=True),
     "fill": Kind(fill, (*_SINGLE, "store"), "its disk is full"),
     "skew": Kind(skew, ("runner", "gateway", "primary", "replica"), "its clock jumps an hour ahead, then two back"),
-    "wipe": Kind(wipe, _DISKS, "it returns with an empty disk", loses_data=True),
-    "rewind": Kind(rewind, _DISKS, "it returns with an old copy of its disk", loses_data=True),
-    "amnesia": Kind(amnesia, ("store",), "two replicas die, and one returns first with an old copy", loses_data=True),
+    "wipe": Kind(wipe, _DISKS, "it returns with an empty disk", alone=True),
+    "rewind": Kind(rewind, _DISKS, "it returns with an old copy of its disk", alone=True),
+    "amnesia": Kind(amnesia, ("store",), "two replicas die, and one returns first with an old copy", alone=True),
 }
 NAMES = [f"{name}:{target}" for name, kind in KINDS.items() for target in kind.targets]
 
@@ -221,14 +177,14 @@ def matching(pattern: str) -> list[str]:
     raise UsageError(f"no fault is called {pattern!r}: `lookahead chaos faults` lists them")
 
 
-def loses_data(name: str) -> bool:
-    return KINDS[name.partition(":")[0]].loses_data
+def comes_alone(name: str) -> bool:
+    return KINDS[name.partition(":")[0]].alone
 
 
 def schedule(patterns: Sequence[str], rng: random.Random, doubles: float) -> Iterator[list[str]]:
     """Endless steps of one fault or two at once. Every fault has its turn before any comes again."""
     names = list(dict.fromkeys(name for pattern in patterns for name in matching(pattern)))
-    harmless = [name for name in names if not loses_data(name)]
+    harmless = [name for name in names if not comes_alone(name)]
     while True:
         for name in rng.sample(names, len(names)):
             yield [name, rng.choice(harmless)] if name in harmless and rng.random() < doubles else [name]

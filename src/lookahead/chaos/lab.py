@@ -2,12 +2,15 @@
 
 from __future__ import annotations
 
+import asyncio
 import signal
 import time
 import tomllib
-from collections.abc import Sequence
-from contextlib import suppress
+from collections.abc import Callable, Iterator, Sequence
+from contextlib import contextmanager, suppress
+from itertools import product
 from pathlib import Path
+from typing import Any
 
 import psycopg
 import tomlkit
@@ -15,12 +18,19 @@ from psycopg.conninfo import make_conninfo
 
 from lookahead.chaos.controls import Operator
 from lookahead.chaos.disk import make_disks
+from lookahead.chaos.load import Load
 from lookahead.chaos.machine import Machine, prepare_router
 from lookahead.cluster.layout import create
+from lookahead.cluster.peers import ask, open_session
+from lookahead.cluster.rules import Replica
 from lookahead.core.config import REPLICAS, Quota, load
+
+_STORE_SECONDS = 60
 
 
 class Lab(Operator):
+    load: Load  # Set once the nodes are up.
+
     def __init__(self, folder: Path, runners: int, gateways: int, quota: Quota) -> None:
         super().__init__(folder)
         folder.mkdir()
@@ -40,16 +50,71 @@ class Lab(Operator):
     def _on(self, name: str, command: list[str]) -> list[str]:
         return self.machines[name].command(command)
 
+    @contextmanager
+    def losing(self, senders: Sequence[str], receivers: Sequence[str]) -> Iterator[None]:
+        links = [(self.machines[one], self.machines[other]) for one, other in product(senders, receivers)]
+        for sender, receiver in links:
+            sender.lose_packets(receiver, True)
+        yield
+        for sender, receiver in links:
+            sender.lose_packets(receiver, False)
+
+    @contextmanager
+    def parted(self, these: Sequence[str], those: Sequence[str]) -> Iterator[None]:
+        with self.losing(these, those), self.losing(those, these):
+            yield
+
+    @contextmanager
+    def frozen(self, names: Sequence[str]) -> Iterator[None]:
+        for name in names:
+            self.machines[name].signal(signal.SIGSTOP)
+        yield
+        for name in names:
+            self.machines[name].signal(signal.SIGCONT)
+
+    def back_up(self, name: str) -> Callable[[], None]:
+        """Copy the disk at one moment, and return the means to put that copy back."""
+        copy = self.folder / f"{name}.copy"
+        with self.frozen([name]):
+            self.disks[name].copy_to(copy)
+        return lambda: self.disks[name].replace(copy)
+
+    def replica(self, name: str) -> Replica | None:
+        """What a store node says of itself, if it answers."""
+        config = load(self.config)
+
+        async def status() -> Replica | None:
+            async with open_session(config, config.node(name)) as session:
+                return await ask(session, config.node(name), "status", Replica)
+
+        return asyncio.run(status())
+
+    def _connect(self, seconds: int) -> psycopg.Connection[Any]:
+        options = {"target_session_attrs": "read-write", "options": "-c synchronous_commit=local"}
+        timeouts = {"connect_timeout": seconds, "tcp_user_timeout": 1000 * seconds}
+        return psycopg.connect(make_conninfo(load(self.config).conninfo(), **timeouts, **options))
+
+    def owner(self, run: str) -> str:
+        """The gateway of a run's latest attempt."""
+        with self._connect(_STORE_SECONDS) as primary:
+            [(boot,)] = primary.execute("SELECT owners[epoch] FROM lookahead.runs WHERE id = %s", [run])
+        return str(boot).partition("/")[0]
+
+    @contextmanager
+    def heartbeats_stalled(self) -> Iterator[None]:
+        """Gateways can save, but can neither beat nor look for runs that have lost their owner."""
+        with self._connect(_STORE_SECONDS) as primary:
+            primary.execute("LOCK TABLE lookahead.gateways")
+            yield
+
     def use_up_log(self) -> None:
         """PostgreSQL writes into files that it made earlier, so a light load would not notice a full disk."""
-        options = {"target_session_attrs": "read-write", "options": "-c synchronous_commit=local"}
-        conninfo = make_conninfo(load(self.config).conninfo(), connect_timeout=2, tcp_user_timeout=2000, **options)
-        with suppress(psycopg.OperationalError, psycopg.InternalError), psycopg.connect(conninfo) as primary:
+        with suppress(psycopg.OperationalError, psycopg.InternalError), self._connect(2) as primary:
             for _ in range(12):
                 primary.execute("SELECT pg_logical_emit_message(false, 'chaos', ''::text), pg_switch_wal()")
 
     def power_off(self, names: Sequence[str]) -> None:
-        """Stop the machines at one moment, so that none sees another go. Writes that were not synced are lost."""
+        """Stop the machines together, so that none sees another go. Unsynced writes and unsent packets are lost."""
         machines = [self.machines[name] for name in names]
         for number in (signal.SIGSTOP, signal.SIGKILL):
             for machine in machines:
@@ -57,4 +122,5 @@ class Lab(Operator):
         while any(machine.processes() for machine in machines):
             time.sleep(0.05)
         for name in names:
+            self.machines[name].reboot()
             self.disks[name].lose_power()

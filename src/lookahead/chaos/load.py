@@ -10,8 +10,10 @@ import time
 from concurrent.futures import ThreadPoolExecutor
 from itertools import count
 from pathlib import Path
+from typing import NamedTuple
 
 import msgspec
+import psutil
 
 from lookahead.chaos.check import EFFECTS
 from lookahead.chaos.controls import LOOKAHEAD
@@ -31,13 +33,49 @@ def witness_env(url: str, run: str, traces: Path) -> dict[str, str]:
     return {"WITNESS_URL": url, "WITNESS_RUN": run, "WITNESS_TRACES": str(traces)}
 
 
+class Attempt(NamedTuple):
+    runner: str
+    pid: int
+    trace: Path
+
+    def has_ended(self) -> bool:
+        try:
+            return bool(psutil.Process(self.pid).status() == psutil.STATUS_ZOMBIE)
+        except psutil.NoSuchProcess:
+            return True
+
+
+class Cued:
+    """A run of `cued.py`, whose runner shares this machine's files and process ids."""
+
+    def __init__(self, name: str, run: Run, traces: Path) -> None:
+        self.name, self._run, self._traces = name, run, traces
+
+    def attempts(self) -> list[Attempt]:
+        """Oldest first."""
+        traces = sorted(self._traces.glob(f"{self.name}@*.jsonl"), key=os.path.getmtime)
+        places = [trace.stem.partition("@")[2].rpartition("-") for trace in traces]
+        return [Attempt(runner, int(pid), trace) for (runner, _, pid), trace in zip(places, traces, strict=True)]
+
+    def is_waiting(self) -> bool:
+        """Whether its latest attempt has been given its first result."""
+        return any(attempt.trace.read_text().count("\n") > 1 for attempt in self.attempts()[-1:])
+
+    def cue(self) -> None:
+        self._traces.mkdir(exist_ok=True)
+        (self._traces / f"{self.name}.cue").symlink_to(os.urandom(4).hex())
+
+    def has_finished(self) -> bool:
+        return any(answer.code == 0 for answer in self._run.answers)
+
+
 class Load:
     """Starts at once. Each client waits for one run at a time. `traces` is a path on the runners' machines."""
 
     def __init__(self, cluster: str, sim: SimClient, folder: Path, traces: Path, clients: int) -> None:
         self._cluster, self._sim, self._traces = cluster, sim, traces
-        self._script = folder / "script" / SCRIPT
-        shutil.copytree(WORKLOAD, self._script.parent, ignore=shutil.ignore_patterns("__pycache__"))
+        self._scripts = folder / "script"
+        shutil.copytree(WORKLOAD, self._scripts, ignore=shutil.ignore_patterns("__pycache__"))
         self._names = (f"chaos-{batch}-{number}" for batch in [os.urandom(3).hex()] for number in count())
         self._lock = threading.Lock()
         self._runs: dict[str, Run] = {}
@@ -52,6 +90,13 @@ class Load:
         """Wait for the next run to finish, and say whether one did."""
         self._finished.clear()
         return self._finished.wait(PATIENCE_SECONDS)
+
+    def cued(self, first: str) -> Cued:
+        """Submit one run of `cued.py`, with a client of its own."""
+        name = self._add("cued.py", first)
+        self._clients.append(threading.Thread(target=self._await, args=[name], daemon=True))
+        self._clients[-1].start()
+        return Cued(name, self._runs[name], self._traces)
 
     def finish(self) -> Record:
         """Call this once no fault is in force: it lets the runs end, and settles those that parked."""
@@ -70,18 +115,21 @@ class Load:
 
     def _keep_submitting(self) -> None:
         while not self._stopping:
-            with self._lock:
-                name = next(self._names)
-                self._runs[name] = Run(SCRIPT, [name, str(STEPS)])
-            self._await(name)
+            self._await(self._add(SCRIPT, str(STEPS)))
+
+    def _add(self, script: str, argument: str) -> str:
+        with self._lock:
+            name = next(self._names)
+            self._runs[name] = Run(script, [name, argument])
+        return name
 
     def _await(self, name: str) -> None:
         """A client that could not reach the cluster submits the same id again."""
         run = self._runs[name]
         options = [f"--env={key}={value}" for key, value in witness_env(self._sim.url, name, self._traces).items()]
-        command = ["submit", "--cluster", self._cluster, "--run-id", name, *options, "--wait", str(self._script)]
+        command = ["submit", "--cluster", self._cluster, "--run-id", name, *options, "--wait"]
         while True:
-            run.answers.append(answer := self._answer([*command, *run.args]))
+            run.answers.append(answer := self._answer([*command, str(self._scripts / run.script), *run.args]))
             if answer.code != UNREACHABLE or time.monotonic() > self._deadline:
                 break
             time.sleep(1)

@@ -49,17 +49,23 @@ def prepare_router(folder: Path) -> None:
 
 class Machine:
     def __init__(self, name: str, number: int, folder: Path) -> None:
-        self.name, self.address = name, f"198.18.{number}.2"
+        self.name, self._number, self.address = name, number, f"198.18.{number}.2"
         self._losing: Counter[str] = Counter()
+        self._clock = folder / f"{name}.skew"
+        self._clock.write_bytes(bytes(8))
+        self._environment = [f"LD_PRELOAD={folder / 'skew.so'}", f"CHAOS_SKEW={self._clock}"]
+        self._boot()
+
+    def _boot(self) -> None:
         self._holder = subprocess.Popen(
-            ["unshare", "--net", "--uts", "sh", "-c", 'hostname "$0" && echo && exec sleep infinity', name],
+            ["unshare", "--net", "--uts", "sh", "-c", 'hostname "$0" && echo && exec sleep infinity', self.name],
             stdout=subprocess.PIPE,
         )
         assert self._holder.stdout
         self._holder.stdout.readline()
         self._network = os.readlink(f"/proc/{self._holder.pid}/ns/net")
         self._enter = ["nsenter", "--target", str(self._holder.pid), "--net", "--uts"]
-        link, router = f"link{number}", f"198.18.{number}.1"
+        link, router = f"link{self._number}", f"198.18.{self._number}.1"
         _ip(
             f"link add name {link} type veth peer name wire netns {self._holder.pid}",
             f"address add {router}/24 dev {link}",
@@ -72,9 +78,13 @@ class Machine:
             f"route add default via {router}",
             prefix=self._enter,
         )
-        self._clock = folder / f"{name}.skew"
-        self._clock.write_bytes(bytes(8))
-        self._environment = [f"LD_PRELOAD={folder / 'skew.so'}", f"CHAOS_SKEW={self._clock}"]
+
+    def reboot(self) -> None:
+        """Once its processes are dead. The kernel would go on sending what they left in their sockets."""
+        _ip(f"link delete link{self._number}")
+        self._holder.kill()
+        self._holder.communicate()
+        self._boot()
 
     def command(self, command: Sequence[str]) -> list[str]:
         return [*self._enter, "env", *self._environment, *command]

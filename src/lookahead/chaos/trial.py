@@ -45,7 +45,7 @@ def conduct(trial: Trial) -> None:
         raise UsageError(f"{', '.join(unwell)} did not start: see {lab.folder / 'logs'}")
     hang_up = "at-once" if trial.cancellable else "never"
     with Simulator(ROUTER, latency=LATENCY, quota=trial.quota, hang_up=hang_up, failure_rate=0.02) as sim:
-        load = Load(lab.config, sim, folder, folder / "traces", trial.clients)
+        lab.load = load = Load(lab.config, sim, folder, folder / "traces", trial.clients)
         injected, unwell = _inject(lab, trial, load)
         record = load.finish()
     record.faults, record.quota, record.unrecovered = injected, trial.quota, unwell or lab.unwell()
@@ -62,7 +62,7 @@ def _inject(lab: Lab, trial: Trial, load: Load) -> tuple[list[Fault], list[str]]
         # A fault in an idle cluster shows nothing, and no store survives losing two disks before one is rebuilt.
         if not load.moving():
             return injected, ["the load"]
-        if faults.loses_data(step[0]) and (unwell := lab.unwell()):
+        if faults.comes_alone(step[0]) and (unwell := lab.unwell()):
             return injected, unwell
         time.sleep(calm)
         aimed, start = faults.aim(lab, step, rng), time.time()

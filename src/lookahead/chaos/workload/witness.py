@@ -98,6 +98,13 @@ def _local() -> str:
     return f"{random.random()}/{uuid.uuid4()}/{time.time()}"
 
 
+def _cue() -> str:
+    path = os.path.join(os.environ["WITNESS_TRACES"], f"{RUN}.cue")
+    while not os.path.islink(path):
+        time.sleep(0.05)
+    return os.readlink(path)
+
+
 def _witnessed(name: str, function: Callable[..., Any], once: bool = False, **args: Any) -> Any:
     if _trace is None:
         saved = _replay.pop()
@@ -145,3 +152,8 @@ def publish(path: str, text: str) -> Any:
 def local() -> Any:
     """Not a tool: a text made from `random`, `uuid4` and the clock."""
     return _witnessed("local", _local)
+
+
+def cue() -> Any:
+    """Not a tool: waits for a link among the traces, and gives the name in it, which nothing can know sooner."""
+    return _witnessed("local", _cue)
