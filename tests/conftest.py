@@ -1,5 +1,6 @@
 """Fixtures that tests of every part may use."""
 
+import signal
 from contextlib import ExitStack, closing
 
 import pytest
@@ -15,6 +16,9 @@ from lookahead.sim.settings import REAL_LATENCY  # noqa: E402
 
 settings.register_profile("seeded", derandomize=True, deadline=None, database=None)
 settings.load_profile("seeded")
+
+# A shell's background job ignores SIGINT, and so would every script that a test tries to interrupt.
+signal.signal(signal.SIGINT, signal.default_int_handler)
 
 QUICK = dict.fromkeys(REAL_LATENCY, 0.05) | {"ask": 0.2}
 

@@ -8,7 +8,8 @@ import signal
 from hashlib import sha256
 
 import pytest
-from support.stand_in_runner import JOB, until
+from support.stand_in_runner import JOB
+from support.waiting import until
 
 from lookahead.core.api import Conflict, UnknownRun
 from lookahead.core.messages import Call, Head, Need, Output, Park, Part, Trail

@@ -4,7 +4,8 @@ import asyncio
 from contextlib import asynccontextmanager
 
 import pytest
-from support.stand_in_runner import JOB, until
+from support.stand_in_runner import JOB
+from support.waiting import until
 
 from lookahead.core.api import Conflict, NoBundle
 from lookahead.core.errors import UsageError

@@ -7,7 +7,7 @@ import signal
 import psutil
 import pytest
 from support.stand_in_gateway import StandInGateway
-from support.waiting import wait_until
+from support.waiting import until
 
 from lookahead.core.job import MAX_OUTPUT
 from lookahead.core.messages import Exit, Granted, Need, Output, Park, Plan, Put, Trail
@@ -30,10 +30,6 @@ WAITS_FOR_FILE = """
 """
 
 
-async def eventually(condition):
-    return await asyncio.to_thread(wait_until, condition)
-
-
 def states(processes):
     found = set()
     for process in processes:
@@ -49,7 +45,7 @@ async def family_of(attempt):
 
 
 async def all_gone(processes):
-    await eventually(lambda: states(processes) == {"zombie"})
+    await until(lambda: states(processes) == {"zombie"})
 
 
 async def test_a_script_gets_its_arguments_input_environment_and_a_fresh_folder(gateway):
@@ -66,7 +62,7 @@ async def test_a_script_gets_its_arguments_input_environment_and_a_fresh_folder(
         assert attempt.text() == "['a b', 'é'] typed x=y yes ['data.txt', 'script.py']\n"
         assert attempt.text(2) == "to stderr\n"
     assert len(gateway.messages[Fetch]) == 1
-    await eventually(lambda: not os.listdir(gateway.data.parent / ".runs"))
+    await until(lambda: not os.listdir(gateway.data.parent / ".runs"))
 
 
 async def test_a_script_sees_neither_the_secret_nor_another_runs_variables(gateway):
@@ -102,14 +98,14 @@ async def test_no_process_outlives_its_attempt(gateway, how):
 
 async def test_what_a_script_leaves_running_ends_with_it(gateway):
     output = await gateway.start("import subprocess; print(subprocess.Popen(['sleep', '600']).pid)").output()
-    await eventually(lambda: not psutil.pid_exists(int(output)))
+    await until(lambda: not psutil.pid_exists(int(output)))
 
 
 async def test_stopping_the_group_freezes_the_scripts(gateway):
     script, child, _ = await family_of(gateway.start(FAMILY))
     os.killpg(gateway.runner.pid, signal.SIGSTOP)
     try:
-        await eventually(lambda: states([script, child]) == {"stopped"})
+        await until(lambda: states([script, child]) == {"stopped"})
     finally:
         os.killpg(gateway.runner.pid, signal.SIGCONT)
 
@@ -168,7 +164,7 @@ async def test_scripts_outlive_the_interpreter_that_forked_them(gateway, tmp_pat
     await attempt.line()
     [zygote] = psutil.Process(gateway.runner.pid).children()
     zygote.kill()
-    await eventually(lambda: not zygote.is_running())
+    await until(lambda: not zygote.is_running())
     (tmp_path / "go").touch()
     assert await attempt.output() == "started\ndone\n"
     assert await gateway.start("print('new')").output() == "new\n"

@@ -6,7 +6,7 @@ import socket
 
 import pytest
 from aiohttp import web
-from support.attempts import until
+from support.waiting import until
 
 from lookahead.core.messages import Call, Exit, Granted, Guess, Head, Leave, Part, Plan, Put, Revoked
 from lookahead.gateway.tokens import Meter

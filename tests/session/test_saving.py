@@ -3,7 +3,7 @@
 import asyncio
 
 import pytest
-from support.attempts import until
+from support.waiting import until
 
 from lookahead.core.messages import Exit, Granted, Leave, Output, Park, Trail, TrailKept
 from lookahead.store.base import Kind

@@ -8,6 +8,7 @@ from lookahead.core.messages import Arrived, Call, Guess, Kept, Need, Plan, Requ
 from lookahead.gateway.session import Session
 from lookahead.store.base import UNFENCED, Kind
 from lookahead.store.record import Record
+from support.waiting import until
 
 
 class MemoryStore:
@@ -41,12 +42,6 @@ class MemoryStore:
 
     def record(self, run):
         return Record(self.saved[run].values())
-
-
-async def until(condition):
-    async with asyncio.timeout(60):
-        while not condition():
-            await asyncio.sleep(0.005)
 
 
 class Attempt:

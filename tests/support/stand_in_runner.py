@@ -27,13 +27,6 @@ node.main(config.load(sys.argv[1]), sys.argv[2])
 """
 
 
-async def until(condition, seconds=60):
-    async with asyncio.timeout(seconds):
-        while not (value := condition()):
-            await asyncio.sleep(0.02)
-    return value
-
-
 class StandInAttempt:
     def __init__(self, runner, gateway, channel, assign):
         self.runner, self.gateway, self.channel, self.assign = runner, gateway, channel, assign

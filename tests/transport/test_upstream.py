@@ -5,6 +5,7 @@ import json
 from contextlib import aclosing
 
 import pytest
+from support.waiting import until
 from transport.odd_server import KEPT_OPEN, closed_port
 
 from lookahead.core.messages import UNSENT, Request, Trust
@@ -102,8 +103,7 @@ async def test_a_stream_is_delivered_before_its_end_and_leaving_hangs_up(upstrea
 
 async def test_cancelling_hangs_up(upstream, server):
     task = asyncio.create_task(parts_of(upstream, get(server, "silent")))
-    while not server.seen:
-        await asyncio.sleep(0.01)
+    await until(lambda: server.seen)
     task.cancel()
     assert await asyncio.to_thread(server.hung_up.wait, 30)
 
