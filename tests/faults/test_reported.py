@@ -224,7 +224,7 @@ def single(prompt, timeout=600):
 )
 def test_with_a_quota_of_one_the_next_call_is_admitted_however_the_first_ends(place, step, result):
     place.steps(step, step, match="first")
-    place.start(SINGLE + "print(single('first', 1), single('second'))")
+    place.start(SINGLE + f"print(single('first', {1 if step == 'hold' else 600}), single('second'))")
     assert place.finish() == f"{result} 200\n"
 
 

@@ -267,14 +267,14 @@ async def test_a_store_stall_ends_no_run_and_stops_no_call(start_rig, start_sim,
     sim, rig = start_sim(), await start_rig(2, quotas={"model": {"slots": 10}})
     attempts = [await rig.begin(at, at) for at in rig.names]
     await asyncio.gather(*(attempt.ask(sim.url, "before") for attempt in attempts))
-    replicas.stop("standby")
+    await asyncio.to_thread(replicas.stop, "standby")
     try:
         await asyncio.sleep(8)
         answers = asyncio.gather(*(attempt.ask(sim.url, "during") for attempt in attempts))
         await until(lambda: [call["status"] for call in sim.log()] == ["done"] * 4)
         assert not answers.done()
     finally:
-        replicas.start("standby")
+        await asyncio.to_thread(replicas.start, "standby")
     await answers
     for attempt in attempts:
         attempt.finish()

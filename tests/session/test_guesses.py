@@ -42,11 +42,13 @@ async def test_a_failed_guess_is_tried_again_and_never_shown(attempt, sim, run, 
 
 
 async def test_a_guess_that_fails_after_it_is_needed_is_sent_afresh(attempt, sim, run):
-    sim.script([{"status": 500, "seconds": 0.5}, 502], run=run)
+    sim.script([{"status": 500, "fault": "hold"}, 502], run=run)
     script = await attempt()
     script.guess("a")
     await until(lambda: sim.log(run))
-    assert (await script.get("a"))[0].head.status == 502
+    script.need("a")
+    sim.release()
+    assert (await script.result("a"))[0].head.status == 502
 
 
 async def test_a_needed_call_gets_its_own_failure_once(attempt, sim, run):
@@ -57,9 +59,15 @@ async def test_a_needed_call_gets_its_own_failure_once(attempt, sim, run):
 
 
 async def test_a_guess_that_outlasts_the_timeout_is_not_a_result(attempt, start_sim):
-    script = await attempt(url=start_sim(latency={"ask": 1.0}).url)
+    sim = start_sim()
+    sim.script(["hold"] * 20)
+    script = await attempt(url=sim.url)
     script.guess("a", timeout=0.2)
-    await asyncio.sleep(1.3)
+    await until(sim.log)
+    [flight] = script.session.flights
+    await asyncio.sleep(0.5)  # At least its timeout.
+    sim.release()
+    await until(lambda: flight.ended)
     assert (await script.get("a", timeout=0.2))[0].failure.kind == "read_timeout"
 
 
@@ -138,7 +146,7 @@ async def test_with_guesses_wanting_three_times_the_quota(attempt, new_hub, star
 @pytest.mark.parametrize("end", ["success", "error", "drop", "timeout", "leave", "death", "own", "own death"])
 async def test_with_a_quota_of_one_the_next_call_is_admitted(attempt, new_hub, start_sim, end, cancellable):
     sim = start_sim(quota=1, hang_up="at-once" if cancellable else "never", latency={"ask": 0.4})
-    sim.script({"error": [500], "drop": ["drop"]}.get(end, []))
+    sim.script({"error": [500], "drop": ["drop"], "timeout": ["hold"]}.get(end, []))
     hub = new_hub(Limit(1, cancellable=cancellable))
     first, second = await attempt(hub, sim.url, "first"), await attempt(hub, sim.url, "second")
     first.need("a", own=end.startswith("own"), timeout=0.1 if end == "timeout" else None)
@@ -148,6 +156,9 @@ async def test_with_a_quota_of_one_the_next_call_is_admitted(attempt, new_hub, s
         first.tell(Leave("a"))
     elif end.endswith("death"):
         first.session.detach()
+    elif end == "timeout":
+        await first.result("a")
+        sim.release()
     assert (await second.result("b"))[0].head.status == 200
     if end == "timeout":
         assert first.arrived["a"][0].failure.kind == "read_timeout"

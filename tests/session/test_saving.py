@@ -1,7 +1,5 @@
 """What a session saves, in which order, and what a later attempt makes of it."""
 
-import asyncio
-
 import pytest
 from support.waiting import until
 
@@ -75,8 +73,9 @@ async def test_an_unknown_outcome_parks(attempt, new_hub, start_sim, store, run,
 async def test_an_intent_that_was_never_acted_on_is_taken_back(attempt, store, sim, run):
     first = await attempt()
     store.open.clear()
+    before = first.session.recorder.mark
     first.need(EFFECT, effect=True)
-    await asyncio.sleep(0.05)
+    await until(lambda: first.session.recorder.mark != before)
     first.session.detach()
     store.open.set()
     await first.session.idle()
@@ -98,7 +97,8 @@ async def test_an_attempt_that_was_taken_over_changes_nothing(attempt, store, si
 
 
 async def test_a_stream_in_flight_is_handed_to_the_next_attempt(attempt, new_hub, start_sim, store, run):
-    sim, hub = start_sim(latency={"ask": 1.0}), new_hub()
+    sim, hub = start_sim(), new_hub()
+    sim.script(["stall"])
     first = await attempt(hub, sim.url)
     first.need("a", stream=True)
     await until(lambda: first.kept)
@@ -106,14 +106,17 @@ async def test_a_stream_in_flight_is_handed_to_the_next_attempt(attempt, new_hub
     first.session.detach()
     await first.session.flushed()
     second = await attempt(hub, sim.url)
-    parts = await second.get("a", stream=True)
+    second.need("a", stream=True)
+    sim.release()
+    parts = await second.result("a")
     assert parts[: len(first.arrived["a"])] == first.arrived["a"] and b"[DONE]" in b"".join(p.data for p in parts)
     assert store.record(run).whole("a") == parts and len(sim.log()) == 1
 
 
 @pytest.mark.parametrize("printed", [True, False])
 async def test_a_stream_cut_by_a_crash_is_never_spliced(attempt, new_hub, start_sim, store, run, printed):
-    sim, hub = start_sim(latency={"ask": 1.0}), new_hub()
+    sim, hub = start_sim(), new_hub()
+    sim.script(["stall"])
     first = await attempt(hub, sim.url)
     first.tell(Output(1, 0, b"before "))
     first.need("a", stream=True)
@@ -132,7 +135,8 @@ async def test_a_stream_cut_by_a_crash_is_never_spliced(attempt, new_hub, start_
 
 @pytest.mark.parametrize(("code", "asked"), [(0, 1), (-2, 2)])
 async def test_a_stream_that_the_script_left_replays_unless_that_was_ctrl_c(attempt, start_sim, code, asked):
-    sim = start_sim(latency={"ask": 1.0})
+    sim = start_sim()
+    sim.script(["stall"])
     first = await attempt(url=sim.url)
     first.need("a", stream=True)
     await until(lambda: first.kept)

@@ -186,6 +186,16 @@ def test_a_prefix_is_cached_once_its_first_answer_has_begun(start_sim):
     assert [cached(f"{prefix} a"), cached(f"{prefix} b"), cached(f"c {prefix}")] == [0, 1280, 0]
 
 
+def test_a_stalled_stream_begins_and_then_waits_to_be_released(start_sim):
+    sim = start_sim(latency={"ask": 0})
+    sim.script(["stall"])
+    with httpx.stream("POST", sim.url + CHAT, json=question() | {"stream": True}, trust_env=False) as response:
+        pieces = response.iter_bytes()
+        assert next(pieces) and sim.log()[0]["status"] == "running"
+        sim.release()
+        assert b"[DONE]" in b"".join(pieces)
+
+
 @pytest.mark.parametrize("body", [{}, [], question(reply="<int 1>"), {"messages": [3]}])
 def test_malformed_requests(sim, body):
     assert post(sim, CHAT, body).status_code == 400

@@ -40,6 +40,8 @@ class Call:
                 await self._until(FIRST_TOKEN + (1 - FIRST_TOKEN) * index / (len(early) - 1))
                 await response.prepare(self._request)
                 await response.write(batch)
+                if self.step.fault == "stall" and not index:
+                    await self._released.wait()
             await self._until(1)
         except (asyncio.CancelledError, ConnectionError):
             self._hung_up(work)

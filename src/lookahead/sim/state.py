@@ -18,7 +18,7 @@ from lookahead.sim.settings import REAL_LATENCY, Settings, Tool
 Entry = dict[str, Any]
 """One call in the log. docs/simulators.md lists its fields."""
 
-Fault = Literal["drop", "drop-after", "cut", "hold"]
+Fault = Literal["drop", "drop-after", "cut", "hold", "stall"]
 
 
 class Step(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
