@@ -160,6 +160,8 @@ async def test_tables_of_another_version_are_refused(a, replicas, database):
 async def test_a_commit_whose_wait_was_cancelled_is_not_believed_nor_read(own_replicas):
     async with joined(own_replicas.conninfo("postgres")) as store:
         await store.queue.submit("run", JOB, {}, take=True)
+        # A write that had to connect first could time out, and leave only a probe of the server to be cancelled.
+        assert not await store.write([Batch("run", 1, [])])
         own_replicas.stop("standby")
         write = asyncio.create_task(store.write([Batch("run", 1, [RESULT])]))
         await until(lambda: own_replicas.sql(f"SELECT pg_cancel_backend(pid) {WAITING}"))
