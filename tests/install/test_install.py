@@ -44,7 +44,7 @@ def git_url(source):
 
 
 @pytest.mark.parametrize("package", [wheel, git_url])
-def test_it_installs_and_speeds_up_a_script(scripts, start_sim, tmp_path, package):
+def test_it_installs_and_speeds_up_a_script(scripts, tmp_path, package):
     source, venv = tmp_path / "source", tmp_path / "venv"
     shutil.copytree(ROOT / "src", source / "src", ignore=shutil.ignore_patterns("__pycache__"))
     for name in ("pyproject.toml", "README.md", ".gitignore"):
@@ -54,9 +54,8 @@ def test_it_installs_and_speeds_up_a_script(scripts, start_sim, tmp_path, packag
     shutil.rmtree(source)
     assert list(venv.glob("lib/*/site-packages/lookahead/py.typed"))
 
-    scripts.sim = start_sim(latency={"ask": 0.5})
     installed, script = {"program": [venv / "bin" / "lookahead"]}, scripts.write(SCRIPT)
-    ahead = scripts.ahead(script, **installed)
+    ahead = scripts.ahead(script, together=3, **installed)
     assert (ahead.code, ahead.stdout) == (0, scripts.plain(script).stdout), ahead.stderr
     assert overlap(scripts.calls(ahead)) >= 3
     assert "8 calls prefetched" in scripts.cli("explain", **installed).stdout

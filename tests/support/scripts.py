@@ -9,6 +9,7 @@ import tempfile
 import textwrap
 import time
 import uuid
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 from typing import NamedTuple
 
@@ -75,8 +76,19 @@ class Scripts:
     def plain(self, script, *arguments, **how):
         return self.cli(script, *arguments, program=[sys.executable], **how)
 
-    def ahead(self, script, *arguments, options=(), **how):
-        return self.cli("run", *options, script, *arguments, **how)
+    def ahead(self, script, *arguments, options=(), together=0, run=None, **how):
+        """The first `together` model calls are held until all of them have come, so they overlap at any speed."""
+        run = run or uuid.uuid4().hex
+        if not together:
+            return self.cli("run", *options, script, *arguments, run=run, **how)
+        self.sim.script(["hold"] * together, tool="ask", run=run)
+        with ThreadPoolExecutor(1) as pool:
+            outcome = pool.submit(self.ahead, script, *arguments, options=options, run=run, **how)
+            try:
+                self.sim.wait_for(lambda log: outcome.done() or sum(e["tool"] == "ask" for e in log) >= together, run)
+            finally:
+                self.sim.release()
+            return outcome.result()
 
     def submit(self, cluster, script, *arguments, options=(), env=None, run=None, **how):
         """`submit --wait`, with the workloads' tools put beside the script."""
@@ -87,10 +99,10 @@ class Scripts:
         command = ["submit", "--cluster", cluster.config, "--wait", *shipped, *options, script, *arguments]
         return self.cli(*command, run=run, **how)
 
-    def same(self, script, *arguments, options=(), **how):
+    def same(self, script, *arguments, options=(), together=0, **how):
         """Assert that lookahead changes nothing about a script with seeded answers, and return its outcome."""
         plain = self.plain(script, *arguments, **how)
-        ahead = self.ahead(script, *arguments, options=options, **how)
+        ahead = self.ahead(script, *arguments, options=options, together=together, **how)
         assert (ahead.stdout, ahead.code) == (plain.stdout, plain.code), ahead.stderr + plain.stderr
         assert self.effects(ahead) == self.effects(plain)
         return ahead

@@ -9,7 +9,6 @@ from support.scripts import overlap
 from transport.odd_server import reply
 
 CHAT = ["--prefetch", "POST */chat/completions", "--prefetch", "POST /v1/messages"]
-SLOW = {"latency": {"ask": 1.0}}
 
 ASKS = {
     "openai": """
@@ -75,18 +74,16 @@ def script_with(scripts, client, rest):
 
 
 @pytest.mark.parametrize("client", ASKS)
-def test_a_route_mark_overlaps_an_unedited_script(scripts, start_sim, client):
-    scripts.sim = start_sim(**SLOW)
+def test_a_route_mark_overlaps_an_unedited_script(scripts, client):
     path = script_with(scripts, client, "for n in range(6): print(ask(f'question {n}'))")
-    calls = scripts.calls(scripts.same(path, options=CHAT))
+    calls = scripts.calls(scripts.same(path, options=CHAT, together=3))
     assert len(calls) == 6
     assert overlap(calls) >= 3
 
 
-def test_seeded_draws_in_a_prompt_are_foreseen(scripts, start_sim):
-    scripts.sim = start_sim(**SLOW)
+def test_seeded_draws_in_a_prompt_are_foreseen(scripts):
     path = script_with(scripts, "openai", "for n in range(6): print(ask(f'{uuid.uuid4()} {random.random()}'))")
-    calls = scripts.calls(scripts.ahead(path, options=CHAT))
+    calls = scripts.calls(scripts.ahead(path, options=CHAT, together=3))
     assert len(calls) == 6
     assert overlap(calls) >= 3
 
@@ -179,7 +176,7 @@ ASYNC = {
 
 @pytest.mark.parametrize("client", ASYNC)
 def test_async_clients_overlap_under_the_quota_and_replay(scripts, start_sim, client):
-    scripts.sim = start_sim(**SLOW, output="random")
+    scripts.sim = start_sim(latency={"ask": 1.0}, output="random")
     rest = f"""import aiohttp, asyncio, threading
         {ASYNC[client]}
         async def main():
@@ -188,7 +185,7 @@ def test_async_clients_overlap_under_the_quota_and_replay(scripts, start_sim, cl
         print(threading.active_count())
     """
     path, options = script_with(scripts, "openai", rest), [*CHAT, "--quota", "model=3", "--run-id", "r"]
-    first, again = scripts.ahead(path, options=options), scripts.ahead(path, options=options)
+    first, again = scripts.ahead(path, options=options, together=3), scripts.ahead(path, options=options)
     assert (first.code, first.stderr, first.stdout[-2:]) == (0, "", "1\n")
     assert (len(scripts.calls(first)), overlap(scripts.calls(first))) == (6, 3)
     assert (again.stdout, scripts.calls(again)) == (first.stdout, [])
