@@ -41,6 +41,14 @@ def test_a_plain_run_is_right(run):
     assert 0.4 <= verdict.ideal < verdict.plain - 0.4
 
 
+@pytest.mark.parametrize("ahead", [-3600, -0.2, 0.2, 3600])
+def test_the_simulators_clock_may_be_anything(run, ahead):
+    for entry in run["log"]:
+        entry["start"] += ahead
+        entry["end"] += ahead
+    assert judge(**run).faults == []
+
+
 def other_output(run):
     run["stdout"] += "more"
 
@@ -62,6 +70,16 @@ def early_side_effect(run):
     run["log"][5]["start"] -= 1
 
 
+def side_effect_sent_during_local_work(run):
+    """All that came before it had been answered, but the script had not read its clock yet."""
+    run["log"][5]["stamp"] = repr(float(run["log"][5]["stamp"]) - 1e-6)
+
+
+def result_handed_out_before_the_answer(run):
+    """A seeded answer can be foreseen, but not its id."""
+    run["log"][6]["id"] = "0" * 16
+
+
 def results_swapped(run):
     first, second, *rest = run["trace_text"].splitlines()
     run["trace_text"] = "\n".join([second, first, *rest])
@@ -75,6 +93,8 @@ def results_swapped(run):
         (one_result_used_twice, "call 1 got a result that was not served"),
         (repeated_side_effect, "side effects differ"),
         (early_side_effect, "started before the script reached it"),
+        (side_effect_sent_during_local_work, "call 5 (notify) started before the script reached it"),
+        (result_handed_out_before_the_answer, "call 6 got a result that was not served"),
         (results_swapped, "calls differ"),
     ],
 )

@@ -10,7 +10,6 @@ from collections.abc import Callable, Iterator, Sequence
 from contextlib import ExitStack, contextmanager
 from pathlib import Path
 from typing import Any, NamedTuple
-from urllib.parse import urlsplit
 
 import msgspec
 
@@ -107,15 +106,7 @@ def run(options: Options, say: Callable[[str], None]) -> dict[str, Any]:
             if options.cluster
             else stack.enter_context(_own_cluster(options, scratch / "cluster"))
         )
-        one_clock = all(urlsplit(sim.url).hostname in ("127.0.0.1", "localhost") for sim in sims)
-        load = Load(
-            cluster.path,
-            [sim.url for sim in sims],
-            options.work,
-            options.workers,
-            clock_error=0.001 if one_clock else 0.1,
-            time_limit=options.time_limit,
-        )
+        load = Load(cluster.path, [sim.url for sim in sims], options.work, options.workers, options.time_limit)
         slots = cluster.quotas["model"].slots if "model" in cluster.quotas else None
         for side in _SIDES.get(options.baseline, ["lookahead"]):
             say(f"{side}: {len(schedule)} runs arrive over {end + options.cool_down:.0f} s")

@@ -10,7 +10,6 @@ import subprocess
 import sys
 import tempfile
 import time
-from collections import defaultdict, deque
 from collections.abc import Sequence
 from itertools import pairwise
 from pathlib import Path
@@ -21,14 +20,15 @@ from lookahead.sim.settings import EFFECTS
 from lookahead.sim.state import Entry
 from lookahead.sim.text import WORD
 
-_TRACE_LINE = re.compile(r"trace ([0-9a-f]{16}) ([0-9.]+) ([0-9.]+)$", re.MULTILINE)
+_TRACE_LINE = re.compile(r"trace ([0-9a-f]{16}) (\S+) ([0-9.]+) ([0-9.]+)$", re.MULTILINE)
 
 
 class Traced(NamedTuple):
     """A result that a script received."""
 
     checksum: str
-    asked: float
+    answer_id: str  # The simulator's name for the call, which it tells only in its answer.
+    asked: float  # A side effect carries this reading of the script's clock to the simulator.
     got: float
 
 
@@ -44,7 +44,7 @@ class Verdict(NamedTuple):
 
 
 def read_trace(text: str) -> list[Traced]:
-    return [Traced(checksum, float(asked), float(got)) for checksum, asked, got in _TRACE_LINE.findall(text)]
+    return [Traced(checksum, id_, float(asked), float(got)) for checksum, id_, asked, got in _TRACE_LINE.findall(text)]
 
 
 def without_trace(text: str) -> str:
@@ -59,15 +59,14 @@ def judge(
     log: list[Entry],
     *,
     work: float = 0.0,
-    clock_error: float = 0.001,
 ) -> Verdict:
-    """`work` scales the replay's local work, and `clock_error` is how far the two machines' clocks may differ."""
+    """`work` scales the replay's local work. The script's clock is never compared with the simulator's."""
     trace = read_trace(trace_text)
     consumed = _served(trace, log)
     if not trace or len(consumed) < len(trace):
         fault = f"call {len(consumed)} got a result that was not served for it" if trace else "no call was traced"
         return Verdict([fault], len(trace))
-    faults = _against_server(trace, consumed, log, clock_error)
+    faults = _against_server(trace, consumed, log)
     replay, ended = _replay(script, args, consumed, work)
     replayed = read_trace(replay.stderr)
     if [call.checksum for call in replayed] != [call.checksum for call in trace]:
@@ -87,27 +86,30 @@ def judge(
 
 def _served(trace: list[Traced], log: list[Entry]) -> list[Entry]:
     """The log's entry for each traced result, up to the first that has none. No entry is used twice."""
-    unused: defaultdict[str, deque[Entry]] = defaultdict(deque)
-    for entry in sorted((entry for entry in log if entry["status"] == "done"), key=lambda entry: entry["end"]):
-        call = json.dumps([entry["tool"], entry["args"], entry["result"]], sort_keys=True)
-        unused[hashlib.sha256(call.encode()).hexdigest()[:16]].append(entry)
+    unused = {entry["id"]: entry for entry in log if entry["status"] == "done"}
     consumed = []
     for traced in trace:
-        if not unused[traced.checksum]:
+        entry = unused.pop(traced.answer_id, None)
+        if entry is None or _checksum(entry) != traced.checksum:
             break
-        consumed.append(unused[traced.checksum].popleft())
+        consumed.append(entry)
     return consumed
 
 
-def _against_server(trace: list[Traced], consumed: list[Entry], log: list[Entry], clock_error: float) -> list[str]:
+def _checksum(entry: Entry) -> str:
+    call = json.dumps([entry["tool"], entry["args"], entry["result"]], sort_keys=True)
+    return hashlib.sha256(call.encode()).hexdigest()[:16]
+
+
+def _against_server(trace: list[Traced], consumed: list[Entry], log: list[Entry]) -> list[str]:
     faults = []
     files: dict[str, str] = {}
+    answered = 0.0  # When the simulator had answered all the earlier calls.
     for number, (traced, entry) in enumerate(zip(trace, consumed, strict=True)):
         tool, args, result = entry["tool"], entry["args"], entry["result"]
-        if traced.got < entry["end"] - clock_error:
-            faults.append(f"call {number} ({tool}) returned before the server answered")
-        if tool in EFFECTS and entry["start"] < traced.asked - clock_error:
+        if tool in EFFECTS and (entry.get("stamp") != repr(traced.asked) or entry["start"] < answered):
             faults.append(f"call {number} ({tool}) started before the script reached it")
+        answered = max(answered, entry["end"])
         if tool == "write_file":
             files[args["path"]] = args["text"]
         elif tool == "sandbox":

@@ -32,7 +32,6 @@ class Load(NamedTuple):
     simulators: Sequence[str]
     work: float
     workers: int
-    clock_error: float
     time_limit: float
     sequential: bool = False
 
@@ -141,7 +140,7 @@ class _Worker:
             return
         outcome.first_call = log[0]["start"] - zero - arrival.at
         with self._replays:
-            verdict = judge(arrival.script, [arrival.task], stdout, stderr, log, clock_error=self._load.clock_error)
+            verdict = judge(arrival.script, [arrival.task], stdout, stderr, log)
         outcome.faults, outcome.calls, outcome.latency = verdict.faults, verdict.calls, verdict.plain
         outcome.model_needed, outcome.model_spent = verdict.model_needed, verdict.model_spent
         consumed = [span for span in self._client.timeline(outcome.run) if used(span)]

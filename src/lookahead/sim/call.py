@@ -31,7 +31,8 @@ class Call:
     ) -> web.StreamResponse:
         """Wait out the latency, do the `work`, and send the body. A stream's batches are spread over the wait."""
         kind = "text/event-stream" if stream and not self.fails else "application/json"
-        response = web.StreamResponse(status=self.step.status, headers={"Content-Type": kind, **self.step.headers})
+        headers = {"Content-Type": kind, "X-Request-Id": self._entry["id"], **self.step.headers}
+        response = web.StreamResponse(status=self.step.status, headers=headers)
         try:
             if self.step.fault == "hold":
                 await self._released.wait()

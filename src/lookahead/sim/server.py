@@ -5,6 +5,7 @@ from __future__ import annotations
 import asyncio
 import json
 import math
+import os
 import re
 import socket
 import time
@@ -24,6 +25,7 @@ from lookahead.sim.state import Entry, Script, State
 from lookahead.sim.text import expand, words
 
 _REPLY_AS = "Reply as: "
+_LOGGED_HEADERS = {"idempotency_key": "Idempotency-Key", "stamp": "X-Stamp"}
 _FAILED = "the simulator was told to fail this call"
 
 
@@ -76,8 +78,10 @@ class _Routes:
 
     def _begin(self, request: web.Request, tool: Tool, args: Json) -> Entry:
         entry = self._state.begin(_run_of(request), tool, args)
-        if "Idempotency-Key" in request.headers:
-            entry["idempotency_key"] = request.headers["Idempotency-Key"]
+        entry["id"] = os.urandom(8).hex()
+        for field, header in _LOGGED_HEADERS.items():
+            if header in request.headers:
+                entry[field] = request.headers[header]
         return entry
 
     def _question(self, asked: Json) -> Json:

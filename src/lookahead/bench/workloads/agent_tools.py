@@ -45,9 +45,23 @@ else:
 _trace_path = os.environ.get("AGENT_TRACE", os.devnull)
 _trace = sys.stderr if _trace_path == "-" else open(_trace_path, "a", buffering=1)  # noqa: SIM115
 
+# The trace proves the order of events with no help from clocks. Only the simulator's answer has the call's id, and a
+# side effect carries a stamp that is not known until the script has reached it.
+_answer_id, _stamps = "-", {"latest": 0.0}
 
-def _post(path, body):
-    return _http.post(path, json=body).raise_for_status().json()
+
+def _read(response):
+    global _answer_id
+    _answer_id = response.headers.get("X-Request-Id", "-")
+    return response.raise_for_status().json()
+
+
+def _post(path, body, headers=None):
+    return _read(_http.post(path, json=body, headers=headers))
+
+
+def _act(path, body):
+    return _post(path, body, {"X-Stamp": repr(_stamps["latest"])} if _trace_path != os.devnull else None)
 
 
 def _post_until_served(path, body):
@@ -58,14 +72,16 @@ def _post_until_served(path, body):
             break
         time.sleep(pause * SCALE)
         pause = min(2 * pause, 8)
-    return response.raise_for_status().json()
+    return _read(response)
 
 
 @tool(prefetch=True, quota="model")
 def _ask(prompt, reply, temperature):
+    global _answer_id
     messages = [{"role": "system", "content": f"Reply as: {reply}"}, {"role": "user", "content": prompt}]
     if _sdk:
         completion = _sdk.chat.completions.create(model="sim", messages=messages, temperature=temperature)
+        _answer_id = completion._request_id
         return completion.choices[0].message.content
     answer = _post_until_served("/v1/chat/completions", dict(model="sim", messages=messages, temperature=temperature))
     return answer["choices"][0]["message"]["content"]
@@ -83,24 +99,26 @@ def _read_file(path):
 
 @tool(writes="workspace")
 def _write_file(path, text):
-    return _post("/tools/write_file", {"path": path, "text": text})
+    return _act("/tools/write_file", {"path": path, "text": text})
 
 
 @tool(writes="workspace")
 def _sandbox(command):
-    return _post("/tools/sandbox", {"command": command})
+    return _act("/tools/sandbox", {"command": command})
 
 
 @tool(writes="outbox")
 def _notify(channel, text):
-    return _post("/tools/notify", {"channel": channel, "text": text})
+    return _act("/tools/notify", {"channel": channel, "text": text})
 
 
 def _traced(name, function, **args):
     asked = time.time()
+    if name in ("write_file", "sandbox", "notify"):
+        _stamps["latest"] = asked
     result = function(**args) if _replay is None else next(_replay)
     checksum = hashlib.sha256(json.dumps([name, args, result], sort_keys=True).encode()).hexdigest()[:16]
-    print("trace", checksum, asked, time.time(), file=_trace)
+    print("trace", checksum, _answer_id, asked, time.time(), file=_trace)
     return result
 
 
