@@ -65,7 +65,8 @@ def test_many_runs_share_one_state_folder(scripts):
 
 def test_a_record_that_cannot_be_opened_parks_the_run_and_says_why(scripts):
     (scripts.state / "runs" / "r" / "record.db").mkdir(parents=True)
-    outcome = scripts.ahead(scripts.write("from agent_tools import ask; ask('one')"), options=["--run-id", "r"])
+    path = scripts.write("from agent_tools import ask; ask('one')")
+    outcome = scripts.ahead(path, options=["--run-id", "r", "--quota", "model=1"])  # So the read needs the sidecar.
     assert outcome.code == 75 and "LOOKAHEAD_STATE" in outcome.stderr, outcome.stderr
 
 

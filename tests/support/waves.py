@@ -28,6 +28,9 @@ def read(path):
 def write(path, text):
     return post("/write", path, text)
 
+if marks.runtime:  # The first call waits for the snapshot, however quick it is.
+    marks.runtime.alone.end()
+
 if late := int(os.environ.get("SNAPSHOT_AFTER", 0)):
     runtime = marks.runtime
     runtime._replaying = lambda: sum(runtime.journal.ledger.counts.values()) <= late

@@ -1,17 +1,22 @@
 """Runs a script with the hooks and the least of runtimes. Usage: harness.py WAY RECORD SCRIPT [ARG...]
 
-WAY is who answers: `gateway` (the upstream sender), `direct` (the script's own transport) or `replay` (RECORD).
+WAY is who answers: `gateway` (the upstream sender), `alone` (the sender in the script's process), `direct` (the
+script's own transport) or `replay` (RECORD).
 """
 
 import asyncio
 import runpy
+import select
 import sys
 import threading
+import time
 from pathlib import Path
 
 from lookahead import transport
 from lookahead.core import marks, wire
+from lookahead.core.messages import Part
 from lookahead.gateway.upstream import Upstream
+from lookahead.transport.sender import Sender
 
 way, record, *sys.argv = sys.argv[1:]
 exchanges = list(wire.unpack(Path(record).read_bytes())) if way == "replay" else []
@@ -32,6 +37,19 @@ def from_gateway(request):
         asyncio.run_coroutine_threadsafe(step(parts.aclose()), loop).result()
 
 
+def from_sender(request):
+    sender = Sender()
+    try:
+        for step in sender.send("key", request):
+            if type(step) is Part:
+                yield step
+            else:
+                (poller := select.poll()).register(*step[:2])
+                poller.poll(1000 * max(0, min(1, step[2] - time.monotonic())))
+    finally:
+        sender.close()
+
+
 class Runtime:
     def exchange(self, request, direct):
         if way == "replay":
@@ -40,9 +58,8 @@ class Runtime:
             yield from parts
             return
         exchanges.append((transport.replay_digest_of(request), request.portable, saved := []))
-        for part in (
-            from_gateway(wire.unpack(wire.pack(request))) if way == "gateway" and request.portable else direct()
-        ):
+        send = {"gateway": from_gateway, "alone": from_sender}.get(way)
+        for part in send(wire.unpack(wire.pack(request))) if send and request.portable else direct():
             saved.append(part)
             yield part
 

@@ -32,7 +32,7 @@ def test_same_as_plain_and_on_replay(library, addresses, server, tmp_path):
     plain = python(*probe)
     asked = [request[:2] for request in server.seen]
     assert len(plain) > 20
-    for way in "direct", "gateway":
+    for way in "direct", "gateway", "alone":
         server.seen.clear()
         assert python(HERE / "harness.py", way, record, *probe) == plain, way
         assert python(HERE / "harness.py", "replay", record, *probe) == plain, way

@@ -2,10 +2,10 @@
 
 from __future__ import annotations
 
-import time
 from collections import defaultdict
 from collections.abc import Callable
 from pathlib import Path
+from time import monotonic
 from typing import Any
 
 from lookahead.agent.director import Director
@@ -52,7 +52,7 @@ class Agent:
         kind, director = type(message), self._director
         if kind is Need:
             is_relayed_read = message.request and not (message.effect or self._needed or message.key in self._held)
-            self._streak, self._asked_at = self._streak + 1 if is_relayed_read else 0, time.monotonic()
+            self._streak, self._asked_at = self._streak + 1 if is_relayed_read else 0, monotonic()
             self._needed.add(message.key)
             self._release(message.key)
         elif kind is Leave:
@@ -112,7 +112,7 @@ class Agent:
 
     def _consider_rest(self, last: Part) -> None:
         """The script hears of it along with the result that it is waiting for, and so before it asks for another."""
-        if last.number or time.monotonic() - self._asked_at > _QUICK:
+        if last.number or monotonic() - self._asked_at > _QUICK:
             self._streak = 0
         if self._streak < _STREAK or not self._before_rest:
             return

@@ -21,6 +21,7 @@ if TYPE_CHECKING:
     from typing import Any
 
     from lookahead.core.marks import Exchange
+    from lookahead.script.alone import Fetch
     from lookahead.script.runtime import Runtime
 
 _AMBIGUOUS = ("disconnected", "read_timeout")
@@ -63,27 +64,46 @@ def begin(runtime: Runtime, request: Request, direct: Callable[[], Exchange]) ->
             step = runtime.add_step(step, effect_key(write, 0), write)
 
     key = step.key
+    if part := runtime.alone.fetched.pop(key, None):
+        return _Whole(part)
     while settled := runtime.settled.get(key):
         if settled.done:
             if not (body and body.write):
                 runtime.writes.end(step.write)
-            return _Settled(key, settled)
+            return _Whole(_as_settled(key, settled))
         front, _, last = key.rpartition(".")
         key = f"{front}.{int(last) + _AGAIN}"
     host = request.url.partition("://")[2].partition("/")[0].rpartition("@")[2]
     relayed = request.portable and not (runtime.settings.loopback_is_remote and host.startswith(_LOOPBACK))
     need = Need(key, call, request if relayed else None, bool(step.write), runtime.call_id())
     once = need.effect and bool(body or request.method not in _SAFE_METHODS)
-    return _Needed(runtime, scope, step._replace(key=key), need, direct, once)
+    if fetch := runtime.alone.start(need):
+        try:
+            if part := fetch.whole():
+                return _Whole(part)
+        except BaseException:
+            fetch.close()
+            if body:
+                body.broken = True
+            raise
+        need = need._replace(sent=fetch.started)
+    return _Needed(runtime, scope, step._replace(key=key), need, direct, once, fetch)
 
 
 class _Needed:
     def __init__(
-        self, runtime: Runtime, scope: Scope, step: Any, need: Need, direct: Callable[[], Exchange], once: bool
+        self,
+        runtime: Runtime,
+        scope: Scope,
+        step: Any,
+        need: Need,
+        direct: Callable[[], Exchange],
+        once: bool,
+        fetch: Fetch | None,
     ) -> None:
         """`once`: if its outcome is in doubt, the script must not hear of it, or it might send it again."""
         self._runtime, self._scope, self._step, self._once = runtime, scope, step, once
-        self._open_direct = direct
+        self._open_direct, self._fetch = direct, fetch
         self._direct: Exchange | None = None
         self._key, self._parts, self._ended = need.key, 0, False
         self._inbox = runtime.link.inboxes[need.key] = deque()
@@ -130,6 +150,8 @@ class _Needed:
 
     def _wait(self) -> None:
         try:
+            if self._fetch:
+                self._fetch.pass_on(self._inbox.__len__)
             self._runtime.wait(self._inbox.__len__, self._key)
         except BaseException:
             self._break()
@@ -142,6 +164,8 @@ class _Needed:
 
     def _end(self) -> None:
         self._ended = True
+        if self._fetch:
+            self._fetch.close()
         runtime, body = self._runtime, self._scope.body
         del runtime.link.inboxes[self._key], runtime.in_flight[self._key]
         if not body:
@@ -150,18 +174,21 @@ class _Needed:
             runtime.wrote(Wrote(self._step.write))
 
 
-class _Settled:
+def _as_settled(key: str, settled: Any) -> Part:
     """The response that an operator gave for a request whose own was lost."""
+    import json
 
-    def __init__(self, key: str, settled: Any) -> None:
-        import json
+    body = settled.value
+    if not isinstance(body, bytes):
+        text = json.loads(body)
+        body = (text if isinstance(text, str) else body).encode()
+    headers = ("Content-Type", "application/json"), ("Content-Length", str(len(body)))
+    return Part(key, 0, body, True, Head(settled.status, "Settled", headers))
 
-        body = settled.value
-        if not isinstance(body, bytes):
-            text = json.loads(body)
-            body = (text if isinstance(text, str) else body).encode()
-        headers = ("Content-Type", "application/json"), ("Content-Length", str(len(body)))
-        self._parts = iter([Part(key, 0, body, True, Head(settled.status, "Settled", headers))])
+
+class _Whole:
+    def __init__(self, part: Part) -> None:
+        self._parts = iter([part])
 
     def __next__(self) -> Part:
         return next(self._parts)

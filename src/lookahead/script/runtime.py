@@ -13,6 +13,7 @@ from lookahead.core.messages import Need, Request, Wrote
 from lookahead.core.settings import Settings, run_folder
 from lookahead.script import alarms, audit, drivers, exchanges, inputs, sleeps, trail
 from lookahead.script.actions import Actions
+from lookahead.script.alone import Alone
 from lookahead.script.arguments import Describer
 from lookahead.script.body import LAZY, Body
 from lookahead.script.ends import Ends
@@ -54,7 +55,8 @@ class Runtime:
         self.ends = Ends(self)
         self.shadowed = False  # A snapshot has been taken.
         self.main_thread = get_ident()
-        self.link = Link(fd, self.ends.parked_by_gateway, self.ends.lost)
+        self.alone = Alone(self, self.local and not saved, past.fetched)
+        self.link = Link(fd, self.ends.parked_by_gateway, self.ends.lost, self.alone.rest)
         self.journal = Journal(self.link, spool, len(saved), past.ledger, self.ends.fail)
         self.folder = Folder(fresh, self.journal, past)
         self.root = Scope(0, None, past.root if saved else None)
@@ -213,6 +215,7 @@ class Runtime:
         if self.link.snapshot and not self._replaying():
             address, self.link.snapshot = self.link.snapshot, None
             self.shadowed = True
+            self.alone.end()
             with self.audit:
                 from lookahead.shadow import fork
 

@@ -1,0 +1,129 @@
+"""Reads that a local script sends by itself. With no snapshot there are no guesses, so its helper has nothing to add.
+
+A call that turns out to need the helper is handed over in mid-flight: the gateway then takes it for a call of its
+own, and the script passes on what the server sends.
+"""
+
+from __future__ import annotations
+
+from _thread import get_ident
+from time import monotonic, time
+
+from lookahead.core.messages import Began, Heard, Made, Need, Part
+from lookahead.script import inputs
+from lookahead.script.trail import Fetched
+
+TYPE_CHECKING = False
+if TYPE_CHECKING:
+    from collections.abc import Callable
+
+    from lookahead.script.runtime import Runtime
+    from lookahead.transport.sender import Sender, Wait
+
+_WORTH_A_SNAPSHOT = 0.004  # Starting a call early takes about this much CPU.
+_ENDS_A_REST = 0.1
+
+
+class Alone:
+    def __init__(self, runtime: Runtime, is_allowed: bool, fetched: dict[str, Part]) -> None:
+        self.is_allowed = is_allowed
+        self.fetched = fetched  # By earlier attempts.
+        self._runtime = runtime
+        self._sender: Sender | None = None
+        self._has_told = False
+        self._rests_until = 0.0
+
+    def rest(self, seconds: float) -> None:
+        """The agent has given up its snapshot. For so long, only a slow call is worth another."""
+        self.is_allowed, self._rests_until = True, monotonic() + seconds
+
+    def end(self) -> None:
+        """The gateway is about to send. A server that takes one connection at a time must not be kept waiting."""
+        self.is_allowed = False
+        if self._sender:
+            self._sender.close()
+
+    def start(self, need: Need) -> Fetch | None:
+        runtime = self._runtime
+        if need.request is None or not self.is_allowed:
+            return None
+        if need.effect or need.call.quota in runtime.tools.limited or get_ident() != runtime.main_thread:
+            self.end()
+            return None
+        if self._sender is None:
+            with runtime.audit:
+                from lookahead.transport.sender import Sender
+
+            self._sender = Sender()
+        return Fetch(runtime, need, self._sender)
+
+    def patience(self) -> float:
+        """For how long a call is waited for before it makes way for a snapshot."""
+        return _ENDS_A_REST if monotonic() < self._rests_until else _WORTH_A_SNAPSHOT
+
+    def ask_for_shadow(self, need: Need) -> None:
+        if not self._has_told:
+            self._has_told = True
+            self._runtime.tell(Began(need.call, False))
+
+
+class Fetch:
+    def __init__(self, runtime: Runtime, need: Need, sender: Sender) -> None:
+        assert need.request
+        self._runtime, self._need, self._sender = runtime, need, sender
+        self._steps = sender.send(need.key, need.request)
+        self._step: Part | Wait | None = None
+        self._is_over = False
+        self.started = time()
+
+    def whole(self) -> Part | None:
+        """The saved result. None if the call has to be handed over, for a snapshot or because it is a stream."""
+        runtime, link = self._runtime, self._runtime.link
+        slow_at = monotonic() + runtime.alone.patience()
+        while not isinstance(step := self._advance(), Part):
+            fd, events, deadline = step
+            if monotonic() < slow_at:
+                deadline = min(deadline, slow_at)
+            elif link.snapshot and not runtime.settings.sequential:
+                return None
+            else:
+                runtime.alone.ask_for_shadow(self._need)
+            link.wait_beside(fd, events, deadline)
+            self._step = None
+        if not step.last:
+            return None
+        ended = time()
+        self._steps.close()
+        inputs.flush()
+        runtime.journal.add(Fetched(*step))
+        runtime.journal.flush()
+        runtime.tell(Made(step.key, self._need.call, self.started, ended), late=True)
+        return step
+
+    def pass_on(self, ready: Callable[[], object]) -> None:
+        """Keep the gateway told of a call that was handed over, until `ready` or the response's end."""
+        runtime = self._runtime
+        while not (ready() or self._is_over):
+            if get_ident() == runtime.main_thread:
+                runtime.serve_snapshot(self._need.key)
+            if isinstance(step := self._advance(), Part):
+                runtime.link.send(Heard(step))
+                self._step = None
+                if step.last:
+                    self.close()
+                return
+            runtime.link.wait_beside(*step)
+            self._step = None
+
+    def close(self) -> None:
+        if not self._is_over:
+            self._is_over = True
+            self._steps.close()
+            if not self._runtime.alone.is_allowed:
+                self._sender.close()
+
+    def _advance(self) -> Part | Wait:
+        if self._step is None:
+            with self._runtime.audit:
+                self._step = next(self._steps)
+        return self._step
