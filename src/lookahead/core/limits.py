@@ -13,14 +13,14 @@ _NUMBER = r"(\d*\.?\d+) ?"
 def seconds(written: object, name: str) -> float:
     match = re.fullmatch(_NUMBER + "([smh]?)", str(written))
     if not (match and float(match[1])):
-        raise UsageError(f"{name} takes a time above 0, such as 90, 90s, 10m or 2h, not {written!r}")
+        raise UsageError(f"{name} takes a time of more than 0, such as 90, 90s, 10m or 2h, not {written!r}")
     return float(match[1]) * {"m": 60, "h": 3600}.get(match[2], 1)
 
 
 def size(written: object, name: str) -> int:
     match = re.fullmatch(_NUMBER + "([KMG])(?:i?B)?", str(written), re.IGNORECASE)
     if not (match and (count := int(float(match[1]) * 1024 ** " KMG".index(match[2].upper())))):
-        raise UsageError(f"{name} takes a size above 0 with its unit, such as 512M or 2G, not {written!r}")
+        raise UsageError(f"{name} takes a size of more than 0 with its unit, such as 512M or 2G, not {written!r}")
     return count
 
 

@@ -61,6 +61,7 @@ class Ended(NamedTuple):
     epoch: int
     reason: str
     blame: bool  # Whether the script may be the cause. If so, the run fails after a few of these.
+    final: bool = False  # Another try would end the same way, so the run fails at once.
 
 
 @record

@@ -26,7 +26,7 @@ class Guest(Protocol):
 
     def hear(self, epoch: int, message: Any) -> None: ...
     def mute(self, silent: bool) -> None: ...
-    def lose(self, epoch: int | None, reason: str, blame: bool) -> None: ...
+    def lose(self, epoch: int | None, reason: str, blame: bool, final: bool = False) -> None: ...
 
 
 class Runner:
@@ -138,7 +138,7 @@ class Fleet:
         elif type(message) is Ended:
             runner.rest = runner.rest if message.blame else _REST_SECONDS
             if guest := runner.guests.get(message.run):
-                guest.lose(message.epoch, message.reason, message.blame)
+                guest.lose(message.epoch, message.reason, message.blame, message.final)
         else:
             self._errands(runner, message)
 

@@ -17,6 +17,7 @@ from lookahead.agent.relay import Agent
 from lookahead.core import wire
 from lookahead.core.bundle import BadBundle
 from lookahead.core.job import MAX_OUTPUT, MIB
+from lookahead.core.limits import OUT_OF_ROOM, verdict
 from lookahead.core.messages import Began, Exit, Granted, Kept, Leave, Need, Park, Part, Put, Snapshot
 from lookahead.core.nodes import Assign, Ended, Envelope, Outcome
 from lookahead.runner.dependencies import CannotInstall
@@ -28,7 +29,6 @@ from lookahead.runner.workshop import Fetch, Process, Workshop
 
 log = logging.getLogger(__name__)
 
-OUT_OF_TIME, OUT_OF_ROOM = 124, 137  # As `timeout` and the kernel's killer of large processes give.
 _JOBS_FAULT = (errno.ENAMETOOLONG, errno.E2BIG)  # Any other runner would fail too.
 _READ = 1 << 16
 _PIPE_READ = MIB  # The most that a pipe can be made to hold.
@@ -77,7 +77,9 @@ class Attempt:
                     cache=workshop.branch_counts,
                 )
                 await self._attend(self._process)
-        except (CannotStart, CannotInstall, BadBundle) as error:
+        except CannotInstall as error:
+            self._end(str(error), blame=True, final=True)
+        except (CannotStart, BadBundle) as error:
             self._end(str(error), blame=True)
         except OSError as error:
             log.error("cannot start run %r: %s", self.assign.run, error)
@@ -239,11 +241,8 @@ class Attempt:
         job = self.assign.job
         if self._park:
             self._conclude(self._park)
-        elif finished.cause == "time":
-            self._stop(OUT_OF_TIME, f"the script passed its time limit of {job.time_limit:g} s: raise --time-limit")
-        elif finished.cause == "memory":
-            limit = (job.memory_limit or 0) / MIB
-            self._stop(OUT_OF_ROOM, f"the script passed its memory limit of {limit:g} MiB: raise --memory-limit")
+        elif finished.cause in ("time", "memory"):
+            self._stop(*verdict(finished.cause, job.time_limit, job.memory_limit))
         elif finished.cause == "stopped":
             self._end("its runner was told to stop", blame=False)
         elif finished.code == -signal.SIGKILL:
@@ -270,10 +269,10 @@ class Attempt:
         self._to_gateway(message)
         self.cut_off()
 
-    def _end(self, reason: str, *, blame: bool) -> None:
+    def _end(self, reason: str, *, blame: bool, final: bool = False) -> None:
         if not self.over:
             self.cut_off()
-            self._send(Ended(self.assign.run, self.assign.epoch, reason, blame))
+            self._send(Ended(self.assign.run, self.assign.epoch, reason, blame, final))
 
     def _guarded(self, step: Callable[..., None], *args: Any) -> None:
         """A fault in one attempt must not close the connection that the others share."""

@@ -69,10 +69,18 @@ def reap() -> bool:
 
 
 def kill_descendants() -> None:
+    """A generation at a time, since each one's orphans come to this process.
+
+    Asking the kernel about each pid is far quicker than reading its parent from /proc, which matters when
+    thousands of keepers do it at once.
+    """
     while reap():
-        for pid in _descendants(os.getpid()):
-            with suppress(ProcessLookupError, PermissionError):
+        for pid in _pids():
+            try:
+                os.waitid(os.P_PID, pid, os.WEXITED | os.WNOHANG | os.WNOWAIT)  # Raises unless it is a child.
                 os.kill(pid, signal.SIGKILL)
+            except (ChildProcessError, PermissionError):
+                pass
         with suppress(ChildProcessError):
             os.wait()
 
@@ -84,13 +92,17 @@ def status(pid: int) -> list[bytes]:
 
 def _descendants(ancestor: int) -> list[int]:
     children = defaultdict(list)
-    for pid in map(int, filter(str.isdigit, os.listdir("/proc"))):
+    for pid in _pids():
         if fields := status(pid):
             children[int(fields[1])].append(pid)
     found = children.pop(ancestor, [])
     for pid in found:
         found += children.pop(pid, [])
     return found
+
+
+def _pids() -> list[int]:
+    return [int(name) for name in os.listdir("/proc") if name.isdigit()]
 
 
 def _resident(pid: int) -> int:

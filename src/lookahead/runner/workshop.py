@@ -5,7 +5,6 @@ from __future__ import annotations
 import asyncio
 import ctypes
 import os
-import shutil
 import socket
 import time
 import zlib
@@ -25,7 +24,6 @@ from lookahead.runner.starts import Starts
 from lookahead.runner.warm import CannotStart, Interpreters
 
 BUNDLE_CACHE_BYTES = 1024 * MIB
-UNUSED_SECONDS = 7 * 24 * 3600.0  # Bundles and packages that no script has used for this long are deleted.
 _MFD_CLOEXEC = 1
 _libc = ctypes.CDLL(None, use_errno=True)
 
@@ -43,12 +41,12 @@ class Process(NamedTuple):
 class Workshop:
     def __init__(self, config: Config, node: Node) -> None:
         data, self.folders = Path(node.data), Folders(node)
-        self._bundles, self._packages = data / "bundles", data / "packages"
+        self._bundles = data / "bundles"
         self.branch_counts = data / "branches"
         for folder in (self._bundles, self.branch_counts):
             folder.mkdir(0o700, parents=True, exist_ok=True)
         self._base_env = _without_secrets(config) | {"PYTHONHASHSEED": "0"}
-        self._installer = dependencies.Installer(self._packages, self._base_env)
+        self._installer = dependencies.Installer(data / "packages", self._base_env)
         self.starts = Starts(config, node)
         self.interpreters = Interpreters(self._base_env)
 
@@ -62,9 +60,7 @@ class Workshop:
         await self._unpack(job, folder, fetch)
         own_path = [str(folder / entry) for entry in (".", *search_path(self._base_env | env))]
         if requirements := dependencies.declared(Path(script).read_bytes()):
-            packages, full = await self._installer.install(requirements, env), self._base_env | env
-            env["PYTHONPATH"] = os.pathsep.join([*search_path(full), str(packages)])
-            env["PATH"] = os.pathsep.join([str(packages / "bin"), full.get("PATH", os.defpath)])
+            env |= dependencies.environment(await self._installer.install(requirements, env), self._base_env | env)
         own = {name for path in own_path if Path(path).is_relative_to(folder) for name in _modules_in(path)}
         libraries = await asyncio.to_thread(imports.preloadable, script, own_path)
         await self.interpreters.pick(libraries, env, own)  # Warming one takes long, and must not hold a place.
@@ -93,11 +89,9 @@ class Workshop:
         kept = 0
         for status, path in _newest_first(self._bundles):
             kept += status.st_size
-            if kept > BUNDLE_CACHE_BYTES or time.time() - status.st_mtime > UNUSED_SECONDS:
+            if kept > BUNDLE_CACHE_BYTES or time.time() - status.st_mtime > dependencies.UNUSED_SECONDS:
                 path.unlink(missing_ok=True)
-        for status, path in _newest_first(self._packages):
-            if time.time() - status.st_mtime > UNUSED_SECONDS:
-                shutil.rmtree(path.rename(path.with_name(f"old-{path.name}")), ignore_errors=True)
+        self._installer.prune()
 
     async def _unpack(self, job: Job, folder: Path, fetch: Fetch) -> None:
         name, cached = job.bundle, self._bundles / job.bundle

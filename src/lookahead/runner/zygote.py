@@ -20,7 +20,7 @@ from contextlib import contextmanager, suppress
 from typing import Any, NoReturn
 
 from lookahead.core import wire
-from lookahead.runner import keeper
+from lookahead.runner import family, keeper
 from lookahead.runner.launch import Descriptors, Launch, Warmed, search_path
 from lookahead.script import boot
 
@@ -34,7 +34,7 @@ def main(at_start: set[str]) -> NoReturn:
     for number in keeper.GROUP_SIGNALS:
         signal.signal(number, signal.SIG_IGN)
     runner.send(wire.pack(_warm(sys.argv[2:], at_start)))
-    signal.signal(signal.SIGCHLD, lambda *_: keeper.reap())  # If it were ignored, the scripts' CPU would go uncounted.
+    signal.signal(signal.SIGCHLD, lambda *_: family.reap())  # If it were ignored, the scripts' CPU would go uncounted.
     while True:
         _, fds, _, _ = socket.recv_fds(runner, 1, len(Descriptors._fields))
         if not fds:
