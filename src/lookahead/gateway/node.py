@@ -35,6 +35,7 @@ log = logging.getLogger(__name__)
 Mount = Callable[[web.Application, Desk], None]
 
 _LEAVE_SECONDS = 5.0
+STORE_PATIENCE_SECONDS = 30.0  # Longer than any failover.
 _EXPIRE_SECONDS = 60.0
 
 
@@ -73,10 +74,20 @@ class Gateway:
             await self._open_ports(stack, mount)
             await self._until(stop.wait())
             log.info("draining %d runs", len(self.host.owned))
-            await self._until(self.host.drain())
+            await self._until(self._drain())
             beating.cancel()
             with contextlib.suppress(TimeoutError):
                 await asyncio.wait_for(self.peers.leave(self.host), _LEAVE_SECONDS)
+
+    async def _drain(self) -> None:
+        """Nothing can be handed over without the store, which may have been stopped along with this gateway."""
+        draining = self._spawn(self.host.drain())
+        while not draining.done():
+            members = self.peers.members  # Each beat that the store answers replaces this list.
+            await asyncio.wait([draining], timeout=STORE_PATIENCE_SECONDS)
+            if not draining.done() and self.peers.members is members:
+                log.warning("the store is not answering, so the runs are left as a crash would leave them")
+                return
 
     async def _join(self) -> None:
         await self.store.open()
