@@ -228,6 +228,16 @@ def test_a_run_that_cannot_start_fails_with_the_reason(scripts, cluster):
     assert outcome.code == 70 and "requires Python <3" in outcome.stderr
 
 
+@pytest.mark.parametrize(
+    ("listed", "reason"), [("[", "block is not valid"), ('["greeting"]', "could not be installed")]
+)
+def test_dependencies_that_cannot_be_had_are_tried_once(scripts, cluster, listed, reason):
+    run, script = uuid.uuid4().hex, scripts.write(f"# /// script\n# dependencies = {listed}\n# ///\n")
+    outcome = scripts.submit(cluster, script, options=["--run-id", run], env={"UV_OFFLINE": "1", "UV_NO_CACHE": "1"})
+    assert outcome.code == 70 and reason in outcome.stderr
+    assert Client(cluster.config).show(run).epoch == 1
+
+
 def test_options_and_the_settings_file_reach_the_run(scripts, cluster, tmp_path):
     scripts.write('prefetch = ["POST */a"]\nmax_waste = 0.5', "lookahead.toml")
     run, script = uuid.uuid4().hex, scripts.write("import time; time.sleep(600)")
@@ -258,3 +268,41 @@ def test_the_clusters_own_files_are_not_shipped(cluster, scripts):
     (scripts.folder / "cluster").symlink_to(cluster.dir)
     client = Client(cluster.config)
     assert client.run(scripts.write("import os; print(os.listdir())")).stdout == b"['script.py']\n"
+
+
+def test_calls_that_run_in_order_without_http_are_in_every_report(place, tmp_path):
+    source = """
+        import subprocess, time
+        from lookahead import tool
+
+        @tool(prefetch=True)
+        def look():
+            subprocess.run(["sleep", "0.06"])
+
+        @tool
+        def act():
+            time.sleep(0.06)
+
+        look()
+        act()
+    """
+    assert place.start(source).wait() == 0
+    assert place.ask("logs", "-f", place.run).code == 0  # Until the record is closed.
+    assert place.json("show", place.run)["calls"] == {"needed": 2}
+    report = place.json("explain", place.run)
+    assert report["calls"] == 2 and report["seconds"] >= 0.12
+    assert [finding["source"] for finding in report["findings"] if finding["kind"] == "effect"] == ["act()"]
+    events = json.loads(place.ask("timeline", "--format=perfetto", place.run).stdout)["traceEvents"]
+    slices = {event["cat"]: event for event in events if event["ph"] == "X"}
+    assert (slices["needed"]["name"], slices["effect"]["name"]) == ("look", "act")
+    assert min(slices["needed"]["dur"], slices["effect"]["dur"]) >= 59_000
+    assert "act at script.py:13" in place.ask("timeline", place.run).stdout
+
+
+def test_a_run_past_its_limit_is_shown_as_finished_with_the_reason(place):
+    command = ["submit", *place.flags, "--wait"] if place.flags else ["run"]
+    script = place.scripts.write("import time; held = b'x' * (300 << 20); time.sleep(600)")
+    assert place.scripts.cli(*command, "--run-id", place.run, "--memory-limit=200M", script).code == 137
+    assert "memory limit of 200 MiB" in place.ask("logs", "-f", place.run).stderr
+    shown = place.json("show", place.run)
+    assert (shown["state"], shown["exit_code"]) == ("finished", 137)

@@ -28,9 +28,10 @@ def test_a_run_shows_in_the_metrics_and_as_one_trace(start_cluster, scripts, mon
         cluster = start_cluster("--gateways=1", "--runners=1", "--quota=model=5")
         script = scripts.write("from agent_tools import ask, notify\nnotify('log', ask('a private question'))")
         assert scripts.submit(cluster, script).code == 0
-        wait_until(lambda: len(spans) >= 2)
+        wait_until(lambda: len(spans) >= 3)
         collector.shutdown()
-    assert [span.name.lstrip("_") for span in spans] == ["ask", "notify"]
+    assert [span.name.lstrip("_") for span in spans] == ["ask", "notify", "script.py"]
+    assert [span.parent_span_id for span in spans] == [spans[2].span_id, spans[2].span_id, b""]
     assert len({span.trace_id for span in spans}) == 1
     assert "private" not in str(spans)
 

@@ -24,7 +24,7 @@ from lookahead.client.describe import exit_code
 from lookahead.core.errors import UsageError
 from lookahead.report import perfetto, picture
 from lookahead.report.explain import HEADINGS, Finding, findings, place_of
-from lookahead.report.summary import Summary, printable, summarise, unseen_spans
+from lookahead.report.summary import Summary, printable, summarise
 from lookahead.store.base import Run
 from lookahead.store.record import Span
 
@@ -67,8 +67,6 @@ def explain(client: Client, run_id: str | None, as_json: bool) -> None:
     RUN is the latest run, unless it is named.
     """
     run, spans, summary = _read(client, run_id)
-    spans = [*spans, *unseen_spans(run)]
-    summary = summarise(spans, summary.seconds)
     found, sources = _findings(client, run, spans)
     if as_json:
         listed = [finding._asdict() | {"source": sources.get(finding.line, "")} for finding in found]

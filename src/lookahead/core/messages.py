@@ -119,12 +119,16 @@ class Heard(NamedTuple):
 
 @record
 class Made(NamedTuple):
-    """For the timeline: a local script has sent this read, and saved its result in its trail."""
+    """For the timeline: the script has made this call by itself, and saved its result in its trail.
+
+    It is a read that a local script has sent, or, with no key, a tool that ran in order and made no HTTP request.
+    """
 
     key: str
     call: Call
     started: float
     ended: float
+    effect: bool = False
 
 
 @record

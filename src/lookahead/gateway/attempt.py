@@ -3,11 +3,12 @@
 from __future__ import annotations
 
 import asyncio
+import time
 from collections.abc import Awaitable, Callable
 from hashlib import sha256
 from typing import Any, NamedTuple
 
-from lookahead.core.messages import Need, Trail
+from lookahead.core.messages import Made, Need, Trail
 from lookahead.core.nodes import Assign, Envelope, Revoke
 from lookahead.gateway.fleet import Runner
 from lookahead.gateway.hub import Hub
@@ -21,6 +22,7 @@ class Cut(NamedTuple):
 
     reason: str
     strikes: int  # How much this counts towards giving up on the run.
+    final: bool = False  # Give up at once.
 
 
 HANDED_OVER = Cut("its gateway is stopping", 0)
@@ -51,17 +53,20 @@ class Attempt:
                 return self.stop(HANDED_OVER)
         elif type(message) is Trail:
             self._last_need = None
+        elif type(message) is Made:  # The runner's clock may differ from that of the run's other spans.
+            now = time.time()
+            message = message._replace(started=now - (message.ended - message.started), ended=now)
         self.session.receive(message)
 
     def mute(self, silent: bool) -> None:
         self.session.mute(silent)
 
-    def lose(self, epoch: int | None, reason: str, blame: bool) -> None:
+    def lose(self, epoch: int | None, reason: str, blame: bool, final: bool = False) -> None:
         """The runner says that this attempt is over, or with no epoch, the runner is gone."""
         if epoch is None:
             self.stop(Cut(reason, 1))
         elif epoch == self._claim.epoch:
-            self.stop(Cut(reason, 2 if blame else 0))
+            self.stop(Cut(reason, 2 if blame else 0, final))
 
     def hand_over(self, at_effects: bool) -> None:
         """Stop at the next point from which a replay is sure to go on.

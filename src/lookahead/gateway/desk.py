@@ -3,7 +3,7 @@
 from __future__ import annotations
 
 import asyncio
-from collections.abc import AsyncGenerator, Mapping, Sequence
+from collections.abc import AsyncGenerator, Callable, Mapping, Sequence
 from typing import Any
 
 from lookahead.core.api import Conflict
@@ -47,6 +47,15 @@ class Desk:
         if found := await self.store.run(run):
             return found
         raise unknown(run)
+
+    def watch_exits(self, watcher: Callable[[Run], None]) -> None:
+        """It is given each run that finishes at this gateway."""
+
+        async def tell(run: str) -> None:
+            if found := await self.store.run(run):
+                watcher(found)
+
+        self._host.on_exit = tell
 
     async def job(self, run: str) -> Job:
         if found := await self._queue.job(run):

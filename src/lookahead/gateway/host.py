@@ -59,6 +59,7 @@ class Host:
         self._reconcile_at = 0.0
         self._claiming = asyncio.Lock()
         self.draining = False
+        self.on_exit: Callable[[str], Coroutine[Any, Any, None]] | None = None  # Told of each run that finishes.
         self.counters: Counter[str] = Counter()
 
     def counts(self) -> tuple[int, tuple[str, ...]]:
@@ -191,8 +192,13 @@ class Host:
             self._spawn(self._finish(run, attempt))
         await session.flushed()
         if session.ended.done():
+            if self.on_exit and (ending := session.ended.result()) and not ending.park:
+                self._spawn(self.on_exit(run))
             return False
         cut = attempt.cut.result()
+        if cut.final:
+            await self._queue.fail(run, epoch, cut.reason)
+            return False
         if cut is _NO_ROOM or self.draining:
             await attempt.answered()
             await self._queue.release([(run, epoch)])

@@ -283,7 +283,8 @@ class Session:
             call.flight.receive(heard.part)
 
     def _on_made(self, made: Made) -> None:
-        self._wastes[made.call.quota].finished(made.key, made.ended - made.started, needed=True)
+        if made.key:
+            self._wastes[made.call.quota].finished(made.key, made.ended - made.started, needed=True)
         self.recorder.span(span_of(made))
 
     def _on_leave(self, leave: Leave) -> None:

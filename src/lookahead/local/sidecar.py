@@ -153,6 +153,11 @@ async def _serve(
             await gone.wait()
     finally:
         notes = agent.close()
+    if not exits and (settings.time_limit or settings.memory_limit):
+        from lookahead.local.keeper import take_verdict
+
+        if code := take_verdict(settings.run_id):
+            exits.append(Exit(code, {}))
     if exits:
         session.receive(exits[0]._replace(notes={**exits[0].notes, **notes}))
     session.detach()
@@ -176,7 +181,7 @@ def _show_progress(session: Session, terminal: int) -> Callable[[bool], None]:
     """Returns the function that writes the summary."""
     from lookahead.report.live import PERIOD, Live
 
-    live, loop = Live(session.run, terminal), asyncio.get_running_loop()
+    live, loop = Live(session.run, terminal, began=sqlite.launched(session.run)), asyncio.get_running_loop()
     session.hub.on_span = lambda _, span: live.add(span)
 
     def report() -> None:

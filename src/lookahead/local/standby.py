@@ -48,6 +48,8 @@ def stand_by(fd: int, pid: int, settings: Settings, script: str, args: tuple[str
             if not data or any(map(_is_urgent, news)):
                 break
             if news and type(last := news[-1]) is Exit:
+                if terminal is not None and made:
+                    _sum_up(settings.run_id, terminal, made, last)
                 if pause:  # The rest of its crowd is likely to be ending too.
                     time.sleep(_WAIT_TO_END)
                 return _record_end(settings.run_id, script, args, made, last)
@@ -96,6 +98,18 @@ def _switch_policy(old: str, new: str) -> bool:
             os.sched_setscheduler(0, getattr(os, new), os.sched_param(0))
             return True
     return False
+
+
+def _sum_up(run: str, terminal: int, made: list[Made], end: Exit) -> None:
+    import signal
+
+    from lookahead.report.live import Live
+    from lookahead.store.record import span_of
+    from lookahead.store.sqlite import launched
+
+    live = Live(run, terminal, began=launched(run))
+    live.spans += map(span_of, made)
+    live.finish(end.code == -signal.SIGINT)
 
 
 def _record_end(run: str, script: str, args: tuple[str, ...], made: list[Made], end: Exit) -> None:

@@ -23,11 +23,11 @@ PERIOD = 15.0
 
 
 class Live:
-    def __init__(self, run_id: str, terminal: int, flags: str = "") -> None:
-        """`flags` are those that commands need to find the run."""
+    def __init__(self, run_id: str, terminal: int, flags: str = "", began: float | None = None) -> None:
+        """`flags` are those that commands need to find the run. `began` is a Unix time, by default now."""
         self.spans: list[Span] = []
         self._terminal, self._target = terminal, f"{flags} {shlex.quote(run_id)}".lstrip()
-        self._began, self._shown = time.monotonic(), 0
+        self._began, self._shown = began or time.time(), 0
 
     def add(self, span: Span) -> None:
         self.spans.append(span)
@@ -36,13 +36,13 @@ class Live:
         """Silent unless a call has ended since the last time, so that it never writes over a waiting prompt twice."""
         if len(self.spans) > self._shown:
             self._shown = len(self.spans)
-            self._say(f"so far {summarise(self.spans, time.monotonic() - self._began)}")
+            self._say(f"so far {summarise(self.spans, time.time() - self._began)}")
 
     def finish(self, interrupted: bool = False) -> None:
         if interrupted:
             self._say(f"interrupted: `lookahead resume --wait {self._target}` goes on from here")
         elif self.spans:
-            summary = summarise(self.spans, time.monotonic() - self._began)
+            summary = summarise(self.spans, time.time() - self._began)
             self._say(f"{summary} (lookahead explain {self._target})")
 
     def _say(self, text: str) -> None:

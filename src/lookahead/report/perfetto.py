@@ -23,16 +23,21 @@ _GROUPS = {
 def trace(spans: Sequence[Span], began: float) -> dict[str, Any]:
     began = min([began, *(span.started for span in spans)])
     events: list[dict[str, Any]] = []
+    threads: dict[tuple[int, int], int] = {}
     for pid, (group, name) in enumerate(_GROUPS.items(), 1):
         if group == "waits":
             own = [span._replace(started=span.ended - blocked(span)) for span in spans if blocked(span)]
         else:
             own = [span for span in spans if kind_of(span) == group]
         events.append({"ph": "M", "name": "process_name", "pid": pid, "args": {"name": name}})
+        events.append({"ph": "M", "name": "process_sort_index", "pid": pid, "args": {"sort_index": pid}})
         for lane, span in _lanes(own):
+            if (pid, lane) not in threads:  # Perfetto shows a track's number, and wants it unique in the trace.
+                tid = threads[pid, lane] = len(_GROUPS) + len(threads) + 1
+                events.append({"ph": "M", "name": "thread_name", "pid": pid, "tid": tid, "args": {"name": "lane"}})
             times = {"ts": round((span.started - began) * 1e6), "dur": int(length(span) * 1e6)}
             details = {"line": span.line, "fate": span.fate, "odds": span.odds, "quota": span.quota}
-            track = {"pid": pid, "tid": pid * 100_000 + lane}
+            track = {"pid": pid, "tid": threads[pid, lane]}
             events.append({"ph": "X", "name": span.tool, "cat": group, **track, **times, "args": details})
     return {"traceEvents": events, "displayTimeUnit": "ms"}
 

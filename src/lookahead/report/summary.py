@@ -6,11 +6,10 @@ from collections.abc import Sequence
 from typing import TYPE_CHECKING, NamedTuple
 
 from lookahead.store.base import Kind
-from lookahead.store.record import Span
 
 if TYPE_CHECKING:
     from lookahead.store.base import Run
-    from lookahead.store.record import Record
+    from lookahead.store.record import Record, Span
 
 
 def timeline_rows(run: Run) -> list[Kind]:
@@ -30,15 +29,6 @@ def timeline_of(record: Record) -> list[Span]:
     return [
         span._replace(fate="early", needed=span.ended) if taken.get(span.key) is span else span
         for span in record.timeline
-    ]
-
-
-def unseen_spans(run: Run) -> list[Span]:
-    """Calls that ran in order with no HTTP and no quota slot. A local script counts them, and they have no times."""
-    return [
-        Span("", tool, line, quota, effect, 1.0, 0.0, seconds / count, 0.0, "needed", 0.0, False, 0.0)
-        for tool, quota, line, effect, count, seconds in (run.ending.notes.get("in_order", ()) if run.ending else ())
-        for _ in range(count)
     ]
 
 

@@ -6,12 +6,12 @@ import sys
 from _thread import get_ident
 from collections import deque
 from functools import partial
-from time import monotonic
+from time import monotonic, time
 from types import AsyncGeneratorType, CoroutineType, GeneratorType
 
 from lookahead.core import chance, closed
 from lookahead.core.marks import Tool
-from lookahead.core.messages import Began, Call, Wrote
+from lookahead.core.messages import Began, Call, Made, Wrote
 from lookahead.script import alarms, audit, origin, outcome, trail
 from lookahead.script.arguments import fingerprint
 from lookahead.script.legs import Legs
@@ -129,7 +129,9 @@ class Body:
         self._habits.seconds = seconds = monotonic() - self._started
         self._habits.quick = seconds < QUICK
         if not (self._habits.quick or self.exchanged or self.slot.key) and self.scope.parent is runtime.root:
-            runtime.tools.note_wait(self.call, bool(self.write), seconds)
+            # The gateway knows nothing of this call. A cluster's times it by the message's arrival.
+            made = Made("", self.call, (now := time()) - seconds, now, bool(self.write))
+            runtime.link.queue(made) if runtime.local else runtime.link.send(made)
         self._count_streak()
         if not self._closed_key:
             runtime.turn(self.scope.parent)

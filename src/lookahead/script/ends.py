@@ -44,7 +44,7 @@ class Ends:
         runtime.journal.flush()
         self._finished = runtime.detached = True
         if runtime.local:
-            runtime.link.queue(Exit(code, {"in_order": runtime.tools.in_order()}))
+            runtime.link.queue(Exit(code, {}))
         runtime.link.abandon()
         marks.runtime = None
         runtime.audit.stop()

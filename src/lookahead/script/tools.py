@@ -11,7 +11,6 @@ if TYPE_CHECKING:
     from typing import Any
 
     from lookahead.core.marks import Tool
-    from lookahead.core.messages import Call
     from lookahead.core.settings import Settings
 
 QUICK = 0.01  # The agent hears late of a tool that takes less than this: waking it would cost more than the call.
@@ -39,16 +38,6 @@ class Tools:
         self._latest: tuple[str, object, Habits] = "", self, Habits()
         self._quotas: set[str] = set()
         self._faulty: set[str] = set()
-        self._waits: dict[tuple[Call, bool], tuple[int, float]] = {}
-
-    def note_wait(self, call: Call, effect: bool, seconds: float) -> None:
-        """A call has run in order without the gateway's knowing of it."""
-        count, total = self._waits.get((call, effect), (0, 0.0))
-        self._waits[call, effect] = count + 1, total + seconds
-
-    def in_order(self) -> list[tuple[Any, ...]]:
-        """For the run's report: each tool, quota and line, whether it is a side effect, its calls and their time."""
-        return [(*call, effect, *tally) for (call, effect), tally in list(self._waits.items())]
 
     def habits_of(self, tool: Tool) -> Habits:
         if (latest := self._latest)[0] is tool.name and latest[1] is getattr(tool.function, "__code__", None):

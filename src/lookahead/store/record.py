@@ -45,7 +45,7 @@ class Span(NamedTuple):
 
 def span_of(made: Made) -> Span:
     (tool, quota, line), times = made.call[:3], (made.started, made.ended, made.started)
-    return Span(made.key, tool, line, quota, False, 1.0, *times, "needed", 0.0, False, 0.0)
+    return Span(made.key, tool, line, quota, made.effect, 1.0, *times, "needed", 0.0, False, 0.0)
 
 
 class Mark(NamedTuple):

@@ -18,6 +18,7 @@ from lookahead.store.record import Record
 KEEP_SECONDS = 14 * 24 * 3600
 """For how long a finished run is kept."""
 
+_CLOSING_SECONDS, _OPENING_SECONDS = 2.0, 30.0  # How long a reader waits for the sidecar of a script that has ended.
 _VERSION = 1
 _FILE = "record.db"
 _SCHEMA = f"""
@@ -69,7 +70,7 @@ class SqliteStore:
         """Start an attempt, and return its epoch."""
         with self._transaction():
             old = _run(self._db)
-            epoch, submitted = (old.epoch + 1, old.submitted) if old else (1, time.time())
+            epoch, submitted = (old.epoch + 1, old.submitted) if old else (1, launched(self._id))
             self._describe(Run(self._id, script, tuple(args), "running", epoch, submitted))
         return epoch
 
@@ -171,10 +172,20 @@ def script_pid(folder: str) -> int | None:
         return None
 
 
+def launched(run_id: str) -> float:
+    """When the latest attempt took the run's lock. Its sidecar may start much later."""
+    try:
+        return os.stat(os.path.join(run_folder(run_id), "lock")).st_mtime
+    except OSError:
+        return time.time()
+
+
 def _await_sidecar(folder: str) -> None:
     """A script does not wait for its record to be closed, so a command that follows it at once has to."""
-    deadline = time.monotonic() + 2
-    while time.monotonic() < deadline:
+    began = time.monotonic()
+    while (waited := time.monotonic() - began) < _CLOSING_SECONDS or (
+        waited < _OPENING_SECONDS and not _run_in(folder)
+    ):
         with _unless_running(folder) as free:
             pid = script_pid(folder)
             if free or pid is None:
@@ -185,10 +196,15 @@ def _await_sidecar(folder: str) -> None:
         time.sleep(0.01)
 
 
+def _run_in(folder: str) -> Run | None:
+    with _reading(folder) as db:
+        return _run(db) if db else None
+
+
 def _read_run(folder: str) -> Run | None:
     _await_sidecar(folder)
-    with _unless_running(folder) as free, _reading(folder) as db:
-        run = _run(db) if db else None
+    with _unless_running(folder) as free:
+        run = _run_in(folder)
     return run._replace(state="interrupted") if run and run.state == "running" and free else run
 
 
@@ -237,8 +253,7 @@ def expire(seconds: float = 0.2) -> None:
         if time.time() - now > seconds:
             return
         with contextlib.suppress(OSError, sqlite3.Error, UsageError), _unless_running(folder) as free:
-            with _reading(folder) as db:
-                run = _run(db) if db else None
+            run = _run_in(folder)
             if free and (run is None or run.state == "finished"):
                 import shutil  # It loads every compression library, which no other path here needs.
 

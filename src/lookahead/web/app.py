@@ -2,6 +2,7 @@
 
 from __future__ import annotations
 
+import asyncio
 import os
 from collections.abc import AsyncIterator, Callable
 
@@ -24,10 +25,13 @@ def mounter(config: Config, gateway: Node) -> Callable[[web.Application, Desk], 
         pages = Pages(config, gateway, desk, session)
         access = Access(config)
         observers: list[Callable[[str, Span], None]] = [metrics.observe]
+        traces = None
         if any(os.environ.get(f"OTEL_EXPORTER_OTLP_{kind}ENDPOINT") for kind in ("", "TRACES_")):
-            from lookahead.web.traces import exporter
+            from lookahead.web.traces import Traces
 
-            observers.append(exporter(gateway))
+            traces = Traces(gateway)
+            observers.append(traces.call)
+            desk.watch_exits(traces.finished)
 
         def observe(run: str, span: Span) -> None:
             for observer in observers:
@@ -45,6 +49,8 @@ def mounter(config: Config, gateway: Node) -> Callable[[web.Application, Desk], 
         async def close_session(app: web.Application) -> AsyncIterator[None]:
             yield
             await session.close()
+            if traces:
+                await asyncio.to_thread(traces.close)
 
         desk.hub.on_span = observe
         app.cleanup_ctx.append(close_session)
