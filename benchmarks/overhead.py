@@ -32,24 +32,42 @@ class Case(NamedTuple):
 CASES = {
     "start": Case("empty.py"),
     "call": Case("chain.py 2000 0 0", latency=0, calls=2000),
+    "call-10ms": Case("chain.py 500 0 0", latency=0.01, calls=500),
+    "call-60ms": Case("chain.py 200 0 0", latency=0.06, calls=200),
+    "effect": Case("effects.py 2000 http", latency=0, calls=2000),
+    "function-effect": Case("effects.py 2000 function", calls=2000),
     "tiny-call": Case("tiny_calls.py 20000", calls=20000),
     "chain": Case("chain.py 40 0 0"),
     "one-core": Case("chain.py 30 0.1 0", cores=1),
     "crowded": Case("chain.py 20 0.04 0", cores=2, copies=20),
+    "crowded-naps": Case("naps.py", cores=2, copies=20),
     "big-heap": Case("chain.py 40 0 2048"),
     "cpu-bound": Case("cpu_bound.py", latency=0.01),
     "cpu-bound-one-core": Case("cpu_bound.py", latency=0.01, cores=1),
-    "deepcopy": Case("local_work.py deepcopy"),
-    "clock": Case("local_work.py clock"),
     "400-calls": Case("pipeline.py 400", latency=0.02, calls=400),
     "4000-calls": Case("pipeline.py 4000", latency=0.02, calls=4000),
 }
+LOOPS = {
+    "clock": 20_000_000,
+    "monotonic": 10_000_000,
+    "now": 3_000_000,
+    "random": 20_000_000,
+    "uuid4": 500_000,
+    "urandom": 2_000_000,
+    "print": 3_000_000,
+    "read": 200_000,
+    "write": 100_000,
+    "id": 15_000_000,
+    "import": 10_000,
+    "deepcopy": 400,
+}
+CASES |= {name: Case(f"local_work.py {name} {times}", calls=times) for name, times in LOOPS.items()}
 
 
 def pair(case, url, runner):
     script, *args = case.command.split()
     cores = sorted(os.sched_getaffinity(0))[-case.cores :] if case.cores else None
-    how = {"env": {"AGENT_TRACE": os.devnull}, "copies": case.copies, "cores": cores}
+    how = {"env": {"AGENT_TRACE": os.devnull, "PYTHONUNBUFFERED": ""}, "copies": case.copies, "cores": cores}
     plain, ahead = (timed([*program, SCRIPTS / script, *args], url, **how) for program in (PLAIN, runner))
     if plain.code or (ahead.code, ahead.stdout) != (0, plain.stdout):
         sys.exit(f"WRONG: {case.command}\n{plain.stderr}{ahead.stderr}")
@@ -64,15 +82,16 @@ def main():
     options = parser.parse_args()
     if unknown := set(options.cases) - set(CASES):
         parser.error(f"no such case: {', '.join(unknown)}")
-    print(f"{'case':20} plain s   took s   ratio  added ms  plain cpu s  cpu s   ratio  added ms a call  cpu ms a call")
+    print(f"{'case':19} plain s  added ms  ratio (range)      plain cpu s  ratio  added µs a call  cpu µs a call")
     for name in options.cases or CASES:
         case = CASES[name]
-        with Simulator(latency={"ask": case.latency}) as sim, ProcessPoolExecutor(1) as pool:
+        with Simulator(latency=dict.fromkeys(("ask", "notify"), case.latency)) as sim, ProcessPoolExecutor(1) as pool:
             pairs = [pool.submit(pair, case, sim.url, options.runner).result() for _ in range(options.pairs)]
-        plain, took, plain_cpu, cpu = map(median, zip(*pairs, strict=True))
-        each = f"{(took - plain) / case.calls * 1e3:17.3f}{cpu / case.calls * 1e3:15.2f}" if case.calls else ""
-        times = f"{plain:8.2f}{took:9.2f}{took / plain:7.3f}x{(took - plain) * 1e3:10.0f}"
-        print(f"{name:20}{times}{plain_cpu:13.2f}{cpu:7.2f}{cpu / plain_cpu:7.2f}x{each}", flush=True)
+        plain, _, plain_cpu, cpu = map(median, zip(*pairs, strict=True))
+        added, ratios = median(two[1] - two[0] for two in pairs), [two[1] / two[0] for two in pairs]
+        times = f"{plain:8.2f}{added * 1e3:10.0f}{median(ratios):7.3f} ({min(ratios):.2f}-{max(ratios):.2f})"
+        each = f"{added / case.calls * 1e6:17.2f}{cpu / case.calls * 1e6:15.2f}" if case.calls else ""
+        print(f"{name:19}{times}{plain_cpu:13.2f}{cpu / plain_cpu:7.2f}{each}", flush=True)
 
 
 if __name__ == "__main__":

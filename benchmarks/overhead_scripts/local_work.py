@@ -1,11 +1,45 @@
-"""Nothing but the local work that the runtime's hooks touch most. Argument: deepcopy or clock."""
+"""Nothing but one kind of local work that the runtime's hooks touch. Arguments: its name, and how often to do it."""
 
 import copy
+import datetime
+import importlib
+import os
+import random
 import sys
 import time
+import uuid
 
-if sys.argv[1] == "deepcopy":
-    rows = [{"number": n, "tags": ["a", "b"], "scores": {"first": n / 2}} for n in range(1000)]
-    print(sum(len(copy.deepcopy(rows)) for _ in range(800)))
-else:
-    print(sum(time.time() > 0 for _ in range(20_000_000)))
+ROWS = [{"number": n, "tags": ["a", "b"], "scores": {"first": n / 2}} for n in range(1000)]
+
+
+def read():
+    with open(__file__, "rb") as file:
+        file.read()
+
+
+def write():
+    with open("notes", "a") as file:
+        file.write("x")
+
+
+def load():
+    importlib.import_module("colorsys")
+    del sys.modules["colorsys"]
+
+
+work = {
+    "clock": time.time,
+    "monotonic": time.monotonic,
+    "now": datetime.datetime.now,
+    "random": random.random,
+    "uuid4": uuid.uuid4,
+    "urandom": lambda: os.urandom(16),
+    "print": lambda: print("line"),
+    "read": read,
+    "write": write,
+    "id": lambda: id(ROWS),
+    "import": load,
+    "deepcopy": lambda: copy.deepcopy(ROWS),
+}[sys.argv[1]]
+for _ in range(int(sys.argv[2])):
+    work()
