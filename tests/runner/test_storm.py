@@ -8,7 +8,7 @@ from contextlib import ExitStack
 
 import pytest
 from support.stand_in_gateway import SECRET, StandInGateway
-from support.stand_in_runner import until
+from support.waiting import until
 
 from lookahead.core import channel
 from lookahead.core.config import Config, Node

@@ -35,7 +35,7 @@ def everything(fetch, **ways_to_trust):
     for path in GETS + BROKEN:
         show(path, fetch, "GET", f"{url}/{path}")
     for path in SLOW:
-        show(path, fetch, "GET", f"{url}/{path}", timeout=0.2)
+        show(path, fetch, "GET", f"{url}/{path}", timeout=2)  # Connecting and the head must fit in it.
     show("head", fetch, "HEAD", f"{url}/plain")
     show("head of chunks", fetch, "HEAD", f"{url}/chunks")
     show("refused", fetch, "GET", closed)
