@@ -5,7 +5,7 @@ from types import ModuleType
 
 import pytest
 
-from lookahead.script import outcome
+from lookahead.script import drivers, outcome
 from lookahead.script.data import watch
 
 
@@ -39,7 +39,8 @@ class Twins:
         self.watch.look()
         self.items = sum(len(getattr(image, "items", ())) for image in self.watch.reach.images)
         value = roots[0](*roots[1:])
-        return value, outcome.with_changes(0, value, sys.getrefcount(value) <= 2, self.watch)
+        is_alone = sys.getrefcount(value) <= drivers.ALONE
+        return value, outcome.with_changes(0, value, is_alone, self.watch)[1]
 
     def call(self, call):
         self.ran.result, self.saved = self.record(call)

@@ -129,8 +129,8 @@ def test_the_calls_of_a_tools_threads_are_made_once_each(attempts):
 def test_later_calls_are_not_taken_for_those_of_a_skipped_tools_threads(attempts):
     attempts.write(FAN_OUT.format(also='subprocess.run("true")'))
     attempts.crash()
-    assert "a thread of a tool that is now skipped" in attempts.park()
-    assert len(attempts.calls("notify")) == 3
+    attempts.finish()
+    assert sorted(call["args"]["text"] for call in attempts.calls("notify")) == list("xxyyzz")
 
 
 def test_a_cached_side_effect_is_not_made_again(attempts):

@@ -28,11 +28,13 @@ if TYPE_CHECKING:
     from typing import Any, NoReturn
 
     from lookahead.script.runtime import Runtime
+    from lookahead.script.strands import Strand
 
 RETURNED, YIELDED, RAISED = range(3)
 LAZY = (GeneratorType, CoroutineType, AsyncGeneratorType)
 
 _AGENT_STARTS_IN = 2.0
+_THREAD_ENDS_IN = 0.05
 _LARGEST_WROTE = 1 << 16
 
 
@@ -47,6 +49,8 @@ class Body:
         self.skipped: deque[Any] | None = None  # The legs left to restore, if the body is not to run.
         self.exchanged = False  # It, or a tool inside it, has made an HTTP request.
         self.broken = False  # An exception came from outside while it waited, so a rerun would go another way.
+        self.has_returned = False
+        self.helpers: list[Strand] = []  # The threads and pool tasks that it has started.
         self.places = 0
         self._actions: set[str] = set()
         self._touched: set[bool] = set()
@@ -176,6 +180,7 @@ class Body:
         if self.scope.parent is self._runtime.root:
             self._runtime.waits.left_call()
         self._args, self._kwargs = (), {}
+        self.has_returned, self.helpers = True, []
         self.legs.let_go()
         if self.scope.earlier and self.scope.parent:
             self.scope.parent.returned(self.scope.earlier)
@@ -277,7 +282,7 @@ class Body:
             runtime.journal.flush()
 
     def _answer(self, value: object) -> None:
-        self.skipped = deque([Leg((True, outcome.dumps((RETURNED, value, ()))), (), ())])
+        self.skipped = deque([Leg((False, outcome.dumps((RETURNED, value, ()))), (), ())])
 
     def _ask_slot(self) -> bool:
         quota = self.call.quota
@@ -325,6 +330,8 @@ class Body:
             return
         if reruns:
             self.legs.save(RAISED, error, True, False)
+        if any(helper.outlasts(_THREAD_ENDS_IN) for helper in self.helpers):
+            self.legs.lost = "left a thread at work"
         if self._unsaved and not interrupted:
             self.legs.lost = "began to do more than HTTP after it had yielded"
         if self.legs.lost:

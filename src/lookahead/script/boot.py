@@ -16,6 +16,7 @@ from lookahead.core import hashing, marks
 from lookahead.core.settings import Settings
 from lookahead.script import handoffs, inputs, trail
 from lookahead.script.past import Past
+from lookahead.script.races import Races
 from lookahead.script.runtime import Runtime
 from lookahead.script.sleeps import Sleep
 from lookahead.script.spool import Spool
@@ -63,6 +64,8 @@ def execute(
     _follow_forks(runtime)
     marks.runtime = runtime
     transport.install(settings.volatile_headers)
+    runtime.strands.install()
+    Races(runtime)
     inputs.install(runtime, past.start.seed)
     if not settings.sequential:
         handoffs.install(runtime)

@@ -23,7 +23,7 @@ def _count_of_one_variable() -> int:
     return getrefcount(value)
 
 
-_ALONE = _count_of_one_variable()
+ALONE = _count_of_one_variable()
 
 
 class _Guard:
@@ -67,7 +67,7 @@ def _run(body: Body, function: Callable[[], Any], success: int) -> tuple[int, An
     except BaseException as error:
         ended = success == YIELDED and isinstance(error, StopIteration)
         how, value = (RETURNED, error.value) if ended else (RAISED, error)  # type: ignore[attr-defined]
-    body.leave(how, value, getrefcount(value) <= _ALONE)
+    body.leave(how, value, getrefcount(value) <= ALONE)
     sit_out(body.await_turn())
     try:
         return _deliver(body, how, value)
@@ -85,7 +85,7 @@ async def _run_async(body: Body, function: Callable[[], Any], success: int) -> t
     except BaseException as error:
         ended = success == YIELDED and isinstance(error, StopAsyncIteration)
         how, value = (RETURNED, None) if ended else (RAISED, error)
-    body.leave(how, value, getrefcount(value) <= _ALONE)
+    body.leave(how, value, getrefcount(value) <= ALONE)
     await _await_out(body.await_turn())
     try:
         return _deliver(body, how, value)

@@ -84,13 +84,22 @@ class _Clock:
                 return now
             series = found
         if not ours:
-            return now + (self._offset or 0)
+            return self._read_elsewhere(series, now)
         if series.left:
             series.left -= 1
         elif not self._goes_on(series, now):
             return self._begin_run(series)
         series.at += self._tick
         return series.at + series.shift
+
+    def _read_elsewhere(self, series: _Series, now: int) -> int:
+        """On another thread, each of the script's first readings after a call is saved by itself."""
+        if series is self._script and self.thread is not None:
+            strand = self._recorder.strands.current()
+            strand.readings += 1
+            if strand.readings <= _EXACT_READINGS:
+                return self._saved(series.kind, now)[0]
+        return now + (self._offset or 0)
 
     def _goes_on(self, series: _Series, now: int) -> bool:
         if not series.until or now < series.began:

@@ -35,7 +35,7 @@ class Entropy:
     def __init__(self, recorder: Recorder, seed: bytes) -> None:
         self.scope = ""
         self._recorder, self._seed, self._real = recorder, seed, os.urandom
-        self._thread = get_ident()  # Other threads run in no fixed order, so they draw from the system.
+        self._thread = get_ident()  # Each other thread draws from streams of its own.
         self.counts: dict[tuple[str, str], int] = {}
         self._random: Any = None
         self._for_child: Any = None
@@ -69,10 +69,19 @@ class Entropy:
     def _draw(self, stream: str, size: int, scope: str | None = None) -> bytes:
         name = self.scope if scope is None else scope, stream
         self.counts[name] = count = self.counts.get(name, 0) + 1
-        return bytes(shake_256(self._seed + f"\0{name[0]}\0{stream}\0{count}".encode()).digest(size))
+        return self._expand(name[0], stream, count, size)
+
+    def _draw_elsewhere(self, stream: str, size: int) -> bytes:
+        """A tool call's draws are apart from its thread's, since replay may skip it."""
+        strands = self._recorder.strands
+        strand, call = strands.current(), strands.scope.get().number
+        return self._expand(f"strand.{strand.name}.{call}", stream, strand.next(call, stream), size)
+
+    def _expand(self, scope: str, stream: str, count: int, size: int) -> bytes:
+        return bytes(shake_256(self._seed + f"\0{scope}\0{stream}\0{count}".encode()).digest(size))
 
     def _urandom(self, size: int, /) -> bytes:
-        if type(size) is not int or size < 0 or chance.is_apart or get_ident() != self._thread:
+        if type(size) is not int or size < 0 or chance.is_apart:
             return self._real(size)
         frame = sys._getframe()
         while frame.f_globals.get("__name__") in _GO_BETWEENS and frame.f_back:
@@ -80,6 +89,8 @@ class Entropy:
         package = package_of(frame)
         if package == RUNTIME:
             return self._real(size)
+        if get_ident() != self._thread:
+            return self._draw_elsewhere(package, size)
         # A runner imports some libraries in advance, so what they draw meanwhile must shift nothing.
         return self._draw(f"{package} import" if package and _is_importing(frame) else package, size)
 

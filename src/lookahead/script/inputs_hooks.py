@@ -10,11 +10,16 @@ if TYPE_CHECKING:
     from types import FrameType
     from typing import Any, Protocol, TypeVar
 
+    from lookahead.script.strands import Strands
+
     T = TypeVar("T")
 
     class Recorder(Protocol):
         def recorded(self, kind: str, produce: Callable[[], T]) -> T:
             """The next saved value of this kind, or else a new one, which is saved."""
+
+        @property
+        def strands(self) -> Strands: ...
 
 
 SCRIPT = ""

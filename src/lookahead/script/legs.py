@@ -86,7 +86,7 @@ class Legs:
                 data = outcome.with_changes(how, value, is_alone, self._watch)
                 changed_files = self.paths or self._listing is not None
                 files = runtime.folder.save(self.paths, self._listing) if changed_files else ()
-                self.saved.append(Leg((True, data), self.prints, files))
+                self.saved.append(Leg(data, self.prints, files))
         except Unsaveable as error:
             self.lost = str(error)
         except Exception as error:  # Another thread changed the data meanwhile, or a class of the user's objected.

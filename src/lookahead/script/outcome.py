@@ -40,14 +40,14 @@ class _SharingPickler(_Pickler):
     """Writes an object that the script already had as the way to it, so that it stays the same object."""
 
     watch: Watch
-    twins: set[int]  # Parts of data that was not walked. Replay finds them by their content.
+    twins: dict[int, bool]  # Parts of data that was not walked. Replay finds them by their content.
 
     def persistent_id(self, thing: Any) -> Any:
         kind = type(thing)
         if kind in ATOMS or (kind is tuple and id(thing) not in self.twins):
             return None
         if id(thing) in self.twins:
-            return id(thing), _pickled(thing, self.watch, set())
+            return (id(thing), self.twins[id(thing)]), _pickled(thing, self.watch, {})
         if isinstance(thing, type | FunctionType | BuiltinFunctionType) and _has_name(thing):
             return None
         path = self.watch.path_of(thing)
@@ -69,7 +69,7 @@ class _Unpickler(_pickle.Unpickler):
 
             if name not in self.twins:
                 finder = self.twins.get(Finder) or self.twins.setdefault(Finder, Finder(self.roots))
-                self.twins[name] = finder.twin_of(loads(way, self.roots))
+                self.twins[name] = finder.twin_of(loads(way, self.roots), name[1])
             return self.twins[name]
         thing = follow(self.roots, way)
         if type(thing).__name__ != name:
@@ -79,23 +79,23 @@ class _Unpickler(_pickle.Unpickler):
 
 def dumps(value: Any) -> bytes:
     """An ordinary pickle."""
-    return _within_limit(_pickle.dumps(value)) if type(value) in ATOMS else _pickled(value, None, set())
+    return _within_limit(_pickle.dumps(value)) if type(value) in ATOMS else _pickled(value, None, {})
 
 
-def with_changes(how: int, value: Any, is_alone: bool, watch: Watch | None) -> bytes:
-    """The pickle of `(how, value, changes)`. `is_alone` says that nothing else refers to the value."""
-    changes = watch.changes(lambda change: _pickled(change, watch, set())) if watch else []
+def with_changes(how: int, value: Any, is_alone: bool, watch: Watch | None) -> tuple[bool, bytes]:
+    """Whether data changed, and the pickle of `(how, value, changes)`. `is_alone`: nothing else refers to the value."""
+    changes = watch.changes(lambda change: _pickled(change, watch, {})) if watch else []
     if type(value) in ATOMS and not changes:
-        return _within_limit(_pickle.dumps((how, value, ())))
-    twins: set[int] = set()
+        return False, _within_limit(_pickle.dumps((how, value, ())))
+    twins: dict[int, bool] = {}
     if watch and watch.is_partial:
         from lookahead.script.data.twins import shared
 
         twins = shared(value, is_alone, [items for *_, items in changes if items], watch.reach.holders)
-    return _pickled((how, value, changes), watch, twins)
+    return any(change[1] is not None for change in changes), _pickled((how, value, changes), watch, twins)
 
 
-def _pickled(value: Any, watch: Watch | None, twins: set[int]) -> bytes:
+def _pickled(value: Any, watch: Watch | None, twins: dict[int, bool]) -> bytes:
     file = io.BytesIO()
     pickler: Any = _SharingPickler(file) if watch else _Pickler(file)
     if watch:

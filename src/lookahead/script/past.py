@@ -24,7 +24,7 @@ class Earlier:
         self.step = step
         self.ordered: deque[Earlier] = deque()
         self.loose: dict[tuple[str, str], deque[Earlier]] = {}  # Steps of other threads, by name and digest.
-        self.disowned: set[tuple[str, str]] = set()  # Those that were probably part of a call that is skipped.
+        self.disowned: set[tuple[str, str, int]] = set()  # Those of a skipped call's threads, and their strands.
         self.inputs: dict[tuple[int, str], deque[Any]] = {}
         self.touched: set[bool] = set()  # The `outside` of each `Touch`.
         self.end: Any = None
@@ -106,7 +106,7 @@ class Past:
             for earlier in list(steps):
                 if any(self._is_skipped(self.steps[number]) for number in earlier.step.employers):
                     steps.remove(earlier)
-                    self.root.disowned.add(name)
+                    self.root.disowned.add((*name, earlier.step.strand))
 
     def _is_skipped(self, earlier: Earlier) -> bool:
         if settled := self.settled.get(earlier.step.key):

@@ -3,7 +3,6 @@
 from __future__ import annotations
 
 from _thread import get_ident
-from contextvars import ContextVar
 from functools import partial
 from time import monotonic
 
@@ -60,7 +59,8 @@ class Runtime:
         self.journal = Journal(self.link, spool, len(saved), past.ledger, self.ends.fail)
         self.folder = Folder(fresh, self.journal, past)
         self.root = Scope(0, None, past.root if saved else None)
-        self.scope = ContextVar("lookahead.scope", default=self.root)
+        self.strands = self.root.strands
+        self.scope = self.strands.scope
         self._main_scope = self.root
         self.settled, self.effects = past.settled, past.effects
         self.in_flight: dict[str, str | None] = {}  # The call id of each exchange.
@@ -125,8 +125,8 @@ class Runtime:
             return produce()
         scope = self.scope.get()
         stretch = scope.stretch if scope.thread == get_ident() else -1
-        if stretch < 0 and kind.startswith("clock") and not scope.body:
-            return produce()
+        if stretch < 0 and kind != "stdin":
+            kind = f"{kind}@{self.strands.current().name}"
         if scope.earlier and (values := scope.earlier.inputs.get((stretch, kind))):
             saved: T = values.popleft()
             return saved
@@ -171,7 +171,8 @@ class Runtime:
         with self.journal.lock:
             self._steps += 1
             employers = tuple(body.scope.number for body in self.employers(self.scope.get()))
-            step = step._replace(number=self._steps, key=key, write=write, employers=employers)
+            strand = 0 if step.ordered else self.strands.current().name
+            step = step._replace(number=self._steps, key=key, write=write, employers=employers, strand=strand)
             self.trifles.note()
             self.journal.add(step)
             if printed := self.prefix.entry_before(step):
@@ -227,7 +228,7 @@ class Runtime:
     # Hooks.
 
     def _printed(self, text: Print) -> None:
-        for body in self.scope.get().bodies():
+        for body in *(scope := self.scope.get()).bodies(), *self.employers(scope):
             body.legs.prints.append(text)
 
     def release(self) -> None:
@@ -239,6 +240,7 @@ class Runtime:
 
     def _become_shadow(self) -> None:
         self.ends.detach()
+        self.strands.leave_queues()
         inputs.detach()
 
     def _is_trifle(self, tool: Tool) -> bool:
@@ -247,10 +249,13 @@ class Runtime:
         return self.trifles.passes(tool, self.tools.habits_of(tool).streak >= STREAK and not self.shadowed)
 
     def employers(self, scope: Scope) -> list[Body]:
-        """The main thread's tool calls for which this thread may be working."""
-        if scope is not self.root or get_ident() == self.main_thread:
+        """The tool calls in progress for which this thread is working, or may be if it has no lineage."""
+        if get_ident() == self.main_thread:
             return []
-        return [body for body in self._main_scope.bodies() if body.uses_threads]
+        employers: Sequence[Body] | None = self.strands.current().employers
+        if employers is None:
+            employers = [body for body in self._main_scope.bodies() if body.uses_threads] if scope is self.root else []
+        return [body for body in employers if not body.has_returned and body not in scope.bodies()]
 
     def _replaying(self) -> bool:
         return self.root.replaying or self.scope.get().replaying

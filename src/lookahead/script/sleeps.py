@@ -11,6 +11,7 @@ from lookahead.script import alarms
 TYPE_CHECKING = False
 if TYPE_CHECKING:
     from lookahead.script.runtime import Runtime
+    from lookahead.script.scope import Scope
 
 SHORT = 0.01
 _NUMBERS = int, float
@@ -29,6 +30,23 @@ def take(runtime: Runtime, seconds: float) -> None:
         return runtime.turn(scope, stamp=True)
     if body:
         body.waits()
+    if runtime.root.turns:
+        return _among_threads(runtime, scope, seconds)
+    return _live(runtime, scope, seconds)
+
+
+def _among_threads(runtime: Runtime, scope: Scope, seconds: float) -> None:
+    """Those who wait for this strand to replay its calls must know that it is on its way."""
+    asleep, name = runtime.strands.asleep, runtime.strands.current().name
+    asleep.add(name)
+    try:
+        _live(runtime, scope, seconds)
+    finally:
+        asleep.discard(name)
+
+
+def _live(runtime: Runtime, scope: Scope, seconds: float) -> None:
+    body, ordered = scope.body, scope.thread == get_ident()
     if get_ident() != runtime.main_thread:
         return sleep(seconds)
     if pauses := not (body and body.tool.prefetch and not body.exchanged):

@@ -43,7 +43,8 @@ class Step(NamedTuple):
     line: str
     key: str
     write: int  # Its number among the side effects, or 0.
-    employers: tuple[int, ...] = ()  # The main thread's tool calls for which its thread may have been working.
+    employers: tuple[int, ...] = ()  # The tool calls for which its thread was, or may have been, working.
+    strand: int = 0  # The name of its thread or task.
 
 
 class Touch(NamedTuple):
@@ -56,7 +57,7 @@ class Touch(NamedTuple):
 class Leg(NamedTuple):
     """One stretch that a body ran. A generator has one for each item."""
 
-    outcome: tuple[bool, bytes]
+    outcome: tuple[bool, bytes]  # Whether it changed data, and the pickle.
     prints: Sequence[tuple[int, str]]
     files: Sequence[tuple[str, int, str]]
 

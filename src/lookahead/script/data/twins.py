@@ -43,13 +43,21 @@ def _explore(things: list[Any], known: Any) -> tuple[dict[int, Any], Counter[int
     return found, references
 
 
-def shared(value: Any, is_alone: bool, put: list[list[Any]], known: Any) -> set[int]:
-    """The parts of an outcome that are also part of something else. Each list in `put` is what went into an object."""
+def shared(value: Any, is_alone: bool, put: list[list[Any]], known: Any) -> dict[int, bool]:
+    """The parts of an outcome that are also part of something else, and whether each holds another such part.
+
+    Each list in `put` is what went into an object.
+    """
     found, references = _explore([value, [], *(item for items in put for item in items * 2)], known)
     counts = {identity: getrefcount(found[identity]) - references[identity] for identity in found}
     usual = min(count for identity, count in counts.items() if identity != id(value)) + 1  # The empty list's.
     others = [found[identity] for identity, count in counts.items() if count > usual and identity != id(value)]
-    return set(_explore(others if is_alone else [value, *others], known)[0])
+    others += [] if is_alone else [value]
+    inner = set(map(id, others))
+    twins = dict.fromkeys(_explore(others, known)[0], False)
+    return twins | {
+        id(one): len(inner.intersection(_explore([one], known)[0])) > 1 for one in others if id(one) in twins
+    }
 
 
 def _content(thing: Any) -> bytes:
@@ -68,7 +76,7 @@ class Finder:
         reach.extend()
         self._things = reach.visited()
 
-    def twin_of(self, copy: Any) -> Any:
+    def twin_of(self, copy: Any, holds_others: bool) -> Any:
         """If nothing equals it, what else refers to it is no data of the script's."""
         kind = type(copy)
         alike = list(compress(self._things, map(is_, map(type, self._things), repeat(kind))))
@@ -86,6 +94,8 @@ class Finder:
         twins = [thing for thing in alike if _content(thing) == content or (kind is set and thing == copy)]
         if len(twins) > 1:
             raise LookupError(f"{len(twins)} objects equal one that it gave")
+        if holds_others and not twins:
+            raise LookupError("no object equals one that it gave")
         return twins[0] if twins else copy
 
 

@@ -1,0 +1,223 @@
+"""Names each thread, pool task and asyncio task by its lineage, so that it is the same one in every attempt.
+
+A strand's name comes from that of the strand that made it, and its number among those made there. A worker that takes
+an item from a queue becomes that item's strand, since which worker gets which item is chance.
+"""
+
+from __future__ import annotations
+
+import sys
+from _thread import _local, get_ident
+from _weakref import ref
+from contextvars import ContextVar
+from functools import wraps
+from itertools import count
+from time import monotonic
+
+from lookahead.core.marks import without_runtime_frames
+from lookahead.script.origin import is_users
+from lookahead.transport.imports import when_imported
+
+TYPE_CHECKING = False
+if TYPE_CHECKING:
+    from collections.abc import Callable
+    from typing import Any
+
+    from lookahead.script.body import Body
+    from lookahead.script.scope import Scope
+
+_THREAD, _LIBRARYS_THREAD, _FUTURE, _TASK, _QUEUE, _ITEM = range(6)
+
+
+class Strand:
+    __slots__ = ("counts", "employers", "is_over", "is_task", "made", "name", "readings", "steps")
+
+    def __init__(self, name: int, employers: tuple[Body, ...] | None = None) -> None:
+        self.name = name
+        self.employers = employers  # The tool calls inside which it was made, if that is known.
+        self.made: Callable[[], Any] = lambda: None  # Its thread, future or task.
+        self.counts: dict[object, int] = {}
+        self.steps = self.readings = 0  # Calls begun, and clock readings since the last of them.
+        self.is_over = self.is_task = False
+
+    def next(self, *what: object) -> int:
+        self.counts[what] = number = self.counts.get(what, 0) + 1
+        return number
+
+    def is_running(self) -> bool:
+        made = self.made()
+        if made is None or self.is_over:
+            return False
+        return bool(made.is_alive()) if hasattr(made, "is_alive") else not made.done()
+
+    def outlasts(self, seconds: float) -> bool:
+        """A thread that has just been told to stop gets a moment to do so."""
+        if self.is_running() and hasattr(made := self.made(), "join"):
+            made.join(seconds)
+        return self.is_running()
+
+
+def wrap(owner: Any, name: str) -> Callable[[Callable[..., Any]], None]:
+    """Puts the decorated function in place of a library's. It gets the original as its first argument."""
+
+    def replace(function: Callable[..., Any]) -> None:
+        original = getattr(owner, name)
+
+        @wraps(original)
+        def stand_in(*args: Any, **kwargs: Any) -> Any:
+            try:
+                return function(original, *args, **kwargs)
+            except BaseException as error:
+                error.__traceback__ = without_runtime_frames(error.__traceback__)
+                raise
+
+        setattr(owner, name, stand_in)
+
+    return replace
+
+
+def is_for_script() -> bool:
+    """In a function given to `wrap`: whether the script's own code called it."""
+    caller = sys._getframe(2).f_back
+    return caller is not None and is_users(caller.f_code.co_filename)
+
+
+class Strands:
+    def __init__(self, root: Scope) -> None:
+        self.scope, self._here = ContextVar("lookahead.scope", default=root), _local()
+        self._here.strand = Strand(0, ())
+        self.asleep: set[int] = set()  # The names of those in `time.sleep`.
+        self._of: dict[int, Strand] = {}  # By the id of their thread, future or task.
+        self._queue_methods: list[tuple[type, str, Any]] = []
+        self._main_thread = get_ident()
+        self._current_task: Callable[[], Any] | None = None
+
+    def install(self) -> None:
+        when_imported("threading", self._name_threads)
+        when_imported("concurrent.futures._base", self._name_futures)
+        when_imported("asyncio", self._name_tasks)
+        when_imported("queue", self._name_items)
+        when_imported("multiprocessing.pool", self._name_jobs)
+
+    def leave_queues(self) -> None:
+        """For a shadow, which steps through their code."""
+        for kind, name, method in self._queue_methods:
+            setattr(kind, name, method)
+
+    def current(self) -> Strand:
+        if self._current_task and (strand := self.of(self._current_task())):
+            return strand
+        try:
+            return self._here.strand  # type: ignore[no-any-return]
+        except AttributeError:
+            active = getattr(sys.modules.get("threading"), "_active", {})
+            # A thread that C code started has no lineage, and gets a name that no other attempt has.
+            self._here.strand = strand = self.of(active.get(get_ident())) or Strand(
+                hash((get_ident(), id(self), monotonic()))
+            )
+            return strand
+
+    def of(self, thing: object) -> Strand | None:
+        return self._of.get(id(thing))
+
+    def _next_name(self, kind: int) -> int:
+        parent, scope = self.current(), self.scope.get()
+        place = scope.number, scope.stretch if scope.thread == get_ident() else -2, kind
+        return hash((parent.name, *place, parent.next(*place)))
+
+    def _name(self, thing: object, kind: int) -> Strand:
+        parent, scope, name = self.current(), self.scope.get(), self._next_name(kind)
+        is_unknown = kind == _LIBRARYS_THREAD or (parent.employers is None and not scope.body)
+        strand = Strand(name, None if is_unknown else (*(parent.employers or ()), *scope.bodies()))
+        identity = id(thing)
+        strand.made = ref(thing, lambda _: self._of.pop(identity, None))
+        self._of[identity] = strand
+        if kind in (_THREAD, _FUTURE):
+            for body in strand.employers or ():
+                body.helpers.append(strand)
+        return strand
+
+    def _become(self, strand: Strand) -> None:
+        if get_ident() != self._main_thread:
+            self.current().is_over = True
+            self._here.strand = strand
+
+    def _take_item(self, *name: int) -> None:
+        """Work from a queue may have come from anywhere. A pool's task or a tool call stays what it is."""
+        was = self.current()
+        if not (self.scope.get().body or hasattr(was.made(), "done")):
+            strand = Strand(hash((_ITEM, *name)), was.employers or None)
+            strand.made = was.made
+            self._become(strand)
+
+    def _name_threads(self, threading: Any) -> None:
+        @wrap(threading.Thread, "start")
+        def _(start: Any, thread: Any) -> None:
+            if not self.of(thread):
+                self._name(thread, _THREAD if is_for_script() else _LIBRARYS_THREAD)
+            start(thread)
+
+    def _name_futures(self, futures: Any) -> None:
+        @wrap(futures.Future, "__init__")
+        def _(initialise: Any, future: Any) -> None:
+            self._name(future, _FUTURE)
+            initialise(future)
+
+        @wrap(futures.Future, "set_running_or_notify_cancel")
+        def _(begin: Any, future: Any) -> Any:
+            if strand := self.of(future):
+                self._become(strand)
+            return begin(future)
+
+        # A set of futures then has the same order in every attempt.
+        futures.Future.__hash__ = lambda future: strand.name if (strand := self.of(future)) else object.__hash__(future)
+
+    def _name_tasks(self, asyncio: Any) -> None:
+        running_loop, current_task = asyncio._get_running_loop, asyncio.current_task
+        self._current_task = lambda: (loop := running_loop()) and current_task(loop)
+
+        @wrap(asyncio.BaseEventLoop, "create_task")
+        def _(create: Any, *args: Any, **kwargs: Any) -> Any:
+            self._name(task := create(*args, **kwargs), _TASK).is_task = True
+            return task
+
+    def _name_items(self, queues: Any) -> None:
+        kinds = queues.Queue, queues.LifoQueue, queues.PriorityQueue
+        names = "__init__", "_get", "get"
+        self._queue_methods = [(kind, name, vars(kind)[name]) for kind in kinds for name in names if name in vars(kind)]
+        taken: dict[int, tuple[int, Any, Any]] = {}
+
+        @wrap(queues.Queue, "__init__")
+        def _(initialise: Any, queue: Any, *args: Any, **kwargs: Any) -> None:
+            name, identity = self._next_name(_QUEUE), id(queue)
+            taken[identity] = name, count(), ref(queue, lambda _: taken.pop(identity, None))
+            initialise(queue, *args, **kwargs)
+
+        def counting(get: Any) -> Any:
+            @wraps(get)
+            def _get(queue: Any) -> Any:  # The queue's lock is held.
+                if get_ident() != self._main_thread and (entry := taken.get(id(queue))):
+                    self._take_item(entry[0], next(entry[1]))
+                return get(queue)
+
+            return _get
+
+        for kind in kinds:
+            kind._get = counting(kind._get)
+
+    def _name_jobs(self, pools: Any) -> None:
+        @wrap(pools, "worker")
+        def _(work: Any, jobs: Any, *args: Any) -> None:
+            work(_Jobs(jobs, self._take_item) if get_ident() != self._main_thread else jobs, *args)
+
+
+class _Jobs:
+    """The queue of a `multiprocessing.pool.ThreadPool`, whose items carry their own numbers."""
+
+    def __init__(self, queue: Any, on_taken: Callable[..., None]) -> None:
+        self._queue, self._on_taken = queue, on_taken
+
+    def get(self) -> Any:
+        if job := self._queue.get():
+            self._on_taken(*job[:2])
+        return job

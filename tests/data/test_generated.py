@@ -1,0 +1,31 @@
+"""Generated tools leave the same data, with the same sharing, whether they run or are skipped.
+
+`LOOKAHEAD_TEST_MUTATIONS=40:2000` tries more seeds.
+"""
+
+import os
+
+import pytest
+from support import mutations
+
+from lookahead.script.data import watch
+
+SEEDS = range(*map(int, os.environ.get("LOOKAHEAD_TEST_MUTATIONS", "0:40").split(":")))
+
+
+@pytest.mark.parametrize("first_look", [10**9, 300], ids=["all is copied", "the source says what to copy"])
+@pytest.mark.parametrize("seed", SEEDS)
+def test_skipping_leaves_what_running_left(twins, monkeypatch, seed, first_look):
+    monkeypatch.setattr(watch, "_FIRST_LOOK", first_look)
+    source, names = mutations.script(seed, size=400)
+    twins.load(source)
+    for k, name in enumerate(names * 2, 1):
+        try:
+            twins.call(f"{name}, {k}, rows[77]['tags']")
+        except LookupError as error:
+            assert first_look == 300 and "objects equal" in str(error), "only a result with twins may park the run"
+            return
+        twins.both("kept.append(result)")
+        ran, skipped = twins.both("everything()")
+        is_same = ran == skipped
+        assert is_same, source[source.index(f"def {name}") :]

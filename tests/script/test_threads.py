@@ -1,0 +1,191 @@
+"""Threads, pools and tasks get their own results again after a resume, whatever their timing is then.
+
+Each script is steered by events, and `FIRST` makes its first attempt go another way than a replay left to itself would.
+"""
+
+import pytest
+
+PRELUDE = """
+import asyncio, queue, threading, uuid
+from concurrent.futures import ThreadPoolExecutor, as_completed, wait
+from multiprocessing.pool import ThreadPool
+
+FIRST = "CRASH" in os.environ
+
+@tool
+def vote():
+    note("vote")
+    return os.getpid(), uuid.uuid4().hex
+
+@tool
+def held(n):
+    if FIRST:
+        gates[n].wait()
+    note(n)
+    return n
+
+gates, results = [threading.Event() for _ in range(4)], {}
+
+def in_turn(n):
+    \"\"\"The first attempt votes in the order 0, 1, 2, and the next asks in the order 2, 1, 0.\"\"\"
+    if FIRST and n:
+        gates[n - 1].wait()
+    elif not FIRST and n < 2:
+        gates[n + 1].wait()
+    FIRST or gates[n].set()
+    results[n] = vote(), time.time(), uuid.uuid4().hex
+    gates[n].set()
+"""
+END = """
+print(sorted(results.items()), flush=True)
+tool(os.getpid)()
+crash()
+"""
+SCRIPTS = {
+    "threads": """
+threads = [threading.Thread(target=in_turn, args=[n]) for n in range(3)]
+[thread.start() for thread in threads], [thread.join() for thread in threads]
+""",
+    "a pool": "list(ThreadPoolExecutor(3).map(in_turn, range(3)))",
+    "multiprocessing's pool": "with ThreadPool(3) as pool:\n    pool.map(in_turn, range(3), 1)",
+    "workers on a queue": """
+jobs = queue.Queue()
+def work():
+    while True:
+        in_turn(jobs.get())
+        jobs.task_done()
+[threading.Thread(target=work, daemon=True).start() for _ in range(3)], [jobs.put(n) for n in range(3)]
+jobs.join()
+""",
+    "workers that share out a list": """
+jobs = [0, 1]
+gates[0].set(), gates[1].set()
+def work(worker):
+    n = jobs[worker if FIRST else 1 - worker]
+    results[n] = held(n)
+list(ThreadPoolExecutor(2).map(work, range(2)))
+""",
+    "tasks": """
+@tool
+async def ballot():
+    note("ballot")
+    return os.getpid(), uuid.uuid4().hex
+
+async def one(n):
+    for _ in range(5 * (n if FIRST else 2 - n)):
+        await asyncio.sleep(0)
+    results[n] = await ballot()
+
+async def main():
+    await asyncio.gather(*map(one, range(3)))
+
+asyncio.run(main())
+""",
+    "as_completed": """
+pool = ThreadPoolExecutor(4)
+futures = [pool.submit(held, n) for n in range(4)]
+FIRST or [future.result() for future in futures]
+gates[2].set()
+for place, future in enumerate(as_completed(futures)):
+    results[place] = future.result()
+    gates[[0, 3, 1, 1][place]].set()
+""",
+    "timeouts that expired": """
+future = ThreadPoolExecutor().submit(held, 0)
+thread = threading.Thread(target=held, args=[1])
+thread.start()
+FIRST or (future.result(), thread.join())
+try:
+    future.result(0.01)
+except TimeoutError:
+    thread.join(0.01)
+    results[0] = future.done(), thread.is_alive(), len(wait([future], 0.01).done), gates[0].wait(0.01)
+    try:
+        list(as_completed([future], 0.01))
+    except TimeoutError as error:
+        results[1] = str(error)
+gates[0].set(), gates[1].set(), thread.join()
+results[2] = future.result(99), len(results)
+""",
+    "a cancelled task": """
+pool, began = ThreadPoolExecutor(1), threading.Event()
+first, second = pool.submit(lambda: (began.set(), held(0))), pool.submit(held, 1)
+began.wait() if FIRST else first.result()
+results[0] = second.cancel()
+gates[0].set(), pool.shutdown()
+""",
+    "a thread and the script change one list": """
+log = []
+
+@tool
+def add(n):
+    note(n)
+    log.append(n)
+
+def other():
+    gates[0].wait() if FIRST else None
+    add("thread")
+    gates[1].set()
+
+thread = threading.Thread(target=other)
+thread.start()
+add("before"), gates[0].set(), FIRST and gates[1].wait(), add("after"), thread.join()
+results[0] = log
+""",
+}
+
+
+@pytest.mark.parametrize("name", SCRIPTS)
+def test_a_resume_gives_what_the_first_attempt_had(attempts, name):
+    attempts.write(PRELUDE + SCRIPTS[name] + END)
+    before = attempts.crash().stdout
+    made = attempts.notes()
+    assert before != "[]\n" and attempts.finish() == before
+    assert attempts.notes() == made
+
+
+def test_equal_calls_that_cannot_be_told_apart_are_not_swapped(attempts):
+    attempts.write(
+        PRELUDE
+        + """
+import _thread
+def work(n):
+    results[n] = vote()
+    gates[n].set()
+[_thread.start_new_thread(work, (n,)) for n in range(2)], gates[0].wait(), gates[1].wait()
+"""
+        + END
+    )
+    attempts.crash()
+    assert "from another thread" in attempts.park() and attempts.notes() == ["vote", "vote"]
+
+
+def test_a_tool_that_leaves_a_thread_at_work_is_not_skipped(attempts):
+    attempts.write(
+        PRELUDE
+        + "tool(lambda: (note('ran'), threading.Thread(target=gates[0].wait).start())[0])()\ngates[0].set()"
+        + END
+    )
+    attempts.crash()
+    assert "left a thread at work" in attempts.park() and attempts.notes() == ["ran"]
+
+
+def test_what_a_skipped_tools_threads_printed_and_changed_is_restored(attempts):
+    attempts.write(
+        PRELUDE
+        + """
+def part(n):
+    print("part", n)
+    results[n] = os.getpid()
+
+@tool
+def whole():
+    note("whole")
+    with ThreadPoolExecutor(1) as pool:
+        list(pool.map(part, range(3)))
+
+whole()
+"""
+        + END
+    )
+    assert attempts.crash().stdout == attempts.finish() and attempts.notes() == ["whole"]
