@@ -1,5 +1,6 @@
 """cluster.toml: what people save is read, and each mistake names its remedy."""
 
+import os
 import subprocess
 import sys
 
@@ -90,3 +91,12 @@ def test_loading_imports_nothing_heavy(path):
     code = "import sys; from lookahead.core.config import load; load(sys.argv[1]).client_tls(); print(*sys.modules)"
     modules = subprocess.run([sys.executable, "-c", code, path], capture_output=True, text=True, check=True).stdout
     assert not {"asyncio", "click", "cryptography", "psutil", "ssl"} & set(modules.split())
+
+
+@pytest.mark.skipif(os.geteuid() != 0, reason="only root can edit another user's file")
+def test_root_adds_a_runner_for_systemd_and_the_nodes_can_still_read_the_file(path):
+    os.chown(path, 1234, 5678)
+    command = [sys.executable, "-m", "lookahead", "cluster", "add-runners", "--no-start", "--dir", path]
+    assert subprocess.run(command, capture_output=True, text=True).stdout == "runner2\n"
+    assert (path.stat().st_uid, path.stat().st_gid, path.stat().st_mode & 0o777) == (1234, 5678, 0o600)
+    assert not (path.parent / "run").exists()

@@ -73,6 +73,13 @@ def test_guesses_are_not_called_wrong_if_the_run_stopped_short():
     assert (cut.kind, cut.remedy) == ("cut", "")
 
 
+def test_what_was_meant_gets_no_advice():
+    ahead, effect = findings(
+        [span("unused", 0, 1, key="a.0.0.early"), span("needed", 0, 1, effect=True, writes=True)], {}
+    )
+    assert (ahead.kind, ahead.remedy, effect.kind, effect.remedy) == ("ahead", "", "effect", "")
+
+
 def test_the_limit_on_waste_is_a_finding():
     limited = findings(SPANS[:1], {"waste_limited": ("model",)})[0]
     assert (limited.kind, limited.seconds) == ("stop", 4) and "raise --max-waste" in limited.remedy

@@ -78,3 +78,11 @@ def test_a_newer_format_is_refused():
         db.execute("PRAGMA user_version = 99")
     with pytest.raises(UsageError, match="newer version"):
         sqlite.SqliteStore("r")
+
+
+def test_a_closed_record_is_read_wherever_it_lies(tmp_path, monkeypatch):
+    monkeypatch.setenv("LOOKAHEAD_STATE", str(tmp_path / "é ?#%41\udcff"))
+    store = sqlite.SqliteStore("run")
+    store.begin("script.py", ())
+    store.close()
+    assert [(run.id, run.state) for run in sqlite.list_runs()] == [("run", "interrupted")]

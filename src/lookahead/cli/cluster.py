@@ -88,7 +88,7 @@ def init(
     unplaced = [node.name for node in config.nodes if is_loopback(node.host)]
     if unplaced and len(unplaced) < len(config.nodes):
         click.echo(f"These are on loopback, which other machines cannot reach: {', '.join(unplaced)}", err=True)
-    click.echo(f"Wrote {config.path}. Copy it to each machine, and run `lookahead cluster up --dir DIR` there.")
+    click.echo(f"Wrote {config.path}. Copy it to each machine, and start its nodes: by systemd, or by `cluster up`.")
 
 
 @cluster.command()
@@ -173,14 +173,15 @@ def down(folder: Path, timeout: float) -> None:
 @click.argument("number", type=_COUNT, default=1)
 @_folder
 @click.option("--host", metavar="ADDRESS", help="The machine that they will run on. Default: this one.")
-def add_runners(number: int, folder: Path, host: str | None) -> None:
+@click.option("--start/--no-start", default=True, help="--no-start leaves that to systemd.")
+def add_runners(number: int, folder: Path, host: str | None, start: bool) -> None:
     """Add runners to cluster.toml, and start them if they belong on this machine."""
     from lookahead.cluster import control, layout
 
     before = load(folder)
     config = layout.add_nodes(before, "runner", number, host)
     added = [node for node in config.nodes if node not in before.nodes]
-    if control.is_here(added[0]):
+    if start and control.is_here(added[0]):
         with _start_errors():
             control.start(config, *(node.name for node in added))
     click.echo("\n".join(node.name for node in added))

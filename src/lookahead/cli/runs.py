@@ -18,6 +18,8 @@ from lookahead.core.messages import Output
 from lookahead.report.summary import printable
 from lookahead.store.base import Run
 
+_MOST_FITTED = 500  # Rows that are fitted to a terminal's width, which takes 0.4 ms each.
+
 cluster_option = click.option(
     "--cluster",
     "client",
@@ -141,20 +143,27 @@ def _report(client: Client, run: Run, wait: bool, as_json: bool) -> None:
 
 
 def print_table(headings: tuple[str, ...], rows: Iterable[tuple[str, ...]]) -> None:
+    cells = [[*map(printable, row)] for row in rows]
+    if len(cells) > _MOST_FITTED or not sys.stdout.isatty():
+        return _print_columns([list(headings), *cells] if headings else cells)
     from rich.console import Console
     from rich.table import Table
 
     table = Table(*headings, box=None, show_header=bool(headings), pad_edge=False)
-    for row in rows:
-        table.add_row(*map(printable, row))
+    for row in cells:
+        table.add_row(*row)
     for column in table.columns:
         column.overflow = "fold"
-    console = Console(markup=False, highlight=False, emoji=False)
-    if not console.is_terminal:
-        console.width = 10_000  # One line a row, for grep.
-    with console.capture() as drawn:
-        console.print(table)
-    click.echo("\n".join(line.rstrip() for line in drawn.get().splitlines()))
+    Console(markup=False, highlight=False, emoji=False).print(table)
+
+
+def _print_columns(rows: list[list[str]]) -> None:
+    """One line a row, for grep."""
+    from rich.cells import cell_len
+
+    widths = [max(map(cell_len, column)) for column in zip(*rows, strict=True)]
+    padded = ([cell + " " * (width - cell_len(cell)) for cell, width in zip(row, widths, strict=True)] for row in rows)
+    click.echo("\n".join("  ".join(row).rstrip() for row in padded))
 
 
 def _command(run: Run) -> str:

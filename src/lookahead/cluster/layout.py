@@ -8,7 +8,7 @@ import secrets
 import socket
 import tempfile
 from collections.abc import Iterator, Mapping, Sequence
-from contextlib import contextmanager
+from contextlib import contextmanager, suppress
 from itertools import chain, count
 from pathlib import Path
 from typing import Any
@@ -109,6 +109,9 @@ def _save(document: Any, path: Path) -> None:
     with tempfile.NamedTemporaryFile("w", encoding="utf-8", dir=path.parent, delete=False) as file:  # Mode 0600.
         file.write(tomlkit.dumps(document))
         file.flush()
+        with suppress(FileNotFoundError, PermissionError):  # Root may be editing the file of the nodes' user.
+            before = path.stat()
+            os.fchown(file.fileno(), before.st_uid, before.st_gid)
         os.fsync(file.fileno())
     os.replace(file.name, path)
 

@@ -88,6 +88,7 @@ class Call(NamedTuple):
     tool: str
     quota: str | None
     line: str  # FILE:LINE in the script
+    writes: bool = False  # Its mark names what it writes.
 
 
 # From the script.

@@ -154,11 +154,10 @@ class Flight:
         self.session.landed(self)
 
     def span(self, fate: str, needed_at: float | None = None, saving: float = 0.0) -> Span:
-        tool, quota, line = self.call[:3]
+        tool, quota, line, writes = self.call
         times = (self.started, self.ended_at, needed_at)
-        return Span(
-            self.key, tool, line, quota, self.effect, self.odds, *times, fate, self._waited, self._behind_guess, saving
-        )
+        waits = (self._waited, self._behind_guess, saving)
+        return Span(self.key, tool, line, quota, self.effect, self.odds, *times, fate, *waits, writes)
 
     def _release_followers(self, warm: bool) -> None:
         if self._leads is not None:

@@ -19,6 +19,7 @@ HEADINGS = {
     "unmarked": "Slow calls that are not marked",
     "stop": "Where lookahead stopped",
     "wrong": "Wrong guesses",
+    "ahead": "Reads sent ahead of a write, to find the calls that follow",
     "cut": "Early calls that were unused when the run stopped",
     "failed": "Early calls that failed",
     "quota": "Waits for quota",
@@ -31,6 +32,7 @@ _SEQUENTIAL = {"stops": [{"line": "", "reason": "it ran with --sequential", "rem
 
 _ROUTE = re.compile(r"[A-Z]+ \S+")  # The tool name of a request made outside any marked function.
 _HIDDEN = re.compile(r"\$\w+|\.\.\.$")  # In such a name: the value of a variable, or the end of a long URL.
+_FOR_THE_SHADOW = ".early"  # Ends the key of a read whose result the script never gets.
 _SLOW_SECONDS = 0.05
 
 
@@ -131,12 +133,17 @@ def _effects(spans: Sequence[Span]) -> Iterator[Finding]:
             )
             yield Finding("unmarked", first.line, seconds, f"{first.tool}: {waited}", remedy)
         else:
-            remedy = f"If {first.tool} changes nothing, mark it @tool(prefetch=True)."
+            remedy = "" if first.writes else f"If {first.tool} changes nothing, mark it @tool(prefetch=True)."
             yield Finding("effect", first.line, seconds, f"{first.tool}: {waited}", remedy)
 
 
 def _waste(spans: Sequence[Span], whole: bool) -> Iterator[Finding]:
-    for group in _grouped(span for span in spans if span.fate in ("unused", "dropped")):
+    unused = [span for span in spans if span.fate in ("unused", "dropped")]
+    for group in _grouped(span for span in unused if span.key.endswith(_FOR_THE_SHADOW)):
+        seconds = sum(map(length, group))
+        what = f"{group[0].tool}: {plural(len(group), 'read')} cost {seconds:.1f} s of call time"
+        yield Finding("ahead", group[0].line, seconds, what)
+    for group in _grouped(span for span in unused if not span.key.endswith(_FOR_THE_SHADOW)):
         seconds, odds = sum(map(length, group)), sum(span.odds for span in group) / len(group)
         what = (
             f"{group[0].tool}: {plural(len(group), 'early call')} went unused and cost {seconds:.1f} s of call time; "

@@ -30,7 +30,6 @@ def trace(spans: Sequence[Span], began: float) -> dict[str, Any]:
         else:
             own = [span for span in spans if kind_of(span) == group]
         events.append({"ph": "M", "name": "process_name", "pid": pid, "args": {"name": name}})
-        events.append({"ph": "M", "name": "process_sort_index", "pid": pid, "args": {"sort_index": pid}})
         for lane, span in _lanes(own):
             if (pid, lane) not in threads:  # Perfetto shows a track's number, and wants it unique in the trace.
                 tid = threads[pid, lane] = len(_GROUPS) + len(threads) + 1

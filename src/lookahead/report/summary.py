@@ -58,6 +58,8 @@ def plural(count: int, noun: str) -> str:
 
 def printable(text: str) -> str:
     """Text that comes from a script must not steer a terminal or break a document."""
+    if text.isprintable():
+        return text
     return "".join(character if character.isprintable() else ascii(character)[1:-1] for character in text)
 
 

@@ -40,7 +40,8 @@ def begin(runtime: Runtime, request: Request, direct: Callable[[], Exchange]) ->
     line = body.call.line if body else origin.line()
     step = Step(0, scope.number, ordered, trail.HTTP, request.method, asked, shown, line, "", effect)
     quota = (body.call.quota if body else None) or (route.quota if route else None)
-    call = Call(body.tool.name if body else route.pattern if route else shown.rpartition(" (")[0], quota, line)
+    name = body.tool.name if body else route.pattern if route else shown.rpartition(" (")[0]
+    call = Call(name, quota, line, bool(body and body.tool.writes))
     for outer in scope.bodies():
         outer.exchanged = True
         if outer.call.quota == quota:

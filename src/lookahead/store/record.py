@@ -41,11 +41,12 @@ class Span(NamedTuple):
     waited: float  # Seconds that the script waited for its quota.
     behind_guess: bool  # Whether a guess held quota that it waited for.
     saving: float  # Seconds from its last part's arrival until that was saved.
+    writes: bool = False  # As in `Call`.
 
 
 def span_of(made: Made) -> Span:
-    (tool, quota, line), times = made.call[:3], (made.started, made.ended, made.started)
-    return Span(made.key, tool, line, quota, made.effect, 1.0, *times, "needed", 0.0, False, 0.0)
+    (tool, quota, line, writes), times = made.call, (made.started, made.ended, made.started)
+    return Span(made.key, tool, line, quota, made.effect, 1.0, *times, "needed", 0.0, False, 0.0, writes)
 
 
 class Mark(NamedTuple):

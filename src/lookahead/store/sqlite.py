@@ -135,12 +135,15 @@ class SqliteStore:
 
 
 @contextlib.contextmanager
-def _reading(folder: str) -> Iterator[sqlite3.Connection | None]:
+def _reading(folder: str, idle: bool = False) -> Iterator[sqlite3.Connection | None]:
+    """`idle` says that no attempt can start meanwhile. A closed record is then read without making a log for it."""
     path = os.path.join(folder, _FILE)
     if not os.path.exists(path):
         yield None
         return
-    with contextlib.closing(sqlite3.connect(path, timeout=10)) as db:
+    closed = idle and not os.path.exists(path + "-wal")
+    name = f"file:%{os.fsencode(path).hex('%')}?immutable=1" if closed else path
+    with contextlib.closing(sqlite3.connect(name, timeout=10, uri=closed)) as db:
         yield db if _version(db, folder) else None
 
 
@@ -196,15 +199,18 @@ def _await_sidecar(folder: str) -> None:
         time.sleep(0.01)
 
 
-def _run_in(folder: str) -> Run | None:
-    with _reading(folder) as db:
+def _run_in(folder: str, idle: bool = False) -> Run | None:
+    with _reading(folder, idle) as db:
         return _run(db) if db else None
 
 
 def _read_run(folder: str) -> Run | None:
-    _await_sidecar(folder)
     with _unless_running(folder) as free:
-        run = _run_in(folder)
+        run = _run_in(folder, idle=True) if free else None
+    if not free:
+        _await_sidecar(folder)
+        with _unless_running(folder) as free:
+            run = _run_in(folder, idle=free)
     return run._replace(state="interrupted") if run and run.state == "running" and free else run
 
 
@@ -212,11 +218,11 @@ def read_run(run_id: str) -> Run | None:
     return _read_run(run_folder(run_id))
 
 
-def read_record(run_id: str) -> Record:
+def read_record(run_id: str, kinds: Collection[Kind] = tuple(Kind)) -> Record:
     """A local run's record, without its trail, which the script keeps in a file of its own."""
     _await_sidecar(run_folder(run_id))
     with _reading(run_folder(run_id)) as db:
-        return Record(_rows(db, tuple(Kind)) if db else ())
+        return Record(_rows(db, kinds) if db else ())
 
 
 def _folders() -> list[tuple[float, str]]:
@@ -224,9 +230,12 @@ def _folders() -> list[tuple[float, str]]:
     found = []
     with contextlib.suppress(FileNotFoundError), os.scandir(os.path.join(state_folder(), "runs")) as entries:
         for entry in entries:
-            with contextlib.suppress(OSError):
-                record = os.path.join(entry.path, _FILE)  # A reader's passing files change the folder's own time.
-                found.append((os.stat(record if os.path.exists(record) else entry.path).st_mtime, entry.path))
+            for path in f"{entry.path}/{_FILE}", entry.path:  # A reader's passing files change the folder's own time.
+                try:
+                    found.append((os.stat(path).st_mtime, entry.path))
+                    break
+                except OSError:
+                    continue
     return sorted(found, reverse=True)
 
 
@@ -253,7 +262,7 @@ def expire(seconds: float = 0.2) -> None:
         if time.time() - now > seconds:
             return
         with contextlib.suppress(OSError, sqlite3.Error, UsageError), _unless_running(folder) as free:
-            run = _run_in(folder)
+            run = _run_in(folder, idle=free)
             if free and (run is None or run.state == "finished"):
                 import shutil  # It loads every compression library, which no other path here needs.
 
