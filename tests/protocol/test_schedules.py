@@ -102,7 +102,7 @@ class Gateway:
 
     def _plan(self):
         self.share.plan(want_of(self.share.pool, self.quota.demand(self.now())), self._others, self.now())
-        self.quota.limit = self.quota.limit._replace(slots=self.share.size)
+        self.quota.limit = self.share.apply(self.world.limit)
         self.quota.hold_guesses = self.share.hold_guesses
 
     def _talk(self):
@@ -222,6 +222,19 @@ def test_with_a_seat_for_each_script_no_needed_call_waits_behind_a_guess(seed):
     assert (world.waits_behind_guesses, world.peak > 30) == (0, True)
 
 
+@pytest.mark.parametrize("seed", range(20))
+def test_as_scripts_come_to_outnumber_slots_no_needed_call_waits_while_any_guess_runs(seed):
+    world = World(seed, slots=40, gateways=3, scripts=20)
+    guessed = 0
+    for _ in range(round(120 / STEP)):
+        world.run(STEP)
+        demands = [gateway.quota.demand(gateway.now()) for gateway in world.gateways]
+        guessing, waiting = sum(each.guessing for each in demands), sum(each.waiting for each in demands)
+        assert not (guessing and waiting)
+        guessed = max(guessed, guessing)
+    assert guessed > 5 and sum(each.seats for each in demands) == 60 and world.peak == 40
+
+
 def test_gateways_that_begin_to_wait_together_agree_who_goes_first():
     [(name, pool)] = pools_of({"model": Limit(tokens=100)}).items()
     shares = {boot: Share(name, pool, boot) for boot in "ab"}
@@ -242,6 +255,19 @@ def test_a_silent_gateway_is_deposed_within_seconds():
     world.gateways[0].paused_until = float("inf")
     world.run(10)
     assert world.store.rows["first0"].state == "deposed"
+
+
+def test_a_lost_gateways_share_waits_for_a_call_that_had_already_outlasted_the_stated_longest():
+    world = World(0, slots=1, gateways=2, scripts=0)
+    lost, other = world.gateways
+    lost.quota.need(call := object(), "script", lost.now())
+    while call not in world.calls:
+        world.run(STEP)
+    world.calls[call] = lost, world.time + 10 * LONGEST_CALL
+    world.run(5 * LONGEST_CALL)
+    lost.paused_until, world.scripts = float("inf"), 1
+    world.run(10 * LONGEST_CALL)
+    assert world.peak == 1 and other.served
 
 
 def test_a_lease_outlasts_a_failover_but_not_a_pause():

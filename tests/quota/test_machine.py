@@ -222,6 +222,18 @@ def test_runs_beyond_the_seats_start_and_queue_in_order():
     assert quota.step(3) == []
 
 
+def test_a_resumed_run_whose_needed_call_is_still_in_flight_waits_for_no_guess():
+    quota = seated(Limit(3), "resumed")
+    quota.need("call", "resumed", 0)
+    quota.guess("one", "resumed", 0, 1.0)
+    quota.guess("two", "resumed", 0, 1.0)
+    assert started(quota.step(0)) == ["call", "one", "two"]
+    quota.leave("resumed")
+    quota.join("new")
+    quota.join("resumed")
+    assert quota.step(1) == [Seated("resumed")]
+
+
 def test_a_seat_grows_with_the_threads_of_its_script():
     quota = seated(Limit(4), "a")
     for holder in range(3):

@@ -99,10 +99,14 @@ class Watch:
             else:
                 seen.silence += gap - excused
             self._seen[member.boot] = seen
-            for pool, want in member.report.wants.items():
-                self.longest[pool] = max(self.longest.get(pool, 0.0), want.longest)
+            self.note_calls(member)
             orders += self._judge(member, seen, member.boot in dead, now)
         return orders
+
+    def note_calls(self, member: Member) -> None:
+        """Learn how long calls can take from any gateway's report, the observer's own too."""
+        for pool, want in member.report.wants.items():
+            self.longest[pool] = max(self.longest.get(pool, 0.0), want.longest)
 
     def _judge(self, member: Member, seen: _Seen, dead: bool, now: float) -> list[Depose | Reclaim | Forget]:
         if member.state == "dead":

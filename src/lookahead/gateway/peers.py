@@ -112,6 +112,7 @@ class Peers:
             self.hub.reopen()
         tenant.hear_queue(queued, sum(member.state == "live" for member in self.members))
         dead = {other.boot for other in self._others if other.report.process.seen_dead_by(self._process)}
+        self._watch.note_calls(me)
         for order in self._watch.observe(self._others, dead, now()):
             await self._carry_out(order)
             self.hurry()
@@ -137,11 +138,10 @@ class Peers:
             gate = self.hub.gates[quota]
             demand = gate.demand()
             shares = [share for share in self.shares if share.pool.quota == quota]
+            part = limit
             for share in shares:
                 share.plan(want_of(share.pool, demand), self._others, now())
-            sizes = {share.pool.kind: share.size for share in shares}
-            tokens = sizes.get("tokens")
-            part = Limit(sizes.get("slots"), sizes.get("requests"), tokens, limit.cancellable, tokens != limit.tokens)
+                part = share.apply(part)
             hold = any(share.hold_guesses for share in shares)
             if (part, hold) != (gate.quota.limit, gate.quota.hold_guesses):
                 gate.resize(part, hold)

@@ -50,7 +50,8 @@ def want_of(pool: Pool, demand: Demand) -> Want:
     if pool.kind == "slots":
         seats = demand.needed + demand.empty_seats + demand.runs_waiting
         guesses = seats + demand.guessing + demand.guesses_waiting
-        return Want(needed, seats, guesses, 0, waited, demand.longest_call, demand.busy, demand.guessing, scripts)
+        want = Want(needed, seats, guesses, 0, waited, demand.longest_call, demand.busy, demand.guessing, scripts)
+        return want._replace(seated=seats - demand.runs_waiting)
     # Nobody knows what rate a waiting call will need, so ask for all of it.
     spent: int = getattr(demand, pool.kind)
     steady = spent + spent // 4 + pool.total // 10 if scripts else 0
@@ -117,6 +118,8 @@ class Share:
         self.target = 0
         self.size = 0  # Start no call that would take more than this.
         self.hold_guesses = False
+        self._goal: int | None = None  # These two are as in `Limit`.
+        self._may_grow = False
         self.want = Want()
         self._waits: list[float] = []  # Of the other gateways.
         self._said_waiting = False
@@ -140,9 +143,28 @@ class Share:
             size = max(size, min(want.seats, size) + want.guessing)
             if self.pool.cancellable:
                 size = min(size, max(self.target, total - sum(firm[boot] for boot in live)))
+            self._goal = min(size, self.held)
+            size = max(size, self._seats_to_keep([(other, live[other.boot]) for other in others if other.boot in live]))
         self.size = min(size, self.held)
         self._waits = [other.waited for other in live.values()]
         self.hold_guesses = any(self._waits) or self.size > self.target
+
+    def _seats_to_keep(self, others: list[tuple[Member, Want]]) -> int:
+        """While guesses are in flight anywhere, new runs wait for their slots rather than take a live script's seat."""
+        held = [(other.held.get(self.name, 0), want) for other, want in others]
+        self._may_grow = any(want.guessing or share > want.seated for share, want in held)
+        guessing = self.want.guessing or any(want.guessing for _, want in held)
+        if not guessing or any(want.needed > share for share, want in held):
+            return 0
+        return self.want.seated + self.want.guessing
+
+    def apply(self, limit: Limit) -> Limit:
+        """This gateway's part of a limit."""
+        if self.pool.kind == "slots":
+            return limit._replace(slots=self.size, goal=self._goal, may_grow=self._may_grow)
+        if self.pool.kind == "requests":
+            return limit._replace(requests=self.size)
+        return limit._replace(tokens=self.size, partial=self.size != self.pool.total)
 
     def bid(self, busy: int) -> Bid:
         """`busy` is what is in use now that `size` applies. What the bid gives up is gone from this moment."""

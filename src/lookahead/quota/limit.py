@@ -18,6 +18,8 @@ class Limit(NamedTuple):
     tokens: int | None = None  # A minute.
     cancellable: bool = False  # The server frees a slot when its client hangs up.
     partial: bool = False  # This is only a share, so a call with more tokens than it has waits for a larger one.
+    goal: int | None = None  # This share of the slots is to shrink: guesses that do not fit in the goal are hung up on.
+    may_grow: bool = False  # Other shares have slots beyond their seats, so a run that has none here waits for one.
 
 
 def parse_quotas(flags: Iterable[str]) -> tuple[dict[str, int], dict[str, tuple[int | None, int | None]]]:

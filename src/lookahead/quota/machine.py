@@ -75,7 +75,7 @@ class Demand(NamedTuple):
     requests: int  # Sent in the last minute. This and `tokens` are counted only under a limit on either.
     tokens: int
     next_tokens: int  # The estimate for the needed call that has waited longest.
-    longest_call: float
+    longest_call: float  # Those still in flight included.
 
     @property
     def floor(self) -> int:
@@ -115,9 +115,11 @@ class Quota(Generic[H]):
         self._unblocked: list[_Claim] = []  # Those in `_asking` that came since the last step.
         self._hoping: Ranking[H] = Ranking()
         self._guessing: dict[H, _Claim] = {}
+        self._flying: OrderedDict[H, float] = OrderedDict()  # When each call in flight started.
         self._cooling: deque[tuple[float, bool]] = deque()  # Until when, and whether it was a guess.
         self._seats: dict[str, _Seat] = {}
         self._joining: dict[str, None] = {}
+        self._returning: list[str] = []  # Those joining that still have a needed call, whose slot is their seat.
         self._ages = count()
         self._wants: Counter[str] = Counter()  # Each run's needed calls, waiting or in flight.
         self._reserved = 0  # The sum over runs of the larger of its seat and its needed calls.
@@ -132,6 +134,8 @@ class Quota(Generic[H]):
     def join(self, run: str) -> None:
         """A run is about to start. It gets `Seated` once no guess is in its seat."""
         self._joining[run] = None
+        if self._wants[run]:
+            self._returning.append(run)
 
     def leave(self, run: str) -> None:
         self._joining.pop(run, None)
@@ -192,7 +196,7 @@ class Quota(Generic[H]):
                 self._cooling.append((now + COOLING, claim.guess))
             else:
                 self._free(claim.guess)
-            took = now - claim.since
+            took = now - self._flying.pop(holder)
             self._longest = max(self._longest, took)
             if tokens is not None:
                 self._typical = took if self._typical is None else 0.9 * self._typical + 0.1 * took
@@ -216,11 +220,10 @@ class Quota(Generic[H]):
                 break
             del self._asking[holder]
             todo.append(Start(holder, now - claim.since if claim.blocked else 0.0, claim.behind_guess))
-            self._start(claim, State.NEEDED, now)
+            self._start(holder, claim, State.NEEDED, now)
             self._needed += 1
         self._note_blocked(slots)
-        while self._joining and self._has_seat(slots, now):
-            run = next(iter(self._joining))
+        while (run := self._next_to_seat(slots, now)) is not None:
             self.leave(run)
             self._reserved -= self._reserved_for(run)
             self._seats[run] = _Seat(next(self._ages))
@@ -229,14 +232,15 @@ class Quota(Generic[H]):
             if has_rates:
                 self._rates.note_run(now)
         if self.limit.cancellable:
-            todo += self._preempt(self._committed() + len(self._joining) - self._leaving - len(self._cooling) - slots)
+            goal = slots if self.limit.goal is None else self.limit.goal
+            todo += self._preempt(self._committed() + len(self._joining) - self._leaving - len(self._cooling) - goal)
         while self._may_guess() and self._committed() < slots:
             holder = self._hoping.best()
             claim = self._claims[holder]
             if has_rates and not self._rates.admits_guess(self.limit, claim.tokens, self._pace(now), self._newcomers):
                 break
             self._hoping.discard(holder)
-            self._start(claim, State.GUESSING, now)
+            self._start(holder, claim, State.GUESSING, now)
             self._guessing[holder] = claim
             self._speculative += 1
             todo.append(Start(holder))
@@ -251,8 +255,9 @@ class Quota(Generic[H]):
                 times.append(now + _TICK)
         return min(times) if min(times) < math.inf else None
 
-    def _start(self, claim: _Claim, state: State, now: float) -> None:
-        claim.state, claim.since = state, now
+    def _start(self, holder: H, claim: _Claim, state: State, now: float) -> None:
+        claim.state = state
+        claim.since = self._flying[holder] = now
         self._busy += 1
         self._first_start = min(self._first_start, now)
         if self._has_rates():
@@ -283,8 +288,14 @@ class Quota(Generic[H]):
             self._leaving += 1
         return [Preempt(holder) for holder, _ in victims]
 
+    def _next_to_seat(self, slots: float, now: float) -> str | None:
+        while self._returning:
+            if (run := self._returning.pop()) in self._joining:
+                return run
+        return next(iter(self._joining)) if self._joining and self._has_seat(slots, now) else None
+
     def _has_seat(self, slots: float, now: float) -> bool:
-        if self._speculative and self._committed() >= slots:
+        if (self._speculative or self.limit.may_grow) and self._committed() >= slots:
             return False
         return self._rates.admits_run(self.limit, self._pace(now), self._reserved + 1)
 
@@ -341,5 +352,5 @@ class Quota(Generic[H]):
             requests=used.requests,
             tokens=used.tokens,
             next_tokens=oldest.tokens if oldest else 0,
-            longest_call=self._longest,
+            longest_call=max(self._longest, now - next(iter(self._flying.values()), now)),
         )

@@ -23,12 +23,13 @@ class Want(NamedTuple):
     guesses: int = 0  # With its guesses, in flight or waiting.
     recent: int = 0  # The most that `guesses` has been lately.
     waited: float = 0.0  # Seconds that its oldest needed call or new run has waited.
-    longest: float = 0.0  # Seconds that its longest call took.
+    longest: float = 0.0  # Seconds that its longest call took, or has taken so far.
     busy: int = 0  # In use: calls in flight, or what was spent in the last minute.
     guessing: int = 0  # Guesses in flight.
     scripts: int = 0
     lump: int = 0  # The least share with which its oldest waiting call can start, if that is more than one slot.
     turn: int = 0  # Its place in line, while it waits.
+    seated: int = 0  # `seats` without the runs that wait for one.
 
 
 @record
