@@ -20,6 +20,7 @@ from lookahead.script.races import Races
 from lookahead.script.runtime import Runtime
 from lookahead.script.sleeps import Sleep
 from lookahead.script.spool import Spool
+from lookahead.transport.imports import when_imported
 
 TYPE_CHECKING = False
 if TYPE_CHECKING:
@@ -102,11 +103,16 @@ def _follow_forks(runtime: Runtime) -> None:
     def in_child() -> None:
         runtime.ends.detach()
         if listener := listeners.pop(get_ident(), None):
-            from lookahead.script.child import ChildRuntime
+            from lookahead.script.child import ChildRuntime, held_in
 
-            held = frozenset(body.call.quota or "" for body in runtime.scope.get().bodies() if body.holds_slot)
-            marks.runtime = ChildRuntime(listener, limited, held, runtime.routes)
+            marks.runtime = ChildRuntime(listener, limited, held_in(runtime), runtime.routes)
 
+    def follow_spawns(spawn: ModuleType) -> None:
+        from lookahead.script import spawned
+
+        spawned.follow(spawn, limited, tuple(runtime.settings.routes))
+
+    when_imported("multiprocessing.spawn", follow_spawns)
     os.register_at_fork(before=before, after_in_parent=in_parent, after_in_child=in_child)
 
 

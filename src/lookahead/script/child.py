@@ -1,4 +1,4 @@
-"""A process that the script has forked, such as a pool's worker. Its calls keep to the quotas, but are not recorded."""
+"""A child of the script, such as a pool's worker. Its calls keep to the quotas, but are not recorded."""
 
 from __future__ import annotations
 
@@ -23,11 +23,12 @@ if TYPE_CHECKING:
 
     from lookahead.core.marks import Exchange, Tool
     from lookahead.core.messages import Part, Request
+    from lookahead.script.runtime import Runtime
     from lookahead.transport.routes import Routes
 
 
 def offer(link: Link) -> _socket.socket | None:
-    """Before a fork: have the agent connect to a socket that the child will inherit."""
+    """Before a child starts: have the agent connect to a socket that the child will inherit."""
     if sys.platform != "linux":
         return None
     address = f"\0lookahead-{os.urandom(12).hex()}"
@@ -39,6 +40,11 @@ def offer(link: Link) -> _socket.socket | None:
     return listener
 
 
+def held_in(runtime: Runtime) -> frozenset[str]:
+    """The quotas of which the tool calls in progress on this thread of the script have a slot."""
+    return frozenset(body.call.quota or "" for body in runtime.scope.get().bodies() if body.holds_slot)
+
+
 def _orphaned(*_: object) -> NoReturn:
     say("the run has ended, so this process can get no quota")
     os._exit(1)
@@ -48,11 +54,20 @@ class ChildRuntime:
     def __init__(self, listener: _socket.socket, limited: set[str], held: frozenset[str], routes: Routes) -> None:
         """`held` names the quotas of which the forking tool call has a slot already."""
         self._listener, self._limited, self._routes = listener, limited, routes
-        self._held = ContextVar("lookahead.held", default=held)
+        self.inherit(held)
         self._link: Link | None = None
         self._connecting = allocate_lock()
         self._next: _socket.socket | None = None
         os.register_at_fork(before=self._before_fork, after_in_parent=self._in_parent, after_in_child=self._in_child)
+
+    def inherit(self, held: frozenset[str]) -> None:
+        self._held = ContextVar("lookahead.held", default=held)
+
+    def held(self) -> frozenset[str]:
+        return self._held.get()
+
+    def offer(self) -> _socket.socket | None:
+        return offer(self._connect())
 
     def call(self, tool: Tool, args: tuple[Any, ...], kwargs: dict[str, Any]) -> Any:
         key = self._take(tool.name, tool.quota)
@@ -103,7 +118,7 @@ class ChildRuntime:
             return self._link
 
     def _before_fork(self) -> None:
-        self._next = offer(self._connect()) if marks.runtime is self else None
+        self._next = self.offer() if marks.runtime is self else None
 
     def _in_parent(self) -> None:
         if self._next:
