@@ -82,3 +82,20 @@ def test_a_store_that_fills_up_parks_the_run_and_a_resume_finishes_it(scripts):
     assert (process.returncode, stdout) == (75, "") and "cannot be saved" in stderr
     resumed = scripts.ahead(path, options=["--run-id", "r"])
     assert resumed.stdout == "3000000\n", resumed.stderr
+
+
+def test_it_reads_the_last_words_of_a_script_that_it_can_no_longer_write_to(scripts):
+    late = scripts.write("""
+        import socket
+        from lookahead.core.messages import Began, Call, Exit
+        from lookahead.core.settings import Settings
+        from lookahead.core.wire import pack
+        from lookahead.local.sidecar import serve
+
+        script, sidecar = socket.socketpair()
+        script.sendall(pack(Exit(3, {})))
+        script.close()
+        serve(sidecar.detach(), Settings("r"), "a.py", (), heard=pack(Began(Call("ask", None, "a.py:1"), False)))
+    """)
+    assert scripts.plain(late)[:3] == (0, "", "")
+    assert '"state": "finished", "exit_code": 3' in scripts.cli("show", "r", "--json").stdout

@@ -51,6 +51,10 @@ class _Link(asyncio.Protocol):
             self._deliver(message)
 
     def connection_lost(self, exc: Exception | None) -> None:
+        """A write to a script that has ended fails, and the transport then stops short of the script's last words."""
+        with contextlib.suppress(OSError):
+            while exc and (data := os.read(self._transport.get_extra_info("socket").fileno(), 1 << 16)):
+                self.data_received(data)
         self._gone.set()
 
     def send(self, message: Any) -> None:
