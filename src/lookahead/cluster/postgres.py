@@ -74,6 +74,7 @@ class Postgres:
         password_file = self._credentials.with_name("password")
         password_file.write_text(self._password)
         options = ["--data-checksums", "--auth=scram-sha-256", "--encoding=UTF8", "--locale=C", "--username=lookahead"]
+        options.append(f"--wal-segsize={settings.LOG_FILE_MEGABYTES}")
         if await programs.succeeds(self._programs / "initdb", *options, "--pwfile", password_file, self._fresh):
             self._adopt_fresh()
 

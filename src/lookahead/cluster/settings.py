@@ -12,6 +12,9 @@ from psycopg.conninfo import conninfo_to_dict
 from lookahead.cluster import leader_key, programs
 from lookahead.core.config import Config, Node, join_address
 
+# Every commit waits while a new file of the log is filled with zeros, first at the primary and then at the standbys.
+LOG_FILE_MEGABYTES = 2
+
 
 def postgres_parameters(config: Config, credentials: Path) -> dict[str, str | int]:
     replicas = ", ".join(f'"{node.name}"' for node in config.of_role("store"))
@@ -24,6 +27,8 @@ def postgres_parameters(config: Config, credentials: Path) -> dict[str, str | in
         "max_connections": 500,
         "shared_buffers": "256MB",
         "max_wal_size": "4GB",
+        "min_wal_size": "1GB",  # Old files are kept for reuse up to this, which needs no filling.
+        "wal_buffers": "16MB",  # The default would be one file.
         "wal_keep_size": "1GB",
         "wal_log_hints": "on",
         "wal_retrieve_retry_interval": "200ms",
