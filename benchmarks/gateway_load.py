@@ -1,9 +1,9 @@
-"""The gateways and the store alone: real gateway processes on a PostgreSQL primary and standby.
+"""The gateways and the store alone: real gateway processes on a cluster's three replicas.
 
-Runners and scripts are stand-ins that cost almost nothing, and the tool server answers 4 KB after a fixed time.
-Each script makes calls in a chain and saves a trail entry for each. At the end every runner dies at once.
+Runners and scripts are stand-ins that cost little, and the tool server answers after a fixed time. Each script makes
+calls in a chain, and after each one prints a line and adds to its trail. At the end every runner dies at once.
 
-    python benchmarks/gateway_load.py --gateways 2 --runners 1000 --scripts 2000 --latency 1
+    python benchmarks/gateway_load.py --gateways 2 --runners 300 --scripts 2000 --latency 1
 """
 
 import argparse
@@ -15,6 +15,7 @@ import sys
 import tempfile
 import time
 from contextlib import closing
+from itertools import count
 from pathlib import Path
 
 import aiohttp
@@ -23,17 +24,22 @@ import uvloop
 
 sys.path.insert(0, str(Path(__file__).parent.parent / "tests"))
 
-from support.replicas import Replicas, free_port
-from support.stand_in_runner import JOB, Rig
+from support.replicas import free_port
+from support.stand_in_runner import JOB, Rig, StandInRunner
+from support.store_nodes import StoreNodes
 
 from lookahead.core import wire
 from lookahead.core.api import PREFIX
 from lookahead.core.machine import allow_most_files
-from lookahead.core.messages import Trail
+from lookahead.core.messages import Output, Trail
+
+LINE = b"x" * 59 + b"\n"
+PROCESSES = multiprocessing.get_context("spawn")
 
 
-def serve(port, latency):
-    body = os.urandom(2048).hex().encode()
+def serve(port, options):
+    allow_most_files()
+    body = os.urandom(options.bytes // 2).hex().encode()
     answer = b"HTTP/1.1 200 OK\r\nContent-Length: %d\r\n\r\n%s" % (len(body), body)
 
     class Tool(asyncio.Protocol):
@@ -42,16 +48,72 @@ def serve(port, latency):
 
         def data_received(self, data):
             if data.endswith(b"}"):
-                asyncio.get_running_loop().call_later(latency, self.reply)
+                asyncio.get_running_loop().call_later(options.latency, self.reply)
 
         def reply(self):
             if not self.transport.is_closing():
                 self.transport.write(answer)
 
     async def forever():
-        await (await asyncio.get_running_loop().create_server(Tool, "127.0.0.1", port, backlog=8192)).serve_forever()
+        server = await asyncio.get_running_loop().create_server(Tool, "127.0.0.1", port, backlog=8192, reuse_port=True)
+        await server.serve_forever()
 
     uvloop.run(forever())
+
+
+class Driver:
+    """Some of the runners, and the scripts that they are given. Each public method is an order that it obeys."""
+
+    def __init__(self, cluster, url, latency):
+        self._cluster, self._url, self._latency = cluster, url, latency
+        self._runners, self._scripts, self._starts, self._overheads = [], [], [], []
+
+    async def add_runners(self, number):
+        for _ in range(number):
+            self._runners.append(runner := StandInRunner(self._cluster, os.urandom(8).hex(), 10_000, self._assigned))
+            for gateway in self._cluster.of_role("gateway"):
+                await runner.join(gateway.name)
+
+    async def replace_runners(self):
+        doomed = self._runners[:]
+        await self.add_runners(10)
+        for task in self._scripts:
+            task.cancel()
+        for runner in doomed:
+            runner.die()
+        return [time.monotonic()]
+
+    async def starts(self):
+        starts, self._starts = self._starts, []
+        return starts
+
+    async def overheads(self):
+        overheads, self._overheads = self._overheads, []
+        return overheads
+
+    def _assigned(self, attempt):
+        self._starts.append(time.monotonic() - float(attempt.assign.run))
+        if attempt.assign.epoch == 1:
+            self._scripts.append(asyncio.create_task(self._script(attempt)))
+
+    async def _script(self, attempt):
+        for number in count():
+            began = time.monotonic()
+            attempt.send(Trail(2 * number, (bytes(150),), False))
+            await attempt.ask(self._url, f"{os.urandom(16).hex()}.0.0.0")
+            self._overheads.append(time.monotonic() - began - self._latency)
+            attempt.send(Trail(2 * number + 1, (bytes(50),), False))
+            attempt.send(Output(1, number * len(LINE), LINE))
+
+
+def drive(pipe, *args):
+    async def obey():
+        driver = Driver(*args)
+        while order := await asyncio.to_thread(pipe.recv):
+            pipe.send(await getattr(driver, order[0])(*order[1:]) or [])
+
+    allow_most_files()
+    uvloop.run(obey())
 
 
 def spread(seconds):
@@ -60,87 +122,93 @@ def spread(seconds):
 
 
 def cpu(processes):
-    return sum(sum(process.cpu_times()[:2]) for process in processes)
+    return sum(sum(process.cpu_times()[:4]) for process in processes if process.is_running())
 
 
-async def measure(options, rig, replicas, url):
-    for name in rig.names:
-        rig.start(name, options.patch)
-    for _ in range(options.runners):
-        await rig.add_runner()
-    await rig.upload()
-    submitted, starts, overheads, scripts = {}, [], [], []
-
-    async def script(attempt):
-        for number in range(sys.maxsize):
-            began = time.monotonic()
-            await attempt.ask(url, f"{os.urandom(16).hex()}.0.0.0")
-            overheads.append(time.monotonic() - began - options.latency)
-            attempt.send(Trail(number, (bytes(100),)))
-
-    async def start_scripts():
-        for _ in range(options.scripts):
-            attempt = await rig.attempts.get()
-            starts.append(time.monotonic() - submitted[attempt.assign.run])
-            scripts.append(asyncio.create_task(script(attempt)))
-
+async def submit_all(options, rig):
     async def submit(http, number):
         await asyncio.sleep(number / options.arrivals)
-        submitted[run := f"run{number}"] = time.monotonic()
         api = rig.config.api_url(rig.config.node(rig.names[number % len(rig.names)]))
+        run = repr(time.monotonic())  # So that whoever is given it knows when it was submitted.
         async with http.post(f"{api}{PREFIX}submit", data=wire.pack((run, JOB, {}))) as response:
             await response.read()
 
+    await rig.upload()
     async with aiohttp.ClientSession(headers={"Authorization": f"Bearer {rig.config.secret}"}) as http:
-        await asyncio.gather(start_scripts(), *(submit(http, number) for number in range(options.scripts)))
-    print(f"submit to assignment, {options.arrivals:g} a second: {spread(starts)}")
+        await asyncio.gather(*(submit(http, number) for number in range(options.scripts)))
 
-    gateways = [psutil.Process(process.pid) for process in rig.processes.values()]
-    backends = psutil.Process(int((replicas.folder / "primary/postmaster.pid").read_text().split()[0])).children()
-    overheads.clear()
-    before = cpu(gateways), cpu(backends), cpu([psutil.Process()])
-    await asyncio.sleep(options.seconds)
-    calls = len(overheads)
-    used = [
-        now - then for now, then in zip((cpu(gateways), cpu(backends), cpu([psutil.Process()])), before, strict=True)
-    ]
-    print(f"{calls / options.seconds:,.0f} saved results a second; time added to a call: {spread(overheads)}")
-    for name, seconds in zip(("gateways", "primary", "this driver"), used, strict=True):
-        print(f"  {name}: {seconds / options.seconds:.2f} cores, {1e6 * seconds / calls:.0f} us a call")
-    print(f"  memory of a gateway: {gateways[0].memory_info().rss >> 20} MB")
 
-    doomed = list(rig.runners)
-    for _ in range(10):
-        await rig.add_runner()
-    began = time.monotonic()
-    for task in scripts:
-        task.cancel()
-    for runner in doomed:
-        runner.die()
-    for _ in range(options.scripts):
-        await rig.attempts.get()
-    print(f"all {options.scripts} runs assigned again {time.monotonic() - began:.1f} s after their runners died")
+def measure(options, rig, stores):
+    port, pipes, stand_ins = free_port(), [], []
+    for _ in range(options.drivers):
+        ours, theirs = PROCESSES.Pipe()
+        pipes.append(ours)
+        args = theirs, rig.config, f"http://127.0.0.1:{port}", options.latency
+        stand_ins += [PROCESSES.Process(target=drive, args=args), PROCESSES.Process(target=serve, args=(port, options))]
+
+    def order(*words):
+        for pipe in pipes:
+            pipe.send(words)
+        return [value for pipe in pipes for value in pipe.recv()]
+
+    def all_started(patience):
+        starts, deadline = [], time.monotonic() + patience
+        while len(starts) < options.scripts and time.monotonic() < deadline:
+            time.sleep(0.05)
+            starts += order("starts")
+        return starts
+
+    for name in rig.names:
+        rig.start(name, options.patch)
+    try:
+        for process in stand_ins:
+            process.start()
+        order("add_runners", max(1, options.runners // options.drivers))
+        uvloop.run(submit_all(options, rig))
+        starts = all_started(5)
+        print(f"submit to assignment, {options.arrivals:g} a second: {spread(starts)}")
+        primary = psutil.Process(stores.nodes()[stores.primary()]["pid"])
+        roles = {
+            "gateways": [psutil.Process(process.pid) for process in rig.processes.values()],
+            "primary": primary.children(recursive=True),
+            "stand-ins": [psutil.Process(process.pid) for process in stand_ins],
+        }
+        order("overheads")
+        before = {role: cpu(processes) for role, processes in roles.items()}
+        time.sleep(options.seconds)
+        overheads = order("overheads")
+        rate = len(overheads) / options.seconds
+        print(f"{rate:,.0f} saved results a second; time added to a call: {spread(overheads)}")
+        for role, processes in roles.items():
+            cores = (cpu(processes) - before[role]) / options.seconds
+            print(f"  {role}: {cores:.2f} cores, {1e6 * cores / rate:.0f} us a call")
+        print(f"  memory of a gateway: {roles['gateways'][0].memory_info().rss >> 20} MB")
+        if queued := options.scripts - len(starts + order("starts")):
+            print(f"  the gateways were full, and left {queued} runs in the queue")
+        else:
+            died = min(order("replace_runners"))
+            again = len(all_started(60))
+            print(f"{again} runs assigned again {time.monotonic() - died:.1f} s after their runners died")
+    finally:
+        for process in stand_ins:
+            process.kill()
 
 
 def main():
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter)
-    for name, default in dict(
-        gateways=1, runners=1000, scripts=2000, latency=1.0, arrivals=200.0, seconds=10.0
-    ).items():
-        parser.add_argument(f"--{name}", type=type(default), default=default)
+    numbers = dict(gateways=1, runners=300, scripts=2000, latency=2.0, bytes=4096, arrivals=200.0, seconds=10.0)
+    for name, default in numbers.items():
+        parser.add_argument(f"--{name}", type=type(default), default=default, help="default: %(default)s")
+    parser.add_argument("--drivers", type=int, default=1, help="processes of stand-ins; one does 4,000 calls a second")
     parser.add_argument("--patch", default="", help="Python to run in each gateway before it starts")
     options = parser.parse_args()
     allow_most_files()
-    port = free_port()
-    multiprocessing.Process(target=serve, args=(port, options.latency), daemon=True).start()
-
-    async def run(folder, replicas):
-        quotas = {"model": {"slots": 20_000}}
-        with closing(Rig(Path(folder), replicas.conninfo("postgres"), options.gateways, quotas=quotas)) as rig:
-            await measure(options, rig, replicas, f"http://127.0.0.1:{port}")
-
-    with tempfile.TemporaryDirectory() as folder, closing(Replicas()) as replicas:
-        uvloop.run(run(folder, replicas))
+    with tempfile.TemporaryDirectory() as folder:
+        os.chmod(folder, 0o711)  # Under root, the store runs as another user.
+        with StoreNodes(Path(folder, "store")) as stores:
+            quotas = {"model": {"slots": 20_000}}
+            with closing(Rig(Path(folder), stores.config.conninfo(), options.gateways, quotas=quotas)) as rig:
+                measure(options, rig, stores)
 
 
 if __name__ == "__main__":
