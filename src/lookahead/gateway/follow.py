@@ -1,7 +1,7 @@
 """Saved output, as it comes, for the clients that wait on runs.
 
 A run that this gateway hosts costs no reads: its output is passed on as it is saved. All the other runs that are
-being followed here share one query.
+being followed here share one query, and take turns to read their output.
 """
 
 from __future__ import annotations
@@ -9,14 +9,16 @@ from __future__ import annotations
 import asyncio
 from collections import defaultdict
 from collections.abc import AsyncGenerator, Container, Sequence
+from itertools import islice
 
 from lookahead.core.api import UnknownRun
 from lookahead.core.messages import Output
 from lookahead.store.base import Batch, Kind, Run
-from lookahead.store.postgres import PostgresStore
+from lookahead.store.postgres import Glance, PostgresStore
 
 _POLL_SECONDS = 0.05
 _POLL_SECONDS_A_RUN = 0.0005
+_READS_A_SECOND = 100  # For the output of runs that go on elsewhere. Each costs as much as a call that is hosted here.
 _BUFFER_BYTES = 1 << 20  # A client that falls further behind is served from the store.
 
 
@@ -77,16 +79,24 @@ class Followers:
                 del self._followers[run]
 
     async def poll(self) -> None:
-        seen: dict[str, object] = {}
+        seen: dict[str, Glance] = {}
+        behind: dict[str, None] = {}  # Runs with new output, in the order of their turns.
         while True:
-            await asyncio.sleep(_POLL_SECONDS + _POLL_SECONDS_A_RUN * len(seen))
+            await asyncio.sleep(pause := _POLL_SECONDS + _POLL_SECONDS_A_RUN * len(seen))
             # A run that has just come here is looked at once more, for what its last gateway saved.
             away = [run for run in self._followers if run not in self._hosted]
             before, seen = seen, await self._store.glance(away) if away else {}
+            due = []
             for run in {*away, *before}:
-                if run not in seen or seen[run] != before.get(run):
-                    for follower in self._followers.get(run, ()):
-                        follower.look_again()
+                now, then = seen.get(run), before.get(run)
+                if now is None or then is None or now.attempt != then.attempt:
+                    due.append(run)
+                elif now != then:
+                    behind[run] = None
+            for run in due + list(islice(behind, round(pause * _READS_A_SECOND))):
+                behind.pop(run, None)
+                for follower in self._followers.get(run, ()):
+                    follower.look_again()
 
     def _saved(self, batch: Batch) -> None:
         for follower in self._followers.get(batch.run, ()):

@@ -11,6 +11,7 @@ from functools import partial
 from typing import Any
 
 from lookahead.core.job import Job
+from lookahead.gateway import strain
 from lookahead.gateway.attempt import HANDED_OVER, Attempt, Cut
 from lookahead.gateway.fleet import Fleet, Runner
 from lookahead.gateway.hub import Hub
@@ -53,6 +54,7 @@ class Host:
         self._lingering = 0  # Stopped attempts with any call in flight.
         self._arriving: Counter[str] = Counter()  # Submits that may turn out to be claims.
         self._unplaced = 0
+        self._strain = strain.Strain(strain.read())
         self._queued, self._gateways = 0, 1
         self._advancing: list[tuple[Claim, asyncio.Future[bool]]] = []
         self._work = asyncio.Event()
@@ -70,6 +72,7 @@ class Host:
 
     def hear_queue(self, queued: int, gateways: int) -> None:
         self._queued, self._gateways = queued, max(1, gateways)
+        self._strain.observe(strain.read(), len(self.owned))
         self._work.set()
 
     def check_soon(self) -> None:
@@ -138,6 +141,7 @@ class Host:
 
     def _room(self, enough: int) -> int:
         promised = self._unplaced + len(self._arriving)
+        enough = self._strain.room(len(self.owned) + len(self._arriving), enough)
         return 0 if self.draining else self._fleet.room(promised + enough) - promised
 
     def _adopt(self, claim: Claim) -> None:

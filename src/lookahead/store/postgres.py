@@ -6,7 +6,7 @@ import asyncio
 import contextlib
 from collections.abc import Callable, Collection, Sequence
 from importlib.resources import files
-from typing import Any
+from typing import Any, NamedTuple
 
 import psycopg
 from psycopg.conninfo import conninfo_to_dict
@@ -60,6 +60,13 @@ _EXPIRE_BUNDLES = f"""
         LIMIT {_EXPIRY_PAGE} FOR UPDATE SKIP LOCKED
     )
 """
+
+
+class Glance(NamedTuple):
+    """Enough of a run to tell that something has changed."""
+
+    attempt: tuple[str, int]  # Its state and epoch.
+    output: tuple[int | None, int | None]
 
 
 def _run(row: Sequence[Any]) -> Run:
@@ -176,11 +183,10 @@ class PostgresStore:
         pieces = [Output(*row[7:]) for row in found if row[7] is not None]
         return _run(found[0]) if found else None, pieces, len(pieces) >= _OUTPUT_PAGE
 
-    async def glance(self, runs: Collection[str]) -> dict[str, object]:
-        """For each run, a value that changes when its state or its output does."""
+    async def glance(self, runs: Collection[str]) -> dict[str, Glance]:
         marks = f"state, epoch, {_LAST_OUTPUT.format(1)}, {_LAST_OUTPUT.format(2)}"
         found = await self._reads.run(f"SELECT id, {marks} FROM runs WHERE id = ANY (%b)", [list(runs)], barrier=False)
-        return {row[0]: row[1:] for row in found}
+        return {row[0]: Glance(row[1:3], row[3:]) for row in found}
 
     async def put_bundle(self, hash_: str, data: bytes) -> None:
         await self._reads.run("INSERT INTO bundles VALUES (%s, %b) ON CONFLICT DO NOTHING", [hash_, data])

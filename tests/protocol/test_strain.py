@@ -1,0 +1,72 @@
+"""A gateway whose thread is full leaves new runs to the others."""
+
+import asyncio
+
+import pytest
+
+from lookahead.client.gateways import Gateways
+from lookahead.core.messages import Output
+from lookahead.gateway.strain import ALWAYS, Reading, Strain, read
+
+
+def room(runs, running, waiting=0.0):
+    strain = Strain(Reading(0, 0, 0))
+    strain.observe(Reading(2, 2 * running, 2 * waiting), runs)
+    return strain.room(runs, 1000)
+
+
+@pytest.mark.parametrize(
+    ("runs", "running", "waiting", "expected"),
+    [
+        (400, 0.4, 0.0, 1000),
+        (400, 0.625, 0.0, 144),
+        (400, 1.0, 0.0, 0),
+        (400, 0.5, 0.5, 0),
+        (400, 0.05, 0.95, 1000),
+        (1, 1.0, 0.0, ALWAYS - 1),
+    ],
+)
+def test_room_follows_the_time_to_spare(runs, running, waiting, expected):
+    assert room(runs, running, waiting) == expected
+
+
+def test_a_full_gateway_replaces_no_run_until_it_has_time_again():
+    strain = Strain(Reading(0, 0, 0))
+    strain.observe(Reading(0.1, 0.1, 0), 400)
+    assert strain.room(400, 1) == 1  # A short burst counts for nothing.
+    strain.observe(Reading(1, 1, 0), 400)
+    assert (strain.room(390, 1), strain.room(300, 1)) == (0, 1)
+    strain.observe(Reading(2, 1.2, 0), 390)
+    assert strain.room(390, 1) == 1
+
+
+def test_the_clocks_of_a_working_thread_advance():
+    before = read()
+    while read().running == before.running:
+        pass
+    assert all(now >= then for now, then in zip(read(), before, strict=True))
+
+
+async def test_a_full_gateway_queues_what_it_is_given_and_another_runs_it(start_rig):
+    full = "from lookahead.gateway.strain import Strain\nif sys.argv[2] == 'gateway1': Strain.room = lambda *_: 0"
+    rig = await start_rig(2, patch=full)
+    for number in range(5):
+        await rig.submit(f"run{number}", at="gateway1")
+    attempts = [await rig.next_attempt() for _ in range(5)]
+    assert {(attempt.gateway, attempt.assign.epoch) for attempt in attempts} == {("gateway2", 1)}
+    for attempt in attempts:
+        attempt.finish(b"done")
+    assert (await rig.result("run0", at="gateway1"))[1] == b"done"
+
+
+async def test_output_of_many_runs_elsewhere_is_read_in_turn(start_rig):
+    rig = await start_rig(2, patch="from lookahead.gateway import follow\nfollow._READS_A_SECOND = 20")
+    attempts = [await rig.begin(f"run{number}") for number in range(4)]
+    client = Gateways(rig.config._replace(nodes=(rig.config.node("gateway2"),)))
+    streams = [client.stream("follow", lambda run=attempt.assign.run: (run, (0, 0))) for attempt in attempts]
+    for offset in range(3):
+        for attempt in attempts:
+            attempt.send(Output(1, offset, b"x"))
+        assert [await asyncio.to_thread(next, stream) for stream in streams] == [Output(1, offset, b"x")] * 4
+    for stream in streams:
+        stream.close()
