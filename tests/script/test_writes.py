@@ -195,10 +195,13 @@ print(read("data"))
 
 
 class Files(SimpleHTTPRequestHandler):
-    """A POST changes the file `data` after a while: once it has been answered, or for /stream as its answer ends."""
+    """A POST changes the file `data` 0.7 s after it is answered, or for /stream as its answer ends."""
 
     def do_GET(self):
         """/wait answers once the file has changed, and /wait?briefly after 0.3 s at the latest."""
+        for due, change in self.server.changes:
+            if time.monotonic() >= due:  # However late its thread is.
+                change.join()
         if self.path.startswith("/wait"):
             deadline = time.monotonic() + (0.3 if "briefly" in self.path else 60)
             while Path(self.directory, "data").read_text() != "new" and time.monotonic() < deadline:
@@ -207,13 +210,14 @@ class Files(SimpleHTTPRequestHandler):
         super().do_GET()
 
     def do_POST(self):
-        self.send_response(200)
-        self.end_headers()
-        self.wfile.write(b"started")
         draft = Path(self.directory, "draft")
         draft.write_text("new")
         change = threading.Timer(0.7, draft.replace, [draft.with_name("data")])
         change.start()
+        self.server.changes.append((time.monotonic() + 0.7, change))
+        self.send_response(200)
+        self.end_headers()
+        self.wfile.write(b"started")
         if self.path == "/stream":
             change.join()
 
@@ -228,6 +232,7 @@ def test_a_read_sees_the_write(scripts, tmp_path, writer):
         outcomes = []
         for run in scripts.plain, scripts.ahead:
             (cwd / "data").write_text("old")
+            server.changes = []
             outcomes.append(run(path, cwd=cwd, env={"FILES": f"http://127.0.0.1:{server.server_port}/"})[:3])
         server.shutdown()
     assert outcomes[0][0] == 0 and outcomes[1] == outcomes[0]
