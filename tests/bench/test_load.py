@@ -37,6 +37,7 @@ def test_only_right_runs_in_the_window_are_timed():
         "finished_an_hour": 720,
         "needed_share_of_quota": 0.5,
         "extra_model_time": pytest.approx(0.2),
+        "model_calls_a_second": 0.2,
         "most_model_calls_at_once": 2,
         "needed_calls_that_waited": 1,
     }.items() <= of_runs(runs, 10, 20, slots=2).items()
