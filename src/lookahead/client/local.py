@@ -70,7 +70,7 @@ class Local:
         self.run(run)
         record = sqlite.read_record(run) if set(kinds) - {Kind.TRAIL, Kind.OUTPUT} else Record()
         if Kind.TRAIL in kinds:
-            record.trail = spool.read(run)
+            record.trail = spool.read(spool.trail_of(run))
         if Kind.OUTPUT in kinds:
             for output in _output_after(run, {1: 0, 2: 0}):
                 record.output[output.stream] += output.data

@@ -12,6 +12,7 @@ from contextlib import suppress
 from lookahead.core import hashing, wire
 from lookahead.core.errors import UsageError, say
 from lookahead.core.settings import Settings, run_folder, state_folder
+from lookahead.local import aftermath
 from lookahead.local.standby import stand_by
 from lookahead.script import spool, trail
 
@@ -43,8 +44,8 @@ def launch(script: str, args: Sequence[str], settings: Settings) -> NoReturn:
     try:
         for level in state_folder(), os.path.dirname(folder), folder:
             os.makedirs(level, 0o700, exist_ok=True)
-        lock = _lock(folder, settings.run_id)
-        record = spool.Spool(settings.run_id)
+        lock = lock_run(folder, settings.run_id)
+        record = spool.Spool(spool.trail_of(settings.run_id))
         if record.saved:
             _restore_hashing(trail.decode(record.saved[0]).hash_seed)
         with open(os.open(os.path.join(folder, "launch"), os.O_WRONLY | os.O_CREAT | os.O_TRUNC, 0o600), "wb") as file:
@@ -87,7 +88,7 @@ def _restore_hashing(seed: str | None) -> None:
         say("string hashing cannot be restored here, so a call that depends on the order of a set will park the run")
 
 
-def _lock(folder: str, run_id: str) -> int:
+def lock_run(folder: str, run_id: str) -> int:
     """Held until both the script and its sidecar have ended. The file has the script's process id."""
     lock = os.open(os.path.join(folder, "lock"), os.O_RDWR | os.O_CREAT, 0o600)
     for tries in range(sys.maxsize):
@@ -117,7 +118,13 @@ def _start_sidecar(folder: str, lock: int, settings: Settings, script: str, args
         if os.fork() == 0:
             terminal = os.dup(2) if os.isatty(2) else None
             _isolate(os.path.join(folder, "sidecar.log"), sorted({lock, theirs, terminal or lock}))
+            await_tidy = aftermath.watch(pid, folder)
+            link = os.fstat(theirs)
             stand_by(theirs, pid, settings, script, args, terminal)
+            with suppress(OSError):  # The script may be waiting for it to close.
+                if os.path.samestat(link, os.fstat(theirs)):
+                    os.close(theirs)
+            await_tidy()
     except BaseException:
         sys.excepthook(*sys.exc_info())
         sys.stderr.flush()

@@ -2,18 +2,21 @@
 
 from __future__ import annotations
 
+import os
 import socket
 import subprocess
 import sys
 import tempfile
 from collections.abc import Iterator, Sequence
-from contextlib import suppress
+from contextlib import contextmanager, nullcontext, suppress
 from itertools import zip_longest
 from typing import Any, NamedTuple
 
 from lookahead.core import wire
 from lookahead.core.messages import Failure, Need, Park, Part, Trail, TrailKept
-from lookahead.core.settings import Settings
+from lookahead.core.settings import Settings, run_folder
+from lookahead.local import aftermath
+from lookahead.local.launch import lock_run
 from lookahead.script import trail
 from lookahead.store.record import Record
 
@@ -40,8 +43,28 @@ def verify(
     entries = [trail.decode(entry) for entry in record.trail]
     if not entries:
         return Verdict(0, ["it ended before it had recorded anything"])
-    start, steps = entries[0], [entry for entry in entries if type(entry) is trail.Step]
+    steps = [entry for entry in entries if type(entry) is trail.Step]
     settings = settings._replace(sequential=True, quotas={}, rates={})
+    with _files_kept(settings.run_id) if folder is None else nullcontext():
+        faults = _replay(script, args, settings, record, code, stdout, folder)
+    return Verdict(sum(step.parent == 0 for step in steps), faults)
+
+
+@contextmanager
+def _files_kept(run_id: str) -> Iterator[None]:
+    """The replay takes a local run's files back, and they are then put as they were found."""
+    lock = lock_run(run_folder(run_id), run_id)
+    try:
+        yield
+    finally:
+        aftermath.tidy(run_folder(run_id))
+        os.close(lock)
+
+
+def _replay(
+    script: str, args: Sequence[str], settings: Settings, record: Record, code: int, stdout: bytes, folder: str | None
+) -> list[str]:
+    start = trail.decode(record.trail[0])
     ours, theirs = socket.socketpair()
     with ours, tempfile.TemporaryFile() as job, tempfile.TemporaryFile() as out, tempfile.TemporaryFile() as err:
         job.write(wire.pack((script, tuple(args), settings, tuple(record.trail), folder is not None)))
@@ -66,8 +89,7 @@ def verify(
                 process.kill()
         out.seek(0)
         err.seek(0)
-        faults = [fault] if fault else list(_differences(code, stdout, process.returncode, out.read(), err.read()))
-    return Verdict(sum(step.parent == 0 for step in steps), faults)
+        return [fault] if fault else list(_differences(code, stdout, process.returncode, out.read(), err.read()))
 
 
 def _answer(link: socket.socket, record: Record) -> Iterator[str]:

@@ -23,22 +23,16 @@ class Actions:
     def notice(self, kind: str, paths: list[str], subject: Any) -> None:
         runtime = self._runtime
         scope = runtime.scope.get()
-        inside = [path for path in map(runtime.folder.inside, paths) if path]
-        if kind == audit.REPLACE and not scope.body:
-            runtime.folder.rewritten.update(inside)
-        outside = not paths or len(inside) < len(paths)
+        outside = not (paths and all(map(runtime.folder.inside, paths)))
         try:
             for body in runtime.employers(scope):
                 with runtime.audit:
                     body.act(kind, outside)
-                    body.legs.paths.update(inside)
             if scope.body:
                 with runtime.audit:
                     scope.body.act(kind, outside)
-                    for body in scope.bodies():
-                        body.legs.paths.update(inside)
-                        if kind != audit.WRITE:
-                            body.legs.list_folder()
+                    for body in scope.bodies() if kind != audit.WRITE else ():
+                        body.legs.list_folder()
             elif kind in (audit.PROCESS, audit.SOCKET):
                 self._act_outside(scope, kind)
                 runtime.writes.outside(has_children if kind == audit.PROCESS else is_open(subject))

@@ -7,6 +7,7 @@ import sys
 from _thread import get_ident
 from contextlib import suppress
 
+from lookahead.script.files import events
 from lookahead.script.origin import is_chore
 
 TYPE_CHECKING = False
@@ -14,10 +15,14 @@ if TYPE_CHECKING:
     from collections.abc import Callable
     from typing import Any
 
+    from lookahead.script.runtime import Runtime
+
 PROCESS, SOCKET, DATABASE, WRITE, REPLACE = "subprocess", "socket", "database", "write", "replace"
 
 _MANY_IDS = 2000  # Their events have by then cost about as much as silencing them does.
 _WRITING = os.O_WRONLY | os.O_RDWR | os.O_CREAT
+_THREAD_STARTS = "_thread.start_new_thread", "_thread.start_joinable_thread"
+_KILLS = "os.kill", "os.killpg"
 _EVENTS: dict[str, tuple[str, tuple[int, ...]]] = {  # Each event's kind, and which of its arguments are paths.
     **dict.fromkeys(("subprocess.Popen", "os.system", "os.posix_spawn", "os.exec", "os.spawn"), (PROCESS, ())),
     **dict.fromkeys(("os.fork", "os.forkpty"), (PROCESS, ())),
@@ -33,16 +38,16 @@ _EVENTS: dict[str, tuple[str, tuple[int, ...]]] = {  # Each event's kind, and wh
 class Audit:
     """As a context manager, it overlooks what the runtime itself does on the calling thread."""
 
-    def __init__(self, on_action: Callable[[str, list[str], Any], None]) -> None:
+    def __init__(self, runtime: Runtime, on_action: Callable[[str, list[str], Any], None]) -> None:
         """`on_action` gets the kind, any paths, and the event's first argument."""
-        self._on_action = on_action
-        self._events = events = {*_EVENTS, "builtins.id", "sys.addaudithook"}
+        self._runtime, self._on_action = runtime, on_action
+        self._events = heard = {*_EVENTS, *_THREAD_STARTS, *_KILLS, "builtins.id", "builtins.input", "sys.addaudithook"}
         self._id, self._ids = id, 0
         self._restore_id: Callable[[], None] | None = None
         self._overlooked: list[int] = []
 
         def hook(event: str, args: tuple[Any, ...]) -> None:  # Some events are very frequent.
-            if event in events:
+            if event in heard:
                 self._notice(event, args)
 
         sys.addaudithook(hook)
@@ -73,20 +78,32 @@ class Audit:
 
                 self._restore_id = silence(self._id)
 
+    def _note(self, event: str, args: tuple[Any, ...]) -> None:
+        runtime = self._runtime
+        if event in _KILLS:
+            if args[0] in (0, os.getpid(), -os.getpid()) and args[1]:
+                runtime.folder.killing_itself()
+        elif event not in _THREAD_STARTS:
+            runtime.prefix.ask()  # A prompt goes to stdout only where that is no terminal.
+        elif not self.overlooks():
+            runtime.streams.mix()
+
     def _notice(self, event: str, args: tuple[Any, ...]) -> None:
         if event not in _EVENTS:
-            return self._tend_id(event)
+            return self._tend_id(event) if event in ("builtins.id", "sys.addaudithook") else self._note(event, args)
         kind, places = _EVENTS[event]
         if event == "open":
             if not args[2] & _WRITING:
-                return
+                return events.reading(self._runtime.folder, args[0])
             kind = REPLACE if args[2] & os.O_TRUNC else WRITE
         if self.overlooks() or (kind == DATABASE and args[0] == ":memory:"):
             return
-        paths = [os.fsdecode(args[place]) for place in places if not isinstance(args[place], int)]
+        frame = sys._getframe(2)
+        paths = events.paths_of(event, args, places)
+        if not frame.f_globals.get("__name__", "").startswith("importlib._bootstrap"):
+            events.report(self._runtime.folder, event, args, paths)
         if places and (not paths or paths == [os.devnull]):
             return
-        frame = sys._getframe(2)
         if (event == "os.posix_spawn" and frame.f_globals.get("__name__") == "subprocess") or is_chore(frame):
             return
         self._on_action(kind, paths, args[0] if args else None)

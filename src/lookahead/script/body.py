@@ -113,6 +113,7 @@ class Body:
         if not self._closed_key:  # A closed function reads no input and prints nothing.
             runtime.turn(self.scope)
             runtime.streams.watch()
+            self.legs.work = runtime.folder.enter(self._main, self.scope)
         self._apart = chance.Apart() if self._closed_key and closed.draws(self.tool) else None
         self._token = runtime.scope.set(self.scope)
         self.legs.open(self._async)
@@ -140,6 +141,7 @@ class Body:
         if not self._closed_key:
             runtime.turn(self.scope.parent)
             runtime.streams.unwatch()
+            runtime.folder.leave(self.legs.work)
         runtime.scope.reset(self._token)
         if self._closed_key and how == RETURNED and (runtime.shadowed or self.slot.key or not self._habits.quick):
             self.slot.put(self._closed_key, value, self._habits.quick)
@@ -164,7 +166,7 @@ class Body:
         if not self.skipped:
             raise Diverged(None, self._step)
         try:
-            how, value = self.legs.restore(Leg(*self.skipped.popleft()))
+            how, value = self.legs.restore(Leg(*self.skipped.popleft()), self._main)
         except Unsaveable as error:
             self._park_lost(str(error))
         if how != YIELDED:

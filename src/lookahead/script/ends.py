@@ -39,6 +39,8 @@ class Ends:
         runtime.streams.flush()
         if code >= 0:
             self.check_output()
+        runtime.folder.finish(code)
+        runtime.streams.stop()
         inputs.flush()
         runtime.trifles.note()
         runtime.journal.flush()
@@ -59,6 +61,7 @@ class Ends:
             marks.runtime = None
             runtime.audit.stop()
             runtime.streams.unhook()
+            runtime.folder.detach()
             runtime.link.close()
             runtime.journal.close()
 

@@ -44,6 +44,7 @@ class Entropy:
             replace(os, "getrandom", lambda size, flags=0: self._urandom(size))
         when_imported("random", self._seed_random)
         when_imported("numpy.random", lambda module: module.seed(list(self._draw("numpy.random.seed", 32, ""))))
+        when_imported("tempfile", _draw_names_afresh)
         when_imported("uuid", self._record_uuid1)
 
     def after_each_fork(self, handler: Callable[[], None]) -> None:
@@ -110,6 +111,11 @@ class Entropy:
     def _record_uuid1(self, uuid: Any) -> None:
         if generate := uuid._generate_time_safe:
             uuid._generate_time_safe = lambda: self._recorder.recorded("uuid1", generate)
+
+
+def _draw_names_afresh(tempfile: Any) -> None:
+    """With one generator for all names, a skipped tool's temporary files would shift the script's."""
+    tempfile._RandomNameSequence.rng = property(lambda _: tempfile._Random())
 
 
 def _noting_seed(method: Callable[..., Any]) -> Callable[..., Any]:

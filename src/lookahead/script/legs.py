@@ -2,11 +2,12 @@
 
 from __future__ import annotations
 
-from _thread import _count as other_threads
-
+from lookahead.core.messages import MAX_RESULT
 from lookahead.script import outcome
 from lookahead.script.data.paths import ATOMS
 from lookahead.script.data.watch import Watch
+from lookahead.script.files.changes import Work
+from lookahead.script.origin import other_threads
 from lookahead.script.state import Unsaveable
 from lookahead.script.trail import Leg
 
@@ -16,7 +17,6 @@ if TYPE_CHECKING:
 
     from lookahead.core.marks import Tool
     from lookahead.script.data.reach import Reach
-    from lookahead.script.folder import Listing
     from lookahead.script.runtime import Runtime
     from lookahead.script.streams import Print
     from lookahead.script.tools import Habits
@@ -31,16 +31,15 @@ class Legs:
         self.saved: list[Leg] = []
         self.lost = ""  # What could not be saved.
         self.prints: list[Print] = []
-        self.paths: set[str] = set()
+        self.work = Work(True)
         self._watch: Watch | None = None
-        self._listing: Listing | None = None
 
     @property
     def is_watched(self) -> bool:
         return bool(self._watch and self._watch.has_looked)
 
     def open(self, is_async: bool) -> None:
-        self.prints, self.paths, self._listing = [], set(), None
+        self.prints = []
         if is_async or other_threads():  # Others may have changed the data since a survey.
             self._watch = None
 
@@ -71,9 +70,7 @@ class Legs:
                 self._watch.look(late)  # type: ignore[union-attr]
 
     def list_folder(self) -> None:
-        """What follows may change files unseen. That matters only if the next attempt gets a fresh folder."""
-        if self._listing is None and self._runtime.folder.fresh:
-            self._listing = self._runtime.folder.listing()
+        self._runtime.folder.list_into(self.work)
 
     def save(self, how: int, value: Any, is_alone: bool, is_closed: bool) -> None:
         runtime = self._runtime
@@ -84,21 +81,22 @@ class Legs:
                 self.survey()
             with runtime.audit:
                 data = outcome.with_changes(how, value, is_alone, self._watch)
-                changed_files = self.paths or self._listing is not None
-                files = runtime.folder.save(self.paths, self._listing) if changed_files else ()
+                files = runtime.folder.save(self.work)
+                if sum(len(printed or "") for _, printed in self.prints) > MAX_RESULT:
+                    raise Unsaveable(f"printed more than {MAX_RESULT >> 20} MiB")
                 self.saved.append(Leg(data, self.prints, files))
         except Unsaveable as error:
             self.lost = str(error)
         except Exception as error:  # Another thread changed the data meanwhile, or a class of the user's objected.
             self.lost = f"left changes that could not be read ({type(error).__name__})"
 
-    def restore(self, leg: Leg) -> tuple[int, Any]:
+    def restore(self, leg: Leg, in_order: bool) -> tuple[int, Any]:
         """Raises `Unsaveable` if it does not fit."""
         runtime = self._runtime
         with runtime.audit:
             try:
+                runtime.folder.restore(leg.files, in_order)
                 ending = outcome.restore(leg.outcome[1], self._roots)
-                runtime.folder.restore(leg.files)
             except Exception as error:
                 raise Unsaveable(
                     f"left changes that do not fit the script's data now ({type(error).__name__})"

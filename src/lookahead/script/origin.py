@@ -4,6 +4,7 @@ from __future__ import annotations
 
 import os
 import sys
+from _thread import _count
 from functools import cache, lru_cache
 from types import CodeType, FrameType
 
@@ -31,6 +32,27 @@ def is_chore(frame: FrameType | None) -> bool:
             return True
         frame = frame.f_back
     return False
+
+
+def other_threads() -> int:
+    """How many there are, not counting those that only relay what a subprocess prints."""
+    relay = sys.modules.get("lookahead.script.relay")
+    if relay is None or not _count():
+        return _count()
+    count = -1
+    for frame in sys._current_frames().values():
+        while frame.f_back:
+            frame = frame.f_back
+        count += frame.f_globals is not relay.__dict__
+    return count
+
+
+def code() -> CodeType | None:
+    """The innermost of the user's functions that are in progress."""
+    frame: FrameType | None = sys._getframe(1)
+    while frame and not is_users(frame.f_code.co_filename):
+        frame = frame.f_back
+    return frame.f_code if frame else None
 
 
 def line() -> str:

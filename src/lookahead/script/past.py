@@ -48,7 +48,6 @@ class Past:
         self.passed: dict[int, int] = {}
         self.fetched: dict[str, Any] = {}
         self.contents: dict[str, Any] = {}
-        self.versions: dict[str, set[str]] = {}  # For each file, the digest of every state that a tool left it in.
         self.steps = {0: self.root}
         for rank, data in enumerate(entries):
             self._take(trail.decode(data), rank)
@@ -73,9 +72,6 @@ class Past:
         elif kind is End:
             earlier = self.steps[entry.step]
             earlier.end, earlier.rank = entry, rank
-            for leg in entry.legs:
-                for path, _, digest in trail.Leg(*leg).files:
-                    self.versions.setdefault(path, set()).add(digest)
         elif kind is Input:
             self.steps[entry.step].inputs.setdefault((entry.stretch, entry.kind), deque()).append(entry.value)
         elif kind is trail.Fetched:

@@ -16,14 +16,14 @@ from lookahead.script.alone import Alone
 from lookahead.script.arguments import Describer
 from lookahead.script.body import LAZY, Body
 from lookahead.script.ends import Ends
-from lookahead.script.folder import Folder
+from lookahead.script.files.folder import Folder
 from lookahead.script.journal import Journal
 from lookahead.script.link import Link
 from lookahead.script.past import Earlier, Past
 from lookahead.script.printed import Prefix
 from lookahead.script.scope import Diverged, Scope
 from lookahead.script.spool import Spool
-from lookahead.script.streams import Print, Streams
+from lookahead.script.streams import Streams
 from lookahead.script.tools import QUICK, STREAK, Tools
 from lookahead.script.trail import Input
 from lookahead.script.trifles import Trifles
@@ -57,7 +57,7 @@ class Runtime:
         self.alone = Alone(self, self.local and not saved, past.fetched)
         self.link = Link(fd, self.ends.parked_by_gateway, self.ends.lost, self.alone.rest)
         self.journal = Journal(self.link, spool, len(saved), past.ledger, self.ends.fail)
-        self.folder = Folder(fresh, self.journal, past)
+        self.folder = Folder(self, fresh, past)
         self.root = Scope(0, None, past.root if saved else None)
         self.strands = self.root.strands
         self.scope = self.strands.scope
@@ -67,7 +67,7 @@ class Runtime:
         self.routes, self.describer = Routes(settings.routes), Describer(fresh)
         self.prefix = Prefix(past.printed if spool else None, self.ends.output_changed)
         logs = run_folder(settings.run_id) if spool else None
-        self.streams = Streams(self._printed, self.release, logs, self.prefix)
+        self.streams = Streams(self, logs, self.prefix)
         self._id = digest(past.start.seed)[:20]
         self._steps = len(past.steps) - 1
         self.tools = Tools(settings)
@@ -77,7 +77,9 @@ class Runtime:
         self.trifler: int | None = None  # The main thread, while it is in one of those.
         self._settled = 0  # What the agent was last told of them.
         self._told = self._stamped = 0.0
-        self.audit = audit.Audit(Actions(self).notice)
+        self.audit = audit.Audit(self, Actions(self).notice)
+        self.folder.begin(past)
+        self.streams.install()
 
     # What `marks.Runtime` asks for.
 
@@ -147,9 +149,13 @@ class Runtime:
             body.exchanged = True  # Skipping it would leave this step unmatched.
         with self.journal.lock:
             earlier = scope.match(step)
+        if not step.ordered:
+            self.streams.mix()
+        at_top = step.ordered and scope is self.root
+        if at_top and earlier is None:
+            self.ends.check_output()
+        self.folder.reach(at_top, earlier)
         if earlier is None:
-            if step.ordered and scope is self.root:
-                self.ends.check_output()
             if scope is self.root:
                 self.waits.entered_call()
             self.writes.before_step(reads)
@@ -226,10 +232,6 @@ class Runtime:
                 fork.snapshot(address, scene)
 
     # Hooks.
-
-    def _printed(self, text: Print) -> None:
-        for body in *(scope := self.scope.get()).bodies(), *self.employers(scope):
-            body.legs.prints.append(text)
 
     def release(self) -> None:
         """Output may be shown only once what it came from is on its way to being saved."""

@@ -1,8 +1,9 @@
-"""A local run's trail, as a file. An entry counts as saved once it is written, with no round trip."""
+"""A local run's trail, or its undo log, as a file. An entry counts as saved once it is written, with no round trip."""
 
 from __future__ import annotations
 
 import os
+from os import write  # Before it has a stand-in.
 from zlib import crc32
 
 from lookahead.core.settings import run_folder
@@ -14,10 +15,14 @@ if TYPE_CHECKING:
 _HEAD = 8  # An entry's length and checksum.
 
 
-def read(run_id: str) -> list[bytes]:
+def trail_of(run_id: str) -> str:
+    return os.path.join(run_folder(run_id), "trail")
+
+
+def read(path: str) -> list[bytes]:
     """The whole entries. One that a crash cut short is left out."""
     try:
-        with open(os.path.join(run_folder(run_id), "trail"), "rb") as file:
+        with open(path, "rb") as file:
             data = file.read()
     except FileNotFoundError:
         return []
@@ -33,7 +38,7 @@ def read(run_id: str) -> list[bytes]:
 
 def append(run_id: str, entry: bytes) -> None:
     """Add to the trail of a run that is not running."""
-    spool = Spool(run_id)
+    spool = Spool(trail_of(run_id))
     try:
         spool.write([entry])
     finally:
@@ -41,15 +46,15 @@ def append(run_id: str, entry: bytes) -> None:
 
 
 class Spool:
-    def __init__(self, run_id: str) -> None:
-        self.saved = read(run_id)
-        self._fd = os.open(os.path.join(run_folder(run_id), "trail"), os.O_WRONLY | os.O_CREAT | os.O_APPEND, 0o600)
+    def __init__(self, path: str) -> None:
+        self.saved = read(path)
+        self._fd = os.open(path, os.O_WRONLY | os.O_CREAT | os.O_APPEND, 0o600)
         os.ftruncate(self._fd, sum(_HEAD + len(entry) for entry in self.saved))
 
     def write(self, entries: Iterable[bytes]) -> None:
         data = b"".join([(len(entry) << 32 | crc32(entry)).to_bytes(_HEAD) + entry for entry in entries])
         while data:
-            data = data[os.write(self._fd, data) :]
+            data = data[write(self._fd, data) :]
 
     def sync(self) -> None:
         getattr(os, "fdatasync", os.fsync)(self._fd)

@@ -9,9 +9,10 @@ from __future__ import annotations
 import os
 import stat
 import sys
-from _thread import _count as other_threads
 
 from lookahead.script import inputs
+from lookahead.script.files.handles import is_followed
+from lookahead.script.origin import other_threads
 
 TYPE_CHECKING = False
 if TYPE_CHECKING:
@@ -113,7 +114,7 @@ def _file_size(file: Any) -> int | None:
 
 def _file_change(file: Any, before: int | None) -> tuple[int, bytes] | None:
     size = _file_size(file)
-    if before is None or size is None or size <= before:
+    if is_followed(file) or before is None or size is None or size <= before:
         return None
     try:
         with open(f"/proc/self/fd/{file.fileno()}", "rb") as reader:

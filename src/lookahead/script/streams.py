@@ -3,10 +3,15 @@
 from __future__ import annotations
 
 import os
+import select
 import sys
-from _thread import RLock
+from _thread import RLock, get_ident
 from contextlib import suppress
 from functools import partial
+from os import write as plain_write
+
+from lookahead.script import spawns
+from lookahead.script.inputs_hooks import replace
 
 TYPE_CHECKING = False
 if TYPE_CHECKING:
@@ -14,10 +19,14 @@ if TYPE_CHECKING:
     from typing import Any
 
     from lookahead.script.printed import Prefix
+    from lookahead.script.relay import Relay
+    from lookahead.script.runtime import Runtime
 
 _LOGGED = 64 << 20
 
-Print = tuple[int, str]  # Text, and an index into `_streams()`.
+Print = tuple[int, str | bytes | None]
+"""Where it went, and what, or None for a flush. The place is an index into `_streams()`, or that plus 4 for the
+stream's buffer, or a negated descriptor."""
 
 
 def _streams() -> tuple[Any, ...]:
@@ -25,19 +34,41 @@ def _streams() -> tuple[Any, ...]:
 
 
 class Streams:
-    def __init__(
-        self, on_text: Callable[[Print], None], before_release: Callable[[], None], logs: str | None, prefix: Prefix
-    ) -> None:
+    def __init__(self, runtime: Runtime, logs: str | None, prefix: Prefix) -> None:
         """`logs` is a folder that gets a copy of each stream."""
-        self._on_text, self._before_release = on_text, before_release
+        self._runtime, self._prefix = runtime, prefix
         self._hooked: list[Any] = []
         self._watched: list[Any] = []
         self._watchers = 0
+        self._is_sampling = False
+        self._in_text: set[int] = set()  # Threads that are in a text stream's method, which may call its buffer's.
+        self._relays: dict[tuple[int, int], Relay] = {}  # By descriptor and by the identity of a body's prints.
+        self._lasting: list[Relay] = []  # Those of processes that have outlived their tools.
         self._lock = RLock()
-        for name in "stdout", "stderr":
+        self._logs: dict[int, int] = {}
+        self._room = dict.fromkeys((1, 2), _LOGGED if logs else 0)
+        for fd, name in enumerate(("stdout", "stderr"), 1):
+            if logs:
+                self._logs[fd] = os.open(os.path.join(logs, name), os.O_WRONLY | os.O_CREAT | os.O_TRUNC, 0o600)
             if buffer := getattr(getattr(sys, name), "buffer", None):
-                log = os.open(os.path.join(logs, name), os.O_WRONLY | os.O_CREAT | os.O_TRUNC, 0o600) if logs else None
-                self._hook_bytes(getattr(buffer, "raw", buffer), log, prefix if name == "stdout" else None)
+                raw = getattr(buffer, "raw", buffer)
+                raw.write, raw.isatty = partial(self._write_raw, raw.write, fd), prefix.asking(raw.isatty)
+                self._hooked.append(raw)
+
+    def install(self) -> None:
+        replace(os, "write", self._write_descriptor)
+        for name in "isatty", "get_terminal_size":
+            replace(os, name, self._prefix.asking(getattr(os, name)))
+        spawns.install(self._stand_in, self._forget_relays)
+        if self._prefix.wants_text:
+            self.mix()
+
+    def mix(self) -> None:
+        """Threads or tasks have begun to print in no fixed order."""
+        self._prefix.mix()
+        if self._logs and not self._is_sampling:
+            self._is_sampling = True
+            self.watch()
 
     def watch(self) -> None:
         """Report text until the matching `unwatch`. Outside tools, printing costs what it always does."""
@@ -45,48 +76,156 @@ class Streams:
             self._watchers += 1
             for index, stream in enumerate(_streams()):
                 if type(stream).__module__ == "_io" and "write" not in stream.__dict__:
-                    stream.write = partial(self._write, stream.write, index)
+                    stream.write = partial(self._write_text, stream.write, index)
+                    stream.flush = partial(self._write_text, stream.flush, index)
                     self._watched.append(stream)
+                    if (buffer := getattr(stream, "buffer", None)) and "write" not in buffer.__dict__:
+                        buffer.write = partial(self._write_buffer, buffer.write, index)
+                        buffer.flush = partial(self._write_buffer, buffer.flush, index)
+                        self._watched.append(buffer)
 
     def unwatch(self) -> None:
+        """Call in the body's scope."""
+        if self._relays:
+            self._release_relays()
         with self._lock:
             self._watchers -= 1
             while self._watched and not self._watchers:
-                self._watched.pop().__dict__.pop("write", None)
+                _unhook(self._watched.pop())
 
     def repeat(self, prints: Iterable[Print]) -> None:
-        for index, text in prints:
-            _streams()[index].write(text)
+        for index, data in prints:
+            if index < 0:
+                assert isinstance(data, bytes)
+                while data:
+                    data = data[self._write_descriptor(-index, data) :]
+            else:
+                stream = _streams()[index] if index < 4 else _streams()[index - 4].buffer
+                stream.flush() if data is None else stream.write(data)
 
     def flush(self) -> None:
         for stream in _streams():
             with suppress(Exception):
                 stream.flush()
 
+    def stop(self) -> None:
+        for relay in self._lasting:
+            relay.stop()
+
     def unhook(self) -> None:
         for stream in self._hooked + self._watched:
-            stream.__dict__.pop("write", None)
+            _unhook(stream)
+        self._hooked = []
 
-    def _write(self, plain: Callable[[str], int], index: int, text: str, /) -> int:
-        count = plain(text)
-        self._on_text((index, text))
+    def _sinks(self) -> list[list[Print]]:
+        """The prints of the tool calls for which this thread is working, from the innermost outwards."""
+        return [body.legs.prints for body in self._runtime.scope.get().bodies()]
+
+    def _record(self, index: int, data: str | bytes | None) -> None:
+        if sinks := self._sinks():
+            if self._relays:
+                self._drain()
+            for prints in sinks:
+                prints.append((index, data))
+
+    def _write_text(self, plain: Callable[..., Any], index: int, /, *text: Any) -> Any:
+        self._in_text.add(thread := get_ident())
+        try:
+            count = plain(*text)
+        finally:
+            self._in_text.discard(thread)
+        self._record(index, *text or (None,))
+        if self._is_sampling and index == 0 and text:
+            self._prefix.sample(text[0], self._watchers == 1)
         return count
 
-    def _hook_bytes(self, file: Any, log: int | None, prefix: Prefix | None) -> None:
-        plain, room = file.write, _LOGGED if log else 0
+    def _write_buffer(self, plain: Callable[..., Any], index: int, /, *data: Any) -> Any:
+        count = plain(*data)
+        if get_ident() not in self._in_text:
+            self._record(index + 4, bytes(data[0]) if data else None)
+        return count
 
-        def write(data: bytes, /) -> Any:
-            nonlocal room
-            self._before_release()
-            count = plain(data)
-            if log and count:
-                written = memoryview(data).cast("B")[:count]
-                if room > 0:
-                    with suppress(OSError):
-                        room -= os.write(log, written[:room])
-                if prefix:
-                    prefix.add(written)
-            return count
+    def _write_raw(self, plain: Callable[[Any], Any], fd: int, data: Any, /) -> Any:
+        self._runtime.release()
+        if self._relays or self._lasting:
+            self._drain()
+        count = plain(data)
+        if count and self._logs:
+            self._log(fd, memoryview(data).cast("B")[:count])
+        if count and self._watchers and get_ident() not in self._in_text and self._is_unbuffered(fd):
+            self._record(-fd, bytes(data)[:count])
+        return count
 
-        file.write = write
-        self._hooked.append(file)
+    def _is_unbuffered(self, fd: int) -> bool:
+        return not hasattr(getattr(_streams()[fd - 1], "buffer", None), "raw")
+
+    def _write_descriptor(self, fd: int, data: Any, /) -> int:
+        if fd not in (1, 2) or not self._hooked:
+            return self._runtime.folder.handles.write_descriptor(plain_write, fd, data)
+        count: int = self._write_raw(partial(plain_write, fd), fd, data)
+        if not self._is_unbuffered(fd):
+            self._record(-fd, bytes(data)[:count])
+        return count
+
+    def _log(self, fd: int, data: bytes | memoryview) -> None:
+        if self._room[fd] > 0:
+            with suppress(OSError):
+                self._room[fd] -= plain_write(self._logs[fd], data[: self._room[fd]])
+        if fd == 1:
+            self._prefix.add(data)
+
+    # Subprocesses.
+
+    def _stand_in(self, fd: int) -> int:
+        runtime = self._runtime
+        if runtime.detached or runtime.audit.overlooks() or not (sinks := self._sinks()):
+            return fd
+        runtime.release()
+        self._prefix.ask()
+        try:
+            target = 1 if os.path.sameopenfile(1, fd) else fd
+            if (key := (target, id(sinks[0]))) not in self._relays:
+                with runtime.audit:
+                    from lookahead.script.relay import Relay
+
+                    self._relays[key] = Relay(target, partial(self._relayed, sinks))
+        except (OSError, RuntimeError):  # There is no such stream, or no room for another descriptor or thread.
+            return fd
+        return self._relays[key].fd
+
+    def _relayed(self, sinks: list[list[Print]], fd: int, data: bytes) -> None:
+        _write_all(fd, data)
+        if self._logs:
+            self._log(fd, data)
+        for prints in sinks:
+            prints.append((-fd, data))
+
+    def _drain(self) -> None:
+        for relay in [*self._relays.values(), *self._lasting]:
+            relay.drain()
+
+    def _release_relays(self) -> None:
+        owner = id(self._sinks()[0])
+        for relay in filter(None, [self._relays.pop((fd, owner), None) for fd in (1, 2)]):
+            with self._runtime.audit:
+                relay.release()
+            relay.emit = _write_all
+            self._lasting = [relay for relay in [*self._lasting, relay] if not relay.is_done]
+
+    def _forget_relays(self) -> None:
+        relays, self._relays, self._lasting = [*self._relays.values(), *self._lasting], {}, []
+        for relay in relays:
+            relay.abandon()
+
+
+def _unhook(stream: Any) -> None:
+    for name in "write", "flush", "isatty":
+        stream.__dict__.pop(name, None)
+
+
+def _write_all(fd: int, data: bytes) -> None:
+    while data:
+        try:
+            data = data[plain_write(fd, data) :]
+        except BlockingIOError:
+            select.select([], [fd], [])

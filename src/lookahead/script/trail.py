@@ -58,8 +58,8 @@ class Leg(NamedTuple):
     """One stretch that a body ran. A generator has one for each item."""
 
     outcome: tuple[bool, bytes]  # Whether it changed data, and the pickle.
-    prints: Sequence[tuple[int, str]]
-    files: Sequence[tuple[str, int, str]]
+    prints: Sequence[tuple[int, str | bytes | None]]
+    files: Sequence[tuple[int, str, int, str]]
 
 
 class End(NamedTuple):
@@ -118,6 +118,7 @@ class Printed(NamedTuple):
     digest: bytes
     medium: str
     line: str
+    samples: Sequence[int]  # Checksums of texts that were written to it later, among threads or tasks.
 
 
 class Tally(NamedTuple):

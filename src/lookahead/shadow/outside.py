@@ -6,6 +6,7 @@ import builtins
 import io
 import os
 import sys
+from _io import open as plain_open
 from typing import Any
 
 from lookahead.core.marks import ANYTHING
@@ -70,7 +71,7 @@ class _Written(io.StringIO):
         pass
 
 
-@model(open)
+@model(plain_open)
 def _open(file: Any, mode: Any = "r", *args: Any, **kwargs: Any) -> Any:
     if not ABSTRACT.isdisjoint((type(file), type(mode))) or type(file) is int:
         return Unknown(deps_of((file, mode)) or NEVER)
@@ -83,7 +84,7 @@ def _open(file: Any, mode: Any = "r", *args: Any, **kwargs: Any) -> Any:
     if mode in ("r", "rt") and (content := S.files.get(os.path.abspath(file))) is not None:
         content = view(content)
         return Unknown(content.deps) if type(content) in ABSTRACT else fresh(io.StringIO(content.getvalue()))
-    return natively(open, file, mode, *args, **kwargs)
+    return natively(plain_open, file, mode, *args, **kwargs)
 
 
 @model(builtins.print)
@@ -131,6 +132,7 @@ def _read_text(path: Any, *args: Any, **kwargs: Any) -> Any:
 def model_loaded_libraries() -> None:
     """Models for parts of the standard library that the script has imported, and that are slow to import."""
     patch_cached_property()
+    model(builtins.open)(_open)  # The runtime's stand-in.
     if dataclasses := sys.modules.get("dataclasses"):
         tolerate(dataclasses.replace, dataclasses.asdict, dataclasses.astuple, dataclasses.fields)
     if string := sys.modules.get("string"):

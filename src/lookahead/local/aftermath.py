@@ -1,0 +1,53 @@
+"""Tidies up after a local script's process, at the moment when it ends."""
+
+from __future__ import annotations
+
+import os
+import select
+import time
+from _thread import allocate_lock, start_new_thread
+from contextlib import suppress
+
+TYPE_CHECKING = False
+if TYPE_CHECKING:
+    from collections.abc import Callable
+
+_PAUSE = 0.02
+
+
+def watch(pid: int, folder: str) -> Callable[[], object]:
+    """Returns a function that waits until it is done. `folder` is the run's, among the state."""
+    done = allocate_lock()
+    done.acquire()
+
+    def attend() -> None:
+        try:
+            _await_end(pid)
+            tidy(folder)
+        finally:
+            done.release()
+
+    start_new_thread(attend, ())
+    return done.acquire
+
+
+def tidy(folder: str) -> None:
+    """Note the time, and bring the run's files forward again if its replay had not caught up."""
+    if os.path.exists(os.path.join(folder, "undo")):
+        ended = os.path.join(folder, "ended")
+        os.close(os.open(ended, os.O_WRONLY | os.O_CREAT, 0o600))
+        if os.path.exists(os.path.join(folder, "behind")):
+            from lookahead.script.files import rewind
+
+            rewind.recover(folder)
+            os.utime(ended)
+
+
+def _await_end(pid: int) -> None:
+    with suppress(ProcessLookupError):
+        try:
+            select.select([os.pidfd_open(pid)], [], [])
+        except (AttributeError, OSError):  # There is no such call here.
+            while True:
+                os.kill(pid, 0)
+                time.sleep(_PAUSE)

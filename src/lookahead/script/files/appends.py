@@ -1,0 +1,94 @@
+"""Counts what the run appends to each file.
+
+The count tells whether anything else has appended to it too. If so, a resume leaves it as it is, and drops from
+what replay appends as many lines as are there already. Lines are counted since a replayed one may differ in length.
+"""
+
+from __future__ import annotations
+
+import os
+from _struct import Struct
+
+from lookahead.core.tuples import NamedTuple
+from lookahead.script.files import images
+
+_HEAD = 32
+_LAYOUT = Struct(f"<7Q{_HEAD}s")
+
+Mark = tuple[int, int]  # Whole lines, and the bytes after them.
+
+
+class Tally(NamedTuple):
+    """It is saved just before a write, which may or may not have followed."""
+
+    size: int
+    lines: int
+    rest: int
+    next_size: int
+    next_lines: int
+    next_rest: int
+    head_size: int
+    head: bytes
+
+    def reached(self, path: str, base: int) -> Mark:
+        head, seen = self.head[: self.head_size], b""
+        for chunk in images.chunks(path, base + self.size):
+            if head in (seen := seen[-_HEAD:] + chunk):
+                return self.next_lines, self.next_rest
+        return self.lines, self.rest
+
+
+class Tallies:
+    def __init__(self, path: str) -> None:
+        self._path, self._fd = path, -1
+
+    def raw(self, index: int) -> bytes:
+        return os.pread(self._file(), _LAYOUT.size, index * _LAYOUT.size).ljust(_LAYOUT.size, b"\0")
+
+    def read(self, index: int) -> Tally:
+        return Tally(*_LAYOUT.unpack(self.raw(index)))
+
+    def write(self, index: int, raw: bytes = bytes(_LAYOUT.size)) -> None:
+        os.pwrite(self._file(), raw, index * _LAYOUT.size)
+
+    def close(self) -> None:
+        if self._fd >= 0:
+            os.close(self._fd)
+            self._fd = -1
+
+    def _file(self) -> int:
+        if self._fd < 0:
+            self._fd = os.open(self._path, os.O_RDWR | os.O_CREAT, 0o600)
+        return self._fd
+
+
+class Appender:
+    """One attempt's appends to one file."""
+
+    def __init__(self, tallies: Tallies, index: int, there: Mark = (0, 0)) -> None:
+        self._tallies, self._index, self._there = tallies, index, there
+        self.size = 0
+        self._mark = self._before = 0, 0
+
+    def admit(self, data: bytes) -> int:
+        """Count `data`, and return how much of its start is in the file already."""
+        lines, rest = self._before = self._mark
+        count = data.count(b"\n")
+        self._mark = mark = (lines + count, len(data) - 1 - data.rfind(b"\n")) if count else (lines, rest + len(data))
+        size, self.size = self.size, self.size + len(data)
+        if mark <= self._there:
+            return len(data)
+        known = 0
+        if self._before < self._there:
+            for _ in range(self._there[0] - lines):
+                known, rest = data.index(b"\n", known) + 1, 0
+            end = data.find(b"\n", known)
+            known = min(known + self._there[1] - rest, len(data) if end < 0 else end)
+        head, start = data[known : known + _HEAD], max(self._before, self._there)
+        self._tallies.write(self._index, _LAYOUT.pack(size + known, *start, self.size, *mark, len(head), head))
+        return known
+
+    def retract(self, data: bytes, written: int) -> None:
+        """Only the start of what was admitted could be written."""
+        self._mark, self.size = self._before, self.size - len(data)
+        self.admit(data[:written])

@@ -1,0 +1,56 @@
+"""What Python's audit events mean for files."""
+
+from __future__ import annotations
+
+import os
+
+from lookahead.script.files.changes import APPEND, CONNECT, CREATE, EDIT, OVERWRITE, UNLINK
+from lookahead.script.files.handles import path_of
+
+TYPE_CHECKING = False
+if TYPE_CHECKING:
+    from typing import Any
+
+    from lookahead.script.files.folder import Folder
+
+_CHANGES = {
+    **dict.fromkeys(("os.mkdir", "os.symlink", "os.link"), CREATE),
+    **dict.fromkeys(("os.remove", "os.rmdir"), UNLINK),
+    **dict.fromkeys(("os.chmod", "os.truncate"), EDIT),
+}
+
+
+def paths_of(event: str, args: tuple[Any, ...], places: tuple[int, ...]) -> list[str]:
+    """The paths among an event's arguments. Its last ones are the descriptors of the folders that they start from."""
+    paths = []
+    for place in places:
+        if not isinstance(args[place], int):
+            start = -1 if event in ("open", "os.truncate") else args[place - 2 if event == "os.rename" else -1]
+            folder = path_of(start) if isinstance(start, int) and start >= 0 else ""
+            paths.append(os.path.join(folder, os.fsdecode(args[place])))
+    return paths
+
+
+def reading(folder: Folder, path: Any) -> None:
+    if not isinstance(path, int):
+        folder.reading(os.fsdecode(path))
+
+
+def report(folder: Folder, event: str, args: tuple[Any, ...], paths: list[str]) -> None:
+    if event == "subprocess.Popen":
+        folder.spawning(args[1], args[2])
+    elif event in ("os.system", "os.fork"):
+        folder.spawning(args, None)
+    elif event == "sqlite3.connect":
+        if isinstance(args[0], str | bytes | os.PathLike):
+            folder.changing(CONNECT, os.fsdecode(args[0]))
+    elif event == "os.rename":
+        folder.renaming(*paths)
+    elif event == "open" and paths:
+        flags = args[2]
+        how = OVERWRITE if flags & os.O_TRUNC else APPEND if flags & os.O_APPEND else EDIT
+        folder.changing(how, paths[0], exclusive=bool(flags & os.O_EXCL), by_descriptor=args[1] is None)
+    elif event == "os.truncate" and not paths:
+        folder.changing(EDIT, path_of(args[0]))
+    elif event in _CHANGES and paths:
+        folder.changing(_CHANGES[event], paths[0])

@@ -1,0 +1,360 @@
+"""Follows what the script and its tools do to files.
+
+A cluster gives each attempt a fresh folder. A local run makes its own as good as fresh, with an undo log that also
+covers files elsewhere.
+"""
+
+from __future__ import annotations
+
+import os
+import stat
+import sys
+from _thread import RLock, get_ident
+from functools import cached_property
+
+from lookahead.core.identity import digest
+from lookahead.core.settings import run_folder
+from lookahead.script import origin
+from lookahead.script.files.changes import APPEND, AT_END, CONNECT, CREATE, EDIT, MOVE, OVERWRITE, UNLINK, Work
+from lookahead.script.files.handles import Handle, Handles
+from lookahead.script.inputs_hooks import replace
+from lookahead.script.trail import Spent
+
+TYPE_CHECKING = False
+if TYPE_CHECKING:
+    from collections.abc import Callable, Iterable
+    from typing import Any
+
+    from lookahead.script.files.outcomes import Change, Outcomes
+    from lookahead.script.files.undo import Undo
+    from lookahead.script.past import Earlier, Past
+    from lookahead.script.runtime import Runtime
+    from lookahead.script.scope import Scope
+
+_NOT_FILES = ("/dev/", "/proc/", "/sys/")
+_LARGEST_TREE = 10_000  # The most files that are followed through the renaming of their folder.
+_LARGEST_MARKER = 32
+
+
+class Folder:
+    def __init__(self, runtime: Runtime, fresh: bool, past: Past) -> None:
+        self.fresh, self.root = fresh, os.path.join(os.getcwd(), "")
+        self.undo: Undo | None = None
+        self.databases: set[str] = set()
+        self.handles = Handles(self._is_followed, self.write)
+        self._runtime, self._contents = runtime, past.contents
+        self._home = "" if fresh else os.path.abspath(run_folder(runtime.settings.run_id))
+        self._lock = RLock()
+        self._followed: set[str] = set()
+        self._read: set[str] = set()  # Last names only, which is quicker.
+        self._folders: set[str] = set()  # Those whose paths have no symbolic link in them.
+        self._made: tuple[str, str, int, object] | None = None  # The last change, if it made a file.
+
+    @cached_property
+    def outcomes(self) -> Outcomes:
+        from lookahead.script.files.outcomes import Outcomes
+
+        return Outcomes(self, self._runtime.journal, self._contents)
+
+    @cached_property
+    def _runs(self) -> str:
+        return os.path.join(os.path.dirname(os.path.realpath(self._home)), "")
+
+    def inside(self, path: str) -> bool:
+        return os.path.abspath(path).startswith(self.root)
+
+    def place(self) -> int:
+        """As the undo log counts them."""
+        scope = self._runtime.scope.get()
+        while scope.parent and scope.parent.parent:
+            scope = scope.parent
+        return 2 * self._runtime.root.stretch - (scope.body is not None and scope.thread == self._runtime.main_thread)
+
+    def open_undo(self) -> Undo:
+        if self.undo is None:
+            from lookahead.script.files.undo import Undo
+
+            self.undo = Undo(self._home, self._read, self._refuse_repeat)
+        return self.undo
+
+    # The course of an attempt.
+
+    def begin(self, past: Past) -> None:
+        if not self.fresh and os.path.exists(os.path.join(self._home, "undo")):
+            self._rewind(past)
+        self.handles.install()
+
+    def reach(self, at_top: bool, earlier: Earlier | None) -> None:
+        """A step begins: one of the script's own in order, if `at_top`. It is new if it has no record."""
+        if self.undo:
+            runtime = self._runtime
+            settled = earlier and not earlier.end and earlier.step.key in runtime.settled
+            with self._guard():
+                if at_top:
+                    self.undo.leave(self.handles.is_open_test())
+                self.undo.advance(2 * runtime.root.stretch - 1, earlier.step.number if earlier else 0)
+                if settled or not (earlier or runtime.root.replaying):
+                    self._catch_up(at_top and not earlier)
+
+    def finish(self, code: int) -> None:
+        self.handles.flush()
+        if self.undo:
+            with self._guard():
+                if code < 0 and self._runtime.root.replaying:
+                    return self.put_back()
+                self.undo.advance(sys.maxsize)
+                self._catch_up(code >= 0)
+                self.undo.leave(lambda _: False)
+                if code == 0 and self._runtime.local:
+                    self.undo.tidy()
+
+    def put_back(self) -> None:
+        """Replay has stopped part way, so files go forward again to how it found them."""
+        self.handles.is_on = False
+        if self.undo:
+            with self._guard():
+                self.undo.put_back()
+
+    def detach(self) -> None:
+        self.handles.is_on = False
+        if self.undo:
+            self.undo.history.close()
+
+    # Bodies.
+
+    def enter(self, on_main: bool, scope: Scope) -> Work:
+        """Call outside the body's scope, and `leave` inside it. Then each write is put down to whoever made it."""
+        work = Work(on_main, scope.number if scope.body and scope.body.write else 0)
+        if work.in_order:
+            for handle in self.handles.flush():
+                if not self.fresh or not handle.appends or handle.path.startswith(self.root):
+                    work.sizes[handle.path] = sum(self.stamp(handle.path)[1:2])
+        else:
+            self.handles.write_through()
+        for path in list(self.databases):
+            if not self.fresh or path.startswith(self.root):
+                work.suspects[path] = self.stamp(path)
+        return work
+
+    def leave(self, work: Work) -> None:
+        self.handles.flush() if work.in_order else self.handles.buffer_again()
+
+    def list_into(self, work: Work) -> None:
+        """What follows may change files unseen. Only a fresh folder is small enough, and the run's own, to list."""
+        if work.listing is None and self.fresh:
+            work.listing = self.outcomes.listing()
+
+    def save(self, work: Work) -> list[Change]:
+        if not work:
+            return []
+        with self._lock:
+            return self.outcomes.save(work, (work.effect,) if work.effect else ())
+
+    def restore(self, changes: Iterable[Change], in_order: bool) -> None:
+        if in_order or changes:
+            self.handles.flush()
+        with self._lock:
+            if changes:
+                self.outcomes.restore(changes)
+            if self.undo and in_order:
+                self.undo.advance(self.place())
+
+    # What the script is about to do.
+
+    def reading(self, path: str) -> None:
+        self._read.add(name := path.rpartition("/")[2])
+        if self.undo and name in self.undo.names and not self._runtime.audit.overlooks():
+            with self._guard():
+                if (real := self.resolve(path, follow=True)) in self.undo.files:
+                    self.undo.look(real, None, self.place())
+
+    def changing(self, how: str, path: str, exclusive: bool = False, by_descriptor: bool = False) -> None:
+        with self._guard():
+            if how == CONNECT:
+                from lookahead.script.files.databases import file_of
+
+                path = file_of(path) or ""
+            real = path and self.resolve(path, follow=not exclusive and how not in (UNLINK, CREATE))
+            if not real:
+                return
+            mode = self.stamp(real)[:1]
+            if mode and (exclusive or how == CREATE or (how not in (UNLINK, EDIT) and not stat.S_ISREG(mode[0]))):
+                return
+            self.track(real, how, *self.workers())
+            if by_descriptor and how == APPEND:
+                self.handles.descriptors.add(real)
+            if not mode and how in (APPEND, EDIT, OVERWRITE):
+                self._made = real, how, self.place(), origin.code()
+
+    def renaming(self, source: str, target: str) -> None:
+        with self._guard():
+            old, new = self.resolve(source, follow=False), self.resolve(target, follow=False)
+            if not (old and new and self.stamp(old)):
+                return
+            names = [""]
+            for folder, folders, files in () if os.path.islink(old) else os.walk(old):
+                names += [f"{folder[len(old) :]}/{name}" for name in folders + files]
+                if too_many := len(names) > _LARGEST_TREE and not self.fresh:
+                    break
+            else:
+                too_many = False
+            works, actors = self.workers()
+            for name in names[:1] if too_many else names:
+                self.track(old + name, MOVE, works, actors)
+                self.track(new + name, UNLINK, works, actors)
+            if too_many:
+                self.open_undo().give_up(old, new)
+
+    def spawning(self, command: Iterable[Any], cwd: Any) -> None:
+        if works := self.workers()[0]:
+            with self._guard():
+                self.outcomes.suspect(works, command, cwd)
+
+    def killing_itself(self) -> None:
+        """A script that leaves itself a note and then kills itself would do so for ever if the note were undone."""
+        if self.undo and self._made:
+            path, how, place, code = self._made
+            small = sum(self.stamp(path)[1:2]) <= (0 if how == APPEND else _LARGEST_MARKER)
+            if small and (place, code) == (self.place(), origin.code()) and not self.handles.is_open_test()(path):
+                self.undo.history.log("marker", path, place)
+
+    def track(self, path: str, how: str, works: list[Work], actors: tuple[int, ...]) -> None:
+        self._made = None
+        if how == CREATE or path in self._folders:
+            self._folders.clear()
+        if not self.fresh:
+            self.open_undo().change(path, how, self.place(), actors)
+        self._followed.add(path)
+        if how == CONNECT:
+            self.databases.add(path)
+        for work in works if not self.fresh or path.startswith(self.root) else ():
+            if how == CONNECT:
+                work.suspects.setdefault(path, self.stamp(path))
+            elif how != APPEND:
+                work.paths.add(path)
+            elif path not in work.pieces:
+                work.sizes.setdefault(path, sum(self.stamp(path)[1:2]))
+                work.pieces[path] = [(AT_END, bytearray())]
+
+    def write(self, handle: Handle, plain: Callable[[Any], int], data: Any) -> int:
+        path, undo, appender, known = handle.path, self.undo, None, 0
+        with self._lock:
+            try:
+                works, actors = self.workers()
+                offset = os.lseek(handle.fd, 0, os.SEEK_CUR) if works and not handle.appends else AT_END
+                if undo:
+                    undo.writing(path, self.place(), actors)
+                    if handle.appends and (appender := undo.appender(path)):
+                        known = appender.admit(data := bytes(memoryview(data)))
+            except Exception:  # The write itself will say what is wrong, unless the interpreter is shutting down.
+                return plain(data)
+            count = known
+            try:
+                count += plain(data[known:] if known else data)
+            finally:
+                if appender and count < len(data):
+                    appender.retract(data, count)
+            if works and not (self.fresh and handle.appends and not path.startswith(self.root)):
+                for work in works:
+                    work.add(path, offset, bytes(data)[:count])
+        return count
+
+    # Paths.
+
+    def resolve(self, path: str, follow: bool) -> str:
+        """The real path, or nothing for what is no file of the user's."""
+        try:
+            folder, name = os.path.split(path if path.startswith("/") else os.path.join(os.getcwd(), path))
+            if path.startswith(_NOT_FILES) and not path.startswith("/dev/shm/"):
+                return ""
+            if name in ("", ".", ".."):
+                real = os.path.realpath(path)
+            else:
+                real = os.path.join(self._real_folder(folder), name)
+                real = os.path.realpath(real) if follow and os.path.islink(real) else real
+        except (OSError, ValueError):
+            return ""
+        return "" if not self.fresh and real.startswith(self._runs) else real
+
+    def stamp(self, path: str) -> tuple[int, ...]:
+        from lookahead.script.files.images import stamp
+
+        return stamp(path) + stamp(path + "-wal") if path in self.databases else stamp(path)
+
+    def _real_folder(self, folder: str) -> str:
+        if folder not in self._folders and (real := os.path.realpath(folder)) != folder:
+            return real
+        self._folders.add(folder)
+        return folder
+
+    def _is_followed(self, path: str) -> bool:
+        return path in self._followed and not self._runtime.audit.overlooks()
+
+    def workers(self) -> tuple[list[Work], tuple[int, ...]]:
+        """The calls for which this thread is working, and the steps of those that are side effects."""
+        runtime = self._runtime
+        scope = runtime.scope.get()
+        if scope.body is None and get_ident() == runtime.main_thread:
+            return [], ()
+        works = [body.legs.work for body in (*runtime.employers(scope), *scope.bodies())]
+        return works, tuple(work.effect for work in works if work.effect)
+
+    def _guard(self) -> _Guard:
+        return _Guard(self._runtime, self._lock)
+
+    def _rewind(self, past: Past) -> None:
+        with self._guard():
+            undo = self.open_undo()
+            undo.rewind(past, self.root)
+        if any(map(undo.is_leftover, undo.files)):
+            replace(os, "mkdir", self._tolerant_mkdir(undo))
+        if any(file.is_database for file in undo.files.values()):
+            from lookahead.script.files import databases
+
+            databases.guard(undo.is_stuck, lambda path: undo.guard(path, self.place()))
+
+    def _tolerant_mkdir(self, undo: Undo) -> Callable[..., None]:
+        plain = os.mkdir
+
+        def mkdir(path: Any, mode: int = 0o777, *, dir_fd: int | None = None) -> None:
+            real = dir_fd is None and self.handles.is_on and self.resolve(os.fsdecode(path), follow=False)
+            if not (real and undo.is_leftover(real)):
+                return plain(path, mode, dir_fd=dir_fd)
+            with self._guard():
+                return self.track(real, CREATE, *self.workers())
+
+        return mkdir
+
+    def _catch_up(self, wholly: bool) -> None:
+        if self.undo and self._runtime.local and (path := self.undo.catch_up(wholly)):
+            self._refuse_repeat(path)
+
+    def _refuse_repeat(self, path: str) -> None:
+        runtime, key = self._runtime, f"file.{digest(os.fsencode(path))}"
+        if (settled := runtime.settled.get(key)) and not settled.done and self.undo and self.undo.is_stuck(path):
+            runtime.journal.add(Spent(key))
+            return
+        runtime.ends.park(
+            f"replay would repeat a change to {path}, which cannot be taken back first: something else has changed "
+            "it too, or it is too large to have been copied. Move it away to have it made anew, or settle this as "
+            "not done to change it again as it is.",
+            origin.line(),
+            key,
+        )
+
+
+class _Guard:
+    """The runtime's own work on files is done by one thread at a time, unheard, and must not fail."""
+
+    def __init__(self, runtime: Runtime, lock: RLock) -> None:
+        self._runtime, self._lock = runtime, lock
+
+    def __enter__(self) -> None:
+        self._lock.acquire()
+        self._runtime.audit.__enter__()
+
+    def __exit__(self, kind: object, error: BaseException | None, traceback: object) -> None:
+        self._runtime.audit.__exit__()
+        self._lock.release()
+        if isinstance(error, OSError):
+            self._runtime.ends.fail(f"cannot keep the run's files ready for a resume ({error}); check space and rights")

@@ -1,0 +1,471 @@
+"""A resumed run leaves the files that one plain run would, and never destroys what others have written."""
+
+import fcntl
+import os
+import sqlite3
+import subprocess
+import sys
+from contextlib import closing
+
+import pytest
+from support.trees import tree
+
+PRELUDE = """
+import csv, gzip, json, logging, logging.handlers, shutil, sqlite3, subprocess, tempfile
+from pathlib import Path
+from agent_tools import ask
+AWAY = Path("../away")
+
+@tool(prefetch=True)
+def think(n):
+    return n * n if os.getpid() else None
+
+def call(n):
+    value = think(n)
+    crash(n)
+    return value
+"""
+
+SCRIPTS = {
+    "appends": """
+for n in range(4):
+    value = call(n)
+    for path in "old.txt", "new.jsonl", AWAY / "old.txt", AWAY / "new.txt":
+        with open(path, "a") as file:
+            print(value, file=file)
+    fd = os.open("raw.txt", os.O_WRONLY | os.O_APPEND | os.O_CREAT)
+    os.write(fd, b"%d\\n" % n)
+    os.close(fd)
+""",
+    "a log that the script and its tools write": """
+logging.basicConfig(level=logging.INFO, format="%(message)s", handlers=[
+    logging.FileHandler("old.txt"), logging.FileHandler(AWAY / "anew.log", "w")
+])
+
+@tool
+def act(n):
+    logging.info("in %s", n)
+
+for n in range(4):
+    logging.info("before %s", n)
+    act(n)
+    call(n)
+""",
+    "a rotated log": """
+log = logging.getLogger("rotated")
+log.addHandler(logging.handlers.RotatingFileHandler("old.txt", maxBytes=20, backupCount=2))
+for n in range(6):
+    log.warning("line number %s", n)
+    call(n)
+""",
+    "a CSV file with one header": """
+for n in range(4):
+    is_new = not os.path.exists("rows.csv")
+    with open("rows.csv", "a", newline="") as file:
+        csv.writer(file).writerows([["n"]] * is_new + [[call(n)]])
+""",
+    "files that are never closed": """
+packed, plain = gzip.GzipFile("rows.gz", "ab", mtime=0), open("rows.txt", "a")
+for n in range(4):
+    packed.write(b"row"), packed.flush(), plain.write("row")
+    call(n)
+packed.close()
+""",
+    "work that is skipped if its output exists": """
+@tool
+def by_tool(path):
+    Path(path).write_text("tool")
+
+@tool
+def by_process(path):
+    subprocess.run(f"mkdir {path}.d; echo made > {path}.d/inner; echo made > {path}", shell=True)
+
+for n in range(4):
+    for path in f"out{n}", AWAY / f"out{n}":
+        if not os.path.exists(path):
+            Path(path).write_text(str(think(n)))
+        if not os.path.exists(f"{path}t"):
+            by_tool(f"{path}t")
+        if not os.path.exists(f"{path}p") and not os.path.exists(f"{path}p.d"):
+            by_process(f"{path}p")
+    call(n)
+""",
+    "folders made, renamed and removed": """
+os.mkdir("made")
+os.rename("old.txt", "made/moved.txt")
+os.symlink("made/moved.txt", "link")
+call(0)
+os.rename("tree", "made/tree")
+with open("link", "a") as file:
+    file.write("more")
+os.remove(AWAY / "old.txt")
+os.chmod("counter", 0o600)
+call(1)
+print(sorted(os.listdir("made/tree")), len(Path("made/tree/big").read_bytes()))
+Path("made/tree/big").write_text("small")
+shutil.rmtree("made/tree/inner")
+call(2)
+os.rename("made", "done")
+call(3)
+""",
+    "a counter": """
+for n in range(4):
+    count = int(Path("counter").read_text()) + 1
+    Path("counter.tmp").write_text(str(count))
+    os.replace("counter.tmp", "counter")
+    with open(AWAY / "old.txt", "r+") as file:
+        first = file.read(1)
+        file.seek(0)
+        file.write(chr(ord(first) + 1))
+    print(count, call(n))
+""",
+    "a prefetch tool that runs again, and logs": """
+@tool(prefetch=True)
+def logged(n):
+    with open(AWAY / "asked.log", "a") as file:
+        print(n, file=file)
+    return ask(str(n))
+
+for n in range(4):
+    logged(n)
+    call(n)
+""",
+    "a subprocess that edits the script's files": """
+@tool
+def shout(path):
+    subprocess.run(["sed", "-i", "s/draft/DRAFT/", path])
+
+os.mkdir("work")
+tool(lambda: subprocess.run("cd work && touch unseen", shell=True).returncode)()
+for n in range(4):
+    Path("work/text").write_text(f"draft {n}")
+    shout("work/text")
+    print(Path("work/text").read_text(), call(n))
+""",
+    "large files from tools": """
+@tool
+def fetch(path, n):
+    Path(path).write_bytes(bytes([n]) * 2_000_000)
+
+for n in range(4):
+    fetch("large", n), fetch(AWAY / f"large{n}", n)
+    print(Path("large").read_bytes()[-1], (AWAY / f"large{n}").read_bytes()[-1], call(n))
+    os.remove(AWAY / f"large{n}")
+""",
+    "tools on threads and tasks that share the script's file": """
+import asyncio
+from concurrent.futures import ThreadPoolExecutor
+out = open("shared.txt", "a")
+rows = csv.writer(out)
+
+@tool
+def on_thread(n):
+    rows.writerow(["thread", n])
+
+@tool
+async def on_task(n, go):
+    rows.writerow(["task", n])
+    await go.wait()
+
+async def both(n):
+    task = asyncio.ensure_future(on_task(n, go := asyncio.Event()))
+    await asyncio.sleep(0)
+    with open("other.txt", "a") as file:
+        file.write("script")
+    go.set()
+    await task
+
+for n in range(4):
+    rows.writerow(["script", n])
+    with ThreadPoolExecutor(1) as pool:
+        pool.submit(on_thread, n).result()
+    asyncio.run(both(n))
+    call(n)
+""",
+    **{
+        f"a database in {mode} mode {where}": f"""
+db = sqlite3.connect({path!r})
+db.execute("pragma journal_mode = {mode}")
+db.execute("create table if not exists rows (n)")
+
+@tool
+def insert(n):
+    db.execute("insert into rows values (?)", [-n])
+    db.commit()
+
+for n in range(4):
+    db.execute("insert into rows values (?)", [n])
+    db.commit()
+    insert(n)
+    print(db.execute("select * from rows").fetchall(), call(n))
+db.close()
+"""
+        for mode in ("delete", "wal")
+        for where, path in (("that is new", "new.db"), ("that was there", "old.db"), ("elsewhere", "../away/new.db"))
+    },
+}
+
+
+def furnish(cwd):
+    away = cwd.parent / "away"
+    for folder in away, cwd / "tree/inner":
+        folder.mkdir(parents=True)
+    for path, text in {"old.txt": "old\n", "counter": "5", "tree/inner/leaf": "leaf", "tree/big": "x" * 99999}.items():
+        (cwd / path).write_text(text)
+    (away / "old.txt").write_text("away\n")
+    execute(cwd / "old.db", "create table rows (n); insert into rows values (99)")
+
+
+def execute(path, statements):
+    with closing(sqlite3.connect(path)) as database:
+        database.executescript(statements)
+
+
+def files(cwd):
+    return tree(cwd), tree(cwd.parent / "away")
+
+
+def await_end(attempts):
+    """The run's helper notes when the script died, and then lets go of the lock."""
+    with open(attempts.scripts.state / "runs/r/lock") as lock:
+        fcntl.flock(lock, fcntl.LOCK_EX)
+
+
+def crashed(attempts, source, place=1):
+    furnish(attempts.cwd)
+    attempts.write(PRELUDE + source)
+    attempts.crash(place)
+    await_end(attempts)
+
+
+def edit(attempts, name, text, mode="w"):
+    """It is plainly later than the crash, however coarse the file system's clock."""
+    with open(attempts.cwd / name, mode) as file:
+        file.write(text)
+    postdate(attempts.cwd / name)
+
+
+def postdate(path):
+    os.utime(path, ns=(later := path.stat().st_mtime_ns + 10**8, later))
+
+
+@pytest.mark.parametrize("name", SCRIPTS)
+def test_output_and_files_are_those_of_one_plain_run(attempts, tmp_path, name):
+    furnish(plain_cwd := tmp_path / "plain/cwd")
+    crashed(attempts, SCRIPTS[name])
+    plain = attempts.scripts.plain(attempts.path, **attempts.how() | {"cwd": plain_cwd})
+    assert plain.code == 0, plain.stderr
+    attempts.crash(2)
+    for _ in "resumed", "replayed":
+        assert (attempts.finish(), files(attempts.cwd)) == (plain.stdout, files(plain_cwd))
+    verdict = attempts.cli("verify", "r")
+    assert (verdict.code, files(attempts.cwd)) == (0, files(plain_cwd)), verdict.stdout
+
+
+def test_temporary_folders_keep_their_names(attempts):
+    source = """
+tool(lambda: tempfile.mkdtemp(dir="."))()
+for n in range(3):
+    print(tempfile.mkdtemp(dir=AWAY), tempfile.mkstemp(dir=".")[1], flush=True)
+    call(n)
+"""
+    furnish(attempts.cwd)
+    attempts.write(PRELUDE + source)
+    before = attempts.crash(1).stdout
+    assert attempts.finish().startswith(before)
+    assert len(list(attempts.cwd.glob("tmp*"))) == 4 and len(list(attempts.cwd.glob("../away/tmp*"))) == 3
+
+
+APPENDS = """
+@tool
+def log(line):
+    with open("old.txt", "a") as file:
+        print(line, file=file)
+
+for n in range(3):
+    log(f"tool {n}")
+    with open("old.txt", "a") as file:
+        print("script", n, file=file)
+    call(n)
+"""
+
+
+def lines(*numbers):
+    return "".join(f"tool {n}\nscript {n}\n" for n in numbers)
+
+
+def test_lines_that_others_appended_stay_and_the_runs_own_come_once(attempts):
+    crashed(attempts, APPENDS)
+    edit(attempts, "old.txt", "script 2\n", "a")
+    for _ in range(2):
+        attempts.finish()
+        assert (attempts.cwd / "old.txt").read_text() == "old\n" + lines(0, 1) + "script 2\n" + lines(2)
+
+
+def test_lines_that_others_appended_during_the_run_stay(attempts):
+    other = """tool(lambda: os.system("echo other >> old.tx$(echo t)"))()\n"""
+    crashed(attempts, 'open("old.txt", "a").close()\n' + other + APPENDS)
+    attempts.finish()
+    assert (attempts.cwd / "old.txt").read_text() == "old\nother\n" + lines(0, 1, 2)
+
+
+def test_a_log_that_another_process_has_open_is_not_taken_from_it(attempts):
+    crashed(attempts, APPENDS.replace("old.txt", "new.txt"))
+    with open(attempts.cwd / "new.txt", "a") as file:
+        attempts.finish()
+        file.write("other\n")
+    assert (attempts.cwd / "new.txt").read_text() == lines(0, 1, 2) + "other\n"
+
+
+def test_lines_that_something_has_taken_from_a_side_effect_are_not_given_again(attempts):
+    crashed(attempts, APPENDS.replace('"old.txt"', 'AWAY / "queue"'))
+    (queue := attempts.cwd / "../away/queue").unlink()
+    attempts.finish()
+    assert queue.read_text() == lines(2)
+
+
+COUNTER = """
+count = int(Path("counter").read_text()) + 1
+Path("counter").write_text(str(count))
+print(count, call(0), Path("counter").read_text(), flush=True)
+call(1)
+print(Path("counter").read_text())
+"""
+
+
+def test_an_edit_after_the_crash_takes_effect_from_there(attempts):
+    crashed(attempts, COUNTER)
+    edit(attempts, "counter", "70")
+    for _ in range(2):
+        assert (attempts.finish(), (attempts.cwd / "counter").read_text()) == ("6 0 6\n70\n", "70")
+
+
+def test_an_edit_after_the_end_outlives_replay_and_verify(attempts):
+    furnish(attempts.cwd)
+    attempts.write(PRELUDE + 'call(0)\nPath("report").write_text("draft")')
+    attempts.finish()
+    edit(attempts, "report", "polished")
+    assert attempts.cli("verify", "r").code == 0
+    attempts.finish()
+    assert (attempts.cwd / "report").read_text() == "polished"
+
+
+def test_an_edit_during_the_run_is_replayed(attempts):
+    source = """
+Path("draft").write_text("first")
+call(0)
+print("edit it", flush=True)
+input()
+print(Path("draft").read_text(), flush=True)
+call(1)
+"""
+    attempts.write(PRELUDE + source)
+    process = attempts.scripts.start("run", "--run-id", "r", attempts.path, **attempts.how({"CRASH": "1"}))
+    assert process.stdout.readline() == "edit it\n"
+    edit(attempts, "draft", "second")
+    assert process.communicate("\n")[0] == "second\n"
+    assert (attempts.finish(), (attempts.cwd / "draft").read_text()) == ("edit it\nsecond\n", "second")
+
+
+def test_an_edit_to_a_file_that_the_script_had_open_parks_the_run(attempts):
+    crashed(attempts, 'with open("out", "w") as file:\n    for n in range(3):\n        print(call(n), file=file)')
+    edit(attempts, "out", "mine")
+    assert "cwd/out" in attempts.park() and (attempts.cwd / "out").read_text() == "mine"
+    assert attempts.settle("--not-done").code == 0 and (attempts.cwd / "out").read_text() == "0\n1\n4\n"
+
+
+DATABASE = """
+db = sqlite3.connect("old.db", isolation_level=None)
+for n in range(3):
+    {}("insert into rows values (?)", [n])
+    call(n)
+"""
+
+
+@pytest.mark.parametrize("when", ["after the crash", "during the run"])
+def test_a_database_with_another_writer_parks_the_run_with_every_row_kept(attempts, when):
+    crashed(attempts, DATABASE.format("db.execute"))
+    execute(path := attempts.cwd / "old.db", "insert into rows values (7), (7)")
+    postdate(path) if when == "after the crash" else os.utime(path, (1, 1))
+    before = files(attempts.cwd)
+    for _ in range(2):
+        assert "old.db" in attempts.park() and files(attempts.cwd) == before
+
+
+def test_a_shared_database_that_only_tools_write_needs_no_park(attempts):
+    crashed(attempts, DATABASE.format("tool(lambda *args: db.execute(*args).rowcount)"))
+    execute(path := attempts.cwd / "old.db", "insert into rows values (7)")
+    postdate(path)
+    attempts.finish()
+    with closing(sqlite3.connect(path)) as database:
+        assert [n for (n,) in database.execute("select n from rows")] == [99, 0, 1, 7, 2]
+
+
+@pytest.mark.parametrize("ending", ["crash('early')", "think(77)"], ids=["killed", "parked"])
+def test_a_replay_that_stops_early_leaves_files_as_it_found_them(attempts, ending):
+    source = SCRIPTS["folders made, renamed and removed"] + SCRIPTS["work that is skipped if its output exists"]
+    crashed(attempts, source.replace("call(n)", "call(n + 4)") + APPENDS, 5)
+    before = files(attempts.cwd)
+    attempts.write(PRELUDE + source.replace("call(0)", f"call(0), {ending}"))
+    assert attempts.run(env={"CRASH": "early"}).code in (-9, 75)
+    await_end(attempts)
+    assert files(attempts.cwd) == before
+
+
+DIES_IN_UNDO = """
+import os, signal, sys
+left = int(sys.argv.pop(1))
+
+def hook(event, args):
+    global left
+    is_undo = event.startswith(("open", "os.")) and "script/files/" in sys._getframe(1).f_code.co_filename
+    if is_undo and not (left := left - 1):
+        os.kill(os.getpid(), signal.SIGKILL)
+
+from lookahead.local import aftermath
+aftermath.tidy = lambda folder: None  # As if the machine had gone down.
+sys.addaudithook(hook)
+from lookahead.core.settings import Settings
+from lookahead.local.launch import launch
+launch(sys.argv[1], (), Settings("r"))
+"""
+
+
+def test_a_crash_at_any_point_of_the_undo_loses_nothing(attempts, tmp_path):
+    source = SCRIPTS["folders made, renamed and removed"] + APPENDS.replace("old.txt", "log").replace("(n)", "(n + 4)")
+    furnish(plain_cwd := tmp_path / "plain/cwd")
+    crashed(attempts, source, 5)
+    plain = attempts.scripts.plain(attempts.path, **attempts.how() | {"cwd": plain_cwd})
+    program, how = [sys.executable, "-c", DIES_IN_UNDO], attempts.how({"PYTHONHASHSEED": "0", "CRASH": "0"})
+    for events in range(3, 130, 9):
+        assert attempts.scripts.cli(events, attempts.path, program=program, **how).code == -9
+    assert (attempts.finish(), files(attempts.cwd)) == (plain.stdout, files(plain_cwd))
+
+
+def test_a_file_that_replay_does_not_make_again_is_not_lost(attempts):
+    crashed(attempts, 'Path(f"pid-{os.getpid()}").write_text("kept")\ncall(1)')
+    attempts.finish()
+    assert [path.read_text() for path in attempts.cwd.glob("pid-*")] == ["kept", "kept"]
+
+
+def test_a_script_that_kills_itself_once_gets_past_that(attempts):
+    source = """
+with open("old.txt", "a") as file:
+    print(call(0), file=file)
+if not os.path.exists("died"):
+    Path("died").touch()
+    os.kill(os.getpid(), signal.SIGKILL)
+print(call(1))
+"""
+    crashed(attempts, source, "never")
+    assert (attempts.finish(), (attempts.cwd / "old.txt").read_text()) == ("1\n", "old\n0\n")
+
+
+def test_appending_to_a_huge_file_or_replacing_one_copies_neither(attempts):
+    for name in "log", "checkpoint":
+        subprocess.run(["truncate", "-s", "1G", attempts.cwd / name], check=True)
+    attempts.write(PRELUDE + 'open("log", "a").write("x")\nopen("checkpoint", "w").write("y")\ncall(0)')
+    attempts.crash(0)
+    attempts.finish()
+    assert [(attempts.cwd / name).stat().st_size for name in ("log", "checkpoint")] == [(1 << 30) + 1, 1]
+    assert sum(path.stat().st_size for path in attempts.scripts.state.rglob("*")) < 1 << 22
