@@ -135,6 +135,13 @@ async def test_output_is_read_from_any_offset(a):
     assert (await a.output("run", (210, 0)))[1:] == ([], False)
 
 
+async def test_the_end_of_the_output_is_read_alone(a):
+    await a.queue.submit("run", JOB, {}, take=True)
+    await a.write([Batch("run", 1, [Row(Kind.OUTPUT, "1", 3 * n, b"abc") for n in range(70)])])
+    tails = [await a.tail("run", stream, most) for stream, most in [(1, 4), (1, 1000), (2, 4)]]
+    assert tails == [(210, b"cabc"), (210, b"abc" * 70), (0, b"")]
+
+
 async def test_ended_runs_expire_with_their_records_and_folders(a, replicas, database):
     for number in range(120):
         await a.queue.submit(f"run{number}", JOB, {}, take=True)

@@ -32,8 +32,7 @@ _MISPLACED = {
     ("submit", "--cancellable"): "a cluster's quotas are shared by its runs: give it to `lookahead cluster up`",
     ("run", "--cluster"): "use `lookahead submit` to run a script on a cluster",
     ("run", "--env"): "a local script has this shell's environment, so export the variable",
-    ("run", "--time-limit"): "that is an option of `submit`; here, put `timeout` before the command",
-    ("run", "--memory-limit"): "that is an option of `submit`; here, use `ulimit`",
+    ("submit", "--install"): "a runner always installs the dependencies that a script declares",
 }
 
 

@@ -26,6 +26,7 @@ class Settings(NamedTuple):
     time_limit: float | None = None  # Seconds, for each attempt.
     memory_limit: int | None = None  # Resident bytes of the script and its children.
     install: bool = False  # A local script gets its PEP 723 dependencies.
+    private: tuple[str, ...] = ()  # The names of a cluster run's --env variables.
 
 
 def state_folder() -> str:

@@ -65,7 +65,9 @@ class Workshop:
         libraries = await asyncio.to_thread(imports.preloadable, script, own_path)
         await self.interpreters.pick(libraries, env, own)  # Warming one takes long, and must not hold a place.
         quotas = {name: Quota(*fields) for name, fields in assign.quotas.items()}
-        settings = job.settings(assign.run, quotas)._replace(loopback_is_remote=not assign.local)
+        settings = job.settings(assign.run, quotas)._replace(
+            loopback_is_remote=not assign.local, private=tuple(assign.env)
+        )
         with ExitStack() as theirs, ExitStack() as ours:
             place = await self.starts.place(theirs)
             interpreter = await self.interpreters.pick(libraries, env, own)

@@ -9,6 +9,7 @@ from types import BuiltinFunctionType, FunctionType, TracebackType
 
 from lookahead.core.marks import without_runtime_frames
 from lookahead.core.messages import MAX_RESULT
+from lookahead.script import private
 from lookahead.script.data.paths import ATOMS, follow
 from lookahead.script.state import Unsaveable
 
@@ -54,6 +55,17 @@ class _SharingPickler(_Pickler):
         return None if path is None else (kind.__name__, path)
 
 
+class _Discreet:
+    """Comes before a pickler's class. It is slow, so it is used only for a value that turns out to hold a secret."""
+
+    def persistent_id(self, thing: Any) -> Any:
+        if type(thing) in (str, bytes, bytearray):
+            data = thing.encode(errors="surrogatepass") if type(thing) is str else bytes(thing)
+            if private.is_in(data):
+                return type(thing), private.cut(data)
+        return _SharingPickler.persistent_id(self, thing) if isinstance(self, _SharingPickler) else None
+
+
 def _has_name(thing: Any) -> bool:
     return getattr(sys.modules.get(thing.__module__), thing.__qualname__, None) is thing
 
@@ -64,6 +76,9 @@ class _Unpickler(_pickle.Unpickler):
 
     def persistent_load(self, reference: tuple[Any, Any]) -> Any:
         name, way = reference
+        if name in (str, bytes, bytearray):
+            data = private.join(way)
+            return data.decode(errors="surrogatepass") if name is str else name(data)
         if type(way) is bytes:
             from lookahead.script.data.twins import Finder
 
@@ -85,19 +100,21 @@ def dumps(value: Any) -> bytes:
 def with_changes(how: int, value: Any, is_alone: bool, watch: Watch | None) -> tuple[bool, bytes]:
     """Whether data changed, and the pickle of `(how, value, changes)`. `is_alone`: nothing else refers to the value."""
     changes = watch.changes(lambda change: _pickled(change, watch, {})) if watch else []
-    if type(value) in ATOMS and not changes:
-        return False, _within_limit(_pickle.dumps((how, value, ())))
+    if type(value) in ATOMS and not changes and not private.is_in(data := _pickle.dumps((how, value, ()))):
+        return False, _within_limit(data)
     twins: dict[int, bool] = {}
     if watch and watch.is_partial:
         from lookahead.script.data.twins import shared
 
         twins = shared(value, is_alone, [items for *_, items in changes if items], watch.reach.holders)
-    return any(change[1] is not None for change in changes), _pickled((how, value, changes), watch, twins)
+    if private.is_in(data := _pickled((how, value, changes), watch, twins)):
+        data = _pickled((how, value, changes), watch, twins, discreet=True)
+    return any(change[1] is not None for change in changes), data
 
 
-def _pickled(value: Any, watch: Watch | None, twins: dict[int, bool]) -> bytes:
-    file = io.BytesIO()
-    pickler: Any = _SharingPickler(file) if watch else _Pickler(file)
+def _pickled(value: Any, watch: Watch | None, twins: dict[int, bool], discreet: bool = False) -> bytes:
+    file, kind = io.BytesIO(), _SharingPickler if watch else _Pickler
+    pickler: Any = (type("Pickler", (_Discreet, kind), {}) if discreet else kind)(file)
     if watch:
         pickler.watch, pickler.twins = watch, twins
     try:

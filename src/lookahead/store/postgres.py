@@ -42,6 +42,12 @@ _OUTPUT = f"""
         ) page
     ) pages ON true WHERE id = %(run)s ORDER BY stream, number
 """
+_STREAM = f"FROM records WHERE run = %(run)s AND kind = {Kind.OUTPUT} AND key = %(stream)s"
+_TAIL = f"""
+    SELECT number, data {_STREAM} AND number >= (
+        SELECT coalesce(max(number), 0) {_STREAM} AND number <= (SELECT max(number) {_STREAM}) - %(most)s
+    ) ORDER BY number
+"""
 _LAST_OUTPUT = f"(SELECT max(number) FROM records WHERE run = id AND kind = {Kind.OUTPUT} AND key = '{{}}')"
 _EXPIRE = f"""
     WITH gone AS (
@@ -182,6 +188,14 @@ class PostgresStore:
         found = await self._reads.run(_OUTPUT, {"run": run, "offsets": list(offsets)})
         pieces = [Output(*row[7:]) for row in found if row[7] is not None]
         return _run(found[0]) if found else None, pieces, len(pieces) >= _OUTPUT_PAGE
+
+    async def tail(self, run: str, stream: int, most: int) -> tuple[int, bytes]:
+        """The length of a stream of a run's output, and at most so many of its last bytes."""
+        found = await self._reads.run(_TAIL, {"run": run, "stream": str(stream), "most": most})
+        start, data = found[0][0] if found else 0, bytearray()
+        for number, piece in found:
+            data += piece[start + len(data) - number :]
+        return start + len(data), bytes(data[-most:])
 
     async def glance(self, runs: Collection[str]) -> dict[str, Glance]:
         marks = f"state, epoch, {_LAST_OUTPUT.format(1)}, {_LAST_OUTPUT.format(2)}"

@@ -5,7 +5,7 @@ from __future__ import annotations
 import asyncio
 import time
 from collections import Counter
-from collections.abc import Awaitable
+from collections.abc import Awaitable, Sequence
 from typing import TypeVar
 
 import aiohttp
@@ -19,7 +19,7 @@ from lookahead.core.config import Config, Node
 from lookahead.gateway.desk import Desk
 from lookahead.report.picture import svg
 from lookahead.report.summary import summarise, timeline_of, timeline_rows
-from lookahead.store.base import Kind
+from lookahead.store.base import Row, Run
 from lookahead.store.record import Record
 from lookahead.web.render import page
 
@@ -54,23 +54,10 @@ class Pages:
         run = await _from_store(self._desk.store.run(name)) if name.isprintable() else None
         if run is None:
             return page("missing", status=404, name=name)
-        record = Record(await _from_store(self._desk.store.rows(name, [*timeline_rows(run), Kind.OUTPUT])))
-        spans = timeline_of(record)
-        summary = summarise(spans, (run.ended or time.time()) - run.submitted)
-        return page(
-            "run",
-            run=run,
-            code=exit_code(run),
-            trouble=trouble(run, "--cluster cluster.toml"),
-            picture=svg(spans[:_MOST_BARS], run.submitted, run.script, str(summary)) if spans else "",
-            spans=spans,
-            most_calls=_MOST_CALLS,
-            output={
-                title: (len(data), data[-_MOST_OUTPUT:].decode(errors="replace"))
-                for title, data in (("Output", record.output[1]), ("Standard error", record.output[2]))
-            },
-            most_output=_MOST_OUTPUT,
-        )
+        store = self._desk.store
+        rows = await _from_store(store.rows(name, timeline_rows(run)))
+        tails = [await _from_store(store.tail(name, stream, _MOST_OUTPUT)) for stream in (1, 2)]
+        return await asyncio.to_thread(_run_page, run, rows, tails)  # Drawing must not hold up the gateway's calls.
 
     async def nodes(self, request: web.Request) -> web.Response:
         servers = await survey(self._session, self._config, [n for n in self._config.nodes if "gate" in n.ports])
@@ -111,6 +98,25 @@ class Pages:
                 return msgspec.json.decode(await response.read(), type=Holders)
         except UNREACHABLE:
             return None
+
+
+def _run_page(run: Run, rows: Sequence[Row], tails: list[tuple[int, bytes]]) -> web.Response:
+    spans = timeline_of(Record(rows))
+    summary = summarise(spans, (run.ended or time.time()) - run.submitted)
+    return page(
+        "run",
+        run=run,
+        code=exit_code(run),
+        trouble=trouble(run, "--cluster cluster.toml"),
+        picture=svg(spans[:_MOST_BARS], run.submitted, run.script, str(summary)) if spans else "",
+        spans=spans,
+        most_calls=_MOST_CALLS,
+        output={
+            title: (size, data.decode(errors="replace"))
+            for title, (size, data) in zip(("Output", "Standard error"), tails, strict=True)
+        },
+        most_output=_MOST_OUTPUT,
+    )
 
 
 async def _from_store(reading: Awaitable[_T]) -> _T:

@@ -1,0 +1,39 @@
+"""Keeps the values of secret environment variables out of saved results: text that holds one is saved with its name."""
+
+from __future__ import annotations
+
+import os
+
+_SHORTEST = 6  # A shorter value turns up in results by chance.
+_WORDS = ("KEY", "TOKEN", "SECRET", "PASSW", "CREDENTIAL")
+_names: dict[bytes, str] = {}  # By value, the longest first.
+
+Pieces = tuple[str | bytes, ...]  # Bytes as they are, and the names of variables.
+
+
+def note(given: tuple[str, ...]) -> None:
+    """Before the script starts. `given` are secret whatever their names."""
+    names = [name for name in os.environ if name in given or any(word in name.upper() for word in _WORDS)]
+    found = {os.fsencode(os.environ[name]): name for name in names}
+    for value in sorted(found, key=len, reverse=True):
+        if len(value) >= _SHORTEST and value not in os.fsencode(" ".join(names)):  # The names are saved.
+            _names[value] = found[value]
+
+
+def is_in(data: bytes) -> bool:
+    return any(value in data for value in _names)
+
+
+def cut(data: bytes) -> Pieces:
+    for value, name in _names.items():
+        if value in data:
+            return tuple(piece for part in data.split(value) for piece in (name, *cut(part)))[1:]
+    return (data,)
+
+
+def join(pieces: Pieces) -> bytes:
+    """With each variable's value as this attempt began, so a key can be rotated before a resume."""
+    values = {name: value for value, name in _names.items()}
+    return b"".join(
+        piece if isinstance(piece, bytes) else values.get(piece) or os.fsencode(os.environ[piece]) for piece in pieces
+    )

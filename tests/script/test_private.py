@@ -1,0 +1,52 @@
+"""A secret from the environment that ends up in a tool's result is not saved with it."""
+
+import uuid
+
+from lookahead import Client
+
+HOLDS = """
+    import os, subprocess
+    from lookahead import tool
+
+    class Agent:
+        @tool
+        def sign_in(self):
+            subprocess.run(["true"])
+            self.headers = {"Authorization": "Bearer " + KEY, KEY: bytearray(KEY.encode() * 2)}
+
+    @tool
+    def command(name):
+        return subprocess.run([name, KEY], check=True)
+
+    @tool
+    def text():
+        subprocess.run(["true"])
+        return f"é {KEY} {os.environ['OTHER_TOKEN']}"
+
+    KEY, agent = os.environ[NAME], Agent()
+    agent.sign_in()
+    results = [agent.headers, command("true").args, text()]
+    try:
+        command("false")
+    except subprocess.CalledProcessError as error:
+        results.append(error.cmd)
+"""
+
+
+def test_it_is_in_no_state_file_and_a_resume_gets_the_new_one(attempts):
+    attempts.write(f"    NAME = 'SERVICE_KEY'{HOLDS}    crash()\n    print(results)")
+    old, other = "sk-" + uuid.uuid4().hex, uuid.uuid4().hex
+    assert attempts.run(env={"CRASH": "", "SERVICE_KEY": old, "OTHER_TOKEN": other}).code == -9
+    now = {"SERVICE_KEY": "rotated", "OTHER_TOKEN": other}
+    resumed = attempts.finish(env=now | {"PATH": "/nowhere"})  # So no command can run again.
+    assert resumed == attempts.scripts.plain(attempts.path, **attempts.how(now)).stdout
+    for path in attempts.scripts.state.rglob("*"):
+        assert not (path.is_file() and old.encode() in path.read_bytes())
+
+
+def test_on_a_cluster_every_env_value_counts(scripts, cluster):
+    run, env = uuid.uuid4().hex, {"DATABASE": uuid.uuid4().hex, "OTHER_TOKEN": uuid.uuid4().hex}
+    script = scripts.write(f"    NAME = 'DATABASE'{HOLDS}")
+    assert scripts.submit(cluster, script, env=env, options=["--run-id", run]).code == 0
+    trail = b"".join(Client(cluster.config).record(run).trail)
+    assert b"Bearer " in trail and not any(value.encode() in trail for value in env.values())
