@@ -63,6 +63,9 @@ class FakeSocket:
         """Have the failure strike when the response is read."""
         self._error = original_of(failed) or os_error(failed.failure)
 
+    def interrupt(self, error: OSError) -> None:
+        self._error = error
+
     def makefile(self, mode: str) -> io.BufferedReader[Any]:
         if self._error:
             raise self._error

@@ -41,7 +41,8 @@ def _hook_sync(httpx: Any) -> None:
 
         def __iter__(self) -> Iterator[bytes]:
             try:
-                yield from self._answer
+                with _as_while_reading(httpx):
+                    yield from self._answer
                 return
             except Failed as failed:
                 error = _error(httpx, failed)
@@ -68,7 +69,8 @@ def _hook_sync(httpx: Any) -> None:
         with _on_error(_take_turn(httpx, self, request)) as release:
             for described in _attempts(httpx, self._pool, request, body):
                 try:
-                    answer = Answer(described, send, _classify)
+                    with _as_while_reading(httpx):
+                        answer = Answer(described, send, _classify)
                     return _response(httpx, answer.head, Body(answer, release))
                 except Failed as failed:
                     error = _error(httpx, failed)
@@ -136,6 +138,15 @@ def _on_error(release: Callable[[], None]) -> Iterator[Callable[[], None]]:
     except BaseException:
         release()
         raise
+
+
+@contextlib.contextmanager
+def _as_while_reading(httpx: Any) -> Iterator[None]:
+    """httpcore takes an OSError that a signal handler raises during a wait for one of the socket's."""
+    try:
+        yield
+    except OSError as error:
+        raise (httpx.ReadTimeout if isinstance(error, TimeoutError) else httpx.ReadError)(str(error)) from error
 
 
 def _take_turn(httpx: Any, transport: Any, request: Any) -> Callable[[], None]:

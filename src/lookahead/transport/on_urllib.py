@@ -71,5 +71,8 @@ class _Connection(http.client.HTTPConnection):
                 fake.fail(failed)
                 return
             error = original_of(failed) or os_error(failed.failure)
+        except OSError as interruption:  # From a signal handler. Raised here, it would be taken for a failure to send.
+            fake.interrupt(interruption)
+            return
         assert error
         raise error
