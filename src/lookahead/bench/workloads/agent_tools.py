@@ -11,6 +11,7 @@ AGENT_REPLAY  a JSON list of results to hand out in order, with no server
 
 import hashlib
 import json
+import logging
 import os
 import sys
 import time
@@ -25,6 +26,7 @@ RUN = os.environ.get("AGENT_RUN", "run")
 SCALE = float(os.environ.get("AGENT_SCALE", "1"))
 STEPS_A_SECOND = 12_000_000 * SCALE * float(os.environ.get("AGENT_WORK", "1"))
 
+logging.getLogger("httpx").setLevel(logging.WARNING)  # A replay makes no requests, and has to print the same.
 _replay = _sdk = None
 if "AGENT_REPLAY" in os.environ:
     with open(os.environ["AGENT_REPLAY"]) as results:
