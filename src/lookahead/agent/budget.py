@@ -10,6 +10,8 @@ FIRST_SECONDS = 0.15
 """Of CPU for passes, and again of the real thread's time for snapshots."""
 PASS_SHARE, FORK_SHARE = 0.2, 0.25
 """Of the time saved, for each of those two."""
+TRIAL_SHARE = 0.02
+"""Of the time saved and of the run's time, for trials. They take nothing from the credit of ordinary passes."""
 PER_GUESS, MOST_FOR_GUESSES = 0.02, 0.5
 """Seconds of CPU that are lent on calls which have saved nothing yet."""
 FORK_SHARE_OF_RUN = 0.02
@@ -28,6 +30,7 @@ class Budget:
         self._guesses = guesses
         self._born = time.monotonic()
         self.cpu = 0.0  # Of snapshots and passes.
+        self.trial_cpu = 0.0
         self._pass_cpu = self._forking_cost = 0.0
 
     def passed(self, cpu: float) -> None:
@@ -39,8 +42,13 @@ class Budget:
 
     def has_credit(self) -> bool:
         """Whether looking ahead has so far been worth the CPU that it took."""
-        lent = min(MOST_FOR_GUESSES, PER_GUESS * self._guesses.count)
-        return self.cpu < FIRST_SECONDS + lent + PASS_SHARE * self._guesses.gain()
+        return self.cpu < self._lent() + PASS_SHARE * self._guesses.gain()
+
+    def allows_trial(self) -> bool:
+        return self.trial_cpu < self._lent() + TRIAL_SHARE * (self._guesses.gain() + time.monotonic() - self._born)
+
+    def _lent(self) -> float:
+        return FIRST_SECONDS + min(MOST_FOR_GUESSES, PER_GUESS * self._guesses.count)
 
     def megabytes(self) -> float:
         """The largest script that may be forked now."""

@@ -15,6 +15,7 @@ from lookahead.agent.guesses import Guesses
 from lookahead.agent.knowledge import Knowledge, size_of
 from lookahead.agent.passes import LocalWork, Passes
 from lookahead.agent.peers import Door, Peer
+from lookahead.agent.trials import Trials
 from lookahead.core.messages import Call, Notice, Part, Snapshot, Wrote
 from lookahead.shadow.filters import compile_filters
 from lookahead.shadow.protocol import Computed, Failed, Findings, Joined, Recipe, Sure
@@ -62,7 +63,7 @@ class Director:
         self._foreseen: set[str] = set()
         self._stepped_at = 0
         self._reported_at = self._reconsidered_at = 0.0
-        self._work = LocalWork()
+        self._work, self._trials = LocalWork(), Trials()
         self._pass_count = 0
         self._stops: Counter[tuple[str, str, str]] = Counter()
 
@@ -124,8 +125,13 @@ class Director:
             {"line": line, "reason": reason, "remedy": remedy, "count": count}
             for (line, reason, remedy), count in self._stops.most_common(50)
         ]
-        cpu = self._budget.cpu + self._work.cpu
-        return {"passes": self._pass_count, "snapshots": self._guesses.snapshot, "stops": stops, "shadow_cpu": cpu}
+        cpu = self._budget.cpu + self._budget.trial_cpu + self._work.cpu
+        return {
+            "passes": self._pass_count + self._trials.count,
+            "snapshots": self._guesses.snapshot,
+            "stops": stops,
+            "shadow_cpu": cpu,
+        }
 
     def granted(self, key: str) -> None:
         """The gateway holds a slot for a guess that is a closed function."""
@@ -143,7 +149,7 @@ class Director:
         if kind is Sure:
             return self._guesses.sure(message.key, message.call)
         if kind is Findings:
-            self._take_report(message)
+            self._take_trial(message) if message.is_trial else self._take_report(message)
         elif kind is Joined:
             self._joined(peer, message)
         elif kind is Computed:
@@ -176,6 +182,7 @@ class Director:
         ahead = {*self._path, *self._guesses.started, *self._foreseen.difference(past)}
         asked = {key.partition(".")[0] for key in ahead}
         self._knowledge.restart(past, asked)
+        self._trials.forget(set(past))
         self._guesses.recipes = {name: recipe for name, recipe in self._guesses.recipes.items() if name in asked}
         self._passes, self._asked_at, self._is_lost = Passes(peer, self._knowledge), None, False
         self._unforeseen, self._stepped_at, self._reported_at = [], 0, 0.0
@@ -198,7 +205,8 @@ class Director:
         ran_out_of_time = report.cut_short and len(report.reached) < self._window and any(report.learnt[1:4])
         knowledge.is_awake |= ran_out_of_time or report.deferred
         self._judge_suspect(report)
-        if self._guesses.follow(report) > 2:
+        self._trials.note(report)
+        if self._guesses.follow(self._trials.added_to(report)) > 2:
             if self._passes.reuses:  # Library code may have made a change unseen, which was then not undone.
                 self._may_reuse = False
             else:
@@ -209,6 +217,14 @@ class Director:
         missed = [key for key in self._checking if key not in self._foreseen]
         if len(missed) > (3 if self._work.busy() else 0):
             self._lose_track(missed[0])
+
+    def _take_trial(self, trial: Findings) -> None:
+        assert self._passes and self._report
+        self._budget.trial_cpu += trial.cpu
+        self._knowledge.learn(trial.learnt._replace(odds={}))
+        self._passes.reported(trial, self._may_reuse)
+        if self._trials.take(trial, time.monotonic()):
+            self._guesses.follow(self._trials.added_to(self._report))
 
     def _computed(self, peer: Peer, computed: Computed) -> None:
         if peer.role == computed.name:
@@ -264,7 +280,7 @@ class Director:
         if self._unforeseen and is_idle and (not self._work.busy() or len(self._unforeseen) > 3):
             self._lose_track(self._unforeseen[0])
         self._retire_snapshots()
-        due = [self._ask_for_snapshot(), self._step(), self._reconsider()]
+        due = [self._ask_for_snapshot(), self._step(), self._reconsider(), self._try()]
         if self._timer:
             self._timer.cancel()
         waits = [seconds for seconds in due if seconds]
@@ -297,6 +313,20 @@ class Director:
         workers = self._work.free_workers() if self._budget.allows_work(self._work.cpu) else 0
         guesses = self._guesses
         self._passes.start(guesses.written, guesses.round, len(self._path) + self._window, self._work.busy(), workers)
+        return 0
+
+    def _try(self) -> float:
+        """Returns the seconds after which to try again, if any."""
+        passes, guesses, results = self._passes, self._guesses, self._knowledge.all.results
+        if not passes or passes.is_running or self._knowledge.is_awake or self._is_lost or not self._waiting_for:
+            return 0
+        if (wait := self._trials.ready_at - time.monotonic()) > 0.001:
+            return wait
+        if not self._trials.is_due(results):
+            return 0
+        if not self._budget.allows_trial():
+            return 0.5
+        passes.start(guesses.written, guesses.round, len(self._path) + self._window, (), 0, self._trials.next(results))
         return 0
 
     def _reconsider(self) -> float:

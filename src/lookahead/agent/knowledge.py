@@ -61,8 +61,11 @@ class Knowledge:
     def take_news(self) -> Facts:
         """For a pass that is about to start."""
         news, self._news = self._news, Facts.none()
-        self.is_awake, self._wakes, self._since_step = False, [], []
         return news
+
+    def fall_asleep(self) -> None:
+        """Until that pass says what it waits for."""
+        self.is_awake, self._wakes, self._since_step = False, [], []
 
     def take_report(self, report: Findings) -> None:
         self._bits = {name: 1 << place for place, name in enumerate(report.names)}

@@ -7,7 +7,7 @@ from collections import defaultdict
 
 from lookahead.agent.knowledge import Knowledge
 from lookahead.agent.peers import Peer
-from lookahead.shadow.protocol import Computed, Facts, Findings, Renew, Step
+from lookahead.shadow.protocol import Computed, Facts, Findings, Renew, StandIns, Step
 
 _MOST_WORKERS = 16
 
@@ -21,12 +21,22 @@ class Passes:
         self._untold = Facts.none()  # What the snapshot has not heard.
         self._step: Step | None = None  # Waiting for a process.
 
-    def start(self, written: int, round_: int, window: int, busy: tuple[str, ...], workers: int) -> None:
+    def start(
+        self,
+        written: int,
+        round_: int,
+        window: int,
+        busy: tuple[str, ...],
+        workers: int,
+        stand_ins: StandIns | None = None,
+    ) -> None:
         knowledge = self._knowledge
         news = knowledge.take_news()
+        if stand_ins is None:
+            knowledge.fall_asleep()
         self._untold.absorb(news)
         self.is_running = True
-        step = Step(news, written, round_, window, busy, workers)
+        step = Step(news, written, round_, window, busy, workers, stand_ins)
         if self.process:
             self.reuses += 1
             return self.process.send(step)

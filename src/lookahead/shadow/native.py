@@ -188,7 +188,7 @@ def _watch(function: Any, args: tuple[Any, ...], kwargs: dict[str, Any], site: S
     if failure is not None:
         if type(failure) is FileNotFoundError and S.unseen_writes:
             return Unknown(NEVER)
-        if getattr(failure, "errno", None) in _REFUSALS or type(failure).__name__ == "OperationalError":
+        if _is_refusal(failure):
             return S.stop(f"the sandbox refused this ({failure})", "mark the function that does it with @tool")
         raise failure
     if len(exchanges) == 1 and alone:
@@ -198,6 +198,12 @@ def _watch(function: Any, args: tuple[Any, ...], kwargs: dict[str, Any], site: S
     elif cpu_time() - started > 4 * memory.SLOW and alone and not exchanges and modules == len(sys.modules):
         _note_slow(function, args, kwargs, site, value)
     return value if type(value) in ATOMS or sys.getrefcount(value) > 2 else fresh(value)
+
+
+def _is_refusal(error: BaseException) -> bool:
+    """SQLite's plain error, number 1, is a mistake in the query, which the script will meet too."""
+    is_from_database = type(error).__name__ == "OperationalError" and getattr(error, "sqlite_errorcode", 0) != 1
+    return is_from_database or getattr(error, "errno", None) in _REFUSALS
 
 
 def _note_ask(site: Site, name: str, first: Reached) -> None:

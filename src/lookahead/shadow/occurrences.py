@@ -5,6 +5,7 @@ from __future__ import annotations
 from lookahead.core.identity import digest, fences_of
 from lookahead.core.messages import Call, Request
 from lookahead.shadow.protocol import Recipe, Sure
+from lookahead.shadow.stand_ins import stand_in
 from lookahead.shadow.state import UNLIKELY, Reached, S
 from lookahead.shadow.values import ALL, NEVER, WORLDS
 
@@ -27,8 +28,7 @@ def reach(
     worlds, first = S.body.unanswered.get(asked, (0, None)) if S.body else (0, None)
     if first and worlds & S.guard and worlds != S.guard:
         return first  # A tool's retry is not guessed at before its first try has failed.
-    if reads and not place:
-        place = digest(*(site.id.encode() for site in S.stack))
+    place = place or _place()
     S.note_call()
     S.calls += 1
     if S.calls > S.window:
@@ -37,6 +37,8 @@ def reach(
     if request or closed:
         S.send(Recipe(asked, request, closed))
     key, deps = _result(asked, call, reads, place)
+    if not key and S.stand_ins and (key := stand_in(asked, place)):
+        deps = 0
     if key:
         S.last_key = key
     elif request:
@@ -47,16 +49,23 @@ def reach(
     return S.trace[-1]
 
 
+def _place() -> str:
+    """The calls that have led here. Recursion adds nothing, so its levels count as one place."""
+    return digest(" ".join({site.id: None for site in S.stack}).encode())
+
+
 def _result(asked: str, call: Call, reads: tuple[str, ...], place: str) -> tuple[str | None, int]:
     repeated = S.ledger.round_of(asked) is not None
     if S.replaying and (key := _replayed(asked, reads)):
         S.reached.append(key)
+        S.places[key] = place
         return (key, 0) if _arrived(key) else (None, S.pending(key))
     if repeated and not S.guard & ~S.dozed:
         return None, S.doubt or NEVER  # A retry or a poll, which starts only once the real thread has slept.
     is_poll = S.ledger.is_poll(asked)
     key, odds = _next_key(S.ledger.series(asked, reads, (call.tool, call.line, place)))
     S.reached.append(key)
+    S.places[key] = place
     _, write, round_ = fences_of(key)
     # A read that has to wait may be sent ahead, after its write or even before. Only the shadow uses that result.
     after = f"{place} after", f"{asked}.{write}.0.early", not is_poll
@@ -87,7 +96,7 @@ def _arrived(key: str) -> bool:
 def _want(key: str, call: Call, odds: float) -> None:
     if odds >= UNLIKELY:
         S.wanted[key] = call, max(odds, S.wanted.get(key, (None, 0.0))[1])
-    if odds == 1 and key not in _announced:
+    if odds == 1 and key not in _announced and S.stand_ins is None:
         _announced.add(key)
         S.send(Sure(key, call))
 

@@ -39,6 +39,7 @@ def serve(rest: Callable[[], Any], scene: Scene, steps: Iterator[Step], link: in
     for step in steps:
         S.facts.absorb(step.facts)
         S.begin(scene.ledger, scene.effects, scene.key, step)
+        S.stand_ins = step.stand_ins
         undo.before_change(scene.draws)
         undo.before_change(random._inst)
         routines.compiled.clear()
@@ -122,6 +123,7 @@ def _report(cut_short: bool, wanted: list[str], workers: int, imported: list[tup
     return Findings(
         wanted=S.wanted,
         reached=tuple(S.reached),
+        places=S.places,
         foreseen=S.foreseen,
         names=tuple(S.names),
         wakes=tuple(deps.to_bytes(deps.bit_length() // 8 + 1) for deps in S.wakes if deps and not deps & NEVER),
@@ -137,4 +139,5 @@ def _report(cut_short: bool, wanted: list[str], workers: int, imported: list[tup
         is_last=S.is_last,
         cpu=cpu,
         deferred=S.deferred,
+        is_trial=S.stand_ins is not None,
     )

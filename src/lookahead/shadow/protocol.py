@@ -7,6 +7,9 @@ from typing import NamedTuple
 from lookahead.core.messages import Call, Part, Request
 from lookahead.core.wire import record
 
+StandIns = dict[str, tuple[tuple[str, ...], tuple[str, ...]]]
+"""By place in the script: the keys of results to use for those that have not arrived, and of others to compare with."""
+
 
 @record
 class Facts(NamedTuple):
@@ -56,6 +59,7 @@ class Step(NamedTuple):
     window: int  # Calls to look at, counted from the snapshot.
     busy: tuple[str, ...]  # Local work that is being computed.
     workers: int  # Processes that the pass may start for more.
+    stand_ins: StandIns | None = None  # If it is a trial.
 
 
 @record
@@ -104,6 +108,7 @@ class Findings(NamedTuple):
 
     wanted: dict[str, tuple[Call, float]]  # Calls with no result yet, in program order, and their odds.
     reached: tuple[str, ...]  # Every key that the pass came to, and "?" for each call that it could not name.
+    places: dict[str, str]  # Where in the script each of those keys was reached.
     foreseen: float  # Expected calls whose arguments are not known yet.
     names: tuple[str, ...]
     wakes: tuple[bytes, ...]  # Another pass can get further once all of any one set has arrived.
@@ -119,6 +124,7 @@ class Findings(NamedTuple):
     is_last: bool  # It made a change that cannot be undone, so its process ends.
     cpu: float
     deferred: bool = False  # It had much to build, and left the doubtful calls to the next pass.
+    is_trial: bool = False
 
 
 @record

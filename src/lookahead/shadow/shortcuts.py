@@ -59,6 +59,8 @@ def through(routine: str, function: Any, args: tuple[Any, ...], kwargs: dict[str
 
 
 def _observe(name: Any, deps: int, run: Callable[[], Any]) -> Any:
+    if S.stand_ins is not None:  # What a trial knows may be false.
+        return run()
     traced, blocked, foreseen, born, guard = len(S.trace), S.blocked, S.foreseen, len(S.born), S.guard
     others = S.doubts, len(S.raised), sum(S.draws.values())
     outer, S.oldest_change = S.oldest_change, born

@@ -10,7 +10,7 @@ from typing import Any, NamedTuple, NoReturn
 from lookahead.core.identity import Ledger
 from lookahead.core.marks import Tool
 from lookahead.core.messages import Call
-from lookahead.shadow.protocol import Facts, Step
+from lookahead.shadow.protocol import Facts, StandIns, Step
 from lookahead.shadow.values import ALL, NEVER, WORLDS, Rest, Unknown
 
 SCRIPT_ERRORS = (Exception, SystemExit, KeyboardInterrupt)
@@ -90,6 +90,7 @@ class State:
         self.spoilt: dict[int, Unknown] = {}  # Objects that missed a change.
         self.undo: list[Callable[[], object]] = []
         self.stacks: list[Any] = []  # The greenlets of this pass.
+        self.stand_ins: StandIns | None = None  # In a trial.
         self.draws: dict[Any, int] = {}
         self.is_last = False  # A change has been made that cannot be undone.
         self.watching = False  # Whether the script is what is running.
@@ -166,6 +167,7 @@ class State:
         self.wakes: set[int] = set()
         self.wanted: dict[str, tuple[Call, float]] = {}
         self.reached: list[str] = []
+        self.places: dict[str, str] = {}
         self.learnt = Facts.none()
         self.outcomes: list[tuple[str, str, bool]] = []
         self.probes: list[tuple[str, str, str]] = []
