@@ -46,5 +46,9 @@ The price is that a loop with two reads in it, after a write, makes those reads 
 model calls in order too, such a read gets a second early copy, sent once its write has ended. `tests/shadow/test_reads.py`
 shows the model calls of four such loops still going in one wave.
 
+I first applied this to every write. But opening a log file is a write to anything, so the screening workload started
+180 calls early for its 124, and the one that checksums each file 167 for 98. A file that the script writes itself now
+keeps the old rule, widened from sleeps to any blocking.
+
 A gap counts only if the process used 20 ms of CPU or blocked in it. By the wall clock alone, a busy machine would make
 waits up.

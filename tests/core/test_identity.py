@@ -49,7 +49,7 @@ def test_a_sleep_parts_equal_calls_only():
 def test_any_sleep_after_a_write_parts_the_reads_of_it():
     ledger = Ledger()
     ledger.pause()
-    ledger.write(["job"])
+    ledger.act(["job"])
     assert ledger.next_key("status", ["job"]) == "status.1.0.0"
     ledger.pause()
     ledger.pause()
@@ -62,18 +62,27 @@ def rounds_of(ledger, *reads):
 
 def test_reads_after_a_write_go_together_only_from_one_place_and_never_twice_running():
     ledger = Ledger()
-    ledger.write(["job"])
+    ledger.act(["job"])
     assert rounds_of(ledger, "a1x", "b1x", "c2x", "d2x", "e2y", "e2y", "f2y") == [0, 0, 1, 1, 2, 3, 3]
-    ledger.write(["job"])
+    ledger.act(["job"])
     assert rounds_of(ledger, "a3x", "b3x") == [0, 0]
+
+
+def test_only_blocking_parts_the_reads_that_follow_a_change_to_a_local_file():
+    ledger = Ledger()
+    ledger.write([""])
+    ledger.wait(blocked=False, surprise=True)
+    assert rounds_of(ledger, "a1x", "b2x", "b2x") == [0, 0, 0]
+    ledger.wait(blocked=True, surprise=True)
+    assert rounds_of(ledger, "a1x", "b2x") == [1, 1]
 
 
 def test_a_shadow_comes_to_expect_a_wait_that_has_surprised_it_twice():
     ledger = Ledger()
-    ledger.write(["job"])
+    ledger.act(["job"])
     for asked in "ab":
         assert len(set(rounds_of(ledger.branch(), "y1s", "z1s"))) == 1
-        ledger.wait(surprise=True)
+        ledger.wait(blocked=False, surprise=True)
         rounds_of(ledger, f"{asked}1x")
     assert rounds_of(ledger.branch(), "c1s", "d1s") == rounds_of(ledger, "c1x", "d1x") == [3, 4]
 

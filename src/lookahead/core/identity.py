@@ -57,20 +57,41 @@ Place = tuple[str, str, str]
 NOWHERE: Place = "", "", ""
 
 
-class Rounds:
-    """Parts the reads that follow a write. It may have started a job, so they go together only with no wait between.
+class Fences:
+    """The last write to each resource."""
 
-    A wait is a sleep, other time spent between calls, or a read that may itself be a poll or a long poll: one made
-    from another place, or the very same read just before.
+    def __init__(self, like: Fences | None = None) -> None:
+        self._exactly: dict[str, int] = dict(like._exactly) if like else {}
+        self._inside: dict[str, int] = dict(like._inside) if like else {}  # To it, or to anything inside it.
+
+    def add(self, number: int, resources: Iterable[str]) -> None:
+        for resource in resources:
+            lineage = _lineage(resource)
+            self._exactly[lineage[-1]] = number
+            self._inside.update(dict.fromkeys(lineage, number))
+
+    def last(self, reads: Iterable[str]) -> int:
+        last = 0
+        for resource in reads:
+            lineage = _lineage(resource)
+            last = max(last, self._inside.get(lineage[-1], 0), *(self._exactly.get(name, 0) for name in lineage))
+        return last
+
+
+class Rounds:
+    """Parts the reads that follow a write, so that they go together only with no wait between them.
+
+    Blocking is a wait for any write. For one that may have started a job, so is local work, and so is a read that may
+    be a poll or a long poll: one made from another place, or the very same read just before.
     """
 
     def __init__(self) -> None:
         self.number = 0
-        self._is_over = False  # There has been a wait since this round began.
-        self._waited_on = 0  # The last write that a wait has followed.
-        self._last: tuple[Place, int] | None = None  # The last such read, and the writes before it.
-        self._is_surprise = False  # No shadow could foresee the wait.
-        self._surprises: dict[str, int] = {}  # By line. After two, one is expected there every time.
+        self._blocked_on = self._waited_on = 0  # The last write that blocking, and that any wait, has followed.
+        self._has_blocked = self._has_waited = False  # Since this round began.
+        self._last: tuple[Place, int] | None = None  # The last read of a job, and the writes before it.
+        self._surprise: bool | None = None  # Whether a wait that no shadow could foresee blocked, if there was one.
+        self._surprises: dict[str, tuple[int, bool]] = {}  # By line. After two, one is expected there every time.
 
     def branch(self) -> Rounds:
         twin = Rounds()
@@ -79,28 +100,31 @@ class Rounds:
             twin._last = (*self._last[0][:2], ""), self._last[1]
         return twin
 
-    def wait(self, writes: int, surprise: bool = False) -> None:
-        if not self.has_waited(writes):
-            self._is_over, self._waited_on, self._is_surprise = True, writes, surprise
+    def wait(self, writes: int, blocked: bool, surprise: bool = False) -> None:
+        if not (self._has_blocked and self._blocked_on == writes):
+            self._surprise = blocked if surprise else None
+        self._has_waited, self._waited_on = True, max(writes, self._waited_on)
+        if blocked:
+            self._has_blocked, self._blocked_on = True, writes
 
-    def has_waited(self, writes: int) -> bool:
-        return self._is_over and self._waited_on >= writes
-
-    def read(self, write: int, writes: int, place: Place, again: bool) -> int:
-        """The round of a read that must see `write`, when there have been `writes` in all."""
+    def read(self, write: int, job: int, writes: int, place: Place, again: bool) -> int:
+        """The round of a read that must see `write`, and maybe `job`, when there have been `writes` in all."""
         tool, line, _ = place
-        if self._last and (again or self._last[0] not in (place, (tool, line, ""))):
-            self.wait(max(self._last[1], self._waited_on))
-        if self._surprises.get(line, 0) > 1:
-            self.wait(writes)
-        self._last = place, writes
-        if write > self._waited_on:
-            return 0
-        if self._is_surprise:
-            self._surprises = {**self._surprises, line: self._surprises.get(line, 0) + 1}
-        self.number += self._is_over
-        self._is_over = self._is_surprise = False
-        return self.number
+        if job:
+            if self._last and (again or self._last[0] not in (place, (tool, line, ""))):
+                self.wait(self._last[1], False)
+            self._last = place, writes
+        surprises, blocked = self._surprises.get(line, (0, False))
+        if surprises > 1:
+            self.wait(writes, blocked)
+        follows_block, follows_wait = write <= self._blocked_on, 0 < job <= self._waited_on
+        if (follows_block and self._has_blocked) or (follows_wait and self._has_waited):
+            if self._surprise is not None:
+                self._surprises = {**self._surprises, line: (surprises + 1, self._surprise)}
+            self.number += 1
+            self._has_blocked = self._has_waited = False
+            self._surprise = None
+        return self.number if follows_block or follows_wait else 0
 
 
 class Ledger:
@@ -108,11 +132,10 @@ class Ledger:
 
     def __init__(self) -> None:
         self.writes = 0
-        self._written: dict[str, int] = {}  # The last write to exactly this resource.
-        self._written_inside: dict[str, int] = {}  # The last write to it or to anything inside it.
+        self._written, self._jobs = Fences(), Fences()
         self._pauses = 0
         self.is_paused = False  # Nothing has happened since the last sleep, so another adds nothing.
-        self.rounds = Rounds()
+        self._reads = Rounds()
         self._last_asked = ""
         self._rounds: dict[str, tuple[int, int]] = {}  # For each digest: its round, and the pauses when last asked.
         self.counts: dict[str, int] = {}  # Occurrences so far, by `DIGEST.WRITE.ROUND`.
@@ -120,38 +143,35 @@ class Ledger:
     def branch(self) -> Ledger:
         """A ledger that goes on from here without changing this one. It shares `counts`, and must leave it alone."""
         twin = Ledger()
-        twin.writes, twin._pauses, twin.counts = self.writes, self._pauses, self.counts
-        twin._written, twin._written_inside = dict(self._written), dict(self._written_inside)
-        twin._rounds, twin.is_paused, twin._last_asked = dict(self._rounds), self.is_paused, self._last_asked
-        twin.rounds = self.rounds.branch()
+        vars(twin).update(vars(self))
+        twin._written, twin._jobs = Fences(self._written), Fences(self._jobs)
+        twin._rounds, twin._reads = dict(self._rounds), self._reads.branch()
         return twin
 
     def write(self, resources: Iterable[str]) -> int:
-        """Note a side effect, and return its number."""
+        """Note a change to a local file, and return its number."""
         self.writes += 1
         self.is_paused = False
-        for resource in resources:
-            lineage = _lineage(resource)
-            self._written[lineage[-1]] = self.writes
-            self._written_inside.update(dict.fromkeys(lineage, self.writes))
+        self._written.add(self.writes, resources)
+        return self.writes
+
+    def act(self, resources: tuple[str, ...]) -> int:
+        """Note any other side effect, which may start a job, and return its number."""
+        self._jobs.add(self.write(resources), resources)
         return self.writes
 
     def pause(self) -> None:
         """Note a sleep."""
         self._pauses += not self.is_paused
         self.is_paused = True
-        self.wait()
+        self.wait(True)
 
-    def wait(self, surprise: bool = False) -> None:
+    def wait(self, blocked: bool, surprise: bool = False) -> None:
         """Note that time has passed, in which earlier writes may have taken effect."""
-        self.rounds.wait(self.writes, surprise)
+        self._reads.wait(self.writes, blocked, surprise)
 
     def last_write(self, reads: Iterable[str]) -> int:
-        last = 0
-        for resource in reads:
-            lineage = _lineage(resource)
-            last = max(last, self._written_inside.get(lineage[-1], 0), *(self._written.get(n, 0) for n in lineage))
-        return last
+        return self._written.last(reads)
 
     def round_of(self, asked: str) -> int | None:
         """None if nothing with this digest has been asked."""
@@ -161,16 +181,16 @@ class Ledger:
         """Whether asking this now would repeat the last call, or repeat one after a sleep."""
         return asked == self._last_asked or self._rounds.get(asked, (0, self._pauses))[1] != self._pauses
 
-    def series(self, asked: str, reads: Iterable[str], place: Place = NOWHERE) -> str:
+    def series(self, asked: str, reads: tuple[str, ...], place: Place = NOWHERE) -> str:
         """Note that a call is reached, and return its key without K."""
         round_, pauses = self._rounds.get(asked, (0, self._pauses))
         round_ += pauses != self._pauses
         if write := self.last_write(reads):
-            round_ = self.rounds.read(write, self.writes, place, asked == self._last_asked)
+            round_ = self._reads.read(write, self._jobs.last(reads), self.writes, place, asked == self._last_asked)
         self._rounds[asked], self.is_paused, self._last_asked = (round_, self._pauses), False, asked
         return f"{asked}.{write}.{round_}"
 
-    def next_key(self, asked: str, reads: Iterable[str], place: Place = NOWHERE) -> str:
+    def next_key(self, asked: str, reads: tuple[str, ...], place: Place = NOWHERE) -> str:
         """Count one more occurrence of a call that may be prefetched, and return its key."""
         series = self.series(asked, reads, place)
         k = self.counts.get(series, 0)

@@ -4,7 +4,7 @@ from __future__ import annotations
 
 from _thread import RLock
 
-from lookahead.core.identity import Ledger
+from lookahead.core.identity import Ledger, Place
 from lookahead.core.messages import Trail
 from lookahead.script import trail
 from lookahead.script.link import Link
@@ -72,12 +72,15 @@ class Journal:
         if not self.ledger.is_paused:
             self._tally("pause")
 
-    def write(self, resources: tuple[str, ...]) -> int:
-        number: int = self._tally("write", resources)
+    def wait(self, blocked: bool, surprise: bool = False) -> None:
+        self._tally("wait", blocked, surprise)
+
+    def write(self, resources: tuple[str, ...], is_file: bool) -> int:
+        number: int = self._tally("write" if is_file else "act", resources)
         return number
 
-    def next_key(self, asked: str, reads: tuple[str, ...]) -> str:
-        key: str = self._tally("next_key", asked, reads)
+    def next_key(self, asked: str, reads: tuple[str, ...], place: Place) -> str:
+        key: str = self._tally("next_key", asked, reads, place)
         return key
 
     def close(self) -> None:

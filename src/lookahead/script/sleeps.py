@@ -52,7 +52,7 @@ def _live(runtime: Runtime, scope: Scope, seconds: float) -> None:
     if pauses := not (body and body.tool.prefetch and not body.exchanged):
         runtime.journal.pause()
     elif body and body.resources and not body.key:
-        runtime.waits.note()
+        runtime.journal.wait(blocked=True)
     timed, interrupted = ordered and alarms.is_set(), True
     try:
         if seconds >= SHORT:

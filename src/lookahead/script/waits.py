@@ -33,15 +33,14 @@ class Waits:
     def entered_call(self) -> None:
         """A long gap since the last is a wait if the script worked or blocked in it, not if it only lacked a core."""
         left, self._left = self._left, None
-        if left and monotonic() - left[0] >= _LONG:
+        if left and (gap := monotonic() - left[0]) >= _LONG:
             cpu, blocks = _used()
-            if blocks > left[2] or cpu - left[1] >= _LONG:
-                self.note(surprise=True)
-
-    def note(self, surprise: bool = False) -> None:
-        self._journal._tally("wait", surprise)
+            has_worked = cpu - left[1] >= _LONG
+            has_blocked = blocks > left[2] and not (has_worked and gap < 2 * (cpu - left[1]))
+            if has_worked or has_blocked:
+                self._journal.wait(has_blocked, surprise=True)
 
     def next_key(self, asked: str, reads: tuple[str, ...], call: Call) -> str:
         follows_write = reads and self._journal.ledger.last_write(reads)
         place = (call.tool, call.line, origin.stack()) if follows_write else NOWHERE
-        return str(self._journal._tally("next_key", asked, reads, place))
+        return self._journal.next_key(asked, reads, place)

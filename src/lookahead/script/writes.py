@@ -75,9 +75,9 @@ class Writes:
         self._lasting: dict[Callable[[], bool], int] = {}  # Tests for life, and the first write that each holds back.
         self._files: dict[str, _File] = {}
 
-    def begin(self, resources: tuple[str, ...]) -> int:
+    def begin(self, resources: tuple[str, ...], is_file: bool = False) -> int:
         with self._journal.lock:
-            number = self._journal.write(resources)
+            number = self._journal.write(resources, is_file)
             self._open.add(number)
         return number
 
@@ -87,11 +87,11 @@ class Writes:
     def end(self, number: int) -> None:
         self._open.discard(number)
 
-    def outside(self, lasts: Callable[[], bool] = bool) -> None:
-        """A write outside any tool is about to start. It has ended at the first step at which `lasts` is false."""
+    def outside(self, lasts: Callable[[], bool] | None = None) -> None:
+        """A write outside any tool is about to start: a process or socket that `lasts`, or else a file's change."""
         with self._journal.lock:
-            number = self.begin(ANYTHING)
-            self.hold(number, lasts)
+            number = self.begin(ANYTHING, is_file=lasts is None)
+            self.hold(number, lasts or bool)
             self.end(number)
 
     def hold(self, number: int, lasts: Callable[[], bool]) -> None:
@@ -112,9 +112,9 @@ class Writes:
                 if not file.is_open():
                     del self._files[path]
                     if file.outlived_a_step:
-                        self._journal.write(ANYTHING)
+                        self._journal.write(ANYTHING, is_file=True)
                 elif reads and file.has_changed_for(reads):
-                    self._journal.write(file.names)
+                    self._journal.write(file.names, is_file=True)
             self._lasting = {lasts: number for lasts, number in self._lasting.items() if lasts()}
 
     def settled(self) -> int:

@@ -112,7 +112,7 @@ def _side_effect(tool: Tool, args: tuple[Any, ...], kwargs: dict[str, Any]) -> A
     S.oldest_change, S.unseen_writes = -1, True
     if S.replaying:
         return effect_value(tool)
-    S.ledger.write(resources(tool, args, kwargs) or ANYTHING)
+    S.ledger.act(resources(tool, args, kwargs) or ANYTHING)
     S.effects[tool.name] = S.effects.get(tool.name, 0) + 1
     if S.guard & S.limit != ALL:
         S.uncounted.add(tool.name)
@@ -133,7 +133,7 @@ def effect_value(tool: Tool) -> Any:
 def unmarked_effect(what: str, remedy: str) -> Blocked:
     S.unseen_writes = True
     if S.body is None and not S.replaying:
-        S.ledger.write(ANYTHING)
+        S.ledger.act(ANYTHING)
     return Blocked(S.stop(what, remedy).deps)
 
 
@@ -198,7 +198,7 @@ class ShadowRuntime:
             return
         S.oldest_change = -1
         if is_prelude:
-            S.ledger.wait()
+            S.ledger.wait(blocked=True)
         elif S.guard & S.limit == ALL:
             S.ledger.pause()
         else:
