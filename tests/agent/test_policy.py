@@ -17,6 +17,21 @@ def test_a_doubtful_call_starts_once_its_branch_is_slow():
     assert list(chooser.choose(wanted, 20, (), now=policy.PATIENCE)) == ["sure", "doubtful", "cheap"]
 
 
+def test_quick_calls_with_no_quota_do_not_make_a_branch_seem_slow():
+    chooser = policy.Policy()
+    chooser.took(SEARCH, 0.01)
+    wanted = {"sure": (MODEL, 1.0), "doubtful": (MODEL, 0.25)}
+    assert [list(chooser.choose(wanted, 20, (), now)) for now in (0, 1)] == [["sure"], ["sure"]]
+
+
+def test_the_last_of_the_waste_is_kept_for_a_likely_call_behind_a_very_slow_one():
+    chooser = policy.Policy()
+    chooser.took(MODEL, 1.0)
+    chooser.wasted(MODEL, 100 * policy.WASTE * (1 - policy.RESERVE / 2))
+    wanted = {"likely": (MODEL, 0.7), "unlikely": (MODEL, 0.3)}
+    assert [list(chooser.choose(wanted, 100, (), now)) for now in (0, policy.PATIENCE)] == [[], ["likely"]]
+
+
 def test_expected_waste_stays_within_its_share():
     chooser = policy.Policy()
     chooser.took(MODEL, 1.0)

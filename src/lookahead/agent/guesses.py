@@ -98,7 +98,8 @@ class Guesses:
                     odds[key] = chosen[key]
             elif key in wanted or not (key in alive or report.cut_short or report.deferred):
                 # A newer snapshot may see less than an older one did, which says nothing against a sure call.
-                drop += [key] * (guess.snapshot == self.snapshot or guess.odds < SURE)
+                is_unseen = guess.odds >= SURE or (key not in wanted and "?" in alive)
+                drop += [key] * (guess.snapshot == self.snapshot or not is_unseen)
         retracted = sum(self.started[key].odds == 1 and not key.endswith("early") for key in drop)
         self._send(wanted, chosen, odds, drop)
         return retracted

@@ -24,6 +24,8 @@ KEEP_FLOOR = 0.07
 """A guess that is under way is dropped only below this."""
 WASTE = 0.35
 """Wrong guesses may be expected to add this share to the time of the calls that the run needs."""
+RESERVE = 0.3
+"""The part of that which is kept for likely calls that have waited long."""
 
 
 class Policy:
@@ -36,11 +38,13 @@ class Policy:
         self.look_again: float | None = None  # In how many seconds a call that was passed over may be chosen.
 
     def is_costly(self, call: Call) -> bool:
-        self._has_quotas |= call.quota is not None
+        if call.quota is not None and not self._has_quotas:  # The calls so far turn out to be cheap ones.
+            self._has_quotas, self._needed, self._wasted, self._timed, self._seconds = True, 0, 0.0, 0, 0.0
         return call.quota is not None or not self._has_quotas
 
     def needed(self, call: Call) -> None:
-        self._needed += self.is_costly(call)
+        if self.is_costly(call):
+            self._needed += 1
 
     def took(self, call: Call, seconds: float) -> None:
         if self.is_costly(call):
@@ -48,7 +52,8 @@ class Policy:
             self._seconds += seconds
 
     def wasted(self, call: Call, seconds: float) -> None:
-        self._wasted += seconds * self.is_costly(call)
+        if self.is_costly(call):
+            self._wasted += seconds
 
     def choose(
         self, wanted: dict[str, tuple[Call, float]], foreseen: float, started: Container[str], now: float
@@ -57,14 +62,16 @@ class Policy:
         costly = {key: odds for key, (call, odds) in wanted.items() if self.is_costly(call)}
         self._found_at = {key: self._found_at.get(key, now) for key in costly}
         typical = self._seconds / self._timed if self._timed else None
-        room = WASTE * (self._needed + sum(costly.values()) + foreseen) - (self._wasted / typical if typical else 0)
+        allowed = WASTE * (self._needed + sum(costly.values()) + foreseen)
+        room, reserve = allowed - (self._wasted / typical if typical else 0), RESERVE * allowed
         fresh = min(FRESH_FLOOR, LONE_FLOOR + FLOOR_STEP * sum(odds >= SURE for odds in costly.values()))
         chosen, self.look_again = set(), None
         for key in sorted(costly, key=lambda key: (key not in started, -costly[key])):
             odds = costly[key]
             waited = min(1.0, (now - self._found_at[key]) / (PATIENCE * typical)) if typical else 0.0
             floor = fresh + (STALE_FLOOR - fresh) * waited
-            if odds >= (KEEP_FLOOR if key in started else SURE) or (odds >= floor and 1 - odds <= room):
+            spare = room - reserve * (1 - waited * odds)
+            if odds >= (KEEP_FLOOR if key in started else SURE) or (odds >= floor and 1 - odds <= spare):
                 chosen.add(key)
                 room -= 1 - odds
             elif typical and STALE_FLOOR <= odds < floor:
