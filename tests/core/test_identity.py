@@ -110,4 +110,5 @@ def test_records_survive_the_wire(text, data):
 
 
 def test_fields_from_a_newer_writer_are_left_out():
-    assert wire.unpack(wire.pack({b"": ["Call", "tool", None, "a.py:1", "new"]})) == Call("tool", None, "a.py:1")
+    call = Call("tool", None, "a.py:1")
+    assert wire.unpack(wire.pack({b"": ["Call", *call, "new"]})) == call
