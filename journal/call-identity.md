@@ -50,5 +50,5 @@ I first applied this to every write. But opening a log file is a write to anythi
 180 calls early for its 124, and the one that checksums each file 167 for 98. A file that the script writes itself now
 keeps the old rule, widened from sleeps to any blocking.
 
-A gap counts only if the process used 20 ms of CPU or blocked in it. By the wall clock alone, a busy machine would make
-waits up.
+A busy machine makes gaps up. Asking for a voluntary context switch in the gap was not enough, since a log line can cause
+one: at a load average near 300, screening started 244 calls early. Time spent queued for a core is now left out.

@@ -48,6 +48,20 @@ an idle 32-core machine (eleven workloads, three seeds, scale 0.2; the same comm
 16 to 6) gave 5.91x, 5.44x and 5.78x against 5.46x, 5.59x and 5.79x, for 1 point more of extra model time. That is
 within the noise. It stayed because it is what lets a loop that may end at any turn start its next call at all.
 
+## The policy is on a plateau
+A timeline showed doubtful calls starting at once that should have waited. The run's first call was a 70 ms read, timed
+before any call with a quota had been seen, so every branch seemed slow. With that fixed, I expected the spare waste (8% of
+the 20% allowed) to buy speed. Seven workloads and 36 scripts written blind, no local work, on a busy machine:
+
+| First floor, lone floor, patience, budget | Seed 0: speedup, extra | Seed 1 |
+|---|---|---|
+| **0.8, 0.35, 2, 35%** | 5.29x, 10% | 5.13x, 12% |
+| 0.5, 0.3, 2, 35% | 5.35x, 12% | |
+| 0.8, 0.35, 1, 35% | 5.37x, 13% | |
+| 0.7, 0.2, 1.3, 50% | 5.33x, 14% | 4.66x, 16% (at a load average over 100) |
+
+Three points of extra model time buy at most 1.5%, which is within the noise, so the settings stayed.
+
 ## Not tried
 Sending a slow call twice and taking the first answer would cut the same tails. It would also favour short answers,
 which changes results.

@@ -46,3 +46,9 @@ That would meet two targets that are otherwise missed. But it would have to swap
 stand-in, and the real thread's running unchanged code is what the
 rest of the design leans on. Real local work also calls libraries, and so is not closed: the gain would fall mostly on
 the benchmark's own stand-in for it. A user who wants it can mark such a function `@tool(prefetch=True)`.
+
+I had blamed local work for all three. With it turned off (seed 1, one run), fact checking ran at 1.13x of its twin and
+contract extraction at 0.94x, but code repair was still at 0.80x: 41.2 s against 33.1 s. Its timeline has the whole gap in
+one place. After a failed test, a module's last call describes the patch that passed, and cannot start until that patch
+exists. The script waited 7.9 s for six of those. The twin goes on to the next module's side effects meanwhile, which a
+thread that runs the script in order cannot do.

@@ -2,7 +2,8 @@
 
 from __future__ import annotations
 
-from resource import RUSAGE_SELF, getrusage
+from os import O_RDONLY, close, read
+from os import open as open_fd
 from time import monotonic
 
 from lookahead.core.identity import NOWHERE
@@ -16,29 +17,34 @@ if TYPE_CHECKING:
 _LONG = 0.02
 
 
-def _used() -> tuple[float, int]:
-    usage = getrusage(RUSAGE_SELF)
-    return usage.ru_utime + usage.ru_stime, usage.ru_nvcsw
+def _times() -> tuple[float, float]:
+    """A clock that stands still while the script waits for a core, and the script's CPU time."""
+    try:
+        fd = open_fd("/proc/self/schedstat", O_RDONLY)
+    except OSError:
+        return monotonic(), 0.0
+    try:
+        running, queued, _ = map(int, read(fd, 100).split())
+    finally:
+        close(fd)
+    return monotonic() - queued / 1e9, running / 1e9
 
 
 class Waits:
     def __init__(self, journal: Journal) -> None:
         self._journal = journal
-        self._left: tuple[float, float, int] | None = None
+        self._left: tuple[float, float, float] | None = None
 
     def left_call(self) -> None:
         if self._journal.ledger.writes:
-            self._left = monotonic(), *_used()
+            self._left = monotonic(), *_times()
 
     def entered_call(self) -> None:
-        """A long gap since the last is a wait if the script worked or blocked in it, not if it only lacked a core."""
         left, self._left = self._left, None
-        if left and (gap := monotonic() - left[0]) >= _LONG:
-            cpu, blocks = _used()
-            has_worked = cpu - left[1] >= _LONG
-            has_blocked = blocks > left[2] and not (has_worked and gap < 2 * (cpu - left[1]))
-            if has_worked or has_blocked:
-                self._journal.wait(has_blocked, surprise=True)
+        if left and monotonic() - left[0] >= _LONG:
+            now, cpu = _times()
+            if (gap := now - left[1]) >= _LONG:
+                self._journal.wait(blocked=gap - (cpu - left[2]) >= min(gap / 2, 5 * _LONG), surprise=True)
 
     def next_key(self, asked: str, reads: tuple[str, ...], call: Call) -> str:
         follows_write = reads and self._journal.ledger.last_write(reads)
