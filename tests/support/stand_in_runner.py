@@ -66,10 +66,10 @@ class StandInAttempt:
         call = Call("ask", "model", "script.py:1")
         self.send(Plan(tuple(Guess(key, call, self._question(url, key), 1.0) for key in keys), {}, ()))
 
-    def notify(self, url, key="effect.1.0"):
+    def notify(self, url, key="effect.1.0", quota=None):
         """A future for the saved body, or for a `Park`."""
         request = self._request(url, "/tools/notify", {"message": key})
-        self.send(Need(key, Call("notify", None, "script.py:2"), request, effect=True))
+        self.send(Need(key, Call("notify", quota, "script.py:2"), request, effect=True))
         return self._wait(key)
 
     def finish(self, text=b""):

@@ -77,6 +77,10 @@ class Flight:
         assert self.owner
         self.owner.preempted()
 
+    def call_off(self) -> None:
+        if self.owner and self._task and not self.effect:
+            self.owner.called_off()
+
     # From the owner.
 
     def send(self) -> None:
@@ -119,7 +123,7 @@ class Flight:
         elif not self.by_gateway and fate == "preempted":
             self.session.revoked[self.key] = self
             self.session.send(Revoked(self.key))
-        elif self.by_gateway and (self._drains or (self._overdue and self.host and self.guess)):
+        elif self.by_gateway and (self._drains or (self.host and self.guess and (self._overdue or self.host.queues()))):
             self._gate.quota.abandon(self)
             self._gate.stir()
         else:
@@ -147,6 +151,8 @@ class Flight:
             self.host.ended(self, hung_up)
             if answered:
                 self.host.answered(self.stamp, self.timeout)
+                if not (self.effect or self.sent):
+                    self.host.took(self.call.tool, self.stamp, self.began_early, not self.guess)
         if self.guess:
             self.session.waste(self.call.quota).open -= 1
         if self.owner is None:

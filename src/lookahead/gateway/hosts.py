@@ -1,7 +1,8 @@
 """Keeps guesses from clogging a server that has no declared quota.
 
 A host takes any number of guesses until it shows strain. Then they are limited, and a needed call that may
-have failed because of them is sent again once they are out of its way.
+have failed because of them is sent again once they are out of its way. A host that shows none, but is seen
+to queue, gets fewer guesses than it works on at once.
 """
 
 from __future__ import annotations
@@ -9,13 +10,16 @@ from __future__ import annotations
 import asyncio
 import math
 import time
+from collections import defaultdict
 from collections.abc import Callable
 from typing import NamedTuple
 
 from lookahead.gateway.gate import Gate, Holder
+from lookahead.gateway.queueing import Answer, Queueing
 from lookahead.quota.limit import Limit
 
 _MEMORY = 60.0  # Seconds for which strain, and a call that was hung up on, are remembered.
+_QUEUE_MEMORY = 300.0
 _REFUSALS = 4
 _GROWTH = 0.25  # Of a slot, for each call that ends in good time.
 
@@ -26,6 +30,8 @@ class Stamp(NamedTuple):
     at: float
     answered: int
     guesses_ended: int
+    guesses: int = 0  # In flight.
+    ghosts: int = 0
 
 
 class Host:
@@ -38,18 +44,26 @@ class Host:
         self._haunted_at = self._strained_at = -math.inf
         self._limit = math.inf
         self._refusals = 0.0  # Halved by each answer.
+        self._tools: defaultdict[str, Queueing] = defaultdict(Queueing)
+        self._queue_room = math.inf  # Guesses that leave a place for a needed call.
+        self._queued_at = -math.inf
         self._progress = asyncio.Event()
 
     def is_strained(self) -> bool:
         return self._limit < math.inf
 
+    def queues(self) -> bool:
+        """If so, a guess that is hung up on would keep its place in the queue, out of sight."""
+        return self._queue_room < math.inf
+
     def is_forgettable(self) -> bool:
-        return not self.users and time.monotonic() - max(self._haunted_at, self._strained_at) > _MEMORY
+        return not self.users and time.monotonic() - max(self._haunted_at, self._strained_at, self._queued_at) > _MEMORY
 
     def sent(self, call: Holder, guess: bool) -> Stamp:
+        stamp = Stamp(time.monotonic(), self._answered, self._guesses_ended, len(self._guesses), self._ghosts)
         if guess:
             self._guesses[call] = False
-        return Stamp(time.monotonic(), self._answered, self._guesses_ended)
+        return stamp
 
     def overdue(self, guess: Holder) -> None:
         self._guesses[guess] = True
@@ -71,6 +85,21 @@ class Host:
             self._ghosts = 0
         if self.is_strained() and now - stamp.at < (timeout or math.inf) / 2:
             self._resize(math.inf if now - self._strained_at > _MEMORY else self._limit + _GROWTH)
+
+    def took(self, tool: str, stamp: Stamp, foreseen: bool, awaited: bool) -> None:
+        """A call has been answered well. A limit for queueing is tried afresh after a while."""
+        now = time.monotonic()
+        harmed = awaited and (not foreseen or bool(stamp.ghosts or self._haunted_at > stamp.at))
+        self._tools[tool].answered(Answer(now - stamp.at, stamp.guesses + stamp.ghosts, harmed))
+        if not self.queues():
+            self._queued_at = now if self._tools[tool].width else self._queued_at
+        elif now - self._queued_at > _QUEUE_MEMORY:
+            for each in self._tools.values():
+                each.forget()
+        room = min((max(1, each.width - 1) for each in self._tools.values() if each.width), default=math.inf)
+        if room != self._queue_room:
+            self._queue_room = room
+            self._resize(self._limit)
 
     def timed_out(self, stamp: Stamp) -> None:
         """With guesses beside it. Half of what the server answered meanwhile would leave it well inside the timeout."""
@@ -121,4 +150,5 @@ class Host:
 
     def _resize(self, limit: float) -> None:
         self._limit = limit
-        self.gate.resize(Limit(None if limit == math.inf else int(limit)), self._pauses > 0)
+        most = min(limit, self._queue_room)
+        self.gate.resize(Limit(None if most == math.inf else int(most)), self._pauses > 0)

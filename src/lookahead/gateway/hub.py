@@ -79,6 +79,12 @@ class Hub:
         if self.on_span:
             self.on_span(run, span)
 
+    def call_off(self) -> None:
+        """Hang up on every call whose slot that frees, if it can be sent again without the script's knowing."""
+        for gate in self.gates.values():
+            for holder in gate.quota.holders() if gate.quota.limit.cancellable else ():
+                holder.call_off()
+
     def reopen(self) -> None:
         for gate in (self.unlimited, *self.gates.values(), *(host.gate for host in self._hosts.values())):
             gate.stir()

@@ -193,6 +193,17 @@ class Occurrence:
         self.stop("preempted")
         self.session.propose(self)
 
+    def called_off(self) -> None:
+        """The gateway is losing its share. A stream whose start the script has seen cannot be asked for again."""
+        if self.needed_at is None:
+            self.preempted()
+        elif not self._parts:
+            self.stop("failed")
+            if self.session.detached:
+                self.session.forget(self)
+            else:
+                self.launch()
+
     def arrived(self, flight: Flight, part: Part) -> None:
         discard = self._must_discard(flight, part)
         if part.last:

@@ -26,7 +26,7 @@ class Lease:
     """Whether this gateway may start a call."""
 
     def __init__(self, now: float) -> None:
-        self._until = self._awake = self._woke = now
+        self._until = self._awake = self._woke = self._renewed = now
 
     def tick(self, now: float) -> None:
         """Call this often. After a long gap the runs have probably moved, so nothing goes out until that is known."""
@@ -37,11 +37,16 @@ class Lease:
     def renew(self, asked: float, now: float) -> None:
         """A beat that was begun at `asked` is committed."""
         self.tick(now)
+        self._renewed = asked
         if asked >= self._woke:
             self._until = asked + LEASE_SECONDS
 
     def valid(self, now: float) -> bool:
         return now < self._until and now - self._awake < TAKEOVER_SECONDS
+
+    def forfeit(self, now: float, longest_call: float) -> bool:
+        """Whether the others may be about to take this gateway's calls for ended, and use its share."""
+        return now >= self._renewed + LEASE_SECONDS + longest_call - HANG_UP_SECONDS
 
 
 class Depose(NamedTuple):

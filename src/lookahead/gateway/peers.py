@@ -45,7 +45,7 @@ class Peers:
         self._process = Process.current()
         pools = pools_of(limits)
         self._watch = Watch(pools, longest)
-        self._lease = Lease(now())
+        self._lease, self._longest_call = Lease(now()), longest
         self._stirred, self._hurried = asyncio.Event(), False
         self._term = 0
         self._woke_others = 0.0
@@ -71,6 +71,8 @@ class Peers:
     async def tick(self) -> None:
         while True:
             self._lease.tick(now())
+            if self._lease.forfeit(now(), self._longest_call):
+                self.hub.call_off()
             await asyncio.sleep(BEAT_SECONDS / 2)
 
     async def run(self, tenant: Tenant) -> None:

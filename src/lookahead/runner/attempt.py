@@ -18,7 +18,7 @@ from lookahead.core import wire
 from lookahead.core.bundle import BadBundle
 from lookahead.core.job import MAX_OUTPUT, MIB
 from lookahead.core.limits import OUT_OF_ROOM, verdict
-from lookahead.core.messages import Began, Exit, Granted, Kept, Leave, Need, Park, Part, Put, Snapshot
+from lookahead.core.messages import Arrived, Began, Exit, Granted, Kept, Leave, Need, Park, Part, Put, Snapshot
 from lookahead.core.nodes import Assign, Ended, Envelope, Outcome
 from lookahead.runner.dependencies import CannotInstall
 from lookahead.runner.launch import Finished
@@ -52,6 +52,7 @@ class Attempt:
         self._snapshot_awaited = False
         self._asked: set[str] = set()  # Side effects that the script would send itself, not yet granted.
         self._sending: dict[str, list[Part]] = {}  # Those that are granted, with their parts so far.
+        self._unsaved: dict[str, list[Part]] = {}  # Side effects that the gateway sends, until it saves the outcome.
         self.runner_unfit = False  # It could not start for want of disk, memory or descriptors.
         self.over = False  # The gateway hears no more of this attempt.
 
@@ -99,9 +100,12 @@ class Attempt:
         if type(message) is Granted and message.key in self._asked:
             self._asked.remove(message.key)
             self._sending[message.key] = []
-        elif type(message) is Kept and (parts := self._sending.get(message.key)):
-            if parts[-1].last and parts[-1].number <= message.number:
-                del self._sending[message.key]
+        elif type(message) is Arrived and message.part.key in self._unsaved:
+            self._unsaved[message.part.key].append(message.part)
+        elif type(message) is Kept:
+            for effects in (self._sending, self._unsaved):
+                if (parts := effects.get(message.key)) and parts[-1].last and parts[-1].number <= message.number:
+                    del effects[message.key]
         elif type(message) is Park:
             return self.cut_off()
         self._guarded(self._agent.from_gateway, message)
@@ -112,6 +116,9 @@ class Attempt:
             return
         self.over = True
         self._close_agent()
+        for parts in self._unsaved.values():
+            if parts and parts[-1].last:  # The gateway may have died with the only other copy.
+                self._deliver(Outcome(self.assign.run, tuple(parts)))
         for key in list(self._sending):
             self._see_through(key)
         if not self._sending:
@@ -206,6 +213,8 @@ class Attempt:
         kind = type(message)
         if kind is Need and message.effect and message.request is None:
             self._asked.add(message.key)
+        elif kind is Need and message.effect:
+            self._unsaved[message.key] = []
         elif kind is Put and message.part.key in self._sending:
             self._sending[message.part.key].append(message.part)
             if self.over:
@@ -215,6 +224,7 @@ class Attempt:
             self._pass_on_snapshot()
         elif kind is Leave:
             self._sending.pop(message.key, None)
+            self._unsaved.pop(message.key, None)
         if self.over:
             if not self._sending:
                 self._kill()

@@ -1,0 +1,27 @@
+"""What a runner can tell of a side effect whose gateway is lost."""
+
+from lookahead.core.messages import Arrived, Head, Kept, Need, Part
+from lookahead.core.nodes import Hello, Outcome
+
+NOTIFY = """
+    import httpx, os
+    httpx.post(os.environ["AGENT_URL"] + "/tools/notify", json={}, timeout=600, trust_env=False)
+    print("went on")
+"""
+
+
+async def test_an_outcome_that_the_lost_gateway_had_not_saved_goes_to_the_next(gateway, sim):
+    head = Head(200, "OK", ())
+    unsaved, saved, cut = attempts = [gateway.start(NOTIFY, env={"AGENT_URL": sim.url}) for _ in range(3)]
+    keys = [(await attempt.first(Need)).key for attempt in attempts]
+    parts = Part(keys[0], 0, b"o", False, head), Part(keys[0], 1, b"k", True)
+    for message in (*map(Arrived, parts), Kept(keys[0], 0)):
+        unsaved.send(message)
+    cut.send(Arrived(Part(keys[2], 0, b"o", False, head)))
+    saved.send(Arrived(Part(keys[1], 0, b"ok", True, head)))
+    saved.send(Kept(keys[1], 0))
+    assert await saved.output() == "went on\n"
+    gateway.channel.abort()
+    await gateway.until(lambda: len(gateway.messages[Hello]) == 2 and len(gateway.messages[Outcome]) >= 2)
+    assert set(gateway.messages[Outcome]) == {Outcome(unsaved.assign.run, parts)}
+    assert not unsaved.text()
