@@ -81,7 +81,7 @@ def test_what_was_meant_gets_no_advice():
 
 
 def test_the_limit_on_waste_is_a_finding():
-    limited = findings(SPANS[:1], {"waste_limited": ("model",)})[0]
+    [limited] = findings(SPANS[:1], {"waste_limited": ("model",)})
     assert (limited.kind, limited.seconds) == ("stop", 4) and "raise --max-waste" in limited.remedy
 
 

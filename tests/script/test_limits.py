@@ -91,6 +91,12 @@ def test_dependencies_are_installed_only_when_asked_for_and_then_once(scripts, t
         wheel.unlink(missing_ok=True)
 
 
+def test_a_dependency_counts_as_a_library_and_not_as_the_scripts_code(scripts, tmp_path):
+    asks = "from lookahead.script.origin import is_users\nprint(is_users(greeting.__file__))"
+    outcome = scripts.ahead(scripts.write(DECLARES.format("") + asks), options=["--install"], env=greeting(tmp_path)[1])
+    assert outcome.stdout == "hello\nFalse\n"
+
+
 def test_a_failed_import_at_a_terminal_names_the_option(scripts):
     near, far = pty.openpty()
     assert scripts.start("run", scripts.write(DECLARES.format("")), stderr=far).wait() == 1

@@ -32,6 +32,7 @@ _MISPLACED = {
     ("submit", "--cancellable"): "a cluster's quotas are shared by its runs: give it to `lookahead cluster up`",
     ("run", "--cluster"): "use `lookahead submit` to run a script on a cluster",
     ("run", "--env"): "a local script has this shell's environment, so export the variable",
+    ("run", "-m"): "name the module's file, or a folder that has a __main__.py",
     ("submit", "--install"): "a runner always installs the dependencies that a script declares",
 }
 

@@ -68,7 +68,7 @@ class Local:
 
     def record(self, run: str, kinds: Collection[Kind]) -> Record:
         self.run(run)
-        record = sqlite.read_record(run) if set(kinds) - {Kind.TRAIL, Kind.OUTPUT} else Record()
+        record = sqlite.read_record(run, kinds) if set(kinds) - {Kind.TRAIL, Kind.OUTPUT} else Record()
         if Kind.TRAIL in kinds:
             record.trail = spool.read(spool.trail_of(run))
         if Kind.OUTPUT in kinds:

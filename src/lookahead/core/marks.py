@@ -122,6 +122,7 @@ def tool(
     quota: str | None = None,
     reads: Resources = None,
     writes: Resources = None,
+    **unknown: object,
 ) -> Any:
     """Mark a function that waits on the outside world. Under plain Python it stays as it is.
 
@@ -130,6 +131,12 @@ def tool(
     reads: what the call must see after every earlier write: a name, several, or a function of its arguments.
     writes: what this side effect changes. With no `prefetch` and no `writes`, it may change anything.
     """
+    for name in unknown:
+        from lookahead.core.errors import likeliest
+
+        meant = likeliest(name, ("prefetch", "quota", "reads", "writes"))
+        hint = f"did you mean {meant}=?" if meant else "its options are prefetch, quota, reads and writes"
+        raise TypeError(f"@tool has no option {name!r}; {hint}")
     if prefetch and writes is not None:
         raise TypeError("a tool that writes cannot start early: remove prefetch=True or writes=")
     if not isinstance(quota, str | None):

@@ -53,11 +53,12 @@ def findings(
     missed = [span for span in spans if span.fate == "needed" and not span.effect]
     found = [*_effects(spans), *_waste(spans, whole), *_quota(spans)]
     unmarked = {finding.line for finding in found if finding.kind == "unmarked"}
-    stops = _stops_and_chains(missed, notes.get("stops", ()))
+    limited = notes.get("waste_limited", ())
+    stops = _stops_and_chains([span for span in missed if span.quota not in limited], notes.get("stops", ()))
     found += [stop for stop in stops if stop.seconds or stop.line not in unmarked]  # Or it would be said twice.
     if settings:
         found += _idle_settings(spans, settings, bool(unmarked))
-    for quota in notes.get("waste_limited", ()):
+    for quota in limited:
         seconds, waited = _waits([span for span in missed if span.quota == quota])
         guesses = f"guesses under the quota {quota}" if quota else "guesses"
         what = f"{guesses} reached the limit on waste; {waited} that did not start early"

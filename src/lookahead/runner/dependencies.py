@@ -20,6 +20,7 @@ from lookahead.runner.launch import search_path
 
 INSTALL_SECONDS = 600.0
 UNUSED_SECONDS = 7 * 24 * 3600.0  # What no script has used for this long is deleted.
+_LIBRARIES = "site-packages"  # By this name the runtime tells libraries from the user's code.
 _BLOCK = re.compile(r"(?m)^# /// script$\s(?P<content>(^#(| .*)$\s)+)^# ///$")  # As PEP 723 gives it.
 _INSTALLER_VARIABLES = ("UV_", "SSL_CERT_", "HTTP_PROXY", "HTTPS_PROXY", "NO_PROXY")
 
@@ -78,7 +79,7 @@ class Installer:
                 self._folder.mkdir(0o700, exist_ok=True)
                 partial = tempfile.mkdtemp(prefix="partial-", dir=self._folder)
                 try:
-                    await _run_uv(requirements, partial, self._base_env | settings)
+                    await _run_uv(requirements, os.path.join(partial, _LIBRARIES), self._base_env | settings)
                     os.rename(partial, target)
                 except OSError:
                     if not target.exists():  # Or another process has installed the same meanwhile.
@@ -86,7 +87,7 @@ class Installer:
                 finally:
                     shutil.rmtree(partial, ignore_errors=True)
         os.utime(target)
-        return target
+        return target / _LIBRARIES
 
     def prune(self) -> None:
         """It blocks."""
@@ -105,7 +106,7 @@ async def _run_uv(requirements: list[str], target: str, env: dict[str, str]) -> 
         stdin=asyncio.subprocess.DEVNULL,
         stdout=asyncio.subprocess.DEVNULL,
         stderr=asyncio.subprocess.PIPE,
-        cwd=target,
+        cwd=os.path.dirname(target),
         env=env,
     )
     try:

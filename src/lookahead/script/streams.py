@@ -23,6 +23,7 @@ if TYPE_CHECKING:
     from lookahead.script.runtime import Runtime
 
 _LOGGED = 64 << 20
+_LOG_IS_FULL = b"lookahead: this log has only the first 64 MiB of standard %s: redirect it to a file to keep all\n"
 
 Print = tuple[int, str | bytes | None]
 """Where it went, and what, or None for a flush. The place is an index into `_streams()`, or that plus 4 for the
@@ -171,6 +172,8 @@ class Streams:
         if self._room[fd] > 0:
             with suppress(OSError):
                 self._room[fd] -= plain_write(self._logs[fd], data[: self._room[fd]])
+                if not self._room[fd]:
+                    plain_write(self._logs[2], _LOG_IS_FULL % (b"output" if fd == 1 else b"error"))
         if fd == 1:
             self._prefix.add(data)
 
