@@ -21,10 +21,9 @@ _FLAGS = {
 
 
 def main() -> None:
-    if sys.dont_write_bytecode:
-        from lookahead.core import bytecode
+    from lookahead.core import bytecode
 
-        bytecode.keep_for_this_package()
+    bytecode.keep_for_this_package()
     command = "".join(sys.argv[1:2])
     parsed = _parse(sys.argv[2:], _FLAGS[command]) if command in _FLAGS else None
     if parsed and command == "run" and hasattr(os, "fork"):
@@ -52,10 +51,24 @@ def _run(script: str, args: list[str], options: dict[str, Any]) -> None:
         print(f"lookahead: {sys.platform} cannot fork, so the script runs in order, unrecorded", file=sys.stderr)
         sys.exit(subprocess.call([sys.executable, script, *args]))
     gc.disable()  # Until the script starts: imports make no garbage.
+    _import_msgpack()
     from lookahead.local.launch import launch
     from lookahead.script.options import settings_for
 
     launch(script, args, settings_for(script, **options))
+
+
+def _import_msgpack() -> None:
+    """It needs only the native half of `datetime`, and the other half is the slowest import of a run's start."""
+    if "datetime" in sys.modules or sys.version_info >= (3, 12):  # From which there is no other half.
+        return
+    try:
+        sys.modules["datetime"] = __import__("_datetime")
+        __import__("msgpack")
+    except ImportError:
+        return
+    finally:
+        sys.modules.pop("datetime", None)
 
 
 def _submit(script: str, args: list[str], options: dict[str, Any]) -> None:

@@ -9,12 +9,12 @@ import sys
 import time
 from contextlib import suppress
 
-from lookahead.core import hashing, wire
+from lookahead.core import hashing, unrecorded, wire
 from lookahead.core.errors import UsageError, say
 from lookahead.core.settings import Settings, run_folder, state_folder
-from lookahead.local import aftermath
-from lookahead.local.standby import stand_by
-from lookahead.script import spool, trail
+from lookahead.local import dormant
+from lookahead.local.standby import attend, turns_file
+from lookahead.script import link, spool, trail
 
 TYPE_CHECKING = False
 if TYPE_CHECKING:
@@ -52,7 +52,8 @@ def launch(script: str, args: Sequence[str], settings: Settings) -> NoReturn:
             file.write(wire.pack((_LAUNCH_VERSION, os.path.abspath(script), tuple(args), os.getcwd(), settings)))
     except OSError as error:
         raise UsageError(f"cannot keep the run's state ({error}): set LOOKAHEAD_STATE to a writable folder") from None
-    fd = _start_sidecar(folder, lock, settings, os.path.abspath(script), tuple(args))
+    may_wait = not (record.saved or limited or os.isatty(2)) and dormant.is_in_crowd(folder, turns_file())
+    fd = _start_sidecar(folder, lock, settings, os.path.abspath(script), tuple(args), may_wait)
     if not settings.sequential and (sys.platform != "linux" or sys.version_info >= (3, 16) or sys.abiflags):
         from lookahead.shadow.fork import unsupported
 
@@ -104,10 +105,24 @@ def lock_run(folder: str, run_id: str) -> int:
     return lock
 
 
-def _start_sidecar(folder: str, lock: int, settings: Settings, script: str, args: tuple[str, ...]) -> int:
+def _start_sidecar(
+    folder: str, lock: int, settings: Settings, script: str, args: tuple[str, ...], may_wait: bool
+) -> int:
     pid, pair = os.getpid(), _socket.socketpair()
     pair[0].setsockopt(_socket.SOL_SOCKET, _socket.SO_SNDBUF, 1 << 20)
     ours, theirs = (end.detach() for end in pair)
+    log = os.path.join(folder, "sidecar.log")
+    if may_wait:
+        with suppress(OSError):
+            file = unrecorded.begin(folder, settings.run_id, script, args)
+            try:
+                dormant.spawn(theirs, lock, folder, log)
+            except OSError:
+                os.unlink(unrecorded.path_in(folder))
+                raise
+            os.close(theirs)
+            link.dormant[ours] = dormant.Dormant(file, turns_file(), not settings.sequential)
+            return ours
     if child := os.fork():
         os.close(theirs)
         with suppress(ChildProcessError):  # SIGCHLD is being ignored.
@@ -117,14 +132,8 @@ def _start_sidecar(folder: str, lock: int, settings: Settings, script: str, args
         os.setsid()
         if os.fork() == 0:
             terminal = os.dup(2) if os.isatty(2) else None
-            _isolate(os.path.join(folder, "sidecar.log"), sorted({lock, theirs, terminal or lock}))
-            await_tidy = aftermath.watch(pid, folder)
-            link = os.fstat(theirs)
-            stand_by(theirs, pid, settings, script, args, terminal)
-            with suppress(OSError):  # The script may be waiting for it to close.
-                if os.path.samestat(link, os.fstat(theirs)):
-                    os.close(theirs)
-            await_tidy()
+            _isolate(log, sorted({lock, theirs, terminal or lock}))
+            attend(theirs, pid, settings, script, args, terminal)
     except BaseException:
         sys.excepthook(*sys.exc_info())
         sys.stderr.flush()

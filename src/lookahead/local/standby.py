@@ -1,7 +1,6 @@
 """When a sidecar starts up. That takes more CPU than many scripts do in all, so it must not take theirs.
 
-One that its script is waiting for starts at once. The others take turns, of which there is one for each two cores,
-and take none while a crowd of runs is starting.
+One that its script is waiting for starts at once. The others take turns, of which there is one for each two cores.
 """
 
 from __future__ import annotations
@@ -11,52 +10,69 @@ import gc
 import os
 import select
 import time
-from contextlib import closing, suppress
+from contextlib import suppress
 
-from lookahead.core import wire
+from lookahead.core import unrecorded, wire
 from lookahead.core.messages import Began, Exit, Forked, Made, Need, Park
-from lookahead.core.settings import Settings, state_folder
+from lookahead.core.settings import Settings, run_folder, state_folder
+from lookahead.local import aftermath
 
 TYPE_CHECKING = False
 if TYPE_CHECKING:
     from typing import Any
 
-_BACKLOG = 1 << 22  # The most bytes of the script's that are kept for later.
+Args = tuple[str, ...]
+
+BACKLOG = 1 << 22  # The most bytes of the script's that are kept for later.
 _PAUSE = 0.1
-_CROWD_SECONDS = 0.5  # After the latest run has arrived.
-_WAIT_TO_END = 0.2
 
 
-def stand_by(fd: int, pid: int, settings: Settings, script: str, args: tuple[str, ...], terminal: int | None) -> None:
-    """`pid` is the script's."""
+def turns_file() -> str:
+    """Its locks are the turns. Its time is when a run last arrived in a crowd, or woke its sidecar there."""
+    return os.path.join(state_folder(), "turns")
+
+
+def attend(
+    fd: int, pid: int, settings: Settings, script: str, args: Args, terminal: int | None, is_due: bool = False
+) -> None:
+    """The whole life of the helper process of the script `pid`. A sidecar that `is_due` needs no turn."""
+    await_tidy = aftermath.watch(pid, run_folder(settings.run_id))
+    link = os.fstat(fd)
+    _stand_by(fd, settings, script, args, terminal, is_due)
+    with suppress(OSError):  # The script may be waiting for it to close.
+        if os.path.samestat(link, os.fstat(fd)):
+            os.close(fd)
+    await_tidy()
+
+
+def _stand_by(fd: int, settings: Settings, script: str, args: Args, terminal: int | None, is_due: bool) -> None:
     cores = len(os.sched_getaffinity(0)) if hasattr(os, "sched_getaffinity") else os.cpu_count() or 1
     batch = _switch_policy("SCHED_OTHER", "SCHED_BATCH")
-    turn = os.open(os.path.join(state_folder(), "turns"), os.O_WRONLY | os.O_CREAT, 0o600)
-    os.utime(turn)
-    arrived = os.fstat(turn).st_mtime
+    folder, turn = run_folder(settings.run_id), os.open(turns_file(), os.O_WRONLY | os.O_CREAT, 0o600)
+    if os.path.exists(unrecorded.path_in(folder)):
+        from lookahead.store.sqlite import adopt
+
+        adopt(folder)
     if cores == 1:
         select.select([fd], [], [])  # Until the script's first call, it is using that core.
     reader, heard, made = wire.reader(), bytearray(), []
-    pause = _PAUSE if _lacks_cpu(pid) else 0.0  # In which the rest of a crowd arrives.
-    try_at = time.monotonic() + pause
-    while len(heard) < _BACKLOG:
+    pause, try_at = 0.0, 0.0
+    while not is_due and len(heard) < BACKLOG:
         if select.select([fd], [], [], pause)[0]:
             heard += (data := os.read(fd, 1 << 16))
             reader.feed(data)
             news = list(reader)
             made += [message for message in news if type(message) is Made]
-            if not data or any(map(_is_urgent, news)):
+            if not data or any(map(is_urgent, news)):
                 break
             if news and type(last := news[-1]) is Exit:
                 if terminal is not None and made:
                     _sum_up(settings.run_id, terminal, made, last)
-                if pause:  # The rest of its crowd is likely to be ending too.
-                    time.sleep(_WAIT_TO_END)
-                return _record_end(settings.run_id, script, args, made, last)
+                return unrecorded.add(unrecorded.begin(folder, settings.run_id, script, args), heard)
+            if any(type(message) is Began and not message.key for message in news):  # It may well be a request.
+                break
         if time.monotonic() >= try_at:
-            latest = os.fstat(turn).st_mtime
-            in_crowd = latest != arrived and 0 <= time.time() - latest < _CROWD_SECONDS and _lacks_cpu(pid)
-            if not in_crowd and _take_turn(turn, cores):
+            if _take_turn(turn, cores):
                 break
             pause, try_at = _PAUSE, time.monotonic() + _PAUSE
     from lookahead.local import sidecar
@@ -68,18 +84,8 @@ def stand_by(fd: int, pid: int, settings: Settings, script: str, args: tuple[str
     return sidecar.serve(fd, settings, script, args, terminal, bytes(heard), turn)
 
 
-def _is_urgent(message: Any) -> bool:
+def is_urgent(message: Any) -> bool:
     return type(message) in (Need, Park, Forked) or (type(message) is Began and message.awaits_snapshot)
-
-
-def _lacks_cpu(pid: int) -> bool:
-    """Whether a process has waited for a core for over half as long as it has run."""
-    try:
-        with open(f"/proc/{pid}/schedstat", "rb") as file:
-            ran, waited, _ = map(int, file.read().split())
-    except (OSError, ValueError):
-        return False
-    return waited > ran / 2
 
 
 def _take_turn(fd: int, cores: int) -> bool:
@@ -110,16 +116,3 @@ def _sum_up(run: str, terminal: int, made: list[Made], end: Exit) -> None:
     live = Live(run, terminal, began=launched(run))
     live.spans += map(span_of, made)
     live.finish(end.code == -signal.SIGINT)
-
-
-def _record_end(run: str, script: str, args: tuple[str, ...], made: list[Made], end: Exit) -> None:
-    """The script has ended without needing anything, and its trail has all of its results."""
-    from lookahead.store.base import Batch, Ending
-    from lookahead.store.record import span_of, timeline_row
-    from lookahead.store.sqlite import SqliteStore
-
-    with closing(SqliteStore(run)) as store, suppress(StopIteration):
-        epoch = store.begin(script, args)
-        rows = [timeline_row(epoch, 0, [*map(span_of, made)])] if made else []
-        batch = Batch(run, epoch, rows, ending=Ending(end.code, None, end.notes))
-        store.write([batch]).send(None)  # It never awaits, so it needs no event loop.

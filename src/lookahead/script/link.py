@@ -16,10 +16,21 @@ from lookahead.core.messages import Granted, Kept, Notice, Offered, Park, Part, 
 TYPE_CHECKING = False
 if TYPE_CHECKING:
     from collections.abc import Callable
-    from typing import Any, NoReturn
+    from typing import Any, NoReturn, Protocol
+
+    class Dormant(Protocol):
+        """Stands in for an agent that has not been started."""
+
+        def keep(self, message: object, data: bytes) -> None: ...
+        def wake(self, is_waiting: bool) -> bytearray | None: ...
+        def end(self) -> None: ...
+
+
+dormant: dict[int, Dormant] = {}
+"""By descriptor, for the links that are yet to be made."""
 
 _AT_ONCE = _socket.MSG_DONTWAIT | getattr(_socket, "MSG_NOSIGNAL", 0)
-_SHORTEST_POLL = 0.002
+_SHORTEST_POLL, _DORMANT_POLL = 0.002, 0.11
 _LONGEST_POLL = 1.0  # A signal handler that calls a tool may read the message that its thread was waiting for.
 
 
@@ -33,6 +44,7 @@ class Link:
     ) -> None:
         self._fd, self._socket = fd, _socket.socket(fileno=fd)
         self._on_park, self._on_lost, self._on_rest = on_park, on_lost, on_rest
+        self._dormant = dormant.pop(fd, None)
         self._reader = wire.reader()
         self._poller = select.poll()
         self._poller.register(fd, select.POLLIN)
@@ -49,15 +61,20 @@ class Link:
         """Have a message go with the next one that is sent."""
         data = wire.pack(message)
         with self._sending:
-            self._unsent += data
+            if self._dormant:
+                self._dormant.keep(message, data)
+            else:
+                self._unsent += data
 
     def send(self, message: object) -> None:
         """Never blocks: what the socket cannot take now goes during the next wait."""
         self.queue(message)
         self.push()
 
-    def push(self) -> None:
+    def push(self, is_waiting: bool = False) -> None:
         with self._sending:
+            if self._dormant and (kept := self._dormant.wake(is_waiting)):
+                self._dormant, self._unsent = None, kept
             try:
                 while self._unsent:
                     del self._unsent[: self._socket.send(self._unsent, _AT_ONCE)]
@@ -78,20 +95,20 @@ class Link:
 
     def wait(self, ready: Callable[[], object], deadline: float | None = None) -> None:
         while not ready():
-            seconds = _LONGEST_POLL if deadline is None else min(_LONGEST_POLL, deadline - monotonic())
+            seconds = self._longest_poll() if deadline is None else min(self._longest_poll(), deadline - monotonic())
             if seconds <= 0:
                 return
             if self._reading.acquire(blocking=False):
-                self.push()
+                self.push(is_waiting=True)
                 self._read(0 if ready() else seconds)
             else:
                 self._follow(ready, seconds)
 
     def wait_beside(self, fd: int, events: int, deadline: float) -> None:
         """Wait until something has arrived, or another descriptor has one of these poll events. It may end early."""
-        seconds = max(0.0, min(_LONGEST_POLL, deadline - monotonic()))
-        if self._unsent:
-            self.push()
+        seconds = max(0.0, min(self._longest_poll(), deadline - monotonic()))
+        if self._unsent or self._dormant:
+            self.push(is_waiting=True)
         poller = select.poll()
         poller.register(fd, events)
         if self._reading.acquire(blocking=False):
@@ -102,6 +119,8 @@ class Link:
     def abandon(self) -> None:
         """Get the last words out before the process ends, reading nothing more."""
         with self._sending, suppress(OSError):
+            if self._dormant:
+                self._dormant.end()
             self._socket.setblocking(True)
             self._socket.sendall(self._unsent)
             self._unsent.clear()
@@ -114,6 +133,9 @@ class Link:
 
     def close(self) -> None:
         self._socket.close()
+
+    def _longest_poll(self) -> float:
+        return _DORMANT_POLL if self._dormant else _LONGEST_POLL
 
     def _follow(self, ready: Callable[[], object], seconds: float) -> None:
         """Another thread is reading: sleep until it has read something."""

@@ -9,11 +9,13 @@ import sqlite3
 import time
 from collections.abc import Collection, Iterator, Sequence
 
+from lookahead.core import unrecorded
 from lookahead.core.errors import UsageError
+from lookahead.core.messages import Exit, Made
 from lookahead.core.settings import run_folder, state_folder
 from lookahead.core.wire import pack, unpack
-from lookahead.store.base import UNFENCED, Batch, Kind, Row, Run
-from lookahead.store.record import Record
+from lookahead.store.base import UNFENCED, Batch, Ending, Kind, Row, Run
+from lookahead.store.record import Record, span_of, timeline_row
 
 KEEP_SECONDS = 14 * 24 * 3600
 """For how long a finished run is kept."""
@@ -76,6 +78,9 @@ class SqliteStore:
 
     async def write(self, batches: Sequence[Batch]) -> Collection[tuple[str, int]]:
         """A commit takes less time than handing it to a thread would, so it is made on the event loop."""
+        return self.commit(batches, time.time())
+
+    def commit(self, batches: Sequence[Batch], now: float) -> Collection[tuple[str, int]]:
         fenced = []
         durable = any(row.kind == Kind.INTENT for batch in batches for row in batch.rows)
         if durable:
@@ -93,7 +98,7 @@ class SqliteStore:
                         self._db.execute("DELETE FROM rows WHERE kind = ? AND key = ?", (Kind.RESULT, key))
                     if batch.ending:
                         state = "parked" if batch.ending.park else "finished"
-                        self._describe(run._replace(state=state, ended=time.time(), ending=batch.ending))
+                        self._describe(run._replace(state=state, ended=now, ending=batch.ending))
                 self._db.executemany("INSERT OR IGNORE INTO rows VALUES (?, ?, ?, ?)", rows)
         return fenced
 
@@ -204,13 +209,40 @@ def _run_in(folder: str, idle: bool = False) -> Run | None:
         return _run(db) if db else None
 
 
+def adopt(folder: str) -> None:
+    """Enter in the record an attempt that has ended with no sidecar. The caller holds the run's lock."""
+    with contextlib.suppress(FileNotFoundError), open(unrecorded.path_in(folder), "rb") as file:
+        fcntl.flock(file, fcntl.LOCK_EX)
+        if not os.fstat(file.fileno()).st_nlink:
+            return
+        if found := unrecorded.parse(file.read()):
+            run, script, args, messages = found
+            spans = [span_of(message) for message in messages if type(message) is Made]
+            ending = next((Ending(end.code, None, end.notes) for end in messages if type(end) is Exit), None)
+            with contextlib.closing(SqliteStore(run)) as store:
+                epoch = store.begin(script, args)
+                rows = [timeline_row(epoch, 0, spans)] if spans else []
+                store.commit([Batch(run, epoch, rows, ending=ending)], os.fstat(file.fileno()).st_mtime)
+        os.unlink(file.name)
+
+
+def _unrecorded_run(folder: str) -> Run | None:
+    """A first attempt that is running with no sidecar."""
+    with contextlib.suppress(FileNotFoundError), open(unrecorded.path_in(folder), "rb") as file:
+        if found := unrecorded.parse(file.read()):
+            return Run(*found[:3], "running", 1, launched(found[0]))
+    return None
+
+
 def _read_run(folder: str) -> Run | None:
-    with _unless_running(folder) as free:
-        run = _run_in(folder, idle=True) if free else None
-    if not free:
-        _await_sidecar(folder)
+    for is_last in False, True:
         with _unless_running(folder) as free:
-            run = _run_in(folder, idle=free)
+            if free:
+                adopt(folder)
+            if free or is_last:
+                run = _run_in(folder, idle=free) or _unrecorded_run(folder)
+                break
+        _await_sidecar(folder)
     return run._replace(state="interrupted") if run and run.state == "running" and free else run
 
 
@@ -220,7 +252,7 @@ def read_run(run_id: str) -> Run | None:
 
 def read_record(run_id: str, kinds: Collection[Kind] = tuple(Kind)) -> Record:
     """A local run's record, without its trail, which the script keeps in a file of its own."""
-    _await_sidecar(run_folder(run_id))
+    read_run(run_id)  # For its waiting and adopting.
     with _reading(run_folder(run_id)) as db:
         return Record(_rows(db, kinds) if db else ())
 
