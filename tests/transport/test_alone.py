@@ -16,7 +16,7 @@ READS = ["--run-id", "r", "--prefetch", "GET *"]
 
 def fetched(scripts, monkeypatch):
     monkeypatch.setenv("LOOKAHEAD_STATE", str(scripts.state))
-    return [entry.data for entry in map(trail.decode, spool.read("r")) if type(entry) is trail.Fetched]
+    return [entry.data for entry in map(trail.decode, spool.read(spool.trail_of("r"))) if type(entry) is trail.Fetched]
 
 
 def test_they_are_saved_replayed_and_verified(scripts, server, monkeypatch):
