@@ -122,3 +122,16 @@ def test_the_agent_rests_after_a_streak_of_quick_reads(monkeypatch):
         assert not any([*(call() for _ in range(15)), call(**breaking)])
     for seconds in 1, 2:
         assert [call() for _ in range(16)] == [[]] * 15 + [["closed", Rest(seconds)]]
+
+
+def test_ctrl_c_during_the_fork_of_a_snapshot_is_not_lost(scripts, server):
+    path = scripts.write(f"""
+        import os, signal, httpx
+        os.register_at_fork(before=lambda pid=os.getpid(): os.getpid() == pid and signal.raise_signal(signal.SIGINT))
+        try:
+            httpx.get("{server.url}/silent", timeout=60)
+        except KeyboardInterrupt:
+            print("interrupted")
+    """)
+    outcome = scripts.ahead(path, options=READS)
+    assert (outcome.stdout, outcome.stderr) == ("interrupted\n", "")

@@ -2,13 +2,13 @@
 
 from __future__ import annotations
 
+import _signal
 import _socket
 import contextlib
 import fcntl
 import os
 import stat
 import sys
-from collections.abc import Callable
 
 from lookahead.core import wire
 from lookahead.core.identity import Ledger
@@ -16,6 +16,7 @@ from lookahead.core.tuples import NamedTuple
 
 TYPE_CHECKING = False
 if TYPE_CHECKING:
+    from collections.abc import Callable
     from typing import Any
 
 _QUIET: Any = ("ignore", None, DeprecationWarning, None, 0)  # Python warns of a fork in a process with threads.
@@ -56,15 +57,23 @@ def snapshot(address: str, scene: Scene) -> None:
 
             os.close(connect(address, Joined("declined", 0.0, megabytes)))
             return
-        filters = getattr(sys.modules.get("warnings"), "filters", [])
-        filters.insert(0, _QUIET)
+        mask = _signal.pthread_sigmask(_signal.SIG_BLOCK, ())
         try:
-            child = os.fork()
+            _signal.pthread_sigmask(_signal.SIG_BLOCK, _signal.valid_signals())  # A fork handler would swallow Ctrl-C.
+            if not (child := _fork_quietly()):
+                _become_snapshot(address, scene, megabytes)
+            os.waitpid(child, 0)
         finally:
-            filters.remove(_QUIET)
-        if not child:
-            _become_snapshot(address, scene, megabytes)
-        os.waitpid(child, 0)
+            _signal.pthread_sigmask(_signal.SIG_SETMASK, mask)
+
+
+def _fork_quietly() -> int:
+    filters = getattr(sys.modules.get("warnings"), "filters", [])
+    filters.insert(0, _QUIET)
+    try:
+        return os.fork()
+    finally:
+        filters.remove(_QUIET)
 
 
 def connect(address: str, first: object) -> int:
