@@ -5,22 +5,22 @@ import __future__
 
 import ast
 import contextlib
-import copy
 import functools
 import operator
 from collections import deque
+from collections.abc import Callable
 from types import CellType, CodeType
 from typing import Any
 
-from lookahead.shadow import entries, heap, undo
+from lookahead.shadow import entries, heap, redo, undo
 from lookahead.shadow.calls import adopt, call_at
 from lookahead.shadow.comprehensions import Comprehensions
-from lookahead.shadow.expressions import OPERATORS, Given
+from lookahead.shadow.expressions import OPERATORS
 from lookahead.shadow.loops import Block
 from lookahead.shadow.models.containers import extend
 from lookahead.shadow.state import Frame, S
 from lookahead.shadow.values import ALL, Blocked, Unknown
-from lookahead.shadow.variables import Expression
+from lookahead.shadow.variables import Expression, get_global, set_global
 from lookahead.shadow.worlds import apply
 
 
@@ -45,31 +45,34 @@ class Bindings(Comprehensions):
         return self._Assign(ast.Assign([node.target], node.value)) if node.value else nothing
 
     def _AugAssign(self, node: ast.AugAssign) -> Block:
-        name = OPERATORS[type(node.op)]
-        plain, in_place = getattr(operator, f"__{name}__"), getattr(operator, f"__i{name}__")
-        produce, target = self.expression(node.value), copy.copy(node.target)
-        steps: list[tuple[str, Expression]] = []
-        for field in ("value", "slice"):  # The target's own parts are worked out once.
-            if hasattr(target, field):
-                held, slot = Given(), f"{field}.{id(node)}"
-                held.produce = functools.partial(lambda slot, f: f.vars[slot], slot)
-                steps.append((slot, self.expression(getattr(target, field))))
-                setattr(target, field, held)
-        load, store = self.expression(target), self.target(target)
+        produce, target, name = self.expression(node.value), node.target, OPERATORS[type(node.op)]
+        update = functools.partial(_update, getattr(operator, f"__{name}__"), getattr(operator, f"__i{name}__"))
+        if isinstance(target, ast.Name) and not self.is_global(target.id):
+            load, store = self.expression(target), self.store_name(target.id)
+            return lambda f: update(load(f), produce(f), lambda value: store(f, value))
+        owner, key, get, put = self._slot(target)
+
+        def action(owner: Any, key: Any, value: Any) -> None:
+            update(get(owner, key), value, lambda value: put(owner, key, value))
 
         def run(f: Frame) -> None:
-            for slot, step in steps:
-                f.vars[slot] = step(f)
-            old, value = load(f), produce(f)
-            if type(old) is list and name == "add":
-                extend(old, value)
-            elif S.guard == ALL and issubclass(type(old), set | dict | deque):
-                undo.before_change(old)
-                store(f, apply(in_place, old, value))
-            else:
-                store(f, apply(plain, old, value))
+            holder, place, calls = owner(f), key(f), S.clock
+            old, value = get(holder, place), produce(f)
+            if calls == S.clock and S.redo is not None:  # Nothing can have changed it meanwhile.
+                return redo.change(action, holder, place, value)
+            update(old, value, lambda value: put(holder, place, value))
 
         return run
+
+    def _slot(self, target: Any) -> tuple[Expression, Expression, Callable[..., Any], Callable[..., None]]:
+        """What holds a target, under which name, and how to load and store it."""
+        if isinstance(target, ast.Subscript):
+            return self.expression(target.value), self.expression(target.slice), heap.get_item, heap.set_item
+        if isinstance(target, ast.Attribute):
+            name = self.mangled(target.attr)
+            return self.expression(target.value), lambda f: name, heap.get_attribute, heap.set_attribute
+        name = self.mangled(target.id)
+        return lambda f: f.globals, lambda f: name, get_global, set_global
 
     def _Delete(self, node: ast.Delete) -> Block:
         items = [
@@ -138,3 +141,13 @@ def _namespace(f: Frame) -> dict[str, Any]:
         with contextlib.suppress(ValueError):
             namespace[name] = value.cell_contents if type(value) is CellType else value
     return namespace
+
+
+def _update(plain: Any, in_place: Any, old: Any, value: Any, store: Callable[[Any], None]) -> None:
+    if type(old) is list and plain is operator.__add__:
+        extend(old, value)
+    elif S.guard == ALL and issubclass(type(old), set | dict | deque):
+        undo.before_change(old)
+        store(apply(in_place, old, value))
+    else:
+        store(apply(plain, old, value))

@@ -109,9 +109,10 @@ def is_followed(function: Any) -> bool:
     """Whether this is a function that the interpreter goes into."""
     if type(function) is not FunctionType:
         return False
-    if identity(function) in models or identity(function.__code__) in models:
+    code = function.__code__  # Each read of it calls the audit hooks.
+    if identity(function) in models or identity(code) in models:
         return True
-    return bool(routine_of(function.__code__) or tool_of(function) or _wrapped(function))
+    return bool(routine_of(code) or tool_of(function) or _wrapped(function))
 
 
 def _wrapped(function: FunctionType) -> Any:
@@ -124,11 +125,11 @@ def _wrapped(function: FunctionType) -> Any:
 
 
 def _call_function(function: FunctionType, args: Args, kwargs: Kwargs) -> Any:
-    if routine := routine_of(function.__code__):
+    if routine := routine_of(code := function.__code__):
         return _call_routine(routine, function, args, kwargs)
     if tool := tool_of(function):
         return shortcuts.through(tool.name, function, args, kwargs, lambda: call_tool(tool, args, kwargs, call))
-    if model := models.get(identity(function)) or models.get(identity(function.__code__)):
+    if model := models.get(identity(function)) or models.get(identity(code)):
         return model(function, *args, **kwargs) if identity(function) not in models else model(*args, **kwargs)
     if inner := _wrapped(function):
         return _call_function(inner, args, kwargs)

@@ -8,7 +8,7 @@ from collections.abc import Callable
 from types import CellType
 from typing import Any
 
-from lookahead.shadow import heap, members, tracebacks
+from lookahead.shadow import heap, members, redo, tracebacks
 from lookahead.shadow.branches import truth
 from lookahead.shadow.calls import call_at, make_function
 from lookahead.shadow.heap import fresh, get_attribute, get_item
@@ -82,10 +82,10 @@ class Expressions(Variables):
             return self.target(node.value)
         if isinstance(node, ast.Attribute):
             owner, name = self.expression(node.value), self.mangled(node.attr)
-            return lambda f, value: heap.set_attribute(owner(f), name, value)
+            return lambda f, value: redo.change(heap.set_attribute, owner(f), name, value)
         if isinstance(node, ast.Subscript):
             container, key = self.expression(node.value), self.expression(node.slice)
-            return lambda f, value: heap.set_item(container(f), key(f), value)
+            return lambda f, value: redo.change(heap.set_item, container(f), key(f), value)
         assert isinstance(node, ast.Tuple | ast.List)
         stores = [self.target(part) for part in node.elts]
         star = next((i for i, part in enumerate(node.elts) if isinstance(part, ast.Starred)), None)

@@ -90,11 +90,16 @@ class InProgress:
             return callee.arguments[0]
         if any(callee.is_reached_by(argument(f)) for argument in self._handed):
             return self._again(f)
-        if function is MISSING and callee.direct:
+        if function is MISSING and callee.direct and not self._is_implied():
             return self._at_site(callee.finish)
         if is_discarded or self._iterators(f, function):
             return consume()
         return self._again(f)
+
+    def _is_implied(self) -> bool:
+        """Whether the frame is a special method that the callee has called, as `format_map` does `__missing__`."""
+        name = self._callee.frame.f_code.co_name if self._callee.frame else ""
+        return name.startswith("__") and name not in ("__call__", "__init__", getattr(self._node.func, "attr", name))
 
     def _at_site(self, run: Callable[[], Any]) -> Any:
         S.stack.append(self._site)

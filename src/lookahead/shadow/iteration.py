@@ -4,7 +4,7 @@ from __future__ import annotations
 
 import itertools
 from collections.abc import Callable, Iterator
-from types import GeneratorType
+from types import CodeType, GeneratorType
 from typing import Any
 
 from greenlet import getcurrent, greenlet
@@ -36,6 +36,8 @@ _VIEWS = {type({}.keys()): 0, type({}.values()): 1, type({}.items()): slice(2)}
 
 takeovers: dict[type, Callable[[Any], Any]] = {}
 """For native iterators that may lead to the script's calls: how to go on with one in the interpreter."""
+library_generators: dict[CodeType, Callable[[dict[str, Any]], Generator]] = {}
+"""The same for generators of the standard library, given their variables."""
 
 
 class Generator:

@@ -11,7 +11,7 @@ from lookahead.core import closed
 from lookahead.core.marks import Tool
 from lookahead.shadow import entries, source
 from lookahead.shadow.callees import Callee, Finish, take
-from lookahead.shadow.iteration import Generator, takeovers
+from lookahead.shadow.iteration import Generator, library_generators, takeovers
 from lookahead.shadow.residual import Residual
 from lookahead.shadow.routines import routine_of
 from lookahead.shadow.state import Body, S
@@ -88,6 +88,8 @@ def _arrival(value: Finish) -> Finish:
 def _take_over(generator: Any) -> Generator | None:
     """Go on with one of the script's generators in the interpreter."""
     routine, frame = routine_of(generator.gi_code), generator.gi_frame
+    if frame and (go_on := library_generators.get(generator.gi_code)):
+        return go_on(frame.f_locals)
     if routine is None or frame is None:
         return None
     if frame not in _generators:

@@ -1,7 +1,7 @@
 """Skipping functions that do nothing but make one call, such as the wrapper around a model. They are most of a pass.
 
-What a function did in one pass it will do in the next, since later passes only know more. So if it changed
-nothing and met no unknown branch, the next pass need only count its call and take its value.
+What a function did in one pass it will do in the next, since later passes only know more. So if it met no
+unknown branch and made only simple stores, the next pass need only count its call, redo those and take its value.
 """
 
 from __future__ import annotations
@@ -11,18 +11,19 @@ import marshal
 from collections.abc import Callable
 from typing import Any
 
-from lookahead.shadow import memory
+from lookahead.shadow import memory, redo
 from lookahead.shadow.heap import fresh
 from lookahead.shadow.native import WORTH_BUILDING, note_blocked_call
 from lookahead.shadow.occurrences import reach
-from lookahead.shadow.state import Reached, S
+from lookahead.shadow.state import Change, Reached, S
 from lookahead.shadow.values import ABSTRACT, ATOMS, Unknown, identity
 from lookahead.shadow.worlds import Survey
 
 _firsts: dict[Any, Reached] = {}
-_waiting: set[Any] = set()  # Those that give an Unknown while their call has no result.
-_values: dict[Any, Callable[[], Any]] = {}
-_blocked: dict[Any, bool] = {}  # Those that cannot make their call for an unknown argument, and if it has a quota.
+_waiting: dict[Any, list[Change]] = {}  # Those that give an Unknown while their call has no result.
+_values: dict[Any, tuple[Callable[[], Any], list[Change]]] = {}
+_blocked: dict[Any, tuple[bool, list[Change]]] = {}
+"""Those that cannot make their call for an unknown argument, and if it has a quota."""
 
 
 def through(routine: str, function: Any, args: tuple[Any, ...], kwargs: dict[str, Any], run: Callable[[], Any]) -> Any:
@@ -39,8 +40,10 @@ def through(routine: str, function: Any, args: tuple[Any, ...], kwargs: dict[str
     if deps:
         if name not in _blocked:
             return _observe(name, deps, run)
+        has_quota, changes = _blocked[name]
         note_blocked_call(deps, 0)
-        S.foreseen += S.odds() * _blocked[name]
+        S.foreseen += S.odds() * has_quota
+        redo.again(changes, deps)
         return Unknown(deps)
     # Equal arguments may meet other globals, so each occurrence is run once for itself.
     nth = S.occurrences[name] = S.occurrences.get(name, 0) + 1
@@ -48,9 +51,11 @@ def through(routine: str, function: Any, args: tuple[Any, ...], kwargs: dict[str
     if first := _firsts.get(name):
         reached = reach(first.asked, first.call, first.reads, place=first.place)
         if reached.key is None and name in _waiting:
+            redo.again(_waiting[name], reached.deps)
             return Unknown(reached.deps)
-        if value := _values.get((name, reached.key)):
-            return value()
+        if kept := _values.get((name, reached.key)):
+            redo.again(kept[1], 0)
+            return kept[0]()
         S.recalled = S.trace.pop()
     try:
         return _observe(name, 0, run)
@@ -64,29 +69,36 @@ def _observe(name: Any, deps: int, run: Callable[[], Any]) -> Any:
     traced, blocked, foreseen, born, guard = len(S.trace), S.blocked, S.foreseen, len(S.born), S.guard
     others = S.doubts, len(S.raised), sum(S.draws.values())
     outer, S.oldest_change = S.oldest_change, born
+    changes: list[Change] = []
+    outer_changes, S.redo = S.redo, changes
     try:
         value = run()
     finally:
+        S.redo = outer_changes
+        if outer_changes is not None:
+            outer_changes += changes
         is_clean = S.oldest_change >= born
         S.oldest_change = min(outer, S.oldest_change)
     if not is_clean or S.guard != guard or others != (S.doubts, len(S.raised), sum(S.draws.values())):
         return value
+    if not redo.waits_only_on(changes, value.deps if type(value) is Unknown else -1):
+        return value
     calls, blocked = S.trace[traced:], S.blocked - blocked
     if deps and not calls and blocked == 1 and type(value) is Unknown and value.deps == deps:
-        _blocked[name] = S.foreseen > foreseen
+        _blocked[name] = S.foreseen > foreseen, changes
     elif not deps and len(calls) == 1 and not blocked:
         first = _firsts[name] = calls[0]
         if first.key is None and type(value) is Unknown and value.deps == first.deps:
-            _waiting.add(name)
+            _waiting[name] = changes
         elif first.key and type(value) not in ABSTRACT:
-            _keep((name, first.key), value)
+            _keep((name, first.key), value, changes)
     return value
 
 
-def _keep(name: Any, value: Any) -> None:
+def _keep(name: Any, value: Any, changes: list[Change]) -> None:
     if type(value) in ATOMS or any(value is kept for kept in S.last_recalled):
-        _values[name] = lambda: value
+        _values[name] = (lambda: value), changes
     elif identity(value) in S.born:
         with contextlib.suppress(ValueError):
             data = marshal.dumps(value)
-            _values[name] = lambda: fresh(marshal.loads(data))
+            _values[name] = (lambda: fresh(marshal.loads(data))), changes

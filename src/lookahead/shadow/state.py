@@ -20,6 +20,8 @@ PASS_SECONDS = 1.0
 HEAVY_STEPS = 500
 cpu_time = functools.partial(time.clock_gettime, time.CLOCK_THREAD_CPUTIME_ID)
 """Of this process, which has one thread. The usual clocks are the script's, and slower."""
+Change = tuple[Callable[..., None], Any, Any, Any]
+"""A store: what makes it, the object, the name or key, and the value."""
 
 
 class Dead(Exception):
@@ -123,6 +125,7 @@ class State:
         # The heap.
         self.born: dict[int, tuple[int, int, Any]] = {}  # Objects made in this pass: in which worlds, in what order.
         self.oldest_change = 0  # The lowest place in that order to have been changed; -1 for anything else.
+        self.redo: list[Change] | None = None  # Of the function being watched for a shortcut.
         self.saved: dict[int, Any] = {}  # Older objects whose content can be put back.
         self.twins: dict[int, tuple[Any, Any]] = {}  # Older iterators, and what stands in for each.
         self.unfinished: list[Any] = []  # Calls in progress that such iterators wait on.

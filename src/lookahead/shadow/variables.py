@@ -8,7 +8,7 @@ from collections.abc import Callable
 from types import CellType
 from typing import Any
 
-from lookahead.shadow import undo
+from lookahead.shadow import redo, undo
 from lookahead.shadow.heap import MISSING, merged, view
 from lookahead.shadow.routines import Routine
 from lookahead.shadow.state import Frame, S, Site
@@ -63,6 +63,9 @@ class Variables:
             return load_local
         return load_cell if name in self.cells else load_local if name in self.locals else load_global
 
+    def is_global(self, written: str) -> bool:
+        return written not in self.renamed and not {self.mangled(written)} & (self.cells | self.locals)
+
     def store_name(self, written: str) -> Store:
         name = self.renamed.get(written) or self.mangled(written)
         is_own = name in self.routine.code.co_cellvars
@@ -82,12 +85,20 @@ class Variables:
                 cell.cell_contents = value
 
         def store_global(f: Frame, value: Any) -> None:
-            undo.before_store(f.globals, name)
-            f.globals[name] = merged(value, f.globals.get(name, MISSING), ALL)
+            redo.change(set_global, f.globals, name, value)
 
         if written in self.renamed:
             return store_item
         return store_cell if name in self.cells else store_local if name in self.locals else store_global
+
+
+def get_global(namespace: dict[str, Any], name: str) -> Any:
+    return view(namespace[name]) if name in namespace else _unbound(name)
+
+
+def set_global(namespace: dict[str, Any], name: str, value: Any) -> None:
+    undo.before_store(namespace, name)
+    namespace[name] = merged(value, namespace.get(name, MISSING), ALL)
 
 
 def _unbound(name: str) -> Any:

@@ -2,10 +2,12 @@
 
 from __future__ import annotations
 
+import _string
 import _thread
 import builtins
 import copy
 import functools
+import itertools
 import operator
 import sys
 import threading
@@ -18,13 +20,13 @@ from lookahead.shadow.calls import try_call
 from lookahead.shadow.expressions import as_bool
 from lookahead.shadow.heap import get_attribute, get_item, has_gaps, view
 from lookahead.shadow.iteration import Generator, iterate
-from lookahead.shadow.models.registry import here, model, tolerate, tolerate_methods
+from lookahead.shadow.models.registry import here, model, tolerate
+from lookahead.shadow.source import is_users_class
 from lookahead.shadow.state import Dead, S
-from lookahead.shadow.values import Split, Unknown
+from lookahead.shadow.values import ATOMS, Split, Unknown
 from lookahead.shadow.worlds import apply, by_case
 
 tolerate(isinstance, hasattr, callable, copy.copy, copy.deepcopy, functools.partial, functools.wraps, super, repr)
-tolerate_methods(str, "format format_map")
 for _lock in (_thread.LockType, _thread.RLock):
     model((_lock, "acquire"), (_lock, "release"))(lambda *args, **kwargs: True)
 model(threading.Semaphore.acquire, threading.Semaphore.release, threading.Condition.notify)(lambda *a, **k: True)
@@ -66,6 +68,32 @@ def _pick_items(getter: Any, target: Any) -> Any:
 def _pick_attributes(getter: Any, target: Any) -> Any:
     values = tuple(functools.reduce(get_attribute, path.split("."), target) for path in getter.__reduce__()[1])
     return values[0] if len(values) == 1 else values
+
+
+def _fields_of(template: str) -> list[str]:
+    """The template cut after each field, with the numbers that `{}` stands for written out."""
+    pieces, numbers = [], itertools.count()
+    for text, name, spec, conversion in _string.formatter_parser(template):
+        if "{" in (spec or ""):
+            return [template]
+        piece = text.replace("{", "{{").replace("}", "}}")
+        if name is not None:
+            number = next(numbers) if name[:1] in ("", ".", "[") else ""
+            piece += f"{{{number}{name}{'!' + conversion if conversion else ''}:{spec}}}"
+        pieces.append(piece)
+    return pieces
+
+
+def _format(method: Any, template: str, /, *args: Any, **kwargs: Any) -> Any:
+    """Field by field if the script's own objects fill it, since each may make a call."""
+    if not any(is_users_class(type(value)) for value in (*args, *kwargs.values()) if type(value) not in ATOMS):
+        return try_call(method, template, *args, **kwargs)
+    pieces = [try_call(method, piece, *args, **kwargs) for piece in _fields_of(template)]
+    return apply("".join, pieces)
+
+
+for _method in (str.format, str.format_map):
+    model((str, _method.__name__))(functools.partial(_format, _method))
 
 
 @model(len)

@@ -13,8 +13,8 @@ from lookahead.shadow import undo
 from lookahead.shadow.calls import call
 from lookahead.shadow.chance import sample
 from lookahead.shadow.heap import fresh, get_item, has_gaps, item_for, scope_of, spoil
-from lookahead.shadow.iteration import drain
-from lookahead.shadow.models.iterators import map_
+from lookahead.shadow.iteration import Generator, drain, emit, iterate_for_calls, library_generators
+from lookahead.shadow.models.iterators import chain, map_
 from lookahead.shadow.models.registry import model, natively
 from lookahead.shadow.source import has_own
 from lookahead.shadow.state import S
@@ -140,8 +140,33 @@ def _pop(pop: Any, heap: Any) -> Any:
     return least if is_sure else choice([(worlds, least), (ALL & ~worlds, Unknown(deps))], deps)
 
 
+def _merge(*sources: Any, key: Any = None, reverse: Any = False) -> Generator:
+    scope = S.guard
+
+    def run() -> None:
+        for item in iterate_for_calls(ranked(sorted, chain(sources), key=key, reverse=reverse)):
+            emit(item, scope)
+
+    return Generator(run)
+
+
+def _merge_on(live: dict[str, Any]) -> Generator:
+    """Each entry of its heap ends with a source's `__next__`. Once it has begun, the first has been handed out."""
+    heap, sources = live.get("h", []), live["iterables"]
+    held = [entry[0 if live["key"] is None else 2] for entry in heap]
+    if "it" in live:
+        has_begun = "value" in live and (live["key"] is None or "key_value" in live)
+        sources = [entry[-1].__self__ for entry in heap] + (
+            [] if has_begun else [live["it"], *sources[live["order"] + 1 :]]
+        )
+        held = held[has_begun:]
+    return _merge(held, *sources, key=live["key"], reverse=live["reverse"])
+
+
 def model_heapq(heapq: Any) -> None:
     model(heapq.heappush)(functools.partial(_push, heapq.heappush))
     model(heapq.heappop)(functools.partial(_pop, heapq.heappop))
+    model(heapq.merge)(_merge)
+    library_generators[heapq.merge.__code__] = _merge_on
     model(heapq.nlargest)(functools.partial(_top, True))
     model(heapq.nsmallest)(functools.partial(_top, False))

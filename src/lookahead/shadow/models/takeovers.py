@@ -114,6 +114,25 @@ _takes_over(itertools.starmap)(lambda live: iterators.starmap(*_resumed_rows(*fi
 _takes_over(itertools.filterfalse)(lambda live: call(recipes.filterfalse, _resumed(*fields(live, "oo")), {}))
 
 
+_TEE_CELLS, _INT = 57, 0xFFFFFFFF
+
+
+@_takes_over(type(itertools.tee(())[0]))
+def _tee(live: Any) -> Iterator[Any]:
+    """What other branches have read lies in linked blocks. All branches share what is read from here on."""
+    block, start = fields(live, "on")
+    while block:
+        source, count, block, *items = fields(block, "ono" + "o" * _TEE_CELLS)
+        yield from items[start & _INT : count & _INT]
+        start = 0
+    items, read = S.twins.setdefault(~identity(source), (iterate(source), []))
+    for place in itertools.count():
+        read += itertools.islice(items, place == len(read))
+        if place == len(read):
+            return
+        yield read[place]
+
+
 class _Groups:
     """What a `groupby` shares with the group that it handed out last."""
 

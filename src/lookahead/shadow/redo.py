@@ -1,0 +1,32 @@
+"""Simple stores, such as a count of tokens, are noted so that a function which makes them can still be skipped."""
+
+from __future__ import annotations
+
+from collections.abc import Callable
+from typing import Any
+
+from lookahead.shadow.state import Change, S
+from lookahead.shadow.values import ABSTRACT, ATOMS, Unknown, identity
+
+
+def change(action: Callable[..., None], owner: Any, name: Any, value: Any) -> None:
+    """`action(owner, name, value)`. It can be done again if it puts a plain value in an object that outlives passes."""
+    is_plain = type(value) in ATOMS or (type(value) is Unknown and value.valid is None)
+    is_lasting = type(owner) not in ABSTRACT and identity(owner) not in S.born
+    if S.redo is None or not (is_plain and is_lasting and type(name) in ATOMS):
+        return action(owner, name, value)
+    oldest, callbacks = S.oldest_change, S.callbacks
+    action(owner, name, value)
+    if callbacks == S.callbacks:
+        S.oldest_change = oldest
+        S.redo.append((action, owner, name, value))
+
+
+def waits_only_on(changes: list[Change], deps: int) -> bool:
+    return all(type(value) is not Unknown or value.deps == deps for *_, value in changes)
+
+
+def again(changes: list[Change], deps: int) -> None:
+    """`deps` is what their unknown values wait on in this pass."""
+    for action, owner, name, value in changes:
+        change(action, owner, name, Unknown(deps) if type(value) is Unknown else value)
