@@ -39,8 +39,8 @@ class Twins:
         self.watch.look()
         self.items = sum(len(getattr(image, "items", ())) for image in self.watch.reach.images)
         value = roots[0](*roots[1:])
-        is_alone = sys.getrefcount(value) <= drivers.ALONE
-        return value, outcome.with_changes(0, value, is_alone, self.watch)[1]
+        holders = sys.getrefcount(value) - drivers.ALONE
+        return value, outcome.with_changes(0, value, holders, self.watch)[1]
 
     def call(self, call):
         self.ran.result, self.saved = self.record(call)

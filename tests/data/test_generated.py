@@ -20,11 +20,7 @@ def test_skipping_leaves_what_running_left(twins, monkeypatch, seed, first_look)
     source, names = mutations.script(seed, size=400)
     twins.load(source)
     for k, name in enumerate(names * 2, 1):
-        try:
-            twins.call(f"{name}, {k}, rows[77]['tags']")
-        except LookupError as error:
-            assert first_look == 300 and "objects equal" in str(error), "only a result with twins may park the run"
-            return
+        twins.call(f"{name}, {k}, rows[77]['tags']")
         twins.both("kept.append(result)")
         ran, skipped = twins.both("everything()")
         is_same = ran == skipped

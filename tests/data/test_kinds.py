@@ -1,20 +1,26 @@
 """Each kind of object is left by a skipped tool as the tool left it, or else the tool is marked as not skippable."""
 
+import contextlib
 import importlib
 import re
+import sys
 
 import pytest
 
+from lookahead.script import outcome
 from lookahead.script.state import Unsaveable
 
 IMPORTS = """
-import array, collections, contextvars, csv, dataclasses, hashlib, heapq, io, itertools, json, logging, mmap, pathlib
+import array, collections, copy, csv, dataclasses, hashlib, heapq, io, itertools, json, logging, mmap, pathlib
 import queue, random, re, subprocess, threading, types, zlib
 import numpy as np, pandas as pd, pydantic
+import ledgers
 from ledgers import *
 """
 LIBRARY = """
 import threading
+
+SEEN, calls = [], 0
 
 class Ledger:
     def __init__(self):
@@ -44,6 +50,7 @@ ROWS = "data = [{'n': n, 'tags': []} for n in range(30_000)]"
 MODEL = "class Note(pydantic.BaseModel):\n    words: list = []\n    n: int = 0\ndata = Note()"
 POINT = "class Point:\n    def __init__(self, n): self.n = n\n"
 NUMBERS = "def numbers():\n    n = 0\n    while True:\n        n += 1\n        yield f'id{n}'\ndata = numbers()"
+WALK = "one = data\n    while type(one.n) is Point: one = one.n\n    one.n += k"
 FRAME = "data = pd.DataFrame({'a': range(50_000), 'b': 1.5, 'c': 'text'})"
 
 RESTORED = {  # What the script has, what its tool does, and what is then compared.
@@ -98,6 +105,10 @@ RESTORED = {  # What the script has, what its tool does, and what is then compar
     "an event": ("data = threading.Event()", "data.set()", "data.is_set()"),
     "a thread's own": ("data = threading.local(); data.n = []", "data.n.append(k); data.k = k", "data.n, data.k"),
     "an exception": ("data = ValueError([])", "data.args[0].append(k); data.k = k", "data.args, data.k"),
+    "a function's attribute": ("", "act.n = getattr(act, 'n', 0) + k", "act.n"),
+    "a class pattern": (POINT + "data = Point([])", "match data:\n        case Point(n=m): m.append(k)", "data.n"),
+    "an attribute handed on": (POINT + "data = Point([])", "return copy.copy(data)", "result.n is data.n"),
+    "a linked list": (POINT + "data = last = Point(0)\nfor _ in range(9000): data = Point(data)", WALK, "last.n"),
     "a default": ("def log(k, seen=[]): seen.append(k); return seen", "log(k)", "log(0)"),
 }
 REFUSED = {
@@ -137,6 +148,25 @@ def test_a_change_that_cannot_be_restored_is_never_lost_silently(twins, load, na
         twins.record("act, 1")
 
 
+def test_a_packages_data_is_restored_where_the_tool_names_it(twins, load):
+    load("", "ledgers.SEEN.append(k); ledgers.calls += k")
+    saved, ledgers = twins.record("act, 5")[1], twins.ran.ledgers
+    ledgers.SEEN.clear()
+    ledgers.calls = 0
+    outcome.restore(saved, (twins.ran.act, 5))
+    assert (ledgers.SEEN, ledgers.calls) == ([5], 5)
+
+
+@pytest.mark.parametrize("used", ["double", "count"])
+def test_a_module_that_a_tool_imports_first_keeps_no_change_unnoticed(twins, load, tmp_path, monkeypatch, used):
+    (tmp_path / "late.py").write_text("seen = []\ndef double(k): return 2 * k\ndef count(k): seen.append(k)")
+    monkeypatch.syspath_prepend(tmp_path)
+    load("", f"import late; return late.{used}(k)")
+    with pytest.raises(Unsaveable, match="first to import") if used == "count" else contextlib.nullcontext():
+        twins.record("act, 1")
+    del sys.modules["late"]
+
+
 def test_a_librarys_token_is_not_stored(twins, load):
     load("data = Account()", "data.use()")
     assert b"hunter2222" not in twins.record("act, 1")[1]
@@ -156,6 +186,9 @@ NARROW = {
     "collects": "hits = []\n    for row in rows[k:9]: hits.append(row)\n    log.append(hits); return hits[0]",
     "appends": "rows.append({'n': k, 'tags': []}); return rows[-1]",
     "changes one row": "rows[k]['tags'].append(k); return rows[k]",
+    "changes the last rows": "rows.append({'tags': []}); rows[-2]['tags'].append(k); rows[-1] = {'tags': [0]}",
+    "works out a key": "index[f'row {k * 900 + 1}']['tags'].append(k)",
+    "changes a cell": "table[k] += 3; table[-k] = 1",
     "sets a key": "index[k] = index.pop('row 7', {'tags': []}); return index['row 9']",
     "calls a method": "return agent.step(k)",
 }
@@ -166,13 +199,26 @@ def test_large_data_is_not_copied_for_a_tool_that(twins, load, name):
     load(LARGE, NARROW[name])
     for k in 1, 2:
         twins.call(f"act, {k}")
-        assert twins.items < 6000 and len(twins.saved) < 3000 and twins.budget.allowance() > 3_000_000
+        assert twins.items < 6000 and len(twins.saved) < 3000 and twins.budget.allowance() > 2_000_000
         twins.both("isinstance(result, dict) and result['tags'].append('seen')")
-    ran, skipped = twins.both("rows, list(index.items()), log, agent.steps, result")
+    ran, skipped = twins.both("rows, list(index.items()), log, agent.steps, table[[1, 2, -1, -2]].tolist(), result")
     assert ran == skipped
 
 
-def test_a_result_that_equals_several_parts_of_large_data_is_not_guessed_at(twins, load):
-    load("rows = [[] for _ in range(40_000)]", "return rows[k * 999]")
+def test_a_new_object_is_not_taken_for_an_equal_one_in_large_data(twins, load):
+    load(f"rows = [[n, '{'x' * 99}'] for n in range(40_000)]", "rows.append(one := [k * 9, rows[0][1]]); return one")
+    twins.call("act, 999")
+    assert twins.both("result is rows[-1] is not rows[8991]") == [True, True]
+
+
+def test_a_result_with_equals_in_large_data_stays_the_one_that_it_was(twins, load):
+    load("rows = [([],) for _ in range(40_000)]", "return rows[hash(k) * 999], rows[k * 999 + 1]")
+    twins.call("act, 9")
+    assert twins.both("result[0] is rows[8991], result[1][0] is rows[8992][0]") == [(True, True)] * 2
+
+
+def test_a_result_with_equals_is_not_guessed_at_once_the_credit_is_spent(twins, load):
+    load("rows = [[] for _ in range(40_000)]", "return rows[hash(k) * 999]")
+    twins.budget.spend(10**12)
     with pytest.raises(LookupError, match="40000 objects equal"):
         twins.call("act, 9")

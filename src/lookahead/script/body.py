@@ -15,6 +15,7 @@ from lookahead.core.messages import Began, Call, Made, Wrote
 from lookahead.script import alarms, audit, origin, outcome, trail
 from lookahead.script.arguments import fingerprint
 from lookahead.script.legs import Legs
+from lookahead.script.outcome import RAISED, RETURNED, YIELDED
 from lookahead.script.scope import Diverged, Scope
 from lookahead.script.slot import Slot
 from lookahead.script.state import Unsaveable
@@ -30,7 +31,6 @@ if TYPE_CHECKING:
     from lookahead.script.runtime import Runtime
     from lookahead.script.strands import Strand
 
-RETURNED, YIELDED, RAISED = range(3)
 LAZY = (GeneratorType, CoroutineType, AsyncGeneratorType)
 
 _AGENT_STARTS_IN = 2.0
@@ -124,8 +124,8 @@ class Body:
             self.legs.look()
         self._started = monotonic()
 
-    def leave(self, how: int, value: Any, is_alone: bool) -> None:
-        """`is_alone`: nothing else refers to the value."""
+    def leave(self, how: int, value: Any, holders: int) -> None:
+        """`holders` counts the other references to the value."""
         runtime = self._runtime
         if runtime.detached:
             return
@@ -153,7 +153,7 @@ class Body:
         else:
             reruns = self._reruns(assume=self._may_assume or type(value) in LAZY)
             if not reruns:
-                self.legs.save(how, value, is_alone, bool(self._closed_key))
+                self.legs.save(how, value, holders, bool(self._closed_key))
             self._unsaved |= reruns and how == YIELDED
             if how != YIELDED:
                 self._end(reruns, value if how == RETURNED else None, value if how == RAISED else None)
@@ -331,7 +331,7 @@ class Body:
             journal.add(End(number, RERUN, (), "", "", False))
             return
         if reruns:
-            self.legs.save(RAISED, error, True, False)
+            self.legs.save(RAISED, error, 0, False)
         if any(helper.outlasts(_THREAD_ENDS_IN) for helper in self.helpers):
             self.legs.lost = "left a thread at work"
         if self._unsaved and not interrupted:

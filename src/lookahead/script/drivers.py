@@ -7,7 +7,8 @@ from time import sleep
 from types import CoroutineType, GeneratorType
 
 from lookahead.core.marks import without_runtime_frames
-from lookahead.script.body import RAISED, RETURNED, YIELDED, Body
+from lookahead.script.body import Body
+from lookahead.script.outcome import RAISED, RETURNED, YIELDED
 from lookahead.script.scope import Diverged
 
 TYPE_CHECKING = False
@@ -67,7 +68,8 @@ def _run(body: Body, function: Callable[[], Any], success: int) -> tuple[int, An
     except BaseException as error:
         ended = success == YIELDED and isinstance(error, StopIteration)
         how, value = (RETURNED, error.value) if ended else (RAISED, error)  # type: ignore[attr-defined]
-    body.leave(how, value, getrefcount(value) <= ALONE)
+    holders = getrefcount(value) - ALONE
+    body.leave(how, value, holders)
     sit_out(body.await_turn())
     try:
         return _deliver(body, how, value)
@@ -85,7 +87,8 @@ async def _run_async(body: Body, function: Callable[[], Any], success: int) -> t
     except BaseException as error:
         ended = success == YIELDED and isinstance(error, StopAsyncIteration)
         how, value = (RETURNED, None) if ended else (RAISED, error)
-    body.leave(how, value, getrefcount(value) <= ALONE)
+    holders = getrefcount(value) - ALONE
+    body.leave(how, value, holders)
     await _await_out(body.await_turn())
     try:
         return _deliver(body, how, value)

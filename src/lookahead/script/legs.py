@@ -72,7 +72,7 @@ class Legs:
     def list_folder(self) -> None:
         self._runtime.folder.list_into(self.work)
 
-    def save(self, how: int, value: Any, is_alone: bool, is_closed: bool) -> None:
+    def save(self, how: int, value: Any, holders: int, is_closed: bool) -> None:
         runtime = self._runtime
         try:
             if not is_closed:
@@ -80,7 +80,7 @@ class Legs:
             elif type(value) not in ATOMS:  # It may be one of its inputs.
                 self.survey()
             with runtime.audit:
-                data = outcome.with_changes(how, value, is_alone, self._watch)
+                data = outcome.with_changes(how, value, holders, self._watch)
                 files = runtime.folder.save(self.work)
                 if sum(len(printed or "") for _, printed in self.prints) > MAX_RESULT:
                     raise Unsaveable(f"printed more than {MAX_RESULT >> 20} MiB")

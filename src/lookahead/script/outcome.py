@@ -19,6 +19,8 @@ if TYPE_CHECKING:
 
     from lookahead.script.data.watch import Watch
 
+RETURNED, YIELDED, RAISED = range(3)
+
 _CARRY_HEADERS = frozenset({"httpx", "httpx2", "requests", "urllib3", "aiohttp", "urllib.request", "http.client"})
 
 Frame = tuple[str, str, tuple[int | None, ...]]  # File, function, and the lines and columns of what it was running.
@@ -45,7 +47,7 @@ class _SharingPickler(_Pickler):
 
     def persistent_id(self, thing: Any) -> Any:
         kind = type(thing)
-        if kind in ATOMS or (kind is tuple and id(thing) not in self.twins):
+        if kind in ATOMS or (kind is tuple and ATOMS.issuperset(map(type, thing))):
             return None
         if id(thing) in self.twins:
             return (id(thing), self.twins[id(thing)]), _pickled(thing, self.watch, {})
@@ -97,16 +99,16 @@ def dumps(value: Any) -> bytes:
     return _within_limit(_pickle.dumps(value)) if type(value) in ATOMS else _pickled(value, None, {})
 
 
-def with_changes(how: int, value: Any, is_alone: bool, watch: Watch | None) -> tuple[bool, bytes]:
-    """Whether data changed, and the pickle of `(how, value, changes)`. `is_alone`: nothing else refers to the value."""
+def with_changes(how: int, value: Any, holders: int, watch: Watch | None) -> tuple[bool, bytes]:
+    """Whether data changed, and the pickle of `(how, value, changes)`. `holders` is as for `Body.leave`."""
     changes = watch.changes(lambda change: _pickled(change, watch, {})) if watch else []
     if type(value) in ATOMS and not changes and not private.is_in(data := _pickle.dumps((how, value, ()))):
         return False, _within_limit(data)
     twins: dict[int, bool] = {}
     if watch and watch.is_partial:
-        from lookahead.script.data.twins import shared
+        from lookahead.script.data.twins import unplaced
 
-        twins = shared(value, is_alone, [items for *_, items in changes if items], watch.reach.holders)
+        twins = unplaced(watch, value, holders, changes, how != YIELDED)
     if private.is_in(data := _pickled((how, value, changes), watch, twins)):
         data = _pickled((how, value, changes), watch, twins, discreet=True)
     return any(change[1] is not None for change in changes), data

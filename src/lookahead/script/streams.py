@@ -120,7 +120,8 @@ class Streams:
 
     def _sinks(self) -> list[list[Print]]:
         """The prints of the tool calls for which this thread is working, from the innermost outwards."""
-        return [body.legs.prints for body in self._runtime.scope.get().bodies()]
+        scope = self._runtime.scope.get()
+        return [body.legs.prints for body in (*scope.bodies(), *self._runtime.employers(scope))]
 
     def _record(self, index: int, data: str | bytes | None) -> None:
         if sinks := self._sinks():

@@ -176,10 +176,11 @@ class Calls(Places):
             self.deep[place[1]] = thing
         fields = peek(thing, "__dict__") if role.users or type(thing) is FunctionType else None
         own = peek(thing, name) if name in role.slots or (type(fields) is dict and name in fields) else GONE
-        found = self.exact(own, thing, (FIELD, name)) | self.members(place, name)
+        members = self.members(place, name)
+        found = self.exact(own, thing, (FIELD, name)) | members
         if not found:
             found = {(METHOD, place, name)} | self.protocol({place}, "__getattr__", {OUTSIDE}, name)
-        return found | self.get((IS, place[1], name)) | self.get(IN)
+        return found | self.get((IS, place[1], name)) | (self.get(IN) if role.users and not members else set())
 
     def _exact_call(self, place: Place, thing: Any, given: Arguments, site: object) -> Value:
         kind = type(thing)

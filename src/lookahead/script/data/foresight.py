@@ -8,21 +8,30 @@ from __future__ import annotations
 
 import ast
 import builtins
+import operator
 import sys
 from types import ModuleType
 
 from lookahead.script.data import sources
 from lookahead.script.data.calls import Arguments, Calls
-from lookahead.script.data.paths import CELL, FIELD, ITEM, KEY, MODULE, is_users_module, peek
+from lookahead.script.data.paths import CELL, FIELD, ITEM, KEY, MODULE, is_array, is_users_module, peek
 from lookahead.script.data.places import CODE, IS, OUTSIDE, CannotTell, Place, Value
 from lookahead.script.data.reach import Reach, names_in
 from lookahead.script.data.roles import role_of
 
 TYPE_CHECKING = False
 if TYPE_CHECKING:
+    from collections.abc import Callable
     from typing import Any
 
 _MOST_ROUNDS = 30
+_ARITHMETIC: dict[type, Any] = {
+    ast.Add: operator.add,
+    ast.Sub: operator.sub,
+    ast.Mult: int.__mul__,
+    ast.FloorDiv: operator.floordiv,
+    ast.Mod: operator.mod,
+}
 _OPERATORS = "__add__ __sub__ __mul__ __or__ __and__ __matmul__ __lshift__ __rshift__ __truediv__"
 
 
@@ -140,14 +149,18 @@ class _Frame:
         elif isinstance(target, ast.Subscript):
             owners, keys = self.value(target.value), self.value(target.slice)
             sight.protocol(owners, "__setitem__ __delitem__", keys | value, target)
-            moves = isinstance(target.ctx, ast.Del) and not all(self._is_dict(place) for place in owners)
+            moves = isinstance(target.ctx, ast.Del) and not all(
+                self._is(place, lambda one: isinstance(one, dict)) for place in owners
+            )
             put = value | keys | (sight.items(value) if isinstance(target.slice, ast.Slice) else set())
+            if isinstance(target.slice, ast.Tuple) and all(self._is(place, is_array) for place in owners):
+                keys = self._all(target.slice.elts[:1])
             sight.change(owners, put, None if moves else keys)
         elif isinstance(target, ast.Attribute):
             self._set_attribute(self.value(target.value), self._mangled(target.attr), value)
 
-    def _is_dict(self, place: Place) -> bool:
-        return place[0] == IS and isinstance(self._sight.objects[place[1]], dict)
+    def _is(self, place: Place, test: Callable[[Any], bool]) -> bool:
+        return place[0] == IS and test(self._sight.objects[place[1]])
 
     def _set_name(self, name: str, value: Value) -> None:
         self._sight.add((self, name), value)
@@ -206,9 +219,24 @@ class _Frame:
         return self._iterate(self.value(node.value), node)
 
     def _BinOp(self, node: ast.BinOp) -> Value:
-        operands = self._all((node.left, node.right))
+        left, right = self.value(node.left), self.value(node.right)
+        if (work := _ARITHMETIC.get(type(node.op))) and (known := self._sight.computed(work, left, right)):
+            return known
+        operands = left | right
         found = self._sight.protocol(operands, _OPERATORS, operands, node)
         return found | self._sight.new(node, self._sight.items(operands))
+
+    def _UnaryOp(self, node: ast.UnaryOp) -> Value:
+        operand = self.value(node.operand)
+        return (isinstance(node.op, ast.USub) and self._sight.computed(operator.neg, operand)) or {OUTSIDE}
+
+    def _JoinedStr(self, node: ast.JoinedStr) -> Value:
+        parts = [self.value(part) for part in node.values]
+        return self._sight.computed(lambda *known: "".join(map(str, known)), *parts) or {OUTSIDE}
+
+    def _FormattedValue(self, node: ast.FormattedValue) -> Value:
+        value = self.value(node.value)
+        return value if node.conversion < 0 and not node.format_spec else {OUTSIDE}
 
     def _Call(self, node: ast.Call) -> Value:
         given = Arguments([])
@@ -268,7 +296,12 @@ class _Frame:
     def _AugAssign(self, node: ast.AugAssign) -> None:
         sight, was, operand = self._sight, self.value(node.target), self.value(node.value)
         found = sight.protocol(was, "__iadd__ __isub__ __ior__ __imul__", operand, node)
-        sight.change(was, sight.items(operand), appends=isinstance(node.op, ast.Add))
+        is_row = isinstance(node.target, ast.Subscript) and all(
+            self._is(place, lambda one: is_array(one) and not one.dtype.hasobject)
+            for place in self.value(node.target.value)
+        )
+        if not is_row:  # Assigning the result covers a view of an array.
+            sight.change(was, sight.items(operand), appends=isinstance(node.op, ast.Add))
         self._assign(node.target, found | sight.new(node, sight.items(was | operand)))
 
     def _Delete(self, node: ast.Delete) -> None:

@@ -45,24 +45,37 @@ class Image:
         lengths, items, values = self._take()
         if lengths == self.lengths and _same(items, self.items) and _same(values, self.values):
             return
-        old = new = 0
-        for thing, was, now in zip(self.things, self.lengths, lengths, strict=True):
-            before = self.items[old : old + was], self.values[old : old + was]
-            after = items[new : new + now], values[new : new + now]
-            old, new = old + was, new + now
-            if not (_same(before[0], after[0]) and _same(before[1], after[1])):
-                if issubclass(self.base, dict):
-                    yield _mapping_change(thing, before, after)
-                else:
-                    yield (_set_change if self.base is set else _sequence_change)(thing, before[0], after[0])
+        old, new = [0, *accumulate(self.lengths)], [0, *accumulate(lengths)]
+        spans = [(0, len(lengths))]
+        while spans:  # Halving finds the few that changed.
+            first, last = spans.pop()
+            before = self.items[old[first] : old[last]], self.values[old[first] : old[last]]
+            after = items[new[first] : new[last]], values[new[first] : new[last]]
+            if self.lengths[first:last] == lengths[first:last] and all(map(_same, before, after)):
+                continue
+            if last - first > 1:
+                spans += [((first + last) // 2, last), (first, (first + last) // 2)]
+            elif issubclass(self.base, dict):
+                yield _mapping_change(self.things[first], before, after)
+            else:
+                yield (_set_change if self.base is set else _sequence_change)(self.things[first], before[0], after[0])
 
     def holder(self, thing: Any) -> tuple[Any, Label]:
         """Which container held this object, and where."""
+        return self._holder_at(self._place(thing))
+
+    def every_holder(self, thing: Any) -> Iterator[tuple[Any, Label]]:
+        if self.base not in (set, frozenset):
+            yield from map(self._holder_at, self._search(thing))
+
+    def _search(self, thing: Any) -> Iterator[int]:
+        return compress(count(), map(is_, chain(self.items, self.values), repeat(thing)))
+
+    def _holder_at(self, place: int) -> tuple[Any, Label]:
         from bisect import bisect
 
         if not self._starts:
             self._starts = [0, *accumulate(self.lengths)]
-        place = self._place(thing)
         is_value, place = divmod(place, len(self.items))
         number = bisect(self._starts, place) - 1
         owner, key, offset = self.things[number], self.items[place], place - self._starts[number]
@@ -80,7 +93,7 @@ class Image:
         if len(self._places) == 8:  # More searches are likely, so index them all.
             self._places = dict(zip(map(id, chain(self.items, self.values)), count()))
         if (identity := id(thing)) not in self._places:
-            self._places[identity] = next(compress(count(), map(is_, chain(self.items, self.values), repeat(thing))))
+            self._places[identity] = next(self._search(thing))
         return self._places[identity]
 
     def _take(self) -> tuple[list[int], list[Any], list[Any]]:
@@ -146,6 +159,16 @@ class Edge:
 
 def slot_change(owner: Any, name: str, value: Any) -> Change:
     return fill, owner, name, [] if value is GONE else [value]
+
+
+def moves(change: Change, label: tuple[int, Any]) -> bool:
+    """Whether it may have put something else at this place in the object that it changed."""
+    make, _, details, items = change
+    if make is update and label[0] in (paths.KEY, paths.FIELD):
+        return any(type(item) is type(label[1]) and item == label[1] for item in items)
+    if make is splice:
+        return bool(label[1] >= details[0])
+    return bool(label[1] == details if make is fill else label[1] in details if make is assign else True)
 
 
 def _sequence_change(thing: Any, before: list[Any], after: list[Any]) -> Change:

@@ -20,7 +20,7 @@ if TYPE_CHECKING:
 Label = tuple[int, object]
 Path = tuple[Label, ...]
 
-FIELD, KEY, ITEM, VALUE, MEMBER, BASE, CELL, REFERENT, MODULE, RESULT = range(10)
+FIELD, KEY, ITEM, VALUE, MEMBER, BASE, CELL, REFERENT, MODULE, RESULT, ROW = range(11)
 
 ATOMS = frozenset({type(None), bool, int, float, complex, str, bytes, range, object})
 GONE = object()  # An atom, which stands for an empty slot.
@@ -54,6 +54,10 @@ def poke(owner: Any, name: str, value: Any) -> None:
 def built_in(kind: type) -> Any:
     """The nearest base that is written in C, whose methods run none of the user's code."""
     return next(base for base in kind.__mro__ if base.__flags__ & 1 << 8)  # Such types are immutable.
+
+
+def is_array(thing: Any) -> bool:
+    return type(thing).__name__ in ("ndarray", "memmap") and type(thing).__module__ == "numpy"
 
 
 def features(fields: Iterable[Any]) -> list[Any]:
@@ -93,6 +97,8 @@ def step(thing: Any, label: tuple[int, Any]) -> Any:
     if how == MEMBER:
         (member,) = (member for member in thing if features(fields_of(member)) == operand)
         return member
+    if how == ROW:
+        return thing[operand : operand + 1 or None]
     if how == BASE:
         return (thing if isinstance(thing, type) else type(thing)).__mro__[operand]
     if how == CELL:
@@ -100,7 +106,7 @@ def step(thing: Any, label: tuple[int, Any]) -> Any:
     if how == REFERENT:
         return held_by(thing)[operand]
     if how == MODULE:
-        return sys.modules[operand]
+        return sys.modules.get(operand) or __import__(operand)
     found = getattr(thing, operand)
     return found() if callable(found) else found
 

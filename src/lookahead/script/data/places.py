@@ -13,14 +13,14 @@ A value is a set of places, each of which it may be:
 from __future__ import annotations
 
 from collections import defaultdict
-from itertools import islice
+from itertools import islice, product
 
-from lookahead.script.data.paths import ATOMS, GONE, ITEM, KEY, VALUE, Label
+from lookahead.script.data.paths import ATOMS, GONE, ITEM, KEY, VALUE, Label, is_array
 from lookahead.script.data.roles import role_of
 
 TYPE_CHECKING = False
 if TYPE_CHECKING:
-    from collections.abc import Iterable
+    from collections.abc import Callable, Iterable
     from typing import Any
 
     from lookahead.script.data.reach import Reach
@@ -31,6 +31,7 @@ Value = set[Place]
 IS, IN, NEW, OUT, METHOD, BOUND, CODE = range(7)
 OUTSIDE: Place = (OUT, None)
 
+_FEW_KEYS = 3
 _FEW, _MOST_OBJECTS = 16, 2000  # A container with few items is told apart item by item, up to so many in all.
 
 
@@ -47,6 +48,7 @@ class Places:
         self.edges: dict[int, dict[Any, None]] = {}  # They may grow at the end, or change at these keys.
         self.growth = 0  # It rises for as long as something new is learnt.
         self._sets: dict[object, Value] = defaultdict(set)
+        self._results: dict[object, object] = {}
         self._surprising = any(hasattr(kind, "__missing__") and kind.__name__ != "Counter" for kind in reach.sampled)
         self._surprising |= any(hasattr(kind, "__next__") for kind in reach.sampled)
 
@@ -69,6 +71,19 @@ class Places:
         if not (type(thing) in ATOMS or is_data) and id(thing) in self.reach.holders:
             self.deep[id(thing)] = thing  # Merely using it may change it, as with an iterator.
         return {(IS, id(thing))}
+
+    def computed(self, function: Callable[..., Any], *operands: Value) -> Value | None:
+        """The result of a pure operation on texts and numbers, if each operand is one of a few that are known."""
+        known = [self._known(operand) for operand in operands]
+        if any(not one or len(one) > _FEW_KEYS for one in known):
+            return None
+        try:
+            results = [function(*choice) for choice in product(*known)]  # type: ignore[arg-type]
+        except Exception:
+            return None
+        if any(type(result) not in (str, int) for result in results):
+            return None
+        return {place for result in results for place in self.exact(self._results.setdefault(result, result))}
 
     def new(self, site: object, held: Value) -> Value:
         self.add((NEW, site), held)
@@ -142,8 +157,13 @@ class Places:
                 self.add(place, put)
                 self.add(IS, put)
                 known, base = self._known(keys), role_of(type(thing)).container
-                is_list = base is list and known is not None and all(type(key) is int and key >= 0 for key in known)
-                if is_list or (appends and base is list) or (base and issubclass(base, dict) and known is not None):
+                known = _positions(thing, known) if base is list else known
+                is_row = is_array(thing) and known and all(type(key) is int for key in known)
+                if (
+                    is_row
+                    or (appends and base is list)
+                    or (base and issubclass(base, dict | list) and known is not None)
+                ):
                     self.edges.setdefault(place[1], {}).update(dict.fromkeys(known or ()))
                 else:
                     self.shallow[place[1]] = thing
@@ -171,7 +191,7 @@ class Places:
         pairs: Iterable[tuple[Any, Label]]
         if is_mapping and known is not None:
             pairs = [(dict.get(thing, key, GONE), (KEY, key)) for key in known]
-        elif base in (list, tuple) and known is not None and all(type(key) is int and key >= 0 for key in known):
+        elif base in (list, tuple) and (known := _positions(thing, known)) is not None:
             pairs = [(base.__getitem__(thing, key), (ITEM, key)) for key in known if key < base.__len__(thing)]
         elif base.__len__(thing) <= _FEW and base not in (set, frozenset):
             pairs = [(item, (ITEM, place)) for place, item in enumerate(base.__iter__(thing))]
@@ -186,6 +206,14 @@ class Places:
         elif id(thing) in self.shallow and keys is not None:
             made |= self._exact_items(thing, None)
         return made.union(*(self.exact(item, thing, label) for item, label in pairs))
+
+
+def _positions(items: Any, keys: list[Any] | None) -> list[int] | None:
+    """A place that is counted from the end moves on as items are appended."""
+    if keys is None or any(type(key) is not int or key < -_FEW for key in keys):
+        return None
+    size = role_of(type(items)).container.__len__(items)  # type: ignore[union-attr]
+    return [place for key in keys for place in ([key] if key >= 0 else range(max(size + key, 0), size))]
 
 
 def is_table(thing: Any) -> bool:

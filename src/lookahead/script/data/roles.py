@@ -4,13 +4,13 @@ from __future__ import annotations
 
 import io
 import sys
-from _thread import _count as other_threads
 from collections import deque
 from functools import cache, partial
 from types import BuiltinMethodType, CellType, FunctionType, MemberDescriptorType, MethodType, ModuleType
 
 from lookahead.script import state
 from lookahead.script.data.paths import built_in, is_users_module
+from lookahead.script.origin import other_threads
 
 TYPE_CHECKING = False
 if TYPE_CHECKING:
@@ -85,6 +85,11 @@ def _is_numpy_value(kind: type) -> bool:
 
 
 role_of: Callable[[type], Role] = cache(Role)
+
+
+def may_hold_data(module: str) -> bool:
+    package = module.partition(".")[0]
+    return package not in sys.stdlib_module_names and package not in HTTP and package not in _HANDLES
 
 
 def watched_slots(role: Role) -> tuple[str, ...]:

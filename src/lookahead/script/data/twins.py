@@ -17,10 +17,16 @@ from sys import getrefcount
 from lookahead.script.data.paths import ATOMS, features, fields_of
 from lookahead.script.data.reach import Reach
 from lookahead.script.data.roles import role_of
+from lookahead.script.state import Unsaveable
 
 TYPE_CHECKING = False
 if TYPE_CHECKING:
     from typing import Any
+
+    from lookahead.script.data.images import Change
+    from lookahead.script.data.watch import Watch
+
+_PLAIN = 40  # Something that pickles to fewer bytes may well have equals.
 
 
 def _is_data(thing: Any) -> bool:
@@ -43,21 +49,40 @@ def _explore(things: list[Any], known: Any) -> tuple[dict[int, Any], Counter[int
     return found, references
 
 
-def shared(value: Any, is_alone: bool, put: list[list[Any]], known: Any) -> dict[int, bool]:
+def _shared(value: Any, holders: int, put: list[list[Any]], known: Any) -> tuple[dict[int, bool], list[Any]]:
     """The parts of an outcome that are also part of something else, and whether each holds another such part.
 
     Each list in `put` is what went into an object.
     """
-    found, references = _explore([value, [], *(item for items in put for item in items * 2)], known)
-    counts = {identity: getrefcount(found[identity]) - references[identity] for identity in found}
-    usual = min(count for identity, count in counts.items() if identity != id(value)) + 1  # The empty list's.
-    others = [found[identity] for identity, count in counts.items() if count > usual and identity != id(value)]
-    others += [] if is_alone else [value]
+    items = [item for items in put for item in items]
+    found, references = _explore([value, *items], known)
+    entries = Counter(map(id, items))
+    holders -= references.pop(id(value), 1) - 1
+    found[0] = []  # It shows the count of an object that only this function refers to.
+    # An item is in its change, in `items`, and in the object that it was put into.
+    counts = {
+        identity: getrefcount(found[identity]) - references[identity] - 2 * entries[identity] for identity in found
+    }
+    others = [found[identity] for identity, count in counts.items() if count > counts[0] and identity != id(value)]
+    others += [value] * (holders > 0)
     inner = set(map(id, others))
     twins = dict.fromkeys(_explore(others, known)[0], False)
-    return twins | {
-        id(one): len(inner.intersection(_explore([one], known)[0])) > 1 for one in others if id(one) in twins
-    }
+    others = [one for one in others if id(one) in twins]
+    return twins | {id(one): len(inner.intersection(_explore([one], known)[0])) > 1 for one in others}, others
+
+
+def unplaced(watch: Watch, value: Any, holders: int, changes: list[Change], is_final: bool) -> dict[int, bool]:
+    """What `_shared` gives, less the parts that are better found now, as their content would not tell them apart.
+
+    Until a generator `is_final`, what refers to a part may only be its own variables.
+    """
+    twins, things = _shared(value, holders, [items for *_, items in changes if items], watch.reach.holders)
+    if things and (not is_final or any(len(_content(thing)) < _PLAIN for thing in things)):
+        missing = watch.place(things, changes)
+        twins = {identity: twins[identity] for identity in _explore(missing, watch.reach.holders)[0]}
+    if twins and not is_final:
+        raise Unsaveable("yielded what may be part of more data than could be searched in time")
+    return twins
 
 
 def _content(thing: Any) -> bytes:

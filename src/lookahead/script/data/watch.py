@@ -7,28 +7,29 @@
 
 from __future__ import annotations
 
+import sys
 from time import monotonic
 
 from lookahead.script import state
 from lookahead.script.arguments import is_credential
 from lookahead.script.data import paths
-from lookahead.script.data.images import Edge, Fields, Image, slot_change
-from lookahead.script.data.paths import Path, peek
+from lookahead.script.data.images import Edge, Fields, Image, moves, slot_change
+from lookahead.script.data.paths import Path, is_array, peek
 from lookahead.script.data.reach import Reach
 from lookahead.script.data.roles import role_of
 from lookahead.script.state import Unsaveable
 
 TYPE_CHECKING = False
 if TYPE_CHECKING:
-    from collections.abc import Callable
+    from collections.abc import Callable, Iterator
     from typing import Any
 
     from lookahead.script.data.images import Change
 
-# Work is counted in items. Copying and comparing one takes about 0.15 microseconds.
-_ITEMS_A_SECOND = 6_000_000
+# Work is counted in items. Copying and comparing one takes about 0.4 microseconds.
+_ITEMS_A_SECOND = 2_500_000
 _FIRST_LOOK, _SHARE_OF_CALL = 5_000, 0.01
-_EVERY_CALL, _FIRST_CREDIT, _SHARE_OF_RUN = 50_000, 3_000_000, 0.03
+_EVERY_CALL, _FIRST_CREDIT, _SHARE_OF_RUN = 20_000, 2_000_000, 0.03
 _TOO_MUCH = "may have changed more of the script's data than could be checked in time"
 
 
@@ -55,6 +56,7 @@ class Watch:
         self.has_looked = False
         self.is_partial = bool(self.reach.left_out)  # Some of what it can reach has not been walked.
         self._blind = ""
+        self._modules, self._unimported = len(sys.modules), self.reach.unimported()
         self._before: list[tuple[object, state.Kind, Any, Any]] = []
         self._paths: dict[int, Path] = {id(roots): ()}
 
@@ -65,7 +67,7 @@ class Watch:
             reach.extend()
             self.is_partial = bool(reach.left_out)
             if late:
-                sight = self._foresight()
+                sight = _foresight(reach, self._names)
                 self._blind = "" if sight and not sight.changes_anything else "began to do more than HTTP part way"
             elif self.is_partial:
                 self._narrow()
@@ -78,6 +80,8 @@ class Watch:
 
     def changes(self, check: Callable[[Any], object]) -> list[Change]:
         """`check` raises `Unsaveable` for what cannot be saved."""
+        if self._has_changed_new_module():
+            raise Unsaveable("was the first to import a module of the script's, and may have changed its data")
         if self._blind:
             raise Unsaveable(self._blind)
         found: dict[object, Change] = {}
@@ -110,6 +114,53 @@ class Watch:
             path = self._paths[id(thing)] = (*path, label)
         return path
 
+    def place(self, things: list[Any], changes: list[Change]) -> list[Any]:
+        """Search for the ways to these after the call. Returns those that may be there, but were not found."""
+        after = Watch(self._budget, self.reach.roots, self._names, 0)
+        reach = after.reach
+        reach.allowance = allowance = self._budget.allowance() / 2
+        left_out, reach.left_out, reach.must_cover = reach.left_out, [], True
+        reach.extend(left_out)
+        self._budget.spend(allowance - reach.allowance)
+        changed: dict[int, list[Change]] = {}
+        for change in changes:
+            changed.setdefault(id(change[1]), []).append(change)
+        missing = []
+        for thing in things:
+            ways = (self._before_changes(path, changed) for path in after._every_path(thing))
+            if earlier := next(filter(None, ways), None):
+                self._paths[id(thing)] = earlier
+            elif id(thing) in reach.holders or reach.left_out:
+                missing.append(thing)
+        return missing
+
+    def _every_path(self, thing: Any) -> Iterator[Path]:
+        if path := self.path_of(thing):
+            yield path
+            for image in self.reach.images:
+                for holder, label in image.every_holder(thing) if type(image) is Image else ():
+                    yield (*self.path_of(holder), label)  # type: ignore[misc]
+
+    def _before_changes(self, path: Path, changed: dict[int, list[Change]]) -> Path | None:
+        """The way that led, before the changes, to where this path leads now."""
+        thing: Any = self.reach.roots
+        earlier: Path | None = ()
+        for label in path:
+            owners = (thing, peek(thing, "__dict__")) if label[0] == paths.FIELD else (thing,)
+            has_moved = any(moves(change, label) for owner in owners for change in changed.get(id(owner), ()))
+            thing = paths.step(thing, label)
+            earlier = self.path_of(thing) or (None if has_moved or earlier is None else (*earlier, label))
+        return earlier
+
+    def _has_changed_new_module(self) -> bool:
+        if len(sys.modules) == self._modules or not any(map(paths.is_users_module, self._unimported)):
+            return False
+        after = Reach(self.reach.roots, _FIRST_LOOK)
+        if (sight := _foresight(after, self._names)) is None:
+            return True
+        owners = [*sight.slots.values(), *map(sight.objects.get, (*sight.deep, *sight.shallow, *sight.edges))]
+        return any(id(one) not in self.reach.holders and not role_of(type(one)).opaque for one in owners)
+
     def _holder(self, thing: Any) -> tuple[Any, Any]:
         source = self.reach.holders[id(thing)]
         holder, label = source[:2] if type(source) is tuple else source.holder(thing)
@@ -133,29 +184,28 @@ class Watch:
                 raise
             return native.SEALED, thing, native.SEALED.look(thing)
 
-    def _foresight(self) -> Any:
-        from lookahead.script.data.foresight import Foresight
-        from lookahead.script.data.places import CannotTell
-
-        try:
-            return Foresight(self.reach, self._names)
-        except (CannotTell, RecursionError):
-            return None
-
     def _narrow(self) -> None:
-        reach, sight = self.reach, self._foresight()
+        reach, sight = self.reach, _foresight(self.reach, self._names)
         reach.allowance = allowance = self._budget.allowance()
         left_out, reach.left_out = reach.left_out, []
         if sight is None:
+            reach.must_cover = True
             reach.extend(left_out)
             self.is_partial = bool(reach.left_out)
         else:
             for (_, name), owner in sight.slots.items():
                 reach.slot(owner, name, visit=False)
             for identity, keys in sight.edges.items():
-                if identity not in sight.deep and identity not in sight.shallow:
-                    reach.images.append(Edge(sight.objects[identity], list(keys)))
+                if identity in sight.deep or identity in sight.shallow:
+                    continue
+                if is_array(thing := sight.objects[identity]):
+                    for key in keys:
+                        reach.link(row := paths.step(thing, (paths.ROW, key)), thing, (paths.ROW, key), visit=False)
+                        sight.deep[id(row)] = row
+                else:
+                    reach.images.append(Edge(thing, list(keys)))
             reach.copy_alone([thing for identity, thing in sight.shallow.items() if identity not in sight.deep])
+            reach.must_cover = True
             reach.extend(sight.deep.values(), again=True)
         self._budget.spend(allowance - reach.allowance)
         if reach.left_out:
@@ -219,6 +269,16 @@ class Watch:
             if role_of(type(thing)).users:
                 break  # The script's own object, wherever it is kept.
         return owner, inside
+
+
+def _foresight(reach: Reach, names: list[str]) -> Any:
+    from lookahead.script.data.foresight import Foresight
+    from lookahead.script.data.places import CannotTell
+
+    try:
+        return Foresight(reach, names)
+    except (CannotTell, RecursionError):
+        return None
 
 
 def _are_private(names: list[Any]) -> bool:
