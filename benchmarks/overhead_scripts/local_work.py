@@ -3,6 +3,7 @@
 import copy
 import datetime
 import importlib
+import itertools
 import os
 import random
 import sys
@@ -10,6 +11,8 @@ import time
 import uuid
 
 ROWS = [{"number": n, "tags": ["a", "b"], "scores": {"first": n / 2}} for n in range(1000)]
+LOG = open("log", "a") if sys.argv[1] == "log" else None  # noqa: SIM115
+NUMBERS = itertools.count()
 
 
 def read():
@@ -19,6 +22,16 @@ def read():
 
 def write():
     with open("notes", "a") as file:
+        file.write("x")
+
+
+def log():
+    LOG.write("a line of a log\n")
+    LOG.flush()
+
+
+def create():
+    with open(f"file{next(NUMBERS)}", "w") as file:
         file.write("x")
 
 
@@ -37,6 +50,8 @@ work = {
     "print": lambda: print("line"),
     "read": read,
     "write": write,
+    "log": log,
+    "create": create,
     "id": lambda: id(ROWS),
     "import": load,
     "deepcopy": lambda: copy.deepcopy(ROWS),

@@ -43,7 +43,11 @@ def attempt(action):
 def returned():
     global calls
     calls += 1
-    if os.environ.get("CRASH") == str(calls):
+    crash(calls)
+
+
+def crash(place):
+    if os.environ.get("CRASH") == str(place):
         os.kill(os.getpid(), signal.SIGKILL)
 
 
@@ -85,7 +89,10 @@ def action(rng, in_process):
 
 
 def program(seed, calls=6):
-    """`returned` kills the script after the call that $CRASH names, before or after the work that follows it."""
+    """`returned` kills the script after the call that $CRASH names, before or after the work that follows it.
+
+    A prefetch tool can be killed part way too.
+    """
     rng = random.Random(seed)
     lines = [f"JOURNAL = {rng.choice(['delete', 'wal'])!r}", PRELUDE]
 
@@ -100,6 +107,8 @@ def program(seed, calls=6):
         elif kind == "nested":
             body += [f"tool(lambda: {action(rng, False)})()", *actions(2)]
         mark = "@tool(prefetch=True)" if kind in ("read", "request") else "@tool"
+        if mark != "@tool":
+            body.insert(seed % (len(body) + 1), f"crash('in {number + 1}')")
         after = actions(5)
         after.insert(rng.randint(0, len(after)), "returned()")
         lines += [mark, f"def call{number}():", *(f"    {line}" for line in [*body, "os.getpid()"])]

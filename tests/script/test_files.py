@@ -392,6 +392,19 @@ def test_a_database_with_another_writer_parks_the_run_with_every_row_kept(attemp
         assert "old.db" in attempts.park() and files(attempts.cwd) == before
 
 
+def test_a_database_whose_rows_another_writer_updated_during_a_call_parks_the_run(attempts):
+    wait = """tool(lambda: (print("waiting", flush=True), sys.stdin.readline()))()\ncall(9)"""
+    furnish(attempts.cwd)
+    attempts.write(PRELUDE + DATABASE.format("db.execute") + wait)
+    process = attempts.scripts.start("run", "--run-id", "r", attempts.path, **attempts.how({"CRASH": "9"}))
+    assert process.stdout.readline() == "waiting\n"
+    execute(path := attempts.cwd / "old.db", "update rows set n = 77 where n = 99")
+    os.utime(path, (1, 1))
+    process.communicate("\n")
+    before = files(attempts.cwd)
+    assert "old.db" in attempts.park() and files(attempts.cwd) == before
+
+
 def test_a_shared_database_that_only_tools_write_needs_no_park(attempts):
     crashed(attempts, DATABASE.format("tool(lambda *args: db.execute(*args).rowcount)"))
     execute(path := attempts.cwd / "old.db", "insert into rows values (7)")

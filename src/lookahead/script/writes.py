@@ -100,8 +100,8 @@ class Writes:
             self._lasting[lasts] = min(number, self._lasting.get(lasts, number))
 
     def opening(self, path: str) -> None:
-        path = os.path.abspath(path)
-        self._files.setdefault(path, _File(path))
+        if (path := os.path.abspath(path)) not in self._files:
+            self._files[path] = _File(path)
 
     def before_step(self, reads: tuple[str, ...]) -> None:
         """Count what the script has written through open files, and notice which writes have ended."""

@@ -78,13 +78,14 @@ class Appender:
         size, self.size = self.size, self.size + len(data)
         if mark <= self._there:
             return len(data)
-        known = 0
+        known, start = 0, self._before
         if self._before < self._there:
             for _ in range(self._there[0] - lines):
                 known, rest = data.index(b"\n", known) + 1, 0
             end = data.find(b"\n", known)
             known = min(known + self._there[1] - rest, len(data) if end < 0 else end)
-        head, start = data[known : known + _HEAD], max(self._before, self._there)
+            start = self._there
+        head = data[known : known + _HEAD]
         self._tallies.write(self._index, _LAYOUT.pack(size + known, *start, self.size, *mark, len(head), head))
         return known
 

@@ -19,11 +19,23 @@ Listing = dict[str, tuple[int, int, int]]
 class Work:
     """What a body does to files in one stretch. All paths are absolute."""
 
-    __slots__ = ("_bytes", "before", "effect", "in_order", "listing", "paths", "pieces", "sizes", "suspects")
+    __slots__ = (
+        "_bytes",
+        "before",
+        "effect",
+        "in_order",
+        "is_opaque",
+        "listing",
+        "paths",
+        "pieces",
+        "sizes",
+        "suspects",
+    )
 
     def __init__(self, in_order: bool, effect: int = 0) -> None:
         self.effect = effect  # The step's number, if it is a side effect.
         self.in_order = in_order  # No other thread or task is likely to be writing meanwhile.
+        self.is_opaque = False  # It has connected to a database or started a process.
         self.paths: set[str] = set()  # To be saved whole.
         self.pieces: dict[str, list[tuple[int, bytearray]]] = {}  # Appends, and writes to the script's open files.
         self.sizes: dict[str, int] = {}  # Of the files that it may add to, as it found them.

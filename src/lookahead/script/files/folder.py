@@ -17,6 +17,7 @@ from lookahead.core.settings import run_folder
 from lookahead.script import origin
 from lookahead.script.files.changes import APPEND, AT_END, CONNECT, CREATE, EDIT, MOVE, OVERWRITE, UNLINK, Work
 from lookahead.script.files.handles import Handle, Handles
+from lookahead.script.files.paths import Paths, working_folder
 from lookahead.script.inputs_hooks import replace
 from lookahead.script.trail import Spent
 
@@ -31,7 +32,6 @@ if TYPE_CHECKING:
     from lookahead.script.runtime import Runtime
     from lookahead.script.scope import Scope
 
-_NOT_FILES = ("/dev/", "/proc/", "/sys/")
 _LARGEST_TREE = 10_000  # The most files that are followed through the renaming of their folder.
 _LARGEST_MARKER = 32
 
@@ -47,7 +47,8 @@ class Folder:
         self._lock = RLock()
         self._followed: set[str] = set()
         self._read: set[str] = set()  # Last names only, which is quicker.
-        self._folders: set[str] = set()  # Those whose paths have no symbolic link in them.
+        self.paths = Paths(self._home)
+        self._noted: set[object] = set()  # Appends and writes that the script may repeat before its next step.
         self._made: tuple[str, str, int, object] | None = None  # The last change, if it made a file.
 
     @cached_property
@@ -55,10 +56,6 @@ class Folder:
         from lookahead.script.files.outcomes import Outcomes
 
         return Outcomes(self, self._runtime.journal, self._contents)
-
-    @cached_property
-    def _runs(self) -> str:
-        return os.path.join(os.path.dirname(os.path.realpath(self._home)), "")
 
     def inside(self, path: str) -> bool:
         return os.path.abspath(path).startswith(self.root)
@@ -86,6 +83,7 @@ class Folder:
 
     def reach(self, at_top: bool, earlier: Earlier | None) -> None:
         """A step begins: one of the script's own in order, if `at_top`. It is new if it has no record."""
+        self._noted.clear()
         if self.undo:
             runtime = self._runtime
             settled = earlier and not earlier.end and earlier.step.key in runtime.settled
@@ -98,6 +96,7 @@ class Folder:
 
     def finish(self, code: int) -> None:
         self.handles.flush()
+        self._noted.clear()
         if self.undo:
             with self._guard():
                 if code < 0 and self._runtime.root.replaying:
@@ -138,6 +137,12 @@ class Folder:
 
     def leave(self, work: Work) -> None:
         self.handles.flush() if work.in_order else self.handles.buffer_again()
+        if self.undo and self.databases and work.in_order and not (work.is_opaque or origin.other_threads()):
+            changed = [path for path in self.databases if self.stamp(path) != work.suspects.get(path)]
+            if changed and (body := self._runtime.scope.get().body) and not body.legs.survey().connections:
+                with self._guard():
+                    for path in changed:
+                        self.undo.share(path)
 
     def list_into(self, work: Work) -> None:
         """What follows may change files unseen. Only a fresh folder is small enough, and the run's own, to list."""
@@ -165,16 +170,20 @@ class Folder:
         self._read.add(name := path.rpartition("/")[2])
         if self.undo and name in self.undo.names and not self._runtime.audit.overlooks():
             with self._guard():
-                if (real := self.resolve(path, follow=True)) in self.undo.files:
+                if (real := self.paths.resolve(path, follow=True)) in self.undo.files:
                     self.undo.look(real, None, self.place())
 
     def changing(self, how: str, path: str, exclusive: bool = False, by_descriptor: bool = False) -> None:
+        appending = how == APPEND and self._is_plain_script() and (path, working_folder(), by_descriptor)
+        if appending in self._noted:
+            self._made = None
+            return
         with self._guard():
             if how == CONNECT:
                 from lookahead.script.files.databases import file_of
 
                 path = file_of(path) or ""
-            real = path and self.resolve(path, follow=not exclusive and how not in (UNLINK, CREATE))
+            real = path and self.paths.resolve(path, follow=not exclusive and how not in (UNLINK, CREATE))
             if not real:
                 return
             mode = self.stamp(real)[:1]
@@ -183,21 +192,22 @@ class Folder:
             self.track(real, how, *self.workers())
             if by_descriptor and how == APPEND:
                 self.handles.descriptors.add(real)
+            if appending:
+                self._noted.add(appending)
             if not mode and how in (APPEND, EDIT, OVERWRITE):
                 self._made = real, how, self.place(), origin.code()
 
     def renaming(self, source: str, target: str) -> None:
         with self._guard():
-            old, new = self.resolve(source, follow=False), self.resolve(target, follow=False)
+            old, new = self.paths.resolve(source, follow=False), self.paths.resolve(target, follow=False)
             if not (old and new and self.stamp(old)):
                 return
             names = [""]
             for folder, folders, files in () if os.path.islink(old) else os.walk(old):
                 names += [f"{folder[len(old) :]}/{name}" for name in folders + files]
-                if too_many := len(names) > _LARGEST_TREE and not self.fresh:
+                if len(names) > _LARGEST_TREE and not self.fresh:
                     break
-            else:
-                too_many = False
+            too_many = len(names) > _LARGEST_TREE and not self.fresh
             works, actors = self.workers()
             for name in names[:1] if too_many else names:
                 self.track(old + name, MOVE, works, actors)
@@ -207,6 +217,8 @@ class Folder:
 
     def spawning(self, command: Iterable[Any], cwd: Any) -> None:
         if works := self.workers()[0]:
+            for work in works:
+                work.is_opaque = True
             with self._guard():
                 self.outcomes.suspect(works, command, cwd)
 
@@ -220,8 +232,9 @@ class Folder:
 
     def track(self, path: str, how: str, works: list[Work], actors: tuple[int, ...]) -> None:
         self._made = None
-        if how == CREATE or path in self._folders:
-            self._folders.clear()
+        if how != APPEND:
+            self._noted.clear()
+            self.paths.forget(path, how == CREATE)
         if not self.fresh:
             self.open_undo().change(path, how, self.place(), actors)
         self._followed.add(path)
@@ -230,6 +243,7 @@ class Folder:
         for work in works if not self.fresh or path.startswith(self.root) else ():
             if how == CONNECT:
                 work.suspects.setdefault(path, self.stamp(path))
+                work.is_opaque = True
             elif how != APPEND:
                 work.paths.add(path)
             elif path not in work.pieces:
@@ -240,12 +254,14 @@ class Folder:
         path, undo, appender, known = handle.path, self.undo, None, 0
         with self._lock:
             try:
-                works, actors = self.workers()
+                is_plain = self._is_plain_script()
+                works, actors = ([], ()) if is_plain else self.workers()
                 offset = os.lseek(handle.fd, 0, os.SEEK_CUR) if works and not handle.appends else AT_END
-                if undo:
+                if undo and not (is_plain and path in self._noted):
                     undo.writing(path, self.place(), actors)
-                    if handle.appends and (appender := undo.appender(path)):
-                        known = appender.admit(data := bytes(memoryview(data)))
+                    self._noted.add(path) if is_plain else self._noted.clear()
+                if undo and handle.appends and (appender := undo.appender(path)):
+                    known = appender.admit(data := bytes(memoryview(data)))
             except Exception:  # The write itself will say what is wrong, unless the interpreter is shutting down.
                 return plain(data)
             count = known
@@ -259,45 +275,23 @@ class Folder:
                     work.add(path, offset, bytes(data)[:count])
         return count
 
-    # Paths.
-
-    def resolve(self, path: str, follow: bool) -> str:
-        """The real path, or nothing for what is no file of the user's."""
-        try:
-            folder, name = os.path.split(path if path.startswith("/") else os.path.join(os.getcwd(), path))
-            if path.startswith(_NOT_FILES) and not path.startswith("/dev/shm/"):
-                return ""
-            if name in ("", ".", ".."):
-                real = os.path.realpath(path)
-            else:
-                real = os.path.join(self._real_folder(folder), name)
-                real = os.path.realpath(real) if follow and os.path.islink(real) else real
-        except (OSError, ValueError):
-            return ""
-        return "" if not self.fresh and real.startswith(self._runs) else real
-
     def stamp(self, path: str) -> tuple[int, ...]:
         from lookahead.script.files.images import stamp
 
         return stamp(path) + stamp(path + "-wal") if path in self.databases else stamp(path)
 
-    def _real_folder(self, folder: str) -> str:
-        if folder not in self._folders and (real := os.path.realpath(folder)) != folder:
-            return real
-        self._folders.add(folder)
-        return folder
-
-    def _is_followed(self, path: str) -> bool:
-        return path in self._followed and not self._runtime.audit.overlooks()
-
     def workers(self) -> tuple[list[Work], tuple[int, ...]]:
         """The calls for which this thread is working, and the steps of those that are side effects."""
         runtime = self._runtime
         scope = runtime.scope.get()
-        if scope.body is None and get_ident() == runtime.main_thread:
-            return [], ()
         works = [body.legs.work for body in (*runtime.employers(scope), *scope.bodies())]
         return works, tuple(work.effect for work in works if work.effect)
+
+    def _is_plain_script(self) -> bool:
+        return self._runtime.scope.get() is self._runtime.root and get_ident() == self._runtime.main_thread
+
+    def _is_followed(self, path: str) -> bool:
+        return path in self._followed and not self._runtime.audit.overlooks()
 
     def _guard(self) -> _Guard:
         return _Guard(self._runtime, self._lock)
@@ -317,7 +311,7 @@ class Folder:
         plain = os.mkdir
 
         def mkdir(path: Any, mode: int = 0o777, *, dir_fd: int | None = None) -> None:
-            real = dir_fd is None and self.handles.is_on and self.resolve(os.fsdecode(path), follow=False)
+            real = dir_fd is None and self.handles.is_on and self.paths.resolve(os.fsdecode(path), follow=False)
             if not (real and undo.is_leftover(real)):
                 return plain(path, mode, dir_fd=dir_fd)
             with self._guard():

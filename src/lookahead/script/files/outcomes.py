@@ -5,6 +5,7 @@ from __future__ import annotations
 import os
 import stat
 from contextlib import suppress
+from itertools import islice
 
 from lookahead.core.identity import digest
 from lookahead.core.messages import MAX_RESULT
@@ -31,7 +32,7 @@ offset; and a content's digest, or a token that the undo log can redeem."""
 
 _LARGEST_LOCAL = 1 << 20  # Of a larger file, a local run saves a token.
 _LARGEST_LOCAL_DATABASE = 1 << 18  # Each version is saved whole.
-_MOST_SUSPECTS = 500
+_MOST_SUSPECTS = 100
 _MOST_WORDS = 64
 _SHELL = str.maketrans(dict.fromkeys("<>|&;()'\"=", " "))
 
@@ -46,10 +47,10 @@ class Outcomes:
     def suspect(self, works: list[Work], command: Iterable[Any], cwd: Any) -> None:
         """A subprocess is about to start. It may change the run's files, or make those that its command names."""
         folder = self._folder
-        named = [] if folder.fresh else [folder.resolve(path, follow=False) for path in _named(command, cwd)]
+        named = [] if folder.fresh else [folder.paths.resolve(path, follow=False) for path in _named(command, cwd)]
         paths = [handle.path for handle in folder.handles.all()]
         if undo := folder.undo:
-            paths += list(undo.files)[-_MOST_SUSPECTS:]
+            paths += islice(reversed(undo.files), _MOST_SUSPECTS)
             paths = [path for path in paths if undo.files[path].tally is None and not undo.files[path].is_database]
         for path in filter(None, named):
             if path not in paths and (image := self._before(path)):

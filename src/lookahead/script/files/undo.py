@@ -31,6 +31,7 @@ class Undo:
         self.is_behind = False  # Replay has not caught up.
         self._read, self._on_stuck = read, on_stuck
         self._changing: dict[str, tuple[int, Actors]] = {}
+        self._unstamped: set[str] = set()
         self._owed: dict[str, str] = {}  # Files that a tool left, of which the trail has only a token.
         self._due: list[tuple[int, str, Image]] = []
         self._found: dict[str, Image] = {}
@@ -82,6 +83,8 @@ class Undo:
             self._changing[path] = place, actors
             self._untouched.discard(path)
             self.history.log("changing", path, place, actors)
+            if (file := self.files[path]).tally is None and not file.is_database:
+                self._unstamped.add(path)
 
     def appender(self, path: str) -> Appender | None:
         index = self.files[path].tally
@@ -113,6 +116,10 @@ class Undo:
             self.history.note("found", path, Image(TREE) if os.path.isdir(path) else before, False, False)
         self.writing(path, place, actors)
 
+    def share(self, path: str) -> None:
+        """Something else writes to it too."""
+        self.history.log("stuck", path, True)
+
     def give_up(self, *paths: str) -> None:
         for path in paths:
             self.history.log("original", path, Image(LOST), False, False)
@@ -132,6 +139,12 @@ class Undo:
         image, found = self.history.kept.get((path, token)), self._found.get(path)
         if found is None:
             return
+        if found.kind == TREE:
+            self.writing(path, place, actors)
+            self._put(path, found)
+            if image is None:
+                self._owed[path] = token
+                return
         if image is None and found.kind != ABSENT and not self.files[path].is_database:
             image = found  # It is the last that the run left, or else someone's change to that.
         elif image is None or image.kind == LOST:
@@ -140,7 +153,7 @@ class Undo:
                 self._guarded[path] = self.files[path].last
         self.writing(path, place, actors)
         self._put(path, image)
-        if image is found and image.kind not in (ABSENT, TREE) and path not in self._guarded:
+        if image is found and image.kind != ABSENT and path not in self._guarded:
             self.history.log("kept", path, token, image)
 
     def advance(self, place: int, step: int = 0) -> None:
@@ -159,10 +172,10 @@ class Undo:
 
     def leave(self, is_open: Callable[[str], bool]) -> None:
         """Note how the files that the script is done with are."""
-        for path in list(self._changing):
-            file = self.files[path]
-            if file.tally is None and not file.is_database and not is_open(path):
-                del self._changing[path]
+        for path in list(self._unstamped):
+            if not self.files[path].is_database and not is_open(path):
+                self._unstamped.remove(path)
+                self._changing.pop(path, None)
                 self.history.note("left", path, images.stamp(path))
         self.history.flush()
 
@@ -171,7 +184,7 @@ class Undo:
         if self.is_behind:
             if wholly and (path := self._database_with_lost_rows()):
                 self.put_back()
-                self.history.log("stuck", path, True)
+                self.share(path)
                 return path
             self.is_behind = False
             self.history.log("caught_up")
@@ -239,8 +252,8 @@ class Undo:
                 self.history.note("stuck", path, True)
             if original.kind == PREFIX:
                 original = self._image(path, how, original.size)._replace(mtime=original.mtime)
-        self.history.note("original", path, original, False, how == CONNECT)
-        self.history.flush()
+        self.history.log("original", path, original, False, how == CONNECT)
+        self._changing.pop(path, None)
 
     def _image(self, path: str, how: str, end: int | None = None) -> Image:
         status = images.status_of(path)

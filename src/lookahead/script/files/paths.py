@@ -1,0 +1,49 @@
+"""Gives each file one name: its real path."""
+
+from __future__ import annotations
+
+import os
+
+_NOT_FILES = ("/dev/", "/proc/", "/sys/")
+
+
+def working_folder() -> str:
+    try:
+        return os.getcwd()
+    except OSError:
+        return ""
+
+
+class Paths:
+    def __init__(self, home: str) -> None:
+        """`home` is a local run's folder among the state, where nothing is followed."""
+        self._home, self._runs = home, ""
+        self._folders: set[str] = set()  # Those whose paths have no symbolic link in them.
+
+    def resolve(self, path: str, follow: bool) -> str:
+        """Nothing for what is no file of the user's. `follow` is for a symbolic link at the path's end."""
+        if path.startswith(_NOT_FILES) and not path.startswith("/dev/shm/"):
+            return ""
+        try:
+            folder, name = os.path.split(path if path.startswith("/") else os.path.join(os.getcwd(), path))
+            if name in ("", ".", ".."):
+                real = os.path.realpath(path)
+            else:
+                real = os.path.join(self._real_folder(folder), name)
+                real = os.path.realpath(real) if follow and os.path.islink(real) else real
+        except (OSError, ValueError):
+            return ""
+        if self._home and not self._runs:
+            self._runs = os.path.join(os.path.dirname(os.path.realpath(self._home)), "")
+        return "" if self._runs and real.startswith(self._runs) else real
+
+    def forget(self, path: str, may_be_link: bool) -> None:
+        """Something else is about to be at this path."""
+        if may_be_link or path in self._folders:
+            self._folders.clear()
+
+    def _real_folder(self, folder: str) -> str:
+        if folder not in self._folders and (real := os.path.realpath(folder)) != folder:
+            return real
+        self._folders.add(folder)
+        return folder
