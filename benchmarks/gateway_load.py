@@ -4,6 +4,8 @@ Runners and scripts are stand-ins that cost little, and the tool server answers 
 calls in a chain, and after each one prints a line and adds to its trail. At the end every runner dies at once.
 
     python benchmarks/gateway_load.py --gateways 2 --runners 300 --scripts 2000 --latency 1
+
+With --steps, scripts end and new ones keep arriving. The timing then begins once --scripts have been submitted.
 """
 
 import argparse
@@ -14,6 +16,7 @@ import statistics
 import sys
 import tempfile
 import time
+from concurrent.futures import ThreadPoolExecutor
 from contextlib import closing
 from itertools import count
 from pathlib import Path
@@ -28,10 +31,12 @@ from support.replicas import free_port
 from support.stand_in_runner import JOB, Rig, StandInRunner
 from support.store_nodes import StoreNodes
 
+from lookahead.client.remote import Remote
 from lookahead.core import wire
 from lookahead.core.api import PREFIX
 from lookahead.core.machine import allow_most_files
 from lookahead.core.messages import Output, Trail
+from lookahead.store.base import Kind
 
 LINE = b"x" * 59 + b"\n"
 PROCESSES = multiprocessing.get_context("spawn")
@@ -64,9 +69,9 @@ def serve(port, options):
 class Driver:
     """Some of the runners, and the scripts that they are given. Each public method is an order that it obeys."""
 
-    def __init__(self, cluster, url, latency):
-        self._cluster, self._url, self._latency = cluster, url, latency
-        self._runners, self._scripts, self._starts, self._overheads = [], [], [], []
+    def __init__(self, cluster, url, options):
+        self._cluster, self._url, self._options = cluster, url, options
+        self._runners, self._scripts, self._starts, self._overheads = [], set(), [], []
 
     async def add_runners(self, number):
         for _ in range(number):
@@ -94,16 +99,20 @@ class Driver:
     def _assigned(self, attempt):
         self._starts.append(time.monotonic() - float(attempt.assign.run))
         if attempt.assign.epoch == 1:
-            self._scripts.append(asyncio.create_task(self._script(attempt)))
+            self._scripts.add(task := asyncio.create_task(self._script(attempt)))
+            task.add_done_callback(self._scripts.discard)
 
     async def _script(self, attempt):
-        for number in count():
+        options = self._options
+        for step in range(options.steps) if options.steps else count():
             began = time.monotonic()
-            attempt.send(Trail(2 * number, (bytes(150),), False))
-            await attempt.ask(self._url, f"{os.urandom(16).hex()}.0.0.0")
-            self._overheads.append(time.monotonic() - began - self._latency)
-            attempt.send(Trail(2 * number + 1, (bytes(50),), False))
-            attempt.send(Output(1, number * len(LINE), LINE))
+            attempt.send(Trail(2 * step, (bytes(150 * options.width),), False))
+            for answer in [attempt.ask(self._url, f"{os.urandom(16).hex()}.0.0.0") for _ in range(options.width)]:
+                await answer
+                self._overheads.append(time.monotonic() - began - options.latency)
+            attempt.send(Trail(2 * step + 1, (bytes(50 * options.width),), False))
+            attempt.send(Output(1, step * len(LINE), LINE))
+        attempt.finish()
 
 
 def drive(pipe, *args):
@@ -125,17 +134,26 @@ def cpu(processes):
     return sum(sum(process.cpu_times()[:4]) for process in processes if process.is_running())
 
 
-async def submit_all(options, rig):
+async def submit_all(options, rig, scripts):
     async def submit(http, number):
         await asyncio.sleep(number / options.arrivals)
         api = rig.config.api_url(rig.config.node(rig.names[number % len(rig.names)]))
         run = repr(time.monotonic())  # So that whoever is given it knows when it was submitted.
         async with http.post(f"{api}{PREFIX}submit", data=wire.pack((run, JOB, {}))) as response:
             await response.read()
+        return run
 
     await rig.upload()
     async with aiohttp.ClientSession(headers={"Authorization": f"Bearer {rig.config.secret}"}) as http:
-        await asyncio.gather(*(submit(http, number) for number in range(options.scripts)))
+        return await asyncio.gather(*(submit(http, number) for number in range(scripts)))
+
+
+def savings(rig, runs, began, ended):
+    """Seconds from a result's arrival until it was saved, from the timelines of up to 400 of these runs."""
+    remote, sample = Remote(rig.config), runs[:: -(-len(runs) // 400)]
+    with ThreadPoolExecutor(8) as pool:
+        timelines = pool.map(lambda run: remote.record(run, [Kind.TIMELINE]).timeline, sample)
+        return [span.saving for timeline in timelines for span in timeline if began <= span.ended < ended]
 
 
 def measure(options, rig, stores):
@@ -143,7 +161,7 @@ def measure(options, rig, stores):
     for _ in range(options.drivers):
         ours, theirs = PROCESSES.Pipe()
         pipes.append(ours)
-        args = theirs, rig.config, f"http://127.0.0.1:{port}", options.latency
+        args = theirs, rig.config, f"http://127.0.0.1:{port}", options
         stand_ins += [PROCESSES.Process(target=drive, args=args), PROCESSES.Process(target=serve, args=(port, options))]
 
     def order(*words):
@@ -164,10 +182,10 @@ def measure(options, rig, stores):
         for process in stand_ins:
             process.start()
         order("add_runners", max(1, options.runners // options.drivers))
-        uvloop.run(submit_all(options, rig))
-        starts = all_started(5)
-        print(f"submit to assignment, {options.arrivals:g} a second: {spread(starts)}")
         primary = psutil.Process(stores.nodes()[stores.primary()]["pid"])
+        runs = uvloop.run(submit_all(options, rig, options.scripts))
+        starts = all_started(0.1 if options.steps else 5)
+        print(f"submit to assignment, {options.arrivals:g} a second: {spread(starts)}")
         roles = {
             "gateways": [psutil.Process(process.pid) for process in rig.processes.values()],
             "primary": primary.children(recursive=True),
@@ -175,17 +193,25 @@ def measure(options, rig, stores):
         }
         order("overheads")
         before = {role: cpu(processes) for role, processes in roles.items()}
-        time.sleep(options.seconds)
-        overheads = order("overheads")
-        rate = len(overheads) / options.seconds
+        began = time.time()
+        if options.steps:
+            runs += uvloop.run(submit_all(options, rig, round(options.arrivals * options.seconds)))
+        else:
+            time.sleep(options.seconds)
+        overheads, ended = order("overheads"), time.time()
+        rate = len(overheads) / (ended - began)
         print(f"{rate:,.0f} saved results a second; time added to a call: {spread(overheads)}")
         for role, processes in roles.items():
-            cores = (cpu(processes) - before[role]) / options.seconds
+            cores = (cpu(processes) - before[role]) / (ended - began)
             print(f"  {role}: {cores:.2f} cores, {1e6 * cores / rate:.0f} us a call")
         print(f"  memory of a gateway: {roles['gateways'][0].memory_info().rss >> 20} MB")
-        if queued := options.scripts - len(starts + order("starts")):
-            print(f"  the gateways were full, and left {queued} runs in the queue")
-        else:
+        later = order("starts")
+        if options.steps:
+            print(f"submit to assignment meanwhile: {spread(later)}")
+        print(f"result received to saved: {spread(savings(rig, runs, began, ended))}")
+        if queued := len(runs) - len(starts + later + order("starts")):
+            print(f"the gateways were full, and left {queued} runs in the queue")
+        elif not options.steps:
             died = min(order("replace_runners"))
             again = len(all_started(60))
             print(f"{again} runs assigned again {time.monotonic() - died:.1f} s after their runners died")
@@ -199,6 +225,8 @@ def main():
     numbers = dict(gateways=1, runners=300, scripts=2000, latency=2.0, bytes=4096, arrivals=200.0, seconds=10.0)
     for name, default in numbers.items():
         parser.add_argument(f"--{name}", type=type(default), default=default, help="default: %(default)s")
+    parser.add_argument("--width", type=int, default=1, help="calls that a script makes at once, in each step")
+    parser.add_argument("--steps", type=int, default=0, help="after which a script ends; by default it never does")
     parser.add_argument("--drivers", type=int, default=1, help="processes of stand-ins; one does 4,000 calls a second")
     parser.add_argument("--patch", default="", help="Python to run in each gateway before it starts")
     options = parser.parse_args()
