@@ -67,7 +67,7 @@ cores, not alternately.
 
 | | Before | After | Cause |
 |---|---|---|---|
-| Local `list --state parked`, 20,000 runs | 8.7 | 3.6 | SQLite made and deleted a log for each record that it opened. |
+| Local `list --state parked`, 20,000 runs | 8.7 | 0.4 | SQLite made and deleted a log for each record that it opened. Without that it took 3.6; now those of exited runs are not opened. |
 | Local `list --limit 10000` | 8.8 | 1.6 | That, and rich's table. |
 | Cluster `list --limit 10000` | 4.5 | 0.5 | rich's table. |
 | The page of a run with 64 MiB of output | 0.30 | 0.02 | It read all of it, on the gateway's event loop, at each refresh. |

@@ -3,6 +3,7 @@
 import json
 import os
 import signal
+import subprocess
 import uuid
 
 import psutil
@@ -306,3 +307,30 @@ def test_a_run_past_its_limit_is_shown_as_finished_with_the_reason(place):
     assert "memory limit of 200 MiB" in place.ask("logs", "-f", place.run).stderr
     shown = place.json("show", place.run)
     assert (shown["state"], shown["exit_code"]) == ("finished", 137)
+
+
+def test_a_run_can_be_cancelled_before_its_helper_has_started(scripts):
+    script, core = scripts.write("import os; os.write(1, b'up\\n')\nwhile True: pass"), min(os.sched_getaffinity(0))
+    process = scripts.start("run", "--run-id", "r", script, preexec_fn=lambda: os.sched_setaffinity(0, [core]))
+    assert process.stdout.readline() == "up\n"
+    assert [run["state"] for run in json.loads(scripts.cli("list", "--json").stdout)] == ["running"]
+    assert scripts.cli("cancel", "r").code == 0 and process.wait() == -signal.SIGKILL
+
+
+def test_a_damaged_record_is_named_with_the_remedy(scripts):
+    scripts.ahead(scripts.write("pass"), options=["--run-id", "r"])
+    assert scripts.cli("logs", "-f", "r").code == 0
+    (scripts.state / "runs/r/record.db").write_text("junk")
+    outcome = scripts.cli("show", "r")
+    assert outcome.code == 2 and "record.db" in outcome.stderr and "delete its folder" in outcome.stderr
+
+
+def test_a_local_log_that_is_cut_short_says_so(scripts):
+    script = scripts.write("for _ in range(65): print('x' * (1 << 20))")
+    assert scripts.start("run", "--run-id", "r", script, stdout=subprocess.DEVNULL).wait() == 0
+    assert "only the first 64 MiB of standard output" in scripts.cli("logs", "r").stderr
+
+
+@pytest.mark.parametrize(("option", "hint"), [("prefech", "did you mean prefetch="), ("cache", "its options are")])
+def test_a_misspelt_mark_names_the_remedy(scripts, option, hint):
+    assert hint in scripts.ahead(scripts.write(f"from lookahead import tool\ntool({option}=True)")).stderr

@@ -80,6 +80,15 @@ def test_a_newer_format_is_refused():
         sqlite.SqliteStore("r")
 
 
+async def test_a_run_that_has_exited_is_skipped_only_until_it_starts_again():
+    store = sqlite.SqliteStore("run")
+    await store.write([Batch("run", store.begin("script.py", ()), (), ending=Ending(0, None, {}))])
+    assert sqlite.list_runs(skip_exited=True) == []
+    store.begin("script.py", ())
+    store.close()
+    assert [run.state for run in sqlite.list_runs(skip_exited=True)] == ["interrupted"]
+
+
 def test_a_closed_record_is_read_wherever_it_lies(tmp_path, monkeypatch):
     monkeypatch.setenv("LOOKAHEAD_STATE", str(tmp_path / "é ?#%41\udcff"))
     store = sqlite.SqliteStore("run")

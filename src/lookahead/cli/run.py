@@ -6,6 +6,7 @@ from typing import Any
 
 import click
 
+from lookahead.cli.options import script_options
 from lookahead.local.launch import launch
 from lookahead.script.options import settings_for
 
@@ -13,16 +14,9 @@ from lookahead.script.options import settings_for
 @click.command(context_settings={"allow_interspersed_args": False})
 @click.option("--quota", multiple=True, metavar="NAME=N", help="Calls at once; add ,600rpm or ,90000tpm for rates.")
 @click.option("--cancellable", multiple=True, metavar="NAME", help="That quota's server frees a slot on a hang-up.")
-@click.option("--prefetch", multiple=True, metavar="ROUTE", help="Mark requests, as in 'POST */chat/completions'.")
-@click.option("--volatile-header", "volatile_headers", multiple=True, metavar="NAME", help="Not part of an identity.")
-@click.option("--max-waste", metavar="SHARE", help="Most time in unused calls, as a share of that in needed ones.")
-@click.option("--time-limit", metavar="TIME", help="Stop the script after this long, such as 90s or 10m.")
-@click.option("--memory-limit", metavar="SIZE", help="Stop the script at this size, such as 512M or 2G.")
 @click.option("--install", is_flag=True, help="Install the script's PEP 723 dependencies into a cache, with uv.")
 @click.option("--run-id", metavar="ID", help="Name the run. The same id again resumes it.")
-@click.option("--sequential", is_flag=True, help="Start no call early.")
-@click.argument("script")
-@click.argument("args", nargs=-1, type=click.UNPROCESSED)
+@script_options
 def run(script: str, args: tuple[str, ...], **options: Any) -> None:
     """Run SCRIPT as python would, starting its slow calls early.
 

@@ -14,7 +14,6 @@ from typing import Any
 
 from lookahead.client.backend import Origin
 from lookahead.client.describe import ACTIVE
-from lookahead.core import wire
 from lookahead.core.api import Conflict, UnknownRun
 from lookahead.core.job import MIB
 from lookahead.core.messages import Output
@@ -35,10 +34,7 @@ _AGAIN = (
 
 def started_as(run: str) -> tuple[Origin, str]:
     """How the run was last started, and in which folder."""
-    version, *fields = wire.unpack(_file(run, "launch").read_bytes())
-    if version != 1:
-        raise Conflict(f"run {run} was started by a newer version of lookahead: upgrade")
-    script, args, folder, settings = fields
+    script, args, folder, settings = sqlite.read_launch(run_folder(run))
     return Origin(script, args, settings), folder
 
 
@@ -58,7 +54,7 @@ def _as_stopped(run: Run) -> Run:
 
 class Local:
     def runs(self, limit: int, state: str | None) -> Sequence[Run]:
-        found = map(_as_stopped, sqlite.list_runs(None if state else limit))
+        found = map(_as_stopped, sqlite.list_runs(None if state else limit, state not in (None, "finished")))
         return [run for run in found if state in (None, run.state)][:limit]
 
     def run(self, run: str) -> Run:

@@ -12,7 +12,7 @@ from collections.abc import Collection, Iterator, Sequence
 from lookahead.core import unrecorded
 from lookahead.core.errors import UsageError
 from lookahead.core.messages import Exit, Made
-from lookahead.core.settings import run_folder, state_folder
+from lookahead.core.settings import Settings, run_folder, state_folder
 from lookahead.core.wire import pack, unpack
 from lookahead.store.base import UNFENCED, Batch, Ending, Kind, Row, Run
 from lookahead.store.record import Record, span_of, timeline_row
@@ -23,6 +23,7 @@ KEEP_SECONDS = 14 * 24 * 3600
 _CLOSING_SECONDS, _OPENING_SECONDS = 2.0, 30.0  # How long a reader waits for the sidecar of a script that has ended.
 _VERSION = 1
 _FILE = "record.db"
+_DONE = "done"  # An empty file in the folder of a run that has exited, which spares opening its record.
 _SCHEMA = f"""
 BEGIN;
 CREATE TABLE run (info BLOB NOT NULL);
@@ -70,6 +71,8 @@ class SqliteStore:
 
     def begin(self, script: str, args: Sequence[str]) -> int:
         """Start an attempt, and return its epoch."""
+        with contextlib.suppress(FileNotFoundError):
+            os.unlink(os.path.join(self._folder, _DONE))
         with self._transaction():
             old = _run(self._db)
             epoch, submitted = (old.epoch + 1, old.submitted) if old else (1, launched(self._id))
@@ -100,6 +103,9 @@ class SqliteStore:
                         state = "parked" if batch.ending.park else "finished"
                         self._describe(run._replace(state=state, ended=now, ending=batch.ending))
                 self._db.executemany("INSERT OR IGNORE INTO rows VALUES (?, ?, ?, ?)", rows)
+        if not fenced and any(ending and not ending.park and ending.code >= 0 for *_, ending in batches):
+            with contextlib.suppress(OSError):
+                os.close(os.open(os.path.join(self._folder, _DONE), os.O_CREAT | os.O_WRONLY, 0o600))
         return fenced
 
     async def rows(self, run: str, kinds: Collection[Kind] = tuple(Kind)) -> Sequence[Row]:
@@ -148,8 +154,11 @@ def _reading(folder: str, idle: bool = False) -> Iterator[sqlite3.Connection | N
         return
     closed = idle and not os.path.exists(path + "-wal")
     name = f"file:%{os.fsencode(path).hex('%')}?immutable=1" if closed else path
-    with contextlib.closing(sqlite3.connect(name, timeout=10, uri=closed)) as db:
-        yield db if _version(db, folder) else None
+    try:
+        with contextlib.closing(sqlite3.connect(name, timeout=10, uri=closed)) as db:
+            yield db if _version(db, folder) else None
+    except sqlite3.DatabaseError as error:
+        raise UsageError(f"cannot read {path} ({error}): restore it, or delete its folder to forget the run") from None
 
 
 @contextlib.contextmanager
@@ -226,12 +235,22 @@ def adopt(folder: str) -> None:
         os.unlink(file.name)
 
 
+def read_launch(folder: str) -> tuple[str, tuple[str, ...], str, Settings]:
+    """How a run was last started: its script, arguments, working folder and settings."""
+    with open(os.path.join(folder, "launch"), "rb") as file:
+        version, script, args, cwd, settings = unpack(file.read())
+    if version != 1:
+        raise UsageError(f"the run in {folder} was started by a newer version of lookahead: upgrade")
+    return script, args, cwd, settings
+
+
 def _unrecorded_run(folder: str) -> Run | None:
-    """A first attempt that is running with no sidecar."""
-    with contextlib.suppress(FileNotFoundError), open(unrecorded.path_in(folder), "rb") as file:
-        if found := unrecorded.parse(file.read()):
-            return Run(*found[:3], "running", 1, launched(found[0]))
-    return None
+    """A first attempt that is running, and whose sidecar has not begun the record."""
+    try:
+        script, args, _, settings = read_launch(folder)
+    except (OSError, ValueError):  # It is being written.
+        return None
+    return Run(settings.run_id, script, args, "running", 1, launched(settings.run_id))
 
 
 def _read_run(folder: str) -> Run | None:
@@ -240,7 +259,7 @@ def _read_run(folder: str) -> Run | None:
             if free:
                 adopt(folder)
             if free or is_last:
-                run = _run_in(folder, idle=free) or _unrecorded_run(folder)
+                run = _run_in(folder, idle=free) or (None if free else _unrecorded_run(folder))
                 break
         _await_sidecar(folder)
     return run._replace(state="interrupted") if run and run.state == "running" and free else run
@@ -271,12 +290,14 @@ def _folders() -> list[tuple[float, str]]:
     return sorted(found, reverse=True)
 
 
-def list_runs(limit: int | None = None) -> list[Run]:
+def list_runs(limit: int | None = None, skip_exited: bool = False) -> list[Run]:
     """The runs that were used last, newest first. A record that cannot be read is left out."""
     runs: list[Run] = []
     for _, folder in _folders():
         if len(runs) == limit:
             break
+        if skip_exited and os.path.exists(os.path.join(folder, _DONE)):
+            continue
         with contextlib.suppress(sqlite3.Error, UsageError):
             runs += filter(None, [_read_run(folder)])
     return sorted(runs, key=lambda run: -run.submitted)

@@ -1,0 +1,27 @@
+"""What `run` and `submit` take alike."""
+
+from __future__ import annotations
+
+from collections.abc import Callable
+from typing import Any
+
+import click
+
+_SHARED = (
+    click.option("--prefetch", multiple=True, metavar="ROUTE", help="Mark requests, as in 'POST */chat/completions'."),
+    click.option(
+        "--volatile-header", "volatile_headers", multiple=True, metavar="NAME", help="Not part of an identity."
+    ),
+    click.option("--max-waste", metavar="SHARE", help="Most time in unused calls, as a share of that in needed ones."),
+    click.option("--time-limit", metavar="TIME", help="Stop the script after this long, such as 90s or 10m."),
+    click.option("--memory-limit", metavar="SIZE", help="Stop the script at this size, such as 512M or 2G."),
+    click.option("--sequential", is_flag=True, help="Start no call early."),
+    click.argument("script"),
+    click.argument("args", nargs=-1, type=click.UNPROCESSED),
+)
+
+
+def script_options(command: Callable[..., Any]) -> Callable[..., Any]:
+    for option in reversed(_SHARED):
+        command = option(command)
+    return command
