@@ -150,7 +150,8 @@ def test_a_crash_between_the_attempts_of_a_call_that_goes_500_500_200(place, mar
 
 
 def test_the_same_crash_parks_a_side_effect_that_also_writes_a_file_elsewhere(place, tmp_path):
-    crash_between_tries(place, tmp_path / "go", 2, "tool", log="seen(statuses)")
+    log = "print(statuses, file=open(os.environ['TRACES'], 'a'), flush=True)"
+    crash_between_tries(place, tmp_path / "go", 2, "tool", log=log)
     place.finish(PARKED)
     assert len(place.calls()) == 2 and place.seen() == ["[500]", "[500, 500]"]
 

@@ -46,6 +46,7 @@ def test_a_run_equals_its_plain_replay(witnessed, seed):
 @pytest.mark.parametrize("seed", SEEDS)
 def test_a_killed_run_resumes_to_its_plain_replay(witnessed, seed):
     path, rng = witnessed.scripts.write(program(seed)), random.Random(seed)
+    earlier = []
     for _ in range(3):
         point = witnessed.received("run") + rng.randint(1, 8)
         process = start(witnessed, path)
@@ -55,7 +56,10 @@ def test_a_killed_run_resumes_to_its_plain_replay(witnessed, seed):
             os.killpg(process.pid, signal.SIGKILL)
         stdout, stderr = process.communicate(timeout=60)
         witnessed.note("run", path, [], process.returncode, stdout, stderr)
+        earlier += witnessed.attempts("run")
     finish(witnessed, path, start(witnessed, path))
+    traces = witnessed.attempts("run")
+    assert len(traces) > 1 and all(trace in traces for trace in earlier), "a resume has removed the evidence"
     assert witnessed.violations() == []
 
 
