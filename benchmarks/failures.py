@@ -3,7 +3,8 @@
     python benchmarks/failures.py flood|votes|deaths [--size 0.1] [--only TEXT]
 
 Size 1 is 5,000 slots with guesses that want 15,000; 600 killed loops; and 2,000 scripts that die at once.
-Each case gets a new cluster on this machine. For a cluster on several machines:
+Each case gets a new cluster on this machine. With `--runner-cores N` the runners keep to N cores, the simulator to
+one, and the other nodes to the rest, as if each had machines of their own. For a cluster on several machines:
 
     python benchmarks/failures.py flood --cluster DIR --host ADDRESS [--first-come]
     python benchmarks/failures.py deaths --cluster DIR --host ADDRESS --at UNIXTIME
@@ -14,6 +15,7 @@ or cut off the first.
 """
 
 import argparse
+import os
 import signal
 import statistics
 import tempfile
@@ -28,6 +30,16 @@ from lookahead.sim.process import Simulator
 
 SECONDS = 5.0
 """A model call."""
+CORES = sorted(os.sched_getaffinity(0))
+
+
+class Pinned(Operator):
+    """Nodes that it starts one by one keep to `cores`."""
+
+    cores = CORES
+
+    def _on(self, name, command):
+        return ["taskset", "-c", ",".join(map(str, self.cores)), *command]
 
 
 @contextmanager
@@ -40,7 +52,12 @@ def stage(options, limits=None, cancellable=True):
         else:
             flags = ["--runners", str(options.runners), "--gateways", "3", "--quota", f"model={limits}"]
             flags += ["--cancellable", "model"] * cancellable
-            cluster = stack.enter_context(Operator.up(folder / "cluster", *flags))
+            os.sched_setaffinity(0, CORES[options.runner_cores : -1] if options.runner_cores else CORES)
+            cluster = stack.enter_context(Pinned.up(folder / "cluster", *flags))
+            if options.runner_cores:
+                cluster.cores = CORES[: options.runner_cores]
+                cluster.signal(cluster.named("runner"), signal.SIGKILL)
+                cluster.start(cluster.named("runner"), wait=True)
         quota = load(cluster.config).quotas["model"]
         sim = Simulator(
             options.host,
@@ -51,7 +68,10 @@ def stage(options, limits=None, cancellable=True):
             requests_per_minute=quota.requests_per_minute,
             tokens_per_minute=quota.tokens_per_minute,
         )
-        yield scale.Stage(cluster, stack.enter_context(sim), folder)
+        stack.enter_context(sim)
+        if options.runner_cores:
+            os.sched_setaffinity(sim.process.pid, CORES[-1:])
+        yield scale.Stage(cluster, sim, folder)
 
 
 def chosen(options, cases):
@@ -82,7 +102,7 @@ def time_flood(options):
             eager = options.first_come or name.startswith("first")
             seen = scale.flood(staged, quota // 50, 8, wide=quota * 3 // 50, width=50, lead=20, eager=eager)
         print(
-            f"{name}: chains took {statistics.median(seen.slowdowns):.3f}x their plain time, at worst "
+            f"{name}: chains took {statistics.median(seen.slowdowns):.3f}x their plain {seen.plain:.2f} s, at worst "
             f"{max(seen.slowdowns):.3f}x; {delays(seen.gaps, seen.waits)}; {len(seen.flood_calls)} other calls; "
             f"{seen.wanted} slots wanted, peak {seen.peak} of {quota}; {seen.refused} refused",
             flush=True,
@@ -120,6 +140,7 @@ if __name__ == "__main__":
     parser.add_argument("--size", type=float, default=1.0)
     parser.add_argument("--only", default="", help="the cases whose names have this text")
     parser.add_argument("--runners", type=int, default=8)
+    parser.add_argument("--runner-cores", type=int)
     parser.add_argument("--cluster", type=Path, help="the folder of a running cluster's cluster.toml")
     parser.add_argument("--host", default="127.0.0.1")
     parser.add_argument("--port", type=int, default=0)

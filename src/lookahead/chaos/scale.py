@@ -119,6 +119,7 @@ def gaps(logs: dict[str, list[Entry]], chains: Sequence[str]) -> list[float]:
 
 
 class Flood(NamedTuple):
+    plain: float  # Seconds.
     slowdowns: list[float]  # Of each chain, against a plain run of it.
     gaps: list[float]
     waits: list[float]  # Of the chains' calls.
@@ -150,7 +151,9 @@ def flood(stage: Stage, chains: int, length: int, wide: int, width: int, lead: f
     logs, stats = stage.logs(), stage.sim.stats()
     stage.cancel(others)
     calls = [[entry for run in runs for entry in logs[run]] for runs in (others, timed)]
-    return Flood(slowdowns, gaps(logs, timed), stage.waits(timed), wanted, stats["peak"], stats["refused"], *calls)
+    return Flood(
+        plain, slowdowns, gaps(logs, timed), stage.waits(timed), wanted, stats["peak"], stats["refused"], *calls
+    )
 
 
 def votes(stage: Stage, copies: int) -> tuple[int, list[str]]:

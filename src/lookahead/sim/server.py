@@ -3,6 +3,7 @@
 from __future__ import annotations
 
 import asyncio
+import gc
 import json
 import math
 import os
@@ -168,4 +169,6 @@ def serve(settings: Settings, listener: socket.socket) -> None:
     app.router.add_post("/script", routes.script)
     app.router.add_post("/release", routes.release)
     options: Json = {"handler_cancellation": True, "handle_signals": False, "access_log": None, "print": None}
+    gc.freeze()
+    gc.set_threshold(100_000)  # Collecting while thousands of calls are held took half of the CPU.
     web.run_app(app, sock=listener, backlog=socket.SOMAXCONN, **options)
