@@ -1,8 +1,10 @@
 """The shadow finds every independent call in ordinary Python, from wherever its snapshot is taken."""
 
 import re
+import shutil
 from pathlib import Path
 
+import httpx
 import pytest
 from support.waves import check_waves
 
@@ -84,3 +86,17 @@ def test_an_sdk_is_called_early_before_the_script_has_used_it(scripts, start_sim
     sim.wait_for(lambda log: len(log) == 2)
     sim.release()
     assert process.wait(60) == 0
+
+
+def test_a_client_library_installed_beside_the_script_is_not_taken_for_its_own_code(scripts):
+    shutil.copytree(Path(httpx.__file__).parent, scripts.folder / "httpx")
+    (scripts.folder / f"httpx-{httpx.__version__}.dist-info").mkdir()
+    source = """
+import httpx, os
+from lookahead import tool
+@tool(prefetch=True)
+def post(prompt):
+    return httpx.post(os.environ["WAVES"] + "/ask", json=[prompt, None], trust_env=False, timeout=60).json()
+print([post(f"q{i}") for i in range(4)])
+"""
+    check_waves(scripts, source, [4])

@@ -7,8 +7,9 @@ import copy
 from collections.abc import Callable
 from typing import Any
 
-from lookahead.shadow.expressions import Expressions, Given, as_dict
+from lookahead.shadow.expressions import Given, as_dict
 from lookahead.shadow.heap import fresh, item_for
+from lookahead.shadow.invocations import Invocations
 from lookahead.shadow.iteration import Generator, emit
 from lookahead.shadow.loops import Block
 from lookahead.shadow.source import Emit, bound_by, loops_of
@@ -21,7 +22,7 @@ def variable_of(comprehension: Any, name: str) -> str:
     return f"{name}.{comprehension.lineno}.{comprehension.col_offset}"
 
 
-class Comprehensions(Expressions):
+class Comprehensions(Invocations):
     _yields = False  # Whether the one being compiled is a generator.
 
     def block(self, nodes: list[ast.stmt]) -> Block:

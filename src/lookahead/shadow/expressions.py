@@ -5,19 +5,15 @@ from __future__ import annotations
 import ast
 import operator
 from collections.abc import Callable
-from types import CellType
 from typing import Any
 
-from lookahead.shadow import heap, members, redo, tracebacks
+from lookahead.shadow import heap, members, redo
 from lookahead.shadow.branches import truth
-from lookahead.shadow.calls import call_at, make_function
 from lookahead.shadow.heap import fresh, get_attribute, get_item
-from lookahead.shadow.iteration import Generator, drain, emit, iterate, unpack
-from lookahead.shadow.models.futures import Finished
+from lookahead.shadow.iteration import drain, unpack
 from lookahead.shadow.shapes import leaf_prior
-from lookahead.shadow.source import nested_code
-from lookahead.shadow.state import Dead, Frame, S
-from lookahead.shadow.values import ABSTRACT, ATOMS, GAPS, NEVER, AtLeast, Maybe, Split, Unknown, choice
+from lookahead.shadow.state import Frame, S
+from lookahead.shadow.values import ABSTRACT, ATOMS, NEVER, AtLeast, Maybe, Split, Unknown, choice
 from lookahead.shadow.variables import Expression, Store, Variables
 from lookahead.shadow.worlds import apply, by_case, deps_of
 
@@ -136,6 +132,9 @@ class Expressions(Variables):
                 return operation(a, b)
             if type(a) is list and type(b) is Unknown and operation is operator.add:
                 return fresh([*a, heap.rest(b.deps)])
+            if type(a) is dict and type(b) is Unknown and operation is operator.or_:
+                heap.add_entries(table := fresh(dict(a)), b.deps)
+                return heap.view(table)
             return fresh(apply(operation, a, b))
 
         return run
@@ -217,13 +216,21 @@ class Expressions(Variables):
 
         def run(f: Frame) -> Any:
             pairs: list[Any] = []
+            missing = 0
             for key, value in parts:
                 if key:
                     pairs.append((key(f), value(f)))
                 else:
                     other = apply(dict, value(f))
-                    pairs += [(other, None)] if type(other) in ABSTRACT else other.items()
-            return as_dict(pairs)
+                    if type(other) is Unknown:
+                        missing |= other.deps or NEVER
+                    else:
+                        pairs += [(other, None)] if type(other) in ABSTRACT else other.items()
+            table = as_dict(pairs)
+            if missing and type(table) is dict:
+                heap.add_entries(table, missing)
+                return heap.view(table)
+            return Unknown(missing | deps_of(table)) if missing else table
 
         return run
 
@@ -282,85 +289,6 @@ class Expressions(Variables):
             arms = (second, lambda f: value) if is_and else (lambda f: value, second)
             is_verdict = type(value) is Unknown and value.about is bool
             return _either(f, truth(value, even_site if is_verdict else site), *arms)
-
-        return run
-
-    # Functions.
-
-    def _Call(self, node: ast.Call) -> Expression:
-        site, callee, positional = self.site(node), self.expression(node.func), self.items(node.args)
-        if isinstance(node.func, ast.Name) and node.func.id == "super" and not node.args:
-            own = [ast.Name("__class__"), ast.Name(self.routine.code.co_varnames[0])]
-            positional = self.items(own)  # type: ignore[arg-type]
-        names = [keyword.arg and ast.Constant(keyword.arg) for keyword in node.keywords]
-        named = self.mapping(names, [keyword.value for keyword in node.keywords]) if names else None
-        starred, routine = any(isinstance(arg, ast.Starred) for arg in node.args), self.routine
-
-        def run(f: Frame) -> Any:
-            function, args, kwargs = callee(f), positional(f), named(f) if named else {}
-            if type(kwargs) is not dict or (starred and not GAPS.isdisjoint(map(type, args))):
-                return Unknown(deps_of((function, args, kwargs)))
-            raised = len(S.raised)
-            try:
-                value = call_at(site, function, tuple(args), kwargs)
-            except Exception as error:
-                tracebacks.note(error, raised, routine, node)
-                raise
-            if S.left_body:
-                S.left_body = False
-                if not routine.changes_things:  # Nothing in the rest of this function can matter.
-                    f.returned.append((S.guard, Unknown(deps_of(value))))
-                    S.guard = 0
-                    raise Dead
-            return value
-
-        return run
-
-    def function(self, node: ast.Lambda | ast.FunctionDef) -> Expression:
-        source = self.routine.source
-        code = next(
-            (c for c in nested_code(self.routine.code) if source.node_of(c) is getattr(node, "was", node)), None
-        )
-        if code is None:
-            return lambda f: Unknown(NEVER)
-        shared = [(self.renamed.get(name, name), name in self.renamed) for name in code.co_freevars]
-        defaults = self.items(node.args.defaults)
-        pairs = zip(node.args.kwonlyargs, node.args.kw_defaults, strict=True)
-        named = [(arg.arg, self.expression(default)) for arg, default in pairs if default]
-
-        def run(f: Frame) -> Any:
-            cells = [CellType(f.vars.get(n)) if copied else f.vars.setdefault(n, CellType()) for n, copied in shared]
-            return make_function(code, f, tuple(cells), tuple(defaults(f)), {n: default(f) for n, default in named})
-
-        return run
-
-    _Lambda = function
-
-    def _Await(self, node: ast.Await) -> Expression:
-        """A coroutine has already run, where it was called."""
-        produce, site = self.expression(node.value), self.site(node)
-
-        def run(f: Frame) -> Any:
-            value = produce(f)
-            return call_at(site, value.result, (), {}) if type(value) is Finished else value
-
-        return run
-
-    def _Yield(self, node: ast.Yield) -> Expression:
-        produce = self.expression(node.value or ast.Constant(None))
-        return lambda f: emit(produce(f), f.entry)
-
-    def _YieldFrom(self, node: ast.YieldFrom) -> Expression:
-        produce = self.expression(node.value)
-
-        def run(f: Frame) -> Any:
-            items, sent = iterate(produce(f)), None
-            while True:
-                try:
-                    item = items.send(sent) if type(items) is Generator else next(items)
-                except StopIteration as end:
-                    return end.value
-                sent = emit(item, f.entry)
 
         return run
 

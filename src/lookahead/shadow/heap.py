@@ -9,10 +9,11 @@ from __future__ import annotations
 import operator
 from collections import defaultdict, deque
 from collections.abc import Callable
+from types import FunctionType, MethodType
 from typing import Any
 
 from lookahead.shadow import undo
-from lookahead.shadow.chance import MOST_OPTIONS, one_of
+from lookahead.shadow.chance import MOST_OPTIONS, one_of, sample
 from lookahead.shadow.source import has_own
 from lookahead.shadow.state import S
 from lookahead.shadow.values import (
@@ -34,6 +35,8 @@ from lookahead.shadow.worlds import Survey, apply, by_case, deps_of, is_known, s
 
 MISSING: Any = object()
 LISTS = (list, deque)
+ENTRIES_KEPT = 0.85
+"""The odds that merging an unknown dict into another replaces none of its entries."""
 stores: dict[Any, Callable[[Any, Any, Any], None]] = {}
 """Models of `target[key] = value` for libraries' classes, by their `__setitem__`."""
 despite_spoiling: set[tuple[type, str]] = {(set, "add")}
@@ -111,7 +114,7 @@ def spoil(target: Any, deps: int, done: bool) -> None:
             target.deps |= deps
             target.valid &= ~S.guard
             target.about.vague |= S.guard
-            target.about.shuffled = None
+            target.about.shuffled, target.about.kept = None, 0
         return
     if done and not scope_of(target) & ~S.guard:
         return
@@ -120,12 +123,23 @@ def spoil(target: Any, deps: int, done: bool) -> None:
         stand_in = S.spoilt[identity(target)] = Unknown(0)
         stand_in.valid, stand_in.about = ALL, Spoilt(target)
     stand_in.about.vague |= S.murky.mask if S.murky is not None else ALL & ~S.guard if done else S.guard
-    stand_in.about.shuffled = None
+    stand_in.about.shuffled, stand_in.about.kept = None, 0
     stand_in.deps |= deps | (S.doubt if S.guard != ALL else 0)
     if S.murky is not None:
         stand_in.valid = 0 if done else (stand_in.valid or 0) & ~S.murky.mask
     else:
         stand_in.valid = (stand_in.valid or 0) & (S.guard if done else ~S.guard)
+
+
+def add_entries(target: dict[Any, Any], deps: int) -> None:
+    """`target.update(unknown)`. That spoils it, but the entries that it had are likely to stay."""
+    spoil(target, deps, done=False)
+    S.spoilt[identity(target)].about.kept = sample(ENTRIES_KEPT, "entries")
+
+
+def _kept(table: Unknown, key: Any) -> int:
+    """The worlds in which this entry of a spoilt dict is still right."""
+    return table.about.kept & S.guard if table.valid is not None and type(key) in ATOMS else 0
 
 
 def add_member(target: set[Any], item: Any) -> None:
@@ -196,6 +210,9 @@ def get_item(target: Any, key: Any) -> Any:
     if kind is Unknown:
         if type(key) is slice and (order := shuffled(target)):
             return _leaders(order, key, target.deps)
+        if (kept := _kept(target, key)) and key in target.about.target:
+            cases = [(kept, get_item(target.about.target, key)), (ALL & ~kept, Unknown(target.deps))]
+            return view(choice(cases, target.deps))
         return target.part((key,)) if type(key) in ATOMS or target.valid is not None else _unknown(target, key)
     if kind is Split:
         return by_case(target.cases, target.deps, lambda one: get_item(view(one), key))
@@ -240,6 +257,8 @@ def _leaders(order: Shuffled, part: slice, deps: int) -> Unknown:
 def option_in(target: Any, key: Unknown, assume: bool = True) -> Any:
     """An unknown key of a small table is taken to be each of its keys in some worlds."""
     if type(target) is not dict or len(target) > MOST_OPTIONS or has_gaps(target):
+        if type(target) is dict and type(next(iter(target.values()), None)) in (FunctionType, MethodType):
+            S.wakes.add(key.deps)  # A table of handlers, which may make calls.
         return key
     return one_of(key, tuple(target), assume)
 
@@ -258,6 +277,8 @@ def set_item(target: Any, key: Any, value: Any) -> None:
         by_case(key.cases, key.deps, lambda one: set_item(target, one, value))
     elif store := stores.get(getattr(kind, "__setitem__", None)):
         store(target, key, value)
+    elif kind is Unknown and _kept(target, key):
+        set_item(target.about.target, key, value)
     elif kind is Unknown or type(key) is Unknown or (issubclass(kind, LISTS) and has_gaps(target)):
         spoil(target, deps_of((key, value)), done=False)
     else:

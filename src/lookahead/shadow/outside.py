@@ -89,6 +89,7 @@ def _open(file: Any, mode: Any = "r", *args: Any, **kwargs: Any) -> Any:
 
 @model(builtins.print)
 def _print(*values: Any, file: Any = None, sep: Any = " ", end: Any = "\n", flush: Any = False) -> None:
+    file = view(sys.stdout) if file is None else file
     if type(file) is Unknown or issubclass(type(file), io.StringIO):
         return _write(file, try_call(_line, values, sep, end))  # type: ignore[no-any-return]
     for value in values:

@@ -11,6 +11,8 @@ from collections.abc import Iterator
 from types import CodeType, FunctionType
 from typing import Any
 
+from lookahead.core.errors import Blocked
+
 CLIENTS = frozenset(
     """aiohttp anthropic azure boto3 botocore cohere google groq httpcore httpcore2 httpx httpx2 langchain
     langchain_anthropic langchain_core langchain_openai litellm mistralai ollama openai requests urllib
@@ -67,10 +69,29 @@ def package_of(filename: str) -> str | None:
     if filename.startswith(("<", _OWN)):
         return None
     _, installed, inside = filename.rpartition("-packages" + os.sep)
-    if installed:
-        package = inside.partition(os.sep)[0].removesuffix(".py")
-        return None if package in _OPAQUE else package
-    return None if filename.startswith(_STDLIB) else ""
+    if not installed and filename.startswith(_STDLIB):
+        return None
+    package = _top_name(inside) if installed else _installed_elsewhere(filename)
+    return None if package in _OPAQUE else package
+
+
+def _top_name(path: str) -> str:
+    return path.partition(os.sep)[0].removesuffix(".py")
+
+
+def _installed_elsewhere(filename: str) -> str:
+    """As by `pip install --target`."""
+    folders = [folder + os.sep for folder in sys.path if filename.startswith(folder + os.sep)]
+    names = [(folder, _top_name(filename.removeprefix(folder))) for folder in folders]
+    return next((name for folder, name in names if name.lower() in _distributions(folder)), "")
+
+
+@functools.cache
+def _distributions(folder: str) -> set[str]:
+    try:
+        return {name.partition("-")[0].lower() for name in os.listdir(folder) if name.endswith(".dist-info")}
+    except (OSError, Blocked):
+        return set()
 
 
 def is_interpreted(code: CodeType) -> bool:

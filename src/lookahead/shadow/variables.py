@@ -4,12 +4,13 @@ from __future__ import annotations
 
 import ast
 import builtins
+import contextlib
 from collections.abc import Callable
 from types import CellType
 from typing import Any
 
 from lookahead.shadow import redo, undo
-from lookahead.shadow.heap import MISSING, merged, view
+from lookahead.shadow.heap import MISSING, fresh, merged, view
 from lookahead.shadow.routines import Routine
 from lookahead.shadow.state import Frame, S, Site
 from lookahead.shadow.values import ALL, Split, identity
@@ -62,6 +63,16 @@ class Variables:
         if node.id in self.renamed:
             return load_local
         return load_cell if name in self.cells else load_local if name in self.locals else load_global
+
+    def local_variables(self, f: Frame) -> dict[str, Any]:
+        """`locals()`."""
+        if self.routine.code.co_name == "<module>":
+            return f.globals
+        found = {}
+        for slot, value in f.vars.items():
+            with contextlib.suppress(ValueError):  # An empty cell.
+                found[slot.partition(".")[0]] = view(value.cell_contents if type(value) is CellType else value)
+        return fresh({name: value for name, value in found.items() if name})  # type: ignore[no-any-return]
 
     def is_global(self, written: str) -> bool:
         return written not in self.renamed and not {self.mangled(written)} & (self.cells | self.locals)

@@ -158,6 +158,8 @@ def _setdefault(target: dict[Any, Any], key: Any, default: Any = None) -> Any:
 @model((dict, "update"))
 def _update(target: dict[Any, Any], other: Any = (), /, **more: Any) -> None:
     news = _dict(other, **more)
+    if type(news) is Unknown:
+        return heap.add_entries(target, news.deps)
     if type(news) in ABSTRACT:
         return spoil(target, deps_of(news), done=False)
     for key, value in news.items():

@@ -49,6 +49,7 @@ def _getattr(target: Any, name: Any, *default: Any) -> Any:
     if type(name) is Split:
         return by_case(name.cases, name.deps, lambda one: _getattr(target, one, *default))
     if type(name) is Unknown:
+        S.wakes.add(name.deps)  # It may name a handler that makes calls.
         return Unknown(name.deps)
     try:
         return get_attribute(target, name)
