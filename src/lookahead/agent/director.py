@@ -24,7 +24,10 @@ Send = Callable[[Any], None]
 
 FIRST_WINDOW, WIDEST_WINDOW = 256, 512
 REFRESH_AFTER = 96
-"""Calls after which a snapshot is so far behind that a new one is cheaper than passing them again and again."""
+"""Calls after which a new snapshot is taken, once passing them again and again has cost as much as that does."""
+SNAPSHOT_CPU = 0.15
+"""With the shadow's imports, and the page faults of its first pass."""
+MOST_BEHIND = 1024
 RECENT = 32
 _MISMATCH = "the script asked for something else than the shadow foresaw, so early calls were wasted"
 
@@ -51,6 +54,7 @@ class Director:
         self._asked_at: int | None = None  # The path's length when the snapshot that is awaited was asked for.
         self._is_lost = True
         self._saved_by_then = 0.0
+        self._repeated_cpu = 0.0  # That this snapshot's passes have spent on calls which the script had made already.
         self._megabytes = self._snapshot_cpu = 0.0
         self._next_snapshot = 0.0
 
@@ -189,6 +193,7 @@ class Director:
         self._megabytes, self._snapshot_cpu = joined.megabytes, 0.0
         self._budget.forked(joined.megabytes)
         self._guesses.snapshot += 1
+        self._repeated_cpu = 0.0
         self._next_snapshot = time.monotonic() + self._budget.rest_after_snapshot()
 
     def _take_report(self, report: Findings) -> None:
@@ -196,6 +201,7 @@ class Director:
         self._report, self._foreseen = report, set(report.reached)
         self._reported_at = time.monotonic()
         self._budget.passed(report.cpu)
+        self._repeated_cpu += report.cpu * min(1.0, self._stepped_at / max(1, len(report.reached)))
         self._stops.update(stop for stop in report.stops if stop not in self._stops)
         knowledge = self._knowledge
         knowledge.take_report(report)
@@ -288,7 +294,8 @@ class Director:
 
     def _ask_for_snapshot(self) -> float:
         """Returns the seconds after which to try again, if any."""
-        is_stale = len(self._path) > REFRESH_AFTER + RECENT
+        behind, is_passing = len(self._path) - RECENT, self._passes and self._passes.is_running
+        is_stale = behind > (REFRESH_AFTER if self._repeated_cpu > SNAPSHOT_CPU and not is_passing else MOST_BEHIND)
         if self._asked_at is not None or not (self._is_lost or is_stale):
             return 0
         now, allowed = time.monotonic(), self._budget.megabytes()
