@@ -53,6 +53,7 @@ class _Clock:
         self._offset: int | None = None if steady else 0  # From this machine's clock to the run's.
         self._callers: dict[CodeType, _Series | None] = {}
         self._script = _Series(f"clock.{name}")
+        self._users: dict[str, Any] | None = None  # The globals of the user's module that read it last.
         self.used: list[_Series] = []
         self._lock = RLock()
 
@@ -63,7 +64,12 @@ class _Clock:
         def read() -> float:
             now = real()
             # Finding the caller is most of a reading's cost, so a run of the script's serves whoever asks.
-            if now < script.until and script.at <= now and not for_waiters and get_ident() == self.thread:
+            if (
+                now < script.until
+                and script.at <= now
+                and get_ident() == self.thread
+                and not (for_waiters and _caller(depth).f_globals is not self._users)
+            ):
                 script.at = at = script.at + tick
                 now = at + script.shift
             else:
@@ -76,13 +82,16 @@ class _Clock:
         series, ours = self._script, get_ident() == self.thread
         if for_waiters or not (ours and (series.left or self._goes_on(series, now))):
             frame = _caller(depth)
-            try:
-                found = self._callers[code := frame.f_code]
-            except KeyError:
-                found = self._callers[code] = self._series_of(frame)
-            if found is None:
-                return now
-            series = found
+            if frame.f_globals is not self._users:
+                try:
+                    found = self._callers[code := frame.f_code]
+                except KeyError:
+                    found = self._callers[code] = self._series_of(frame)
+                if found is None:
+                    return now
+                if found is series and "__file__" in frame.f_globals:
+                    self._users = frame.f_globals
+                series = found
         if not ours:
             return self._read_elsewhere(series, now)
         if series.left:
