@@ -18,7 +18,7 @@ if TYPE_CHECKING:
     from typing import Any
 
 _PACKAGE = os.path.dirname(os.path.dirname(__file__))
-_LOADED_FIRST = "__init__.py", "__main__.py", "core/__init__.py", "core/marks.py", "core/bytecode.py"
+_LOADED_FIRST = ["__init__.py", "__main__.py", "core/__init__.py", "core/marks.py", "core/bytecode.py"]
 _IS_USUAL = cache_from_source("a/b.py") == f"a/__pycache__/b.{sys.implementation.cache_tag}.pyc"
 _BY_TIME = MAGIC_NUMBER + bytes(4)
 
@@ -39,6 +39,7 @@ class _Loader(SourceFileLoader):
         code: Any = marshal.loads(data[16:]) if data[:16] == self.header else None
         if code is None or code.co_filename != self.path:
             code = self.get_code(self.name)
+            _keep_first()
         exec(code, vars(module))
 
 
@@ -76,8 +77,13 @@ class _Finder:
         return spec
 
 
+def _keep_first() -> None:
+    """These were loaded before the finder was in place. If one module has changed, so may they."""
+    if sys.dont_write_bytecode and os.access(_PACKAGE, os.W_OK):
+        while _LOADED_FIRST:
+            name = _LOADED_FIRST.pop()
+            _Loader(name, os.path.join(_PACKAGE, name)).get_code(name)
+
+
 def keep_for_this_package() -> None:
     sys.meta_path.insert(0, _Finder)
-    if sys.dont_write_bytecode and not os.path.exists(cache_from_source(__file__)) and os.access(_PACKAGE, os.W_OK):
-        for name in _LOADED_FIRST:
-            _Loader(name, os.path.join(_PACKAGE, name)).get_code(name)
