@@ -206,6 +206,8 @@ class Runtime:
         inputs.flush()
         self.journal.flush()
         self.link.send(need)
+        if need.effect and self.local:  # The sidecar makes sure of this too, once it has synced the intent.
+            self.journal.flush(sync=True)
 
     def wait(self, ready: Callable[[], object], key: str | None, deadline: float | None = None) -> None:
         """On the main thread, waiting is also the time to fork a snapshot."""

@@ -61,7 +61,7 @@ class SqliteStore:
         os.makedirs(self._folder, 0o700, exist_ok=True)
         os.close(os.open(path, os.O_CREAT | os.O_WRONLY, 0o600))  # SQLite gives its other files the same mode.
         self._db = db = sqlite3.connect(path, timeout=10, isolation_level=None)
-        self._synced = False
+        self._trail: int | None = None
         is_new = not _version(db, self._folder)
         db.execute("PRAGMA synchronous = OFF")  # There is nothing to lose yet, and the script is waiting.
         db.execute("PRAGMA journal_mode = WAL")
@@ -86,7 +86,7 @@ class SqliteStore:
     def commit(self, batches: Sequence[Batch], now: float) -> Collection[tuple[str, int]]:
         fenced = []
         durable = any(row.kind == Kind.INTENT for batch in batches for row in batch.rows)
-        if durable:
+        if durable and self._trail is None:
             self._sync_folder()
         with self._transaction(durable):
             run = _run(self._db)
@@ -103,6 +103,8 @@ class SqliteStore:
                         state = "parked" if batch.ending.park else "finished"
                         self._describe(run._replace(state=state, ended=now, ending=batch.ending))
                 self._db.executemany("INSERT OR IGNORE INTO rows VALUES (?, ?, ?, ?)", rows)
+        if durable and self._trail is not None:
+            getattr(os, "fdatasync", os.fsync)(self._trail)  # The script has been at it meanwhile, so it is quick.
         if not fenced and any(ending and not ending.park and ending.code >= 0 for *_, ending in batches):
             with contextlib.suppress(OSError):
                 os.close(os.open(os.path.join(self._folder, _DONE), os.O_CREAT | os.O_WRONLY, 0o600))
@@ -113,24 +115,25 @@ class SqliteStore:
 
     def close(self) -> None:
         self._db.close()
+        if self._trail is not None:
+            os.close(self._trail)
+            self._trail = None
 
     def _describe(self, run: Run) -> None:
         self._db.execute("INSERT OR REPLACE INTO run (rowid, info) VALUES (1, ?)", (pack(run),))
 
     def _sync_folder(self) -> None:
-        """Put on the disk what an intent follows: the script's own files here, and the first time their names."""
-        paths = [entry.path for entry in os.scandir(self._folder) if entry.name == "trail"]
-        if not self._synced:
-            # Closing a descriptor of the database would drop SQLite's locks on it, so a checkpoint syncs that.
-            self._db.execute("PRAGMA wal_checkpoint")
-            paths += [self._folder, os.path.dirname(self._folder)]
-        for path in paths:
-            fd = os.open(path, os.O_RDONLY)
+        """Put on the disk what the first intent follows: the record so far, and the names of the run's files."""
+        # Closing a descriptor of the database would drop SQLite's locks on it, so a checkpoint syncs that.
+        self._db.execute("PRAGMA wal_checkpoint")
+        trail = os.path.join(self._folder, "trail")
+        for path in trail, self._folder, os.path.dirname(self._folder):
+            fd = os.open(path, os.O_RDONLY | (os.O_CREAT if path == trail else 0), 0o600)
             try:
                 os.fsync(fd)
             finally:
                 os.close(fd)
-        self._synced = True
+        self._trail = os.open(trail, os.O_RDONLY)
 
     @contextlib.contextmanager
     def _transaction(self, durable: bool = False) -> Iterator[None]:
