@@ -1,6 +1,7 @@
 """Generated scripts are killed after every call in turn, and end with the output and files of plain Python."""
 
 import os
+import uuid
 
 import pytest
 from programs.file_programs import FURNITURE, program
@@ -9,6 +10,13 @@ from support.trees import tree
 CALLS = 6
 RANGE = os.environ.get("LOOKAHEAD_TEST_FILE_PROGRAMS")  # Such as 0:200.
 SEEDS = range(*map(int, RANGE.split(":"))) if RANGE else [2, 4, 6, 9, 18, 23, 33, 50]  # Each has found a fault.
+SHOW_ALL = """
+[file.close() for file in held.values()]
+for path in sorted(Path().rglob("*")):
+    if "__pycache__" not in path.parts and path.is_file() and path.suffix != ".db":
+        print(path, oct(path.stat().st_mode), see(path))
+print(sqlite3.connect("rows.db").execute("select * from rows").fetchall())
+"""
 
 
 def furnished(root):
@@ -33,3 +41,15 @@ def test_files_and_output_outlast_a_crash_at_every_call(scripts, tmp_path, seed)
         outcome = scripts.ahead(path, **how)
         assert (outcome.code, outcome.stdout) == (0, plain.stdout), outcome.stderr
         assert tree(root) == tree(plain_root)
+
+
+@pytest.mark.parametrize("seed", SEEDS[:4] if not RANGE else SEEDS)
+def test_a_cluster_run_gets_its_files_back_in_a_fresh_folder(scripts, cluster, seed):
+    """`verify` replays it as a resume would, and the script ends by printing all its files."""
+    for name, text in FURNITURE.items():
+        scripts.write(text, name.removeprefix("../"))
+    path = scripts.write(program(seed, CALLS).replace("../away", "away") + SHOW_ALL)
+    ran = scripts.submit(cluster, path, options=["--run-id", run := f"files-{uuid.uuid4().hex}"])
+    assert ran.code == 0, ran.stderr
+    verdict = scripts.cli("verify", "--cluster", cluster.config, run, run=ran.run)
+    assert verdict.code == 0, verdict.stdout + verdict.stderr
