@@ -69,7 +69,7 @@ class Relay:
             self.drain()
             if not self.is_done:
                 return self._appoint_heir()
-        self._ended.acquire()
+        self._ended.acquire(timeout=1)  # It is woken by the channel's end, unless it was the target that broke.
         return None
 
     def abandon(self) -> None:
@@ -110,6 +110,6 @@ class Relay:
         actions = [(os.POSIX_SPAWN_DUP2, fd, to) for to, fd in {1: self._target, **copies}.items()]
         with suppress(OSError):
             command = ["sh", "-c", _HEIR]
-            os.waitpid(os.posix_spawn("/bin/sh", command, {"PATH": os.defpath}, file_actions=actions, setsid=True), 0)
+            os.waitpid(os.posix_spawn("/bin/sh", command, {"PATH": os.defpath}, file_actions=actions), 0)
         for fd in waiting, *copies.values():
             os.close(fd)
