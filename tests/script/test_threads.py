@@ -59,10 +59,11 @@ jobs.join()
 """,
     "workers that share out a list": """
 jobs = [0, 1]
-gates[0].set(), gates[1].set()
+gates[0].set()
 def work(worker):
     n = jobs[worker if FIRST else 1 - worker]
     results[n] = held(n)
+    gates[1].set()
 list(ThreadPoolExecutor(2).map(work, range(2)))
 """,
     "tasks": """
@@ -104,7 +105,7 @@ except TimeoutError:
         list(as_completed([future], 0.01))
     except TimeoutError as error:
         results[1] = str(error)
-gates[0].set(), gates[1].set(), thread.join()
+gates[0].set(), future.result(), gates[1].set(), thread.join()
 results[2] = future.result(99), len(results)
 """,
     "a cancelled task": """
