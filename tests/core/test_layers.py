@@ -32,8 +32,8 @@ def imported_folders(path):
 def test_a_folder_imports_only_from_lower_layers():
     upward = {
         f"{path.relative_to(ROOT)} imports {other}"
-        for path in ROOT.glob("*/*.py")
+        for path in ROOT.glob("*/**/*.py")
         for other in imported_folders(path)
-        if other != path.parent.name and RANK[other] >= RANK[path.parent.name]
+        if other != (own := path.relative_to(ROOT).parts[0]) and RANK[other] >= RANK[own]
     }
     assert not upward

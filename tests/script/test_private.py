@@ -44,6 +44,30 @@ def test_it_is_in_no_state_file_and_a_resume_gets_the_new_one(attempts):
         assert not (path.is_file() and old.encode() in path.read_bytes())
 
 
+def test_a_variable_that_the_script_loads_counts_too(attempts):
+    attempts.write("""
+        os.environ["LOADED_KEY"] = "sk-" + str(7**30)
+
+        @tool
+        def echo(text):
+            note("ran")
+            return text
+
+        @tool
+        def sign_in():
+            note("ran")
+            os.environ["FETCHED_KEY"] = "from a server"
+            return echo("from a server")
+
+        results = echo(os.environ["LOADED_KEY"]), sign_in()
+        crash()
+        print(results == (os.environ["LOADED_KEY"], os.environ["FETCHED_KEY"]))
+    """)
+    attempts.crash()
+    assert attempts.finish() == "True\n" and len(attempts.notes()) == 3
+    assert str(7**30).encode() not in (attempts.scripts.state / "runs/r/trail").read_bytes()
+
+
 def test_on_a_cluster_every_env_value_counts(scripts, cluster):
     run, env = uuid.uuid4().hex, {"DATABASE": uuid.uuid4().hex, "OTHER_TOKEN": uuid.uuid4().hex}
     script = scripts.write(f"    NAME = 'DATABASE'{HOLDS}")

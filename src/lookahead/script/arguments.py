@@ -56,11 +56,16 @@ def fingerprint(value: object) -> str:
 
 class Describer:
     def __init__(self, fresh: bool) -> None:
-        """Values that are in the environment now are shown by their variable's name."""
+        """Values that are in the environment are shown by their variable's name."""
         self._folder = os.getcwd() if fresh else ""
-        secrets = [(value, f"${name}") for name, value in os.environ.items() if len(value) >= 6]
-        self._secrets = sorted(secrets, key=lambda secret: -len(secret[0]))
-        self._reach = _SHOWN + max((len(value) for value, _ in secrets), default=0)
+        self._secrets: list[tuple[str, str]] = []
+        self._read_environment()
+
+    def _read_environment(self) -> None:
+        secrets = {value: f"${name}" for name, value in list(os.environ.items()) if len(value) >= 6}
+        self._secrets = sorted((secrets | dict(self._secrets)).items(), key=lambda secret: -len(secret[0]))
+        self._reach = _SHOWN + max((len(value) for value, _ in self._secrets), default=0)
+        self._variables = len(os.environ)
 
     def call(self, tool: Tool, args: tuple[Any, ...], kwargs: dict[str, Any]) -> tuple[str, str]:
         """The digest and the summary."""
@@ -97,6 +102,8 @@ class Describer:
         return f"<{kind.__name__}>"
 
     def _without_secrets(self, text: str) -> str:
+        if self._variables != len(os.environ):  # As after `load_dotenv()`.
+            self._read_environment()
         whole, text = len(text), text[: self._reach]
         for secret, name in self._secrets:
             if secret in text:

@@ -14,7 +14,7 @@ from types import ModuleType, TracebackType
 from lookahead import transport
 from lookahead.core import hashing, marks
 from lookahead.core.settings import Settings
-from lookahead.script import handoffs, inputs, private, trail
+from lookahead.script import handoffs, inputs, trail
 from lookahead.script.past import Past
 from lookahead.script.races import Races
 from lookahead.script.runtime import Runtime
@@ -52,7 +52,6 @@ def execute(
     and open files finish as they do under plain Python.
     """
     os.set_inheritable(fd, False)
-    private.note(settings.private)
     past = Past(saved)
     new = past.start is None
     if new:

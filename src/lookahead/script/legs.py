@@ -3,7 +3,7 @@
 from __future__ import annotations
 
 from lookahead.core.messages import MAX_RESULT
-from lookahead.script import outcome
+from lookahead.script import outcome, private
 from lookahead.script.data.paths import ATOMS
 from lookahead.script.data.watch import Watch
 from lookahead.script.files.changes import Work
@@ -27,6 +27,8 @@ class Legs:
         self, runtime: Runtime, tool: Tool, habits: Habits, args: tuple[Any, ...], kwargs: dict[str, Any]
     ) -> None:
         self._runtime, self._habits = runtime, habits
+        if runtime.scope.get() is runtime.root:
+            private.note(runtime.settings.private)
         self._roots, self._names = (tool.function, *args, *kwargs.values()), list(kwargs)
         self.saved: list[Leg] = []
         self.lost = ""  # What could not be saved.

@@ -7,17 +7,22 @@ import os
 _SHORTEST = 6  # A shorter value turns up in results by chance.
 _WORDS = ("KEY", "TOKEN", "SECRET", "PASSW", "CREDENTIAL")
 _names: dict[bytes, str] = {}  # By value, the longest first.
+_count = -1  # Of all variables, when they were last looked through.
 
 Pieces = tuple[str | bytes, ...]  # Bytes as they are, and the names of variables.
 
 
 def note(given: tuple[str, ...]) -> None:
-    """Before the script starts. `given` are secret whatever their names."""
+    """Call outside any tool. `given` are secret whatever their names. Variables may come late, as from a .env file."""
+    global _count, _names
+    if _count == len(os.environ):
+        return
+    _count = len(os.environ)
     names = [name for name in os.environ if name in given or any(word in name.upper() for word in _WORDS)]
-    found = {os.fsencode(os.environ[name]): name for name in names}
-    for value in sorted(found, key=len, reverse=True):
-        if len(value) >= _SHORTEST and value not in os.fsencode(" ".join(names)):  # The names are saved.
-            _names[value] = found[value]
+    found = {os.fsencode(os.environ[name]): name for name in names if name not in _names.values()} | _names
+    listed = os.fsencode(" ".join(names))  # The names are saved, so no value may be a part of one.
+    kept = [value for value in found if value in _names or (len(value) >= _SHORTEST and value not in listed)]
+    _names = {value: found[value] for value in sorted(kept, key=len, reverse=True)}
 
 
 def is_in(data: bytes) -> bool:
@@ -32,7 +37,7 @@ def cut(data: bytes) -> Pieces:
 
 
 def join(pieces: Pieces) -> bytes:
-    """With each variable's value as this attempt began, so a key can be rotated before a resume."""
+    """With each variable's value as this attempt first saw it, so a key can be rotated before a resume."""
     values = {name: value for value, name in _names.items()}
     return b"".join(
         piece if isinstance(piece, bytes) else values.get(piece) or os.fsencode(os.environ[piece]) for piece in pieces
