@@ -1,0 +1,5 @@
+"""Chat participants that remember their conversation."""
+
+from .chat import Speaker, converse
+
+__all__ = ["Speaker", "converse"]
