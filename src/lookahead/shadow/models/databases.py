@@ -25,18 +25,28 @@ _LOOKUP = r"(?is)\s*select\b(?!.*\bgroup by\b).*\bwhere\b.*=\s*[?:]"
 
 
 def _move_to_memory(connection: Any) -> None:
-    """The sandbox lets SQLite neither lock nor write its file, so go on with a copy of what has been committed."""
-    if identity(connection) in _moved or connection.in_transaction:
+    """The sandbox lets SQLite neither lock nor write its file, so go on with a copy."""
+    if identity(connection) in _moved:
         return
     _moved[identity(connection)] = connection
     with contextlib.suppress(OSError, connection.Error):
         path = tuple(connection.execute("pragma database_list").fetchone())[-1]
         has_log = os.path.exists(f"{path}-wal") and os.path.getsize(f"{path}-wal")
         if type(path) is str and path and not has_log and os.path.getsize(path) <= _LARGEST:
-            with open(path, "rb") as file:
-                data = bytearray(file.read())
+            data = bytearray(_content(connection, path))
             data[18:20] = b"\1\1"  # No write-ahead log.
             connection.deserialize(data)
+
+
+def _content(connection: Any, path: str) -> bytes:
+    """With the changes of an open transaction, which is then given up."""
+    if not connection.in_transaction:
+        with open(path, "rb") as file:
+            return file.read()
+    data: bytes = connection.serialize()
+    with contextlib.suppress(connection.Error):
+        connection.rollback()
+    return data
 
 
 def _execute(name: str, receiver: Any, sql: Any, *values: Any) -> Any:
@@ -60,8 +70,15 @@ def _execute(name: str, receiver: Any, sql: Any, *values: Any) -> Any:
     return Unknown(deps)
 
 
+def _end(name: str, connection: Any, *args: Any) -> Any:
+    _move_to_memory(connection)
+    return natively(getattr(connection, name), *args)
+
+
 def model_sqlite(sqlite3: Any) -> None:
     for kind in (sqlite3.Connection, sqlite3.Cursor):
         for name in ("execute", "executemany", "executescript"):
             model((kind, name))(functools.partial(_execute, name))
+    for name in ("commit", "rollback", "__exit__"):
+        model((sqlite3.Connection, name))(functools.partial(_end, name))
     heap.despite_spoiling.add((sqlite3.Connection, "execute"))
