@@ -261,7 +261,8 @@ class Folder:
                     undo.writing(path, self.place(), actors)
                     self._noted.add(path) if is_plain else self._noted.clear()
                 if undo and handle.appends and (appender := undo.appender(path)):
-                    known = appender.admit(data := bytes(memoryview(data)))
+                    with self._runtime.audit:  # Opening the tallies is no write of the script's.
+                        known = appender.admit(data := bytes(memoryview(data)))
             except Exception:  # The write itself will say what is wrong, unless the interpreter is shutting down.
                 return plain(data)
             count = known
