@@ -37,11 +37,9 @@ A settlement could have been a change to the store's intents. As a trail entry i
 the gateway, and it covers side effects that are not HTTP, of which they know nothing. "Not done" is marked as
 spent before the body runs again, or one settlement would excuse every later crash.
 
-## Files of a local run
+## Files
 
-Resetting a local folder to its first state would make it as repeatable as a cluster's fresh one. That was rejected:
-the folder is the user's, and may hold files that other programs write. A file is rolled back only if its content is
-one that the run's own tools left, and is put back if the run parks.
+See [files.md](files.md).
 
 ## Wrong guesses
 

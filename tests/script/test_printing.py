@@ -141,6 +141,8 @@ async def with_tasks():
     await asyncio.gather(*(send_later(f"part {{n}}") for n in range(3)))
     print("total", os.environ["TOTAL"])
     await send_later("first")
+    crash()
+    await send_later("second")
 
 {}
 crash()

@@ -152,7 +152,7 @@ class Runtime:
         if not step.ordered:
             self.streams.mix()
         at_top = step.ordered and scope is self.root
-        if at_top and earlier is None:
+        if earlier is None and (at_top or (self.prefix.is_unchecked and self._has_caught_up(scope))):
             self.ends.check_output()
         self.folder.reach(at_top, earlier)
         if earlier is None:
@@ -260,6 +260,10 @@ class Runtime:
         if employers is None:
             employers = [body for body in self._main_scope.bodies() if body.uses_threads] if scope is self.root else []
         return [body for body in employers if not body.has_returned and body not in scope.bodies()]
+
+    def _has_caught_up(self, scope: Scope) -> bool:
+        """For a step of the main thread's event loop, which has no place in the order."""
+        return scope is self.root and get_ident() == self.main_thread and not (scope.earlier and scope.earlier.left())
 
     def _replaying(self) -> bool:
         return self.root.replaying or self.scope.get().replaying

@@ -1,0 +1,93 @@
+# What a resume does to files and output
+
+## The problem
+
+A local resume ran the script again over the files of its first attempt. Appends were doubled and counters went up
+twice with no warning; `os.mkdir` failed; `if output exists: skip` parked. Only files that tools had written were rolled
+back, and only when replay reached the tool. The output of a skipped tool's subprocess was left out.
+
+## Options
+
+| Option | Verdict |
+|---|---|
+| Copy the working folder at the start | The folder may be a home folder, and files elsewhere are missed. |
+| Replay in an overlay | It needs a mount namespace. An audit hook cannot redirect a path, and `stat` raises no event. |
+| Undo each file when replay first writes to it | Too late: `exists` and reads come first. |
+| Log every change, and undo them in reverse | A crash in the undo needs a log of its own. |
+| **Log each file's first state, go back to it at once, and redo forward** | Chosen. Going back can be repeated, and replay is then what it is in a cluster's fresh folder. |
+
+Only the last was built. A replay is a transaction on the files: all that it displaces is set aside first, and put back
+unless it reaches a new call.
+
+## Whose bytes are they?
+
+Cutting a log back to its old length destroys the lines of every other run that shares it. No audit event tells of a
+write, so `open` has a stand-in that hooks the raw file, and each append is counted in a slot of its own, ahead of the
+write. If the file is longer than the count, it stays, and replay drops as many lines as it had written. Matching lines
+by content was rejected: another run's equal line would swallow one of ours.
+
+Other files are stamped at the first call after they are closed. For those still open, the sidecar notes when the script
+died, and a later change is someone else's.
+
+## What it costs
+
+CPU µs for each operation, from `benchmarks/overhead.py`, under a load average of 230 to 360 on 32 cores:
+
+| | Plain | Before | First version | Now |
+|---|---|---|---|---|
+| Open, read and close | 9 | 10 | 11 | 13 |
+| Open, append and close | 13 | 36 to 50 | 75 | 44 |
+| Append a line and flush | 2 | 2 | 6 | 6 |
+| Make a new file | 42 to 65 | 105 to 109 | 242 | 314 |
+
+A repeated append now skips its bookkeeping until the next call. The other rows' code changed little between the last
+two columns, so their spread is the noise.
+
+Counting only at calls would make a flushed line
+free, but would miss what others append during the wait in which the crash comes, which is most of the time.
+
+Tools got cheaper, as an append is saved as itself and a file over 1 MiB as a token, whose content is kept only if the
+run later destroys it. Three runs each, in turn:
+
+| A tool that | Plain | Before | Now |
+|---|---|---|---|
+| Appends 10 KB to a log, 1,000 times | 18 to 22 µs | 17,200 to 19,500 µs | 275 to 551 µs |
+| Writes 32 MiB | 15 to 186 ms | 98 to 417 ms | 32 to 204 ms |
+| Does nothing | 0 | 96 to 229 µs | 156 to 207 µs |
+| State left by all of these | | 43 MB | 1 MB |
+
+## Generated programs
+
+`tests/programs/test_file_programs.py` kills each script after every call and inside every `prefetch` tool. It found
+what 36 tests of single idioms had not:
+
+| Seeds | Fault |
+|---|---|
+| 4, 6 | An `open(path, "a")` that failed inside a tool was replayed as making the file. |
+| 2, 7 | The sidecar closed a descriptor twice, and so could break its own thread as that put files back. |
+| 9, 18, 23 | A skipped tool's removal of a folder outside the run's came before that of its files. |
+| 33, 50 | A folder that a subprocess had made was lost if a later attempt removed it. |
+
+## A cluster's files elsewhere
+
+They are left alone. The next runner may have another disk, so it cannot know whether the first attempt's lines are
+there. Parking would break the rule that a runner's death alone parks no run whose side effects are HTTP.
+
+## Subprocess output
+
+| Option | Verdict |
+|---|---|
+| Point descriptors 1 and 2 at a pipe while a tool runs | Every call pays, threads share one pipe, and C code that fills it while holding the GIL hangs. |
+| **Give each subprocess a relay where it would inherit them** | Chosen. A tool that starts no process pays nothing. |
+
+- Order depends on when Python's buffer is flushed, so flushes are saved along with the text.
+- `less` reads its keys from the terminal behind descriptor 2. The relay mirrors modes, and passes keys on only if a
+  process has opened it to read.
+- A server that a tool leaves running would get SIGPIPE when the script ends. A detached `cat` waits to take over.
+  Starting it with `setsid` raised `NotImplementedError` on conda-forge's Python 3.14.
+
+## Comparing output among threads
+
+Comparing all lines in any order would park scripts that print progress, which differs on every run. So only texts
+that the main thread wrote while it was alone are sampled, with their characters sorted, as results may be listed in
+any order. A terminal changes when bytes are flushed, not what they are, so it now matters only if something asked.
