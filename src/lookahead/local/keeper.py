@@ -23,6 +23,7 @@ _FROM_TERMINAL = 0x80  # SI_KERNEL. Such a signal has gone to the whole process 
 
 def fork(settings: Settings) -> None:
     """Returns in the script's process only."""
+    take_verdict(settings.run_id)  # An earlier attempt's sidecar may have died before it could.
     blocked = signal.pthread_sigmask(signal.SIG_BLOCK, _AWAITED)
     on_child = signal.signal(signal.SIGCHLD, signal.SIG_DFL)
     if script := family.fork():
