@@ -43,3 +43,22 @@ which is neither, is left to idle cores.
 Idle priority still does not yield to other sessions. Twenty chains with local work on two cores took 1.58x the plain
 time, as each shadow did its script's work over again for no gain. Local work now stops once it has cost more than the
 run has saved, which gave 1.30x (one pair each). The rest is start-up, on cores that had no time to spare.
+
+## Three ways to spend less, of which one stayed
+Trials (see [reach.md](reach.md)) nearly doubled the shadow's CPU, and on half the scripts they found nothing. Eleven
+workloads and 34 scripts written blind, no local work, one run each on a busy machine, so speedups are good to about 2%:
+
+| | Speedup | CPU of passes, of trials | Calls found by trials that came true |
+|---|---|---|---|
+| No trials | 4.71x | | |
+| **Trials within 2% of the time saved** | 4.87x | 51 s, 42 s | 96 |
+| A place is left alone after rounds that found nothing ([patch](trial-backoff.patch)) | 4.79x | 50 s, 31 s | 68 |
+| Trials past the first six are paid for by what they find | 4.74x | 53 s, 29 s | 47 |
+| The same, and an early result waits up to 8% of a call for others to share its pass | 4.75x | 49 s, 28 s | 67 |
+
+I expected a run's first empty rounds to mark it as hopeless. But the rounds that pay come late, when one straggler is
+left, so each saving lost at least its share of the gain. Speed comes first, and trials kept their budget.
+
+What stayed concerns local work. Contract extraction computed 23 checksums a second time, only to start its last call one
+call's time sooner. Now each waiting call is shared out among all that it waits on, and a piece of work is done only if
+it costs less than twice the time that its share brings forward. That took the script's repeated work from 7.6 s to 4.6 s.

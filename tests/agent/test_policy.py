@@ -2,8 +2,10 @@
 
 from lookahead.agent import policy
 from lookahead.agent.guesses import Guesses
+from lookahead.agent.knowledge import Knowledge
 from lookahead.agent.odds import BranchCounts
 from lookahead.core.messages import Call, Request
+from lookahead.shadow.protocol import Facts, Findings
 
 MODEL, SEARCH = Call("ask", "model", "a.py:1"), Call("search", None, "a.py:2")
 
@@ -64,3 +66,14 @@ def test_branch_counts_are_kept_between_runs_and_counted_once(tmp_path):
     assert BranchCounts(tmp_path).of("0a1b:3:4") == (2, 1)
     (tmp_path / "0a1b").write_bytes(b"\xc1 damaged")
     assert BranchCounts(tmp_path).of("0a1b:3:4") == (0, 0)
+
+
+def test_a_pass_whose_outcomes_overturn_its_odds_is_run_again():
+    def report(outcomes):
+        wanted = {f"k{n}": (MODEL, 0.5) for n in range(8)}
+        return Findings(*[()] * len(Findings._fields))._replace(wanted=wanted, learnt=Facts.none(), outcomes=outcomes)
+
+    knowledge = Knowledge(None)
+    knowledge.fall_asleep()
+    assert not knowledge.take_report(report(())) and not knowledge.is_awake
+    assert knowledge.take_report(report([("0a:1", "a", False), ("0a:1", "b", False)])) and knowledge.is_awake

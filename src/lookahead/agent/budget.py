@@ -12,6 +12,8 @@ PASS_SHARE, FORK_SHARE = 0.2, 0.25
 """Of the time saved, for each of those two."""
 TRIAL_SHARE = 0.02
 """Of the time saved and of the run's time, for trials. They take nothing from the credit of ordinary passes."""
+WORK_PER_SECOND = 2.0
+"""Seconds of local work that may be done twice, to start a call a second sooner."""
 PER_GUESS, MOST_FOR_GUESSES = 0.02, 0.5
 """Seconds of CPU that are lent on calls which have saved nothing yet."""
 FORK_SHARE_OF_RUN = 0.02
@@ -62,6 +64,11 @@ class Budget:
         """A little delay costs nothing while the script is busy, or with far more calls under way than can end soon."""
         unhurried = (1 if is_waiting else BUSY_REST) * max(1, (self._guesses.under_way() / CROWD) ** 2)
         return min(LONGEST_REST, self._pass_cpu * (unhurried if self.has_credit() else BROKE_REST))
+
+    def least_share(self, job_seconds: float) -> float:
+        """Of a call, that a piece of local work has to bring forward."""
+        typical = self._guesses.policy.typical
+        return job_seconds / (WORK_PER_SECOND * typical) if typical else 0.0
 
     def allows_work(self, spent: float) -> bool:
         """Local work that only the very next call needs is done as soon by the real thread, and so gains nothing."""

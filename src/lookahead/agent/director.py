@@ -204,7 +204,8 @@ class Director:
         self._repeated_cpu += report.cpu * min(1.0, self._stepped_at / max(1, len(report.reached)))
         self._stops.update(stop for stop in report.stops if stop not in self._stops)
         knowledge = self._knowledge
-        knowledge.take_report(report)
+        if knowledge.take_report(report):
+            report = self._guesses.without_new_doubts(report)
         knowledge.functions.update(report.functions)
         knowledge.modules.update(dict.fromkeys(report.modules))
         self._work.add(report, self._passes.snapshot)
@@ -318,8 +319,9 @@ class Director:
         self._checking, self._stepped_at = list(self._unforeseen), len(self._path)
         self._pass_count += 1
         workers = self._work.free_workers() if self._budget.allows_work(self._work.cpu) else 0
-        guesses = self._guesses
-        self._passes.start(guesses.written, guesses.round, len(self._path) + self._window, self._work.busy(), workers)
+        guesses, window = self._guesses, len(self._path) + self._window
+        share = self._budget.least_share(self._work.typical())
+        self._passes.start(guesses.written, guesses.round, window, self._work.busy(), workers, least_share=share)
         return 0
 
     def _try(self) -> float:

@@ -104,6 +104,11 @@ class Guesses:
         self._send(wanted, chosen, odds, drop)
         return retracted
 
+    def without_new_doubts(self, report: Findings) -> Findings:
+        """For a pass that went by odds which its own outcomes have overturned."""
+        wanted = {key: entry for key, entry in report.wanted.items() if entry[1] >= SURE or key in self.started}
+        return report._replace(wanted=wanted)
+
     def reconsider(self) -> None:
         """Time has passed, so calls that were too doubtful may no longer be."""
         if self._report:

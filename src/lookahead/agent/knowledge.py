@@ -10,11 +10,16 @@ from lookahead.core.messages import Part
 from lookahead.shadow.protocol import Facts, Findings
 
 _MOST_VALUES = 4000
+_MOVED = 0.15
 _LARGE, _MOST_LARGE_BYTES = 128 << 10, 24 << 20
 
 
 def size_of(parts: Iterable[Part]) -> int:
     return sum(len(part.data) for part in parts)
+
+
+def _share(counts: tuple[float, float]) -> float:
+    return (counts[0] + 1) / (sum(counts) + 2)
 
 
 class Knowledge:
@@ -67,7 +72,8 @@ class Knowledge:
         """Until that pass says what it waits for."""
         self.is_awake, self._wakes, self._since_step = False, [], []
 
-    def take_report(self, report: Findings) -> None:
+    def take_report(self, report: Findings) -> bool:
+        """Returns whether its doubtful calls rest on odds that have now moved, so that another pass is due."""
         self._bits = {name: 1 << place for place, name in enumerate(report.names)}
         self._wakes, self._arrived = [int.from_bytes(deps) for deps in report.wakes], 0
         self._check(self._since_step)
@@ -80,7 +86,11 @@ class Knowledge:
             for place, early, key in report.probes
             if key in self.all.results and early in self.all.results
         }
+        moved = max((abs(_share(odds[b]) - _share(self.all.odds.get(b, (0, 0)))) for b in odds), default=0.0)
         self.learn(report.learnt._replace(odds=odds, trust=trust))
+        is_outdated = moved > _MOVED and sum(0.2 < odds < 0.8 for _, odds in report.wanted.values()) > 3
+        self.is_awake |= is_outdated
+        return is_outdated
 
     def _data(self, key: str) -> bytes:
         return b"".join(part.data for part in self.all.results[key])

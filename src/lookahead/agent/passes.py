@@ -29,6 +29,7 @@ class Passes:
         busy: tuple[str, ...],
         workers: int,
         stand_ins: StandIns | None = None,
+        least_share: float = 0.0,
     ) -> None:
         knowledge = self._knowledge
         news = knowledge.take_news()
@@ -36,7 +37,7 @@ class Passes:
             knowledge.fall_asleep()
         self._untold.absorb(news)
         self.is_running = True
-        step = Step(news, written, round_, window, busy, workers, stand_ins)
+        step = Step(news, written, round_, window, busy, workers, stand_ins, least_share)
         if self.process:
             self.reuses += 1
             return self.process.send(step)
@@ -62,7 +63,7 @@ class LocalWork:
     def __init__(self) -> None:
         self._batches: list[tuple[set[str], int, Peer]] = []
         self._pieces: defaultdict[str, bytes] = defaultdict(bytes)
-        self.cpu = 0.0
+        self.cpu, self._done = 0.0, 0
 
     def add(self, report: Findings, snapshot: Peer) -> None:
         if report.workers:
@@ -70,6 +71,9 @@ class LocalWork:
 
     def busy(self) -> tuple[str, ...]:
         return tuple(name for names, _, _ in self._batches for name in names)
+
+    def typical(self) -> float:
+        return self.cpu / max(1, self._done)
 
     def snapshots(self) -> list[Peer]:
         return [snapshot for _, _, snapshot in self._batches]
@@ -82,7 +86,7 @@ class LocalWork:
         if computed.more:
             self._pieces[computed.name] += computed.value or b""
             return
-        self.cpu += computed.cpu
+        self.cpu, self._done = self.cpu + computed.cpu, self._done + 1
         for names, _, _ in self._batches:
             names.discard(computed.name)
         self._batches = [batch for batch in self._batches if batch[0]]

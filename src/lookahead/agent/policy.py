@@ -42,6 +42,11 @@ class Policy:
             self._has_quotas, self._needed, self._wasted, self._timed, self._seconds = True, 0, 0.0, 0, 0.0
         return call.quota is not None or not self._has_quotas
 
+    @property
+    def typical(self) -> float:
+        """The mean time of a costly call, or 0 before one has ended."""
+        return self._seconds / max(1, self._timed)
+
     def needed(self, call: Call) -> None:
         if self.is_costly(call):
             self._needed += 1
@@ -61,7 +66,7 @@ class Policy:
         """The calls to have under way, in program order. `foreseen` more are expected, but have not been wanted."""
         costly = {key: odds for key, (call, odds) in wanted.items() if self.is_costly(call)}
         self._found_at = {key: self._found_at.get(key, now) for key in costly}
-        typical = self._seconds / self._timed if self._timed else None
+        typical = self.typical
         allowed = WASTE * (self._needed + sum(costly.values()) + foreseen)
         room, reserve = allowed - (self._wasted / typical if typical else 0), RESERVE * allowed
         fresh = min(FRESH_FLOOR, LONE_FLOOR + FLOOR_STEP * sum(odds >= SURE for odds in costly.values()))

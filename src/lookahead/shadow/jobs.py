@@ -16,11 +16,13 @@ _ATOMIC = 16 << 10
 _workers: set[int] = set()
 
 
-def wanted(busy: tuple[str, ...]) -> list[str]:
-    awaited = 0
-    for deps in S.wakes:
-        awaited |= 0 if deps & NEVER else deps
-    return [name for name in S.jobs if S.names.get(name, 0) & awaited and name not in busy]
+def wanted(busy: tuple[str, ...], least_share: float) -> list[str]:
+    """Each call is shared out among all that it waits on. A job is wanted if it gets enough of them."""
+    if not S.jobs:
+        return []
+    shares = [(deps, S.held_up.get(deps, 1) / deps.bit_count()) for deps in S.wakes if deps and not deps & NEVER]
+    bits = {name: S.names.get(name, 0) for name in S.jobs if name not in busy}
+    return [name for name, bit in bits.items() if sum(share for deps, share in shares if deps & bit) > least_share]
 
 
 def start(names: list[str], workers: int, link: int) -> None:

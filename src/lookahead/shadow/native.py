@@ -109,6 +109,7 @@ def note_blocked_call(deps: int, worlds: int) -> None:
     """A call that can be made once `deps` have arrived."""
     S.note_call()
     S.wakes.add(deps)
+    S.held_up[deps] = S.held_up.get(deps, 0) + 1
     S.blocked += 1
     S.reached.append("?")
     if S.body:

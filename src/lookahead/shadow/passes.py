@@ -46,7 +46,7 @@ def serve(rest: Callable[[], Any], scene: Scene, steps: Iterator[Step], link: in
         modules = len(sys.modules)
         sandbox.limit_cpu(int(spent) + _CPU_SECONDS)
         cut_short = _run(rest)
-        wanted = jobs.wanted(step.busy)
+        wanted = jobs.wanted(step.busy, step.least_share)
         workers = min(step.workers, len(wanted))
         send(link, _report(cut_short, wanted, workers, list(sys.modules.items())[modules:], cpu_time() - spent))
         spent = cpu_time()

@@ -60,6 +60,7 @@ class Step(NamedTuple):
     busy: tuple[str, ...]  # Local work that is being computed.
     workers: int  # Processes that the pass may start for more.
     stand_ins: StandIns | None = None  # If it is a trial.
+    least_share: float = 0.0  # Of a call, that a piece of local work must bring forward.
 
 
 @record

@@ -168,6 +168,7 @@ class State:
         self.foreseen = 0.0
         self.names: dict[str, int] = {"": NEVER}
         self.wakes: set[int] = set()
+        self.held_up: dict[int, int] = {}  # For some of those, how many calls wait on it.
         self.wanted: dict[str, tuple[Call, float]] = {}
         self.reached: list[str] = []
         self.places: dict[str, str] = {}
