@@ -8,12 +8,25 @@ from typing import Any
 from lookahead.shadow.state import Change, S
 from lookahead.shadow.values import ABSTRACT, ATOMS, Unknown, identity
 
+_MOST_OWNERS = 2000
+_owners: dict[int, tuple[Any, float]] = {}  # Each with the deadline of the first pass that met it.
+
+
+def _is_lasting(owner: Any) -> bool:
+    """A module's globals, or what an earlier pass has met too. Libraries make objects without the pass knowing."""
+    if type(owner) in ABSTRACT or identity(owner) in S.born:
+        return False
+    if type(owner) is dict and "__builtins__" in owner:
+        return True
+    if len(_owners) > _MOST_OWNERS:
+        _owners.clear()
+    return _owners.setdefault(identity(owner), (owner, S.deadline))[1] != S.deadline
+
 
 def change(action: Callable[..., None], owner: Any, name: Any, value: Any) -> None:
     """`action(owner, name, value)`. It can be done again if it puts a plain value in an object that outlives passes."""
     is_plain = type(value) in ATOMS or (type(value) is Unknown and value.valid is None)
-    is_lasting = type(owner) not in ABSTRACT and identity(owner) not in S.born
-    if S.redo is None or not (is_plain and is_lasting and type(name) in ATOMS):
+    if S.redo is None or not (is_plain and type(name) in ATOMS and _is_lasting(owner)):
         return action(owner, name, value)
     oldest, callbacks = S.oldest_change, S.callbacks
     action(owner, name, value)
