@@ -1,21 +1,21 @@
 """A run that starts in a crowd, and so has no sidecar until it needs one or can afford one."""
 
 import json
+import os
 import signal
 import sys
 
 import pytest
 from support.waiting import wait_until
 
-from lookahead.core.messages import Began, Call, Exit, Need
-from lookahead.local import dormant
+from lookahead.local import crowd
 
 CROWDED = """
 import sys
 from lookahead.__main__ import main
-from lookahead.local import dormant
-dormant.is_in_crowd = lambda *_: True
-dormant.Dormant._is_affordable = lambda _, answer=sys.argv.pop(1): answer == "idle"
+from lookahead.local.crowd import Crowd
+Crowd.is_here = lambda _: True
+Crowd.take_turn = lambda _, __, answer=sys.argv.pop(1): answer == "idle"
 main()
 """
 
@@ -74,30 +74,42 @@ def test_it_looks_ahead_once_the_cores_are_idle(scripts, start_sim):
     assert process.communicate() == ("", "") and len(sim.log()) == 2
 
 
-def test_when_the_sidecar_is_woken(tmp_path, monkeypatch):
+@pytest.fixture
+def machine(tmp_path, monkeypatch):
+    """Two cores, for which this process has waited eight times as long as it has run."""
     machine = {"now": 0.0, "idle": 0.0, "cpu": (0.5, 4.0)}
-    monkeypatch.setattr(dormant, "monotonic", lambda: machine["now"])
-    monkeypatch.setattr(dormant, "time", lambda: (tmp_path / "turns").stat().st_mtime + machine.get("turn", 1000))
-    monkeypatch.setattr(dormant, "_cpu_seconds", lambda: machine["cpu"])
-    monkeypatch.setattr(dormant.Dormant, "_idle_seconds", lambda _: machine["idle"])
-    (tmp_path / "turns").touch()
-    call = Call("ask", None, "")
+    monkeypatch.setenv("LOOKAHEAD_STATE", str(tmp_path))
+    monkeypatch.setattr(crowd, "monotonic", lambda: machine["now"])
+    monkeypatch.setattr(crowd, "time", lambda: 1000 + machine["now"])
+    monkeypatch.setattr(crowd, "_cpu_seconds", lambda _: machine["cpu"])
+    monkeypatch.setattr(crowd, "_idle_seconds", lambda _: machine["idle"])
+    monkeypatch.setattr(os, "sched_getaffinity", lambda _: {0, 1})
+    return machine
 
-    def wakes(*messages, **changes):
+
+def test_a_crowd_takes_both_company_and_a_lack_of_cpu(machine, tmp_path):
+    first = crowd.Crowd()
+    assert not first.is_here()
+    os.utime(tmp_path / "crowd", (0, 999))
+    assert first.is_here() and crowd.Crowd().is_here()
+    machine["cpu"] = 0.5, 0.1
+    assert not first.is_here()
+
+
+def test_when_a_run_in_a_crowd_gets_its_turn(machine, tmp_path):
+    def gets_turn(silent_for=0.0, arrival=0, start=0, **changes):
         """After a second on busy cores, and then another with these changes."""
-        machine.update(now=0.0, idle=0.0, cpu=(0.5, 4.0), turn=1000)
-        file = dormant.unrecorded.begin(str(tmp_path), "r", "script.py", ())
-        sidecar = dormant.Dormant(file, str(tmp_path / "turns"), may_gain=True)
+        machine.update(now=0.0, idle=0.0, cpu=(0.5, 4.0))
+        run = crowd.Crowd()
+        os.utime(tmp_path / "crowd", (0, 0))
         machine["now"] = 1.0
-        assert not sidecar.wake(is_waiting=True)
+        assert not run.take_turn(0.0)
         machine.update({"now": 2.0} | changes)
-        for message in messages:
-            sidecar.keep(message, b"kept")
-        return sidecar.wake(is_waiting=True) == b"\n" + b"kept" * len(messages)
+        os.utime(tmp_path / "crowd", (start, arrival))
+        return run.take_turn(silent_for)
 
-    assert not wakes(Began(call, False))
-    assert wakes(Began(call, False), Need("key", call, None))
-    assert wakes(idle=1.0) and not wakes(Exit(0, {}), idle=1.0)
-    assert not wakes(Began(call, False), idle=1.0, turn=0), "another run has just had its turn"
-    assert wakes(idle=1.0, turn=0), "a long call waits for no turn"
-    assert wakes(cpu=(11.0, 90.0)) and wakes(now=40.0)
+    assert not gets_turn() and not gets_turn(silent_for=1.0)
+    assert not gets_turn(idle=2.0, arrival=1001.9)
+    assert not gets_turn(idle=2.0, start=1001) and gets_turn(idle=2.0, start=1001, silent_for=1.0)
+    assert gets_turn(cpu=(11.0, 90.0)) and gets_turn(cpu=(0.5, 0.5)) and gets_turn(now=40.0)
+    assert gets_turn(idle=2.0) and os.stat(tmp_path / "crowd").st_atime == 1002

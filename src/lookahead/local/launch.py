@@ -12,8 +12,7 @@ from contextlib import suppress
 from lookahead.core import hashing, unrecorded, wire
 from lookahead.core.errors import UsageError, say
 from lookahead.core.settings import Settings, run_folder, state_folder
-from lookahead.local import dormant
-from lookahead.local.standby import attend, turns_file
+from lookahead.local.crowd import Crowd
 from lookahead.script import link, spool, trail
 
 TYPE_CHECKING = False
@@ -52,8 +51,9 @@ def launch(script: str, args: Sequence[str], settings: Settings) -> NoReturn:
             file.write(wire.pack((_LAUNCH_VERSION, os.path.abspath(script), tuple(args), os.getcwd(), settings)))
     except OSError as error:
         raise UsageError(f"cannot keep the run's state ({error}): set LOOKAHEAD_STATE to a writable folder") from None
-    may_wait = not (record.saved or limited or os.isatty(2)) and dormant.is_in_crowd(folder, turns_file())
-    fd = _start_sidecar(folder, lock, settings, os.path.abspath(script), tuple(args), may_wait)
+    crowd, is_new = Crowd(), not (record.saved or os.path.exists(unrecorded.path_in(folder)))
+    may_wait = is_new and not (limited or os.isatty(2)) and crowd.is_here()
+    fd = _start_sidecar(folder, lock, settings, os.path.abspath(script), tuple(args), crowd, may_wait)
     if not settings.sequential and (sys.platform != "linux" or sys.version_info >= (3, 16) or sys.abiflags):
         from lookahead.shadow.fork import unsupported
 
@@ -106,13 +106,15 @@ def lock_run(folder: str, run_id: str) -> int:
 
 
 def _start_sidecar(
-    folder: str, lock: int, settings: Settings, script: str, args: tuple[str, ...], may_wait: bool
+    folder: str, lock: int, settings: Settings, script: str, args: tuple[str, ...], crowd: Crowd, may_wait: bool
 ) -> int:
     pid, pair = os.getpid(), _socket.socketpair()
     pair[0].setsockopt(_socket.SOL_SOCKET, _socket.SO_SNDBUF, 1 << 20)
     ours, theirs = (end.detach() for end in pair)
     log = os.path.join(folder, "sidecar.log")
     if may_wait:
+        from lookahead.local import dormant
+
         with suppress(OSError):
             file = unrecorded.begin(folder, settings.run_id, script, args)
             try:
@@ -121,7 +123,7 @@ def _start_sidecar(
                 os.unlink(unrecorded.path_in(folder))
                 raise
             os.close(theirs)
-            link.dormant[ours] = dormant.Dormant(file, turns_file(), not settings.sequential)
+            link.dormant[ours] = dormant.Dormant(file, None if settings.sequential else crowd)
             return ours
     if child := os.fork():
         os.close(theirs)
@@ -133,7 +135,9 @@ def _start_sidecar(
         if os.fork() == 0:
             terminal = os.dup(2) if os.isatty(2) else None
             _isolate(log, sorted({lock, theirs, terminal or lock}))
-            attend(theirs, pid, settings, script, args, terminal)
+            from lookahead.local.standby import attend
+
+            attend(theirs, pid, settings, script, args, terminal, crowd)
     except BaseException:
         sys.excepthook(*sys.exc_info())
         sys.stderr.flush()

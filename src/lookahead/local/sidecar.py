@@ -28,7 +28,6 @@ from lookahead.shadow.fork import unsupported
 from lookahead.store import sqlite
 
 _EFFECT_SECONDS = 600.0  # The longest that a side effect in flight keeps this process alive after the script.
-_TURN_SECONDS = 0.5  # In which the shadow starts up too.
 _STORE_SECONDS = 5.0  # A local store that fails for this long is full or gone, and will not come back by itself.
 
 
@@ -77,12 +76,10 @@ def serve(
     args: tuple[str, ...],
     terminal: int | None = None,
     heard: bytes = b"",
-    turn: int | None = None,
 ) -> None:
     """Serve the script on this socket until it is gone, and any side effect in flight is saved.
 
-    Progress and a summary are written to `terminal`. `heard` has been read from the socket already. Closing `turn`
-    lets another run's sidecar start.
+    Progress and a summary are written to `terminal`. `heard` has been read from the socket already.
     """
     allow_most_files()
     sock = socket.socket(fileno=fd)
@@ -96,7 +93,7 @@ def serve(
         return
     gc.freeze()
     with contextlib.closing(store):
-        asyncio.run(_serve(sock, settings, store, epoch, terminal, heard, turn))
+        asyncio.run(_serve(sock, settings, store, epoch, terminal, heard))
     with contextlib.suppress(OSError):
         sqlite.expire()
 
@@ -113,7 +110,6 @@ async def _serve(
     epoch: int,
     terminal: int | None,
     heard: bytes,
-    turn: int | None,
 ) -> None:
     gone = asyncio.Event()
     exits: list[Exit] = []
@@ -147,8 +143,6 @@ async def _serve(
     sum_up = None if terminal is None else _show_progress(session, terminal)
     link.data_received(heard)
     transport, _ = await loop.create_unix_connection(lambda: link, sock=sock)
-    if turn is not None:
-        loop.call_later(_TURN_SECONDS, os.close, turn)
     _watch_script(settings, sock)
 
     try:

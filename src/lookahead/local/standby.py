@@ -1,11 +1,7 @@
-"""When a sidecar starts up. That takes more CPU than many scripts do in all, so it must not take theirs.
-
-One that its script is waiting for starts at once. The others take turns, of which there is one for each two cores.
-"""
+"""The helper process until it has become the sidecar. Its imports pause while a crowd of runs needs the CPU."""
 
 from __future__ import annotations
 
-import fcntl
 import gc
 import os
 import select
@@ -13,42 +9,33 @@ import time
 from contextlib import suppress
 
 from lookahead.core import unrecorded, wire
-from lookahead.core.messages import Began, Exit, Forked, Made, Need, Park
-from lookahead.core.settings import Settings, run_folder, state_folder
+from lookahead.core.messages import Exit, Made
+from lookahead.core.settings import Settings, run_folder
 from lookahead.local import aftermath
-
-TYPE_CHECKING = False
-if TYPE_CHECKING:
-    from typing import Any
+from lookahead.local.crowd import BACKLOG, PAUSE, Crowd, is_urgent
 
 Args = tuple[str, ...]
 
-BACKLOG = 1 << 22  # The most bytes of the script's that are kept for later.
-_PAUSE = 0.1
-
-
-def turns_file() -> str:
-    """Its locks are the turns. Its time is when a run last arrived in a crowd, or woke its sidecar there."""
-    return os.path.join(state_folder(), "turns")
+_IMPORTS = "re", "typing", "threading", "logging", "socket", "ssl", "inspect", "asyncio", "sqlite3", "pathlib"
 
 
 def attend(
-    fd: int, pid: int, settings: Settings, script: str, args: Args, terminal: int | None, is_due: bool = False
+    fd: int, pid: int, settings: Settings, script: str, args: Args, terminal: int | None, crowd: Crowd | None
 ) -> None:
-    """The whole life of the helper process of the script `pid`. A sidecar that `is_due` needs no turn."""
+    """The whole life of the helper process of the script `pid`. With no `crowd`, the sidecar starts at once."""
     await_tidy = aftermath.watch(pid, run_folder(settings.run_id))
     link = os.fstat(fd)
-    _stand_by(fd, settings, script, args, terminal, is_due)
+    _stand_by(fd, settings, script, args, terminal, crowd)
     with suppress(OSError):  # The script may be waiting for it to close.
         if os.path.samestat(link, os.fstat(fd)):
             os.close(fd)
     await_tidy()
 
 
-def _stand_by(fd: int, settings: Settings, script: str, args: Args, terminal: int | None, is_due: bool) -> None:
+def _stand_by(fd: int, settings: Settings, script: str, args: Args, terminal: int | None, crowd: Crowd | None) -> None:
     cores = len(os.sched_getaffinity(0)) if hasattr(os, "sched_getaffinity") else os.cpu_count() or 1
     batch = _switch_policy("SCHED_OTHER", "SCHED_BATCH")
-    folder, turn = run_folder(settings.run_id), os.open(turns_file(), os.O_WRONLY | os.O_CREAT, 0o600)
+    folder = run_folder(settings.run_id)
     if os.path.exists(unrecorded.path_in(folder)):
         from lookahead.store.sqlite import adopt
 
@@ -56,10 +43,11 @@ def _stand_by(fd: int, settings: Settings, script: str, args: Args, terminal: in
     if cores == 1:
         select.select([fd], [], [])  # Until the script's first call, it is using that core.
     reader, heard, made = wire.reader(), bytearray(), []
-    pause, try_at = 0.0, 0.0
-    while not is_due and len(heard) < BACKLOG:
+    pause, heard_at, imports = 0.0, time.monotonic(), iter(_IMPORTS)
+    while crowd and len(heard) < BACKLOG:
         if select.select([fd], [], [], pause)[0]:
             heard += (data := os.read(fd, 1 << 16))
+            heard_at = time.monotonic()
             reader.feed(data)
             news = list(reader)
             made += [message for message in news if type(message) is Made]
@@ -69,32 +57,21 @@ def _stand_by(fd: int, settings: Settings, script: str, args: Args, terminal: in
                 if terminal is not None and made:
                     _sum_up(settings.run_id, terminal, made, last)
                 return unrecorded.add(unrecorded.begin(folder, settings.run_id, script, args), heard)
-            if any(type(message) is Began and not message.key for message in news):  # It may well be a request.
+        if pause or crowd.is_here():
+            if crowd.take_turn(time.monotonic() - heard_at):
                 break
-        if time.monotonic() >= try_at:
-            if _take_turn(turn, cores):
-                break
-            pause, try_at = _PAUSE, time.monotonic() + _PAUSE
+            pause = PAUSE
+        elif name := next(imports, None):
+            __import__(name)
+        else:
+            break
     from lookahead.local import sidecar
 
     if batch:
         _switch_policy("SCHED_BATCH", "SCHED_OTHER")
     gc.freeze()
     gc.enable()
-    return sidecar.serve(fd, settings, script, args, terminal, bytes(heard), turn)
-
-
-def is_urgent(message: Any) -> bool:
-    return type(message) in (Need, Park, Forked) or (type(message) is Began and message.awaits_snapshot)
-
-
-def _take_turn(fd: int, cores: int) -> bool:
-    """It lasts until `fd` is closed."""
-    for turn in range(max(1, cores // 2)):
-        with suppress(BlockingIOError, PermissionError):
-            fcntl.lockf(fd, fcntl.LOCK_EX | fcntl.LOCK_NB, 1, turn)
-            return True
-    return False
+    return sidecar.serve(fd, settings, script, args, terminal, bytes(heard))
 
 
 def _switch_policy(old: str, new: str) -> bool:
