@@ -60,7 +60,9 @@ the 20% allowed) to buy speed. Seven workloads and 36 scripts written blind, no 
 | 0.8, 0.35, 1, 35% | 5.37x, 13% | |
 | 0.7, 0.2, 1.3, 50% | 5.33x, 14% | 4.66x, 16% (at a load average over 100) |
 
-Three points of extra model time buy at most 1.5%, which is within the noise, so the settings stayed.
+Three points of extra model time buy at most 1.5%, which is within the noise, so the settings stayed. Six seeds of
+the four workloads that guess most agree: 7.43x for 12% as it is, 7.41x for 17% with a patience of 1.2, and 7.60x for 18%
+with a first floor of 0.6 and a patience of 1.5.
 
 ## Not tried
 Sending a slow call twice and taking the first answer would cut the same tails. It would also favour short answers,
