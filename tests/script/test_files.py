@@ -51,6 +51,15 @@ for n in range(4):
     act(n)
     call(n)
 """,
+    "output that the script sends to files": """
+import contextlib
+say = tool(lambda n: print("tool", n))
+with open("out.txt", "w") as file, contextlib.redirect_stdout(file):
+    print("script"), say(0), call(0)
+os.dup2(os.open("old.txt", os.O_WRONLY | os.O_APPEND), 1)
+for n in range(1, 4):
+    print("script"), say(n), call(n)
+""",
     "a rotated log": """
 log = logging.getLogger("rotated")
 log.addHandler(logging.handlers.RotatingFileHandler("old.txt", maxBytes=20, backupCount=2))

@@ -70,6 +70,13 @@ def test_all_that_a_skipped_tool_printed_comes_in_plain_pythons_order(attempts, 
     assert resumed == shown(attempts, medium, attempts.path, program=[sys.executable], **attempts.how(env))
 
 
+@pytest.mark.parametrize("buffer", ["buffer", "detach()"])
+def test_a_stdout_that_the_script_has_wrapped_anew_gets_a_skipped_tools_prints(attempts, buffer):
+    attempts.write(f"import io\nsys.stdout = io.TextIOWrapper(sys.stdout.{buffer})\ntool(print)('said')\ncrash()")
+    attempts.crash()
+    assert attempts.finish() == "said\n"
+
+
 def test_a_cluster_run_replays_what_its_subprocesses_printed(attempts, cluster):
     attempts.write(PRINTS)
     scripts, run = attempts.scripts, attempts.name

@@ -8,9 +8,11 @@ import sys
 from _thread import RLock, get_ident
 from contextlib import suppress
 from functools import partial
+from os import dup2 as plain_dup2
 from os import write as plain_write
 
 from lookahead.script import spawns
+from lookahead.script.files.handles import Handle, is_followed
 from lookahead.script.inputs_hooks import replace
 
 TYPE_CHECKING = False
@@ -45,6 +47,7 @@ class Streams:
         self._in_text: set[int] = set()  # Threads that are in a text stream's method, which may call its buffer's.
         self._relays: dict[tuple[int, int], Relay] = {}  # By descriptor and by the identity of a body's prints.
         self._lasting: list[Relay] = []  # Those of processes that have outlived their tools.
+        self._files: dict[int, Handle] = {}  # Those that the script has put behind descriptors 1 and 2.
         self._lock = RLock()
         self._logs: dict[int, int] = {}
         self._room = dict.fromkeys((1, 2), _LOGGED if logs else 0)
@@ -58,6 +61,7 @@ class Streams:
 
     def install(self) -> None:
         replace(os, "write", self._write_descriptor)
+        replace(os, "dup2", self._duplicate)
         for name in "isatty", "get_terminal_size":
             replace(os, name, self._prefix.asking(getattr(os, name)))
         spawns.install(self._stand_in, self._forget_relays)
@@ -76,7 +80,7 @@ class Streams:
         with self._lock:
             self._watchers += 1
             for index, stream in enumerate(_streams()):
-                if type(stream).__module__ == "_io" and "write" not in stream.__dict__:
+                if type(stream).__module__ == "_io" and "write" not in stream.__dict__ and not is_followed(stream):
                     stream.write = partial(self._write_text, stream.write, index)
                     stream.flush = partial(self._write_text, stream.flush, index)
                     self._watched.append(stream)
@@ -91,8 +95,12 @@ class Streams:
             self._release_relays()
         with self._lock:
             self._watchers -= 1
-            while self._watched and not self._watchers:
-                _unhook(self._watched.pop())
+            if self._watchers <= self._is_sampling:
+                kept = (sys.__stdout__, getattr(sys.__stdout__, "buffer", None)) if self._watchers else ()
+                watched, self._watched = self._watched, [stream for stream in self._watched if stream in kept]
+                for stream in watched:
+                    if stream not in kept:
+                        _unhook(stream)
 
     def repeat(self, prints: Iterable[Print]) -> None:
         for index, data in prints:
@@ -124,6 +132,8 @@ class Streams:
         return [body.legs.prints for body in (*scope.bodies(), *self._runtime.employers(scope))]
 
     def _record(self, index: int, data: str | bytes | None) -> None:
+        if self._files and (-index if index < 0 else index % 2 + 1) in self._files:
+            return  # It is saved as a change to that file.
         if sinks := self._sinks():
             if self._relays:
                 self._drain()
@@ -151,6 +161,8 @@ class Streams:
         self._runtime.release()
         if self._relays or self._lasting:
             self._drain()
+        if fd in self._files and self._runtime.folder.handles.is_on:
+            return self._runtime.folder.write(self._files[fd], plain, data)
         count = plain(data)
         if count and self._logs:
             self._log(fd, memoryview(data).cast("B")[:count])
@@ -169,6 +181,14 @@ class Streams:
             self._record(-fd, bytes(data)[:count])
         return count
 
+    def _duplicate(self, fd: int, fd2: int, inheritable: bool = True) -> int:
+        plain_dup2(fd, fd2, inheritable)
+        if fd2 in (1, 2) and self._hooked:
+            self._files.pop(fd2, None)
+            if handle := self._runtime.folder.handles.adopt(fd2, _streams()[fd2 - 1]):
+                self._files[fd2] = handle
+        return fd2
+
     def _log(self, fd: int, data: bytes | memoryview) -> None:
         if self._room[fd] > 0:
             with suppress(OSError):
@@ -182,7 +202,7 @@ class Streams:
 
     def _stand_in(self, fd: int) -> int:
         runtime = self._runtime
-        if runtime.detached or runtime.audit.overlooks() or not (sinks := self._sinks()):
+        if fd in self._files or runtime.detached or runtime.audit.overlooks() or not (sinks := self._sinks()):
             return fd
         runtime.release()
         self._prefix.ask()

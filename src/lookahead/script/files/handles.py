@@ -10,6 +10,7 @@ from _io import open as plain_open
 from _weakref import ref
 from contextlib import suppress
 from functools import partial
+from types import FunctionType
 
 from lookahead.core.marks import without_runtime_frames
 from lookahead.script.inputs_hooks import replace
@@ -30,7 +31,8 @@ def path_of(fd: int, name: object = None) -> str:
 
 
 def is_followed(file: Any) -> bool:
-    return type(raw := _raw_of(file)) is io.FileIO and "write" in raw.__dict__
+    """The standard streams have a hook too, which is no plain function."""
+    return type(raw := _raw_of(file)) is io.FileIO and type(raw.__dict__.get("write")) is FunctionType
 
 
 def _raw_of(file: Any) -> Any:
@@ -49,6 +51,10 @@ class Handle:
 
     def __init__(self, path: str, fd: int, appends: bool, file: Callable[[], Any] = lambda: None) -> None:
         self.path, self.fd, self.appends, self.file = path, fd, appends, file
+
+    def seek(self, offset: int, whence: int = os.SEEK_SET) -> None:
+        """A standard stream may remember the pipe that it began as."""
+        self.file().seek(offset, whence) if self.file().seekable() else os.lseek(self.fd, offset, whence)
 
     def is_open(self) -> bool:
         try:
@@ -86,6 +92,15 @@ class Handles:
         if self.descriptors and self.is_on and (path := path_of(fd)) in self.descriptors:
             return self._write(Handle(path, fd, True), lambda data: plain(fd, data), data)
         return plain(fd, data)
+
+    def adopt(self, fd: int, stream: Any) -> Handle | None:
+        """Something has been put behind a standard stream's descriptor. Follow it, if it is one of our files."""
+        import fcntl
+
+        self._handles.pop(fd, None)
+        if self.is_on and stream and self._is_followed(path := path_of(fd)):
+            self._handles[fd] = Handle(path, fd, bool(fcntl.fcntl(fd, fcntl.F_GETFL) & os.O_APPEND), ref(stream))
+        return self._handles.get(fd)
 
     def all(self) -> list[Handle]:
         for fd, handle in list(self._handles.items()):

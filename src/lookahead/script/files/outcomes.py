@@ -121,7 +121,7 @@ class Outcomes:
                 self._write_whole(path, kind, number, self._data(name))
             for handle in folder.handles.all():
                 if handle.path == path and not handle.file().readable():
-                    handle.file().seek(0, os.SEEK_END)
+                    handle.seek(0, os.SEEK_END)
 
     def _changed(self, work: Work, actors: tuple[int, ...]) -> set[str]:
         folder, paths = self._folder, set(work.paths)
@@ -209,9 +209,9 @@ class Outcomes:
     def _write_piece(self, path: str, offset: int, data: bytes) -> None:
         folder = self._folder
         for handle in [handle for handle in folder.handles.all() if handle.path == path][-1:]:
-            handle.file().seek(offset)
+            handle.seek(offset)
             _write_all(folder, handle, data)
-            handle.file().seek(offset + len(data))
+            handle.seek(offset + len(data))
 
     def _append(self, path: str, mode: int, data: bytes) -> None:
         folder = self._folder
