@@ -39,15 +39,15 @@ ROWS = {rows}
 
 @tool(prefetch=True)
 def act(k):
-    time.sleep(0.02), os.write(2, b"ran\\n")
+    time.sleep(0.02), os.umask(0o77)  # No replay restores that, so it shows whether a body ran.
     {}
 
-times = []
+times, _ = [], os.umask(0o22)
 for k in range(300, 330):
     began = time.clock_gettime(time.CLOCK_MONOTONIC)
     act(k)
     times.append(time.clock_gettime(time.CLOCK_MONOTONIC) - began)
-print(json.dumps(times), file=sys.stderr)
+print(json.dumps(times), "\\nran" * (os.umask(0) == 0o77), file=sys.stderr)
 print({})
 """
 
@@ -70,7 +70,7 @@ def main() -> None:
     options = parser.parse_args()
     print(f"{'':14}{'median ms':>10}{'all 30, ms':>12}  resumed")
     for name in options.cases:
-        with tempfile.TemporaryDirectory() as folder:
+        with tempfile.TemporaryDirectory(ignore_cleanup_errors=True) as folder:
             (path := Path(folder, "script.py")).write_text(SCRIPT.format(*CASES[name], rows=options.rows))
             ahead = [sys.executable, "-m", "lookahead", "run", "--sequential", "--run-id", "r", str(path)]
             (answer, plain, _), (_, watched, _) = run([sys.executable, str(path)], folder), run(ahead, folder)

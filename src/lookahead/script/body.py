@@ -71,7 +71,7 @@ class Body:
             0, parent.number, ordered, trail.TOOL, tool.name, asked, shown, origin.line(), "", not tool.prefetch
         )
         quota = tool.quota or (parent.body.call.quota if parent.body else None)
-        self.call = Call(tool.name, quota, step.line)
+        self.call = Call(tool.name, quota, step.line, bool(tool.writes))
         self._habits = runtime.tools.habits_of(tool)
         self.slot, self.legs = Slot(runtime, self.call), Legs(runtime, tool, self._habits, self._args, self._kwargs)
         self._main = ordered and get_ident() == runtime.main_thread
