@@ -190,3 +190,33 @@ whole()
         + END
     )
     assert attempts.crash().stdout == attempts.finish() and attempts.notes() == ["whole"]
+
+
+SHARED = """
+count = [0]
+
+@tool(prefetch=True)
+def work(n):
+    {early}
+    FIRST and (gates[n].set(), gates[n + 2].wait())
+    count[0] += 1
+
+pool = ThreadPoolExecutor(2)
+futures = [pool.submit(work, n) for n in range(2)]
+if FIRST:
+    gates[0].wait(), gates[1].wait(), gates[2].set(), futures[0].result()
+    crash()
+print([future.result() for future in futures], count)
+"""
+
+
+def test_a_call_that_was_cut_short_changes_shared_data_after_those_that_had_ended(attempts):
+    attempts.write(PRELUDE + SHARED.format(early="pass"))
+    attempts.crash()
+    assert attempts.finish() == "[None, None] [2]\n"
+
+
+def test_changes_that_may_hold_those_of_a_call_cut_short_are_not_restored(attempts):
+    attempts.write(PRELUDE + SHARED.format(early="count[0] += 1"))
+    attempts.crash()
+    assert "an unfinished call of another thread" in attempts.park()

@@ -61,6 +61,7 @@ class Body:
         """Yields while it has to wait for other threads or tasks. `made` is its generator or coroutine, if any."""
         runtime, tool = self._runtime, self.tool
         parent = runtime.scope.get()
+        self.thread, self.made = get_ident(), made if type(made) is CoroutineType else None
         self._async = type(made) in (CoroutineType, AsyncGeneratorType)
         ordered = parent.thread == get_ident() and not self._async
         self.resources = runtime.tools.resources(tool, self._args, self._kwargs)
@@ -89,6 +90,8 @@ class Body:
             self.places, self._touched = len(earlier.left()), earlier.touched
             self._choose_replay(earlier.end)
         if self.skipped is None:
+            if parent.turns:
+                yield from parent.turns.await_changes(earlier)
             yield from self._start()
 
     @property
@@ -122,6 +125,7 @@ class Body:
         will_rerun = habits.reruns and not (self.write or habits.varies or alarms.is_set())
         if not (will_rerun or self._closed_key or self._reruns(assume=False) or (earlier and earlier.end)):
             self.legs.look()
+        runtime.strands.running.add(self)
         self._started = monotonic()
 
     def leave(self, how: int, value: Any, holders: int) -> None:
@@ -151,13 +155,17 @@ class Body:
             if how != YIELDED:
                 self._check_rerun(earlier.end, value)
         else:
-            reruns = self._reruns(assume=self._may_assume or type(value) in LAZY)
-            if not reruns:
-                self.legs.save(how, value, holders, bool(self._closed_key))
-            self._unsaved |= reruns and how == YIELDED
-            if how != YIELDED:
-                self._end(reruns, value if how == RETURNED else None, value if how == RAISED else None)
+            with runtime.strands.ending:  # Calls are recorded in the order in which they looked at shared data.
+                reruns = self._reruns(assume=self._may_assume or type(value) in LAZY)
+                if not reruns:
+                    self.legs.save(how, value, holders, bool(self._closed_key))
+                self._unsaved |= reruns and how == YIELDED
+                if how != YIELDED:
+                    self._end(reruns, value if how == RETURNED else None, value if how == RAISED else None)
+            if how != YIELDED and (not reruns or isinstance(value, KeyboardInterrupt)):
+                runtime.journal.flush() if self._is_interrupt(value) else runtime.journal.save(sync=False)
         self.legs.close()
+        runtime.strands.running.discard(self)
         if how != YIELDED:
             self._tell_written(how, value)
 
@@ -175,13 +183,13 @@ class Body:
 
     def await_turn(self) -> Iterator[None]:
         """Calls of other threads return in the recorded order."""
-        if self.scope.earlier and self.scope.parent:
-            yield from self.scope.parent.await_turn(self.scope.earlier)
+        if self.scope.parent and (turns := self.scope.parent.turns):
+            yield from turns.await_turn(self.scope.earlier, self._step.ordered)
 
     def returned(self) -> None:
         if self.scope.parent is self._runtime.root:
             self._runtime.waits.left_call()
-        self._args, self._kwargs = (), {}
+        self._args, self._kwargs, self.made = (), {}, None
         self.has_returned, self.helpers = True, []
         self.legs.let_go()
         if self.scope.earlier and self.scope.parent:
@@ -236,6 +244,8 @@ class Body:
             runtime.journal.add(Spent(step.key))
             runtime.journal.save()
             self.scope.earlier.end = None  # type: ignore[union-attr]
+        elif end and self.scope.earlier.is_mixed:  # type: ignore[union-attr]
+            self._park_lost("changed data that an unfinished call of another thread or task may have changed too")
         elif end and end.plan == SKIP:
             self.skipped = deque(end.legs)
         elif end and end.plan == LOST and self.write:
@@ -326,7 +336,7 @@ class Body:
         self.scope.check_end()
         if self._async and type(error).__name__ == "CancelledError":
             return  # Whatever cancelled it will have to do so again.
-        interrupted = isinstance(error, KeyboardInterrupt) or (self.broken and isinstance(error, SystemExit))
+        interrupted = self._is_interrupt(error)
         if reruns and not isinstance(error, KeyboardInterrupt):
             journal.add(End(number, RERUN, (), "", "", False))
             return
@@ -339,8 +349,18 @@ class Body:
         if self.legs.lost:
             journal.add(End(number, LOST, (), self.legs.lost, fingerprint(value), interrupted))
         else:
-            journal.add(End(number, SKIP, self.legs.saved, "", "", interrupted))
-        journal.flush() if interrupted else journal.save(sync=False)
+            journal.add(End(number, SKIP, self.legs.saved, "", "", interrupted, self._rivals()))
+
+    def _is_interrupt(self, error: object) -> bool:
+        return isinstance(error, KeyboardInterrupt) or (self.broken and isinstance(error, SystemExit))
+
+    def _rivals(self) -> tuple[int, ...]:
+        running = self._runtime.strands.running
+        if not self.legs.changed or len(running) < 2:
+            return ()
+        from lookahead.script import rivals
+
+        return rivals.among(list(running), self, self._runtime.employers(self.scope))
 
     def _check_rerun(self, end: Any, value: object) -> None:
         self.scope.check_end()

@@ -31,10 +31,12 @@ class Legs:
             private.note(runtime.settings.private)
         self._roots, self._names = (tool.function, *args, *kwargs.values()), list(kwargs)
         self.saved: list[Leg] = []
+        self.changed: set[tuple[int, str]] = set()  # As in `Watch`.
         self.lost = ""  # What could not be saved.
         self.prints: list[Print] = []
         self.work = Work(True)
         self._watch: Watch | None = None
+        self._as_rival: Watch | None = None
 
     @property
     def is_watched(self) -> bool:
@@ -50,7 +52,7 @@ class Legs:
 
     def let_go(self) -> None:
         """The script's objects are freed when they would have been."""
-        self._roots, self._watch = (), None
+        self._roots, self._watch, self._as_rival = (), None, None
 
     def survey(self) -> Reach:
         habits = self._habits
@@ -83,6 +85,7 @@ class Legs:
                 self.survey()
             with runtime.audit:
                 data = outcome.with_changes(how, value, holders, self._watch)
+                self.changed |= self._watch.changed if self._watch and data[0] else set()
                 files = runtime.folder.save(self.work)
                 if sum(len(printed or "") for _, printed in self.prints) > MAX_RESULT:
                     raise Unsaveable(f"printed more than {MAX_RESULT >> 20} MiB")
@@ -91,6 +94,17 @@ class Legs:
             self.lost = str(error)
         except Exception as error:  # Another thread changed the data meanwhile, or a class of the user's objected.
             self.lost = f"left changes that could not be read ({type(error).__name__})"
+
+    def may_have_changed(self, changed: set[tuple[int, str]], line: int | None) -> bool:
+        """Called from another thread or task, while this body is at `line`."""
+        if not (roots := self._roots):
+            return False
+        with self._runtime.audit:
+            try:
+                rival = self._as_rival = self._as_rival or Watch(self._runtime.tools.budget, roots, self._names, 0)
+                return rival.may_have_changed(changed, line)
+            except Exception:  # Its data changed while it was read.
+                return True
 
     def restore(self, leg: Leg, in_order: bool) -> tuple[int, Any]:
         """Raises `Unsaveable` if it does not fit."""

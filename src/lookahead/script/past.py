@@ -18,7 +18,7 @@ if TYPE_CHECKING:
 class Earlier:
     """A recorded step, or the script itself, with what happened inside it that replay has not reached yet."""
 
-    __slots__ = ("disowned", "end", "inputs", "loose", "ordered", "rank", "step", "touched")
+    __slots__ = ("disowned", "end", "inputs", "is_mixed", "loose", "ordered", "rank", "step", "touched")
 
     def __init__(self, step: Any) -> None:
         self.step = step
@@ -28,6 +28,7 @@ class Earlier:
         self.inputs: dict[tuple[int, str], deque[Any]] = {}
         self.touched: set[bool] = set()  # The `outside` of each `Touch`.
         self.end: Any = None
+        self.is_mixed = False  # Its saved changes may hold some of a call that is to run again.
         self.rank = 0  # Its place among all ends.
 
     def left(self) -> list[Earlier]:
@@ -53,6 +54,9 @@ class Past:
             self._take(trail.decode(data), rank)
         self._forget_last_interrupt()
         self._disown_helpers()
+        for earlier in self.steps.values():
+            rivals = earlier.end.rivals if earlier.end else ()
+            earlier.is_mixed = not all(self._is_skipped(self.steps[number]) for number in rivals)
 
     def unfinished_writes(self) -> list[int]:
         steps = [earlier.step for earlier in self.root.left() if not earlier.end]

@@ -63,10 +63,6 @@ class Scope:
         if self.turns and not step.ordered:
             yield from self.turns.await_others(step)
 
-    def await_turn(self, mine: Earlier) -> Iterator[None]:
-        if self.turns:
-            yield from self.turns.await_turn(mine)
-
     def returned(self, mine: Earlier) -> None:
         if self.turns:
             self.turns.returned(mine)

@@ -7,7 +7,7 @@ an item from a queue becomes that item's strand, since which worker gets which i
 from __future__ import annotations
 
 import sys
-from _thread import _local, get_ident
+from _thread import RLock, _local, get_ident
 from _weakref import ref
 from contextvars import ContextVar
 from functools import wraps
@@ -86,6 +86,8 @@ class Strands:
     def __init__(self, root: Scope) -> None:
         self.scope, self._here = ContextVar("lookahead.scope", default=root), _local()
         self._here.strand = Strand(0, ())
+        self.running: set[Body] = set()  # The bodies that are running now, on any of them.
+        self.ending = RLock()
         self.asleep: set[int] = set()  # The names of those in `time.sleep`.
         self._of: dict[int, Strand] = {}  # By the id of their thread, future or task.
         self._queue_methods: list[tuple[type, str, Any]] = []

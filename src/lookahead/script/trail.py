@@ -69,6 +69,7 @@ class End(NamedTuple):
     note: str  # For a lost body, what could not be saved.
     check: str  # For a lost body, a digest of its value.
     interrupted: bool
+    rivals: tuple[int, ...] = ()  # Steps in progress elsewhere, some of whose changes its legs may hold.
 
 
 class Content(NamedTuple):

@@ -9,13 +9,14 @@ from lookahead.script import trail
 
 TYPE_CHECKING = False
 if TYPE_CHECKING:
-    from collections.abc import Iterator
+    from collections.abc import Callable, Iterator
     from typing import Any
 
     from lookahead.script.past import Earlier
     from lookahead.script.strands import Strand, Strands
 
 _PATIENCE = 10.0  # Seconds that a thread waits for the others to replay their share, while none of them sleeps.
+_LAST = 1 << 62
 _CLAIM = 1.5  # The same, for the strand that made a call to come for it, before another may take its place.
 # Live calls take time, in which the script starts its other threads and sees each return. Replayed ones need some too.
 _FIRST_RETURN, _NEXT_RETURN, _BUSY_RETURN = 0.25, 0.01, 0.25
@@ -37,6 +38,13 @@ class Diverged(Exception):
 
 def _changes_data(earlier: Earlier) -> bool:
     return any(trail.Leg(*leg).outcome[0] for leg in earlier.end.legs)
+
+
+def _first(queue: deque[Earlier]) -> Earlier | None:
+    try:
+        return queue[0]
+    except IndexError:  # Another thread may empty it at any moment.
+        return None
 
 
 class Turns:
@@ -84,19 +92,33 @@ class Turns:
                 raise Diverged(others[0].step, step)
             yield
 
-    def await_turn(self, mine: Earlier) -> Iterator[None]:
+    def await_changes(self, mine: Earlier | None) -> Iterator[None]:
+        """Before a body runs: yields until the data is as the calls that ended before it left it."""
+        rank, number = (mine.rank, mine.step.number) if mine and mine.end else (_LAST, mine and mine.step.number)
+        yield from self._await(self._changing, lambda head: head.rank < rank and number not in head.step.employers)
+
+    def await_turn(self, mine: Earlier | None, is_ordered: bool) -> Iterator[None]:
         """Yields until the calls that returned before this one have done so again, and been seen to."""
         queues = [queue for queue in (self._returning, self._changing) if mine in queue]
         for queue in queues:
-            head, since = None, 0.0
-            while queue[0] is not mine:
-                if queue[0] is not head or self._is_busy([head]):
-                    head, since = queue[0], monotonic()
-                elif monotonic() > since + _PATIENCE:
-                    raise Diverged(head.step, mine.step)
-                yield
+            yield from self._await(queue, lambda head: head is not mine)
+        if not (queues or is_ordered or (mine and mine.rank)):  # It had not returned, so it comes after them all.
+            queues = [self._returning] * bool(self._returning or self._last)
+            try:
+                yield from self._await(self._returning, bool)
+            except Diverged:  # The script may leave out a read.
+                self._returning.clear()
         self._first_return = self._first_return or monotonic() + _FIRST_RETURN
         while queues and (monotonic() < self._first_return or self._last_is_unseen()):
+            yield
+
+    def _await(self, queue: deque[Earlier], is_ahead: Callable[[Earlier], bool]) -> Iterator[None]:
+        last, since = None, 0.0
+        while (head := _first(queue)) and is_ahead(head):
+            if head is not last or self._is_busy([head]):
+                last, since = head, monotonic()
+            elif monotonic() > since + _PATIENCE:
+                raise Diverged(head.step, None)
             yield
 
     def returned(self, mine: Earlier) -> None:

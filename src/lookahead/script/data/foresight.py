@@ -40,6 +40,7 @@ class Foresight(Calls):
         """`names` are those of the last of the roots, which were given as keywords."""
         super().__init__(reach)
         self.slots: dict[tuple[int, str], Any] = {}  # The variables and attributes that it may set, with their owners.
+        self.first_change = 0  # The line of the first statement of the tool that may change anything, if known.
         self._frames: dict[object, _Frame] = {}
         self._read: set[object] = set()
         tool, *values = (self.exact(thing, reach.roots, (ITEM, place)) for place, thing in enumerate(reach.roots))
@@ -76,6 +77,7 @@ class Foresight(Calls):
 
     def set_slot(self, owner: Any, name: str, value: Value) -> None:
         self.slots[id(owner), name] = owner
+        self.writes += 1
         self.add((IS, id(owner), name), value)
         self.add(IS, value)
 
@@ -119,7 +121,12 @@ class _Frame:
         if isinstance(node, ast.Lambda):
             self._sight.add((self, node), self.value(node.body))
         else:
-            self._all(node.body)
+            sight = self._sight
+            for statement in node.body:
+                writes = sight.writes
+                self.value(statement)
+                if sight.writes > writes and self._function is sight.reach.roots[0] and outer is None:
+                    sight.first_change = min(sight.first_change or statement.lineno, statement.lineno)
         self._current = outer
 
     def value(self, node: Any) -> Value:

@@ -46,6 +46,7 @@ class Places:
         self.deep: dict[int, Any] = {}  # Anything inside these may change.
         self.shallow: dict[int, Any] = {}  # Their own items or attributes may.
         self.edges: dict[int, dict[Any, None]] = {}  # They may grow at the end, or change at these keys.
+        self.writes = 0  # It rises whenever the script's data may be changed.
         self.growth = 0  # It rises for as long as something new is learnt.
         self._sets: dict[object, Value] = defaultdict(set)
         self._results: dict[object, object] = {}
@@ -70,6 +71,7 @@ class Places:
         is_data = role.users or role.container or role.code or is_table(thing)
         if not (type(thing) in ATOMS or is_data) and id(thing) in self.reach.holders:
             self.deep[id(thing)] = thing  # Merely using it may change it, as with an iterator.
+            self.writes += not role.opaque
         return {(IS, id(thing))}
 
     def computed(self, function: Callable[..., Any], *operands: Value) -> Value | None:
@@ -151,10 +153,12 @@ class Places:
             if place[0] == NEW:
                 self.add(place, put)
             elif place[0] == IN:
+                self.writes += 1
                 self.add(IN, put)
                 self.deep[place[1]] = self.objects[place[1]]
             elif place[0] == IS and type(thing := self.objects[place[1]]) not in ATOMS:
                 self.add(place, put)
+                self.writes += 1
                 self.add(IS, put)
                 known, base = self._known(keys), role_of(type(thing)).container
                 known = _positions(thing, known) if base is list else known

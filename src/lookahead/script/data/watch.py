@@ -54,8 +54,10 @@ class Watch:
         self._budget, self._names = budget, names
         self.reach = Reach(roots, _FIRST_LOOK + seconds * _SHARE_OF_CALL * _ITEMS_A_SECOND, budget.ignored)
         self.has_looked = False
+        self.changed: set[tuple[int, str]] = set()  # The objects found changed, each with its slot's name if any.
         self.is_partial = bool(self.reach.left_out)  # Some of what it can reach has not been walked.
         self._blind = ""
+        self._first_change: int | None = None
         self._modules, self._unimported = len(sys.modules), self.reach.unimported()
         self._before: list[tuple[object, state.Kind, Any, Any]] = []
         self._paths: dict[int, Path] = {id(roots): ()}
@@ -99,6 +101,19 @@ class Watch:
             for change in image.changes():
                 found[id(change[1]), change[0], change[2] if type(image) is Fields else 0] = change
         return self._without_machinery(list(found.values()), faults, check)
+
+    def may_have_changed(self, changed: set[tuple[int, str]], line: int | None) -> bool:
+        """Whether a body that has come as far as this line of its function may have changed any of these."""
+        reach = self.reach
+        reach.extend()
+        if not (
+            reach.left_out or any(one in reach.slots or (not one[1] and one[0] in reach.holders) for one in changed)
+        ):
+            return False
+        if self._first_change is None:
+            sight = _foresight(reach, self._names)
+            self._first_change = sight.first_change if sight and sight.changes_anything else sys.maxsize * bool(sight)
+        return (sys.maxsize - 1 if line is None else line) >= self._first_change
 
     def path_of(self, thing: Any) -> Path | None:
         """The way to it as things stood before the call, if it was there."""
