@@ -103,7 +103,7 @@ def with_changes(how: int, value: Any, holders: int, watch: Watch | None) -> tup
     """Whether data changed, and the pickle of `(how, value, changes)`. `holders` is as for `Body.leave`."""
     changes = watch.changes(lambda change: _pickled(change, watch, {})) if watch else []
     if watch:
-        watch.changed = {(id(change[1]), change[2] if type(change[2]) is str else "") for change in changes}
+        watch.changed = {(id(it), name if type(name) is str else "") for _, it, name, _ in changes if it is not None}
     if type(value) in ATOMS and not changes and not private.is_in(data := _pickle.dumps((how, value, ()))):
         return False, _within_limit(data)
     twins: dict[int, bool] = {}

@@ -56,7 +56,7 @@ class Past:
         self._disown_helpers()
         for earlier in self.steps.values():
             rivals = earlier.end.rivals if earlier.end else ()
-            earlier.is_mixed = not all(self._is_skipped(self.steps[number]) for number in rivals)
+            earlier.is_mixed = not all(map(self._never_runs, rivals))
 
     def unfinished_writes(self) -> list[int]:
         steps = [earlier.step for earlier in self.root.left() if not earlier.end]
@@ -107,6 +107,12 @@ class Past:
                 if any(self._is_skipped(self.steps[number]) for number in earlier.step.employers):
                     steps.remove(earlier)
                     self.root.disowned.add((*name, earlier.step.strand))
+
+    def _never_runs(self, number: int) -> bool:
+        """Whether this call is skipped, or is part of one that is."""
+        earlier = self.steps[number]
+        outer = filter(None, (earlier.step.parent, *earlier.step.employers))
+        return self._is_skipped(earlier) or any(map(self._never_runs, outer))
 
     def _is_skipped(self, earlier: Earlier) -> bool:
         if settled := self.settled.get(earlier.step.key):

@@ -1,0 +1,82 @@
+# Restoring what a skipped tool changed
+
+## The problem
+
+Replay skips a tool that did more than HTTP, so the tool's changes to the script's data have to be saved. The first walk
+stopped at 200 items of a container and 3,000 objects, and did not enter libraries. Past those limits a resume gave a
+wrong answer and said nothing: 6 of the 10 cases in `benchmarks/watching.py`, one of them a history of 200 messages.
+A full walk is no way out, since a tool may have gigabytes in reach and no script may be 5% slower.
+
+## Options
+
+CPU ms for one call's before and after, on rows of three fields, with CPython 3.11 on a busy EPYC. Three runs each.
+
+| Option | 5,000 rows | 1,000,000 rows (360 MB) | Verdict |
+|---|---|---|---|
+| Digests of a pickle | 3.0 to 4.5 | 3,150 to 3,390 | Says only that something changed, not what. |
+| Two forks, to compare off the real thread | 0.9 to 2.1 | 23 to 29 | While a fork lives, a plain scan of the rows took 222 to 249 ms instead of 54 to 101, as reference counts dirty every page. The difference would also be saved after the script had moved on. |
+| Soft-dirty pages | not built | not built | Reads dirty pages too, and nothing maps a page to its objects. |
+| Shallow copies of whole levels, in C | 26 and 30, wall | not run | Exact. **Chosen** for small data. |
+| Reading the source with the real arguments | not run | 1 to 2, wall | Independent of size, but cannot follow everything. **Chosen** for large data. |
+
+Where neither covers a call within the budget, the record says so, and replay runs a `prefetch` tool again or parks.
+
+The source is read as a syntax tree, because bytecode differs across 3.11 to 3.15. The file must compile to the running
+code. Real values matter: with `k` known, `rows[k + 500]["tags"].append(x)` names one list.
+
+Median ms added to a call, from three alternating runs of `benchmarks/watching.py`, and what a resume gave:
+
+| Data | Before | Now |
+|---|---|---|
+| None | 0.7 to 0.8, right | 0.8 to 1.6, right |
+| A counter in a dict | 0.6 to 1.3, right | 0.8 to 1.3, right |
+| A history of 200 messages, changed near its end | 1.7 to 3.6, **wrong** | 1.4 to 2.9, right |
+| 5,000 rows, one changed at an unknown index | 2.0 to 4.3, **wrong** | 28 to 33, right |
+| 1,000,000 rows, read | 2.4 to 3.3, right | 1.9 to 3.0, right |
+| The same, appended to | 20 to 25, right | 1.5 to 2.9, right |
+| The same, one changed at `rows[k + 500]` | 2.3 to 4.7, **wrong** | 1.9 to 3.0, right |
+| The same, one changed at an unknown index | 1.8 to 3.1, **wrong** | 1.8 to 1.9, runs again |
+| A 16 MB array, one cell set | 0.7 to 0.9, **wrong** | 2.0 to 2.8, right |
+| A DataFrame of 50,000 rows, one cell set | 0.7 to 1.0, **wrong** | 2.8 to 6.3, right |
+
+The row of 5,000 is the price. Copying costs about 0.4 µs an item, where we had guessed 0.15. That row pays it out of the
+run's credit, which we preferred to a park, and so it misses the 5% for short calls until the credit is spent. A walk
+that could not finish at first cost 100 ms a call; it now estimates from the first item and stops at once.
+
+## A result that is part of large data
+
+A tool that returns one of a million rows must give that same row on replay, or a later change to it is lost. Finding its
+index would cost a scan on every call. Reference counts show for free whether anything else holds a part of the result, and
+replay looks for the one object that equals it. That parked 27 to 29 of 500 generated scripts, whose results, such as
+`[]`, had equals. So a small result is searched for when the call ends, if the credit allows.
+
+## What the generated tests found
+
+`tests/support/mutations.py` writes tools that reach a list by one of 33 routes, pass it through one of 13 aliases, and
+change it. They found no miss in the reading of source. All faults were in the sharing of results:
+
+- The driver counted references with the value already on its stack, so every result looked shared, and a new dict was
+  taken for an equal old one. Only the test that kills real runs showed it.
+- A new object that was both appended and returned looked shared too.
+- A shared object inside a result that had no equal came back as a copy.
+
+## Threads
+
+Calls of other threads were matched by arguments alone, so equal calls swapped results. Thread ids and the order of
+arrival differ between attempts. Lineage does not: a thread, future or task is named by its maker and its number there,
+and a queue's worker takes the name of its item. Source lines were left out of names, so that a script can be edited.
+
+Spacing returns 10 ms apart had stood in for the order of `as_completed`, and could not make a timeout expire. Such outcomes
+are now inputs in the trail.
+
+We thought that this was enough. Then 32 runs of four kinds of pool, whose tool added to a shared counter and list, were
+killed at different points. All 32 resumed with wrong data, since a saved change is a state, not an increment:
+
+| After | Right | Wrong | Parked |
+|---|---|---|---|
+| Lineage alone | 0 | 32 | 0 |
+| A body runs only once earlier changes are restored; a record that may hold an unfinished call's changes parks | 8 | 16 | 8 |
+| Calls are also recorded in the order in which they read the data | 30 | 0 | 2 |
+
+Parking on any overlap would stop nearly every such run. So an unfinished call counts only if it had reached the first
+statement that may change anything.
