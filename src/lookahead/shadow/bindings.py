@@ -146,6 +146,8 @@ def _namespace(f: Frame) -> dict[str, Any]:
 def _update(plain: Any, in_place: Any, old: Any, value: Any, store: Callable[[Any], None]) -> None:
     if type(old) is list and plain is operator.__add__:
         extend(old, value)
+    elif type(old) is dict and type(value) is Unknown and plain is operator.__or__:
+        heap.add_entries(old, value.deps)
     elif S.guard == ALL and issubclass(type(old), set | dict | deque):
         undo.before_change(old)
         store(apply(in_place, old, value))

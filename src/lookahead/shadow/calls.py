@@ -34,6 +34,8 @@ One that is filed under the `identity` of a code object serves all its functions
 _CALLABLE = frozenset({FunctionType, MethodType, functools.partial})
 _MARKS = "lookahead.core.marks"
 COROUTINE = 0x80
+_REFLECTING = ("inspect", "typing")
+"""Modules that look at the script's functions, and do not call them."""
 
 
 def tool_of(function: FunctionType) -> Any:
@@ -160,7 +162,7 @@ def _construct(cls: Any, args: Args, kwargs: Kwargs) -> Any:
         call(cls.__init__, (instance, *args), kwargs)
         return instance
     if not (is_users_class(cls) or cls is SimpleNamespace or issubclass(cls, BaseException)):
-        return call_native(cls, tuple(map(_drained, args)), kwargs, S.stack[-1])
+        return call_native(cls, tuple(map(drained, args)), kwargs, S.stack[-1])
     if hasattr(cls, "model_construct") and not args and Survey(kwargs).dark:
         return fresh(cls.model_construct(**kwargs))
     return fresh(try_call(cls, *args, **kwargs))
@@ -171,7 +173,7 @@ def try_call(function: Any, /, *args: Any, **kwargs: Any) -> Any:
     return apply(lambda args, kwargs: function(*args, **kwargs), args, kwargs)
 
 
-def _drained(value: Any) -> Any:
+def drained(value: Any) -> Any:
     if type(value) is Generator or type(value) in takeovers:
         return drain(value)
     return undo.own_iterator(value) if type(value) not in ABSTRACT and hasattr(type(value), "__next__") else value
@@ -186,13 +188,16 @@ def _for_library(value: Any) -> Any:
     kind = type(value)
     if kind in _CALLABLE and (kind is not FunctionType or is_followed(value)) and not _is_async(value):
         return Callback(value)
-    return _drained(value)
+    return drained(value)
 
 
 def _call_library(function: Any, args: Args, kwargs: Kwargs) -> Any:
     if not kwargs and ATOMS.issuperset(map(type, args)) and type(receiver_of(function)) is str:
         value = function(*args)
         return value if type(value) in ATOMS else fresh(value)
+    if type(function) is FunctionType and function.__module__ in _REFLECTING:
+        with entries.disarmed():
+            return call_native(function, args, kwargs, S.stack[-1])
     callbacks, named = S.callbacks, {name: _for_library(value) for name, value in kwargs.items()}
     value = call_native(function, tuple(map(_for_library, args)), named, S.stack[-1])
     if type(value) is Unknown and callbacks == S.callbacks:
@@ -204,7 +209,7 @@ class Callback:
     """The user's function in a library's hands. It is interpreted, so the library can go on past unknown results."""
 
     def __init__(self, function: Any) -> None:
-        self.__wrapped__ = function
+        self.__wrapped__, self.__doc__ = function, function.__doc__
 
     def __getattr__(self, name: str) -> Any:
         return getattr(self.__wrapped__, name)

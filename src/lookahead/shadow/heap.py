@@ -35,6 +35,8 @@ from lookahead.shadow.worlds import Survey, apply, by_case, deps_of, is_known, s
 
 MISSING: Any = object()
 LISTS = (list, deque)
+_LOOKING = frozenset({"copy", "count", "get", "index", "items", "keys", "values"})
+"""Methods that do not spoil their object any further."""
 ENTRIES_KEPT = 0.85
 """The odds that merging an unknown dict into another replaces none of its entries."""
 stores: dict[Any, Callable[[Any, Any, Any], None]] = {}
@@ -164,7 +166,8 @@ def get_attribute(target: Any, name: str) -> Any:
     if kind is Unknown:
         if target.valid is not None and (type(target.about.target), name) in despite_spoiling:
             return getattr(target.about.target, name)
-        return target.part(name)
+        is_looking = target.valid is not None and name in _LOOKING and type(target.about.target) in (dict, list)
+        return Unknown(target.deps) if is_looking else target.part(name)
     if kind is Split:
         return by_case(target.cases, target.deps, lambda one: get_attribute(view(one), name))
     try:
@@ -249,7 +252,9 @@ def shuffled(value: Any) -> Shuffled | None:
 def _leaders(order: Shuffled, part: slice, deps: int) -> Unknown:
     """Which items lead is worth a guess if at least half of them do."""
     leaders = Unknown(deps)
-    if part.start is None and part.step is None and type(part.stop) is int and 2 * part.stop >= len(order.items):
+    if part.start is None and part.stop is None and part.step in (None, -1):
+        leaders.about = order
+    elif part.start is None and part.step is None and type(part.stop) is int and 2 * part.stop >= len(order.items):
         leaders.about = Shuffled(order.items, min(part.stop, order.kept))
     return leaders
 
@@ -290,6 +295,9 @@ def set_item(target: Any, key: Any, value: Any) -> None:
             elif issubclass(kind, dict):
                 undo.before_store(target, key)
                 target[key] = _dict_value(target, key, value)
+            elif kind is list and type(key) is slice and type(value) is list and not scope_of(target) & ~S.guard:
+                undo.before_change(target)
+                target[key] = value
             elif kind is list and type(key) is int:
                 undo.before_change(target)
                 target[key] = merged(value, target[key], scope_of(target))

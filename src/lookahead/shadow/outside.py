@@ -3,6 +3,7 @@
 from __future__ import annotations
 
 import builtins
+import functools
 import io
 import os
 import sys
@@ -23,7 +24,7 @@ from lookahead.shadow.source import has_own
 from lookahead.shadow.state import S
 from lookahead.shadow.tools import unmarked_effect
 from lookahead.shadow.values import ABSTRACT, ALL, NEVER, Blocked, Split, Unknown
-from lookahead.shadow.worlds import by_case, deps_of
+from lookahead.shadow.worlds import Survey, by_case, deps_of
 
 _WRITING = os.O_WRONLY | os.O_RDWR | os.O_CREAT | os.O_TRUNC | os.O_APPEND
 _PROCESSES = frozenset({"subprocess.Popen", "os.system", "os.posix_spawn", "os.exec", "socket.connect"})
@@ -130,6 +131,13 @@ def _read_text(path: Any, *args: Any, **kwargs: Any) -> Any:
     return file if type(file) is Unknown else natively(file.read)
 
 
+def _validate(method: Any, cls: Any, fields: Any, **options: Any) -> Any:
+    """pydantic's `model_validate`. The constructor keeps the known fields if others have not arrived."""
+    if type(fields) is dict and all(type(name) is str for name in fields) and Survey(fields).dark:
+        return call(cls, (), fields)
+    return natively(method, cls, fields, **options)
+
+
 def model_loaded_libraries() -> None:
     """Models for parts of the standard library that the script has imported, and that are slow to import."""
     patch_cached_property()
@@ -146,6 +154,8 @@ def model_loaded_libraries() -> None:
         processor.from_subprocess = staticmethod(lambda: "")  # SDKs ask before their first request, and ignore it.
     if pydantic := sys.modules.get("pydantic.main"):
         tolerate(getattr(pydantic.BaseModel, "model_copy", None))
+        if validate := getattr(pydantic.BaseModel, "model_validate", None):
+            model(validate.__func__)(functools.partial(_validate, validate.__func__))
     if numpy := sys.modules.get("numpy"):
         despite_spoiling.update((numpy.ndarray, name) for name in ("shape", "ndim", "size", "dtype"))
     if pandas := sys.modules.get("pandas"):

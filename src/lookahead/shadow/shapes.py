@@ -25,6 +25,9 @@ def prior_of(branch: ast.If) -> float:
     """The odds of the first arm. Checks that end the script are taken to pass."""
     if _gives_up(branch.body) != _gives_up(branch.orelse):
         return 0.0 if _gives_up(branch.body) else 1.0
+    is_emptiness = isinstance(branch.test, ast.UnaryOp) and isinstance(branch.test.operand, ast.Name)
+    if is_emptiness and isinstance(branch.body[-1], ast.Return | ast.Continue | ast.Break):
+        return 0.15  # As in `if not reply: return`.
     return 0.3 if isinstance(branch.body[-1], ast.Continue) else 0.5
 
 

@@ -19,7 +19,7 @@ from lookahead.shadow.state import S
 from lookahead.shadow.values import ABSTRACT, ALL, GAPS, Maybe, Rest, Split, Unknown, choice, identity
 from lookahead.shadow.worlds import apply, by_case, deps_of, is_known
 
-tolerate(defaultdict, OrderedDict, reversed)
+tolerate(defaultdict, OrderedDict)
 tolerate_methods(list, "copy")
 tolerate_methods(dict, "copy items keys values")
 tolerate(Mapping.get, ChainMap.get, ChainMap.new_child)
@@ -34,8 +34,13 @@ model(_Row._replace.__code__, _Row._asdict.__code__)(try_call)
 
 def _collect(kind: type, items: Any = (), /, *args: Any, **kwargs: Any) -> Any:
     if type(items) is Unknown:
-        return Unknown(items.deps)
+        return heap.get_item(items, slice(None)) if heap.shuffled(items) else Unknown(items.deps)
     return fresh(try_call(kind, drain(items), *args, **kwargs))
+
+
+@model(reversed)
+def _reversed(items: Any) -> Any:
+    return heap.get_item(items, slice(None)) if heap.shuffled(items) else fresh(try_call(reversed, items))
 
 
 _kind: type

@@ -10,7 +10,7 @@ from typing import Any
 
 from lookahead.shadow import heap
 from lookahead.shadow.branches import truth
-from lookahead.shadow.calls import call, try_call
+from lookahead.shadow.calls import call, is_followed, try_call
 from lookahead.shadow.expressions import as_bool
 from lookahead.shadow.heap import MISSING, fresh, has_gaps, view
 from lookahead.shadow.iteration import Generator, drain, emit, iterate, iterate_for_calls
@@ -76,7 +76,8 @@ def starmap(function: Any, rows: Any) -> Generator:
 def map_(function: Any, *sources: Any) -> Generator:
     if len(sources) > 1:
         return starmap(function, fresh(zip_(*sources)))  # type: ignore[no-any-return]
-    return _lazily(sources[0], lambda item, scope: emit(call(function, (item,), {}), scope))
+    source = fresh(iterate_for_calls(sources[0])) if heap.shuffled(sources[0]) and is_followed(function) else sources[0]
+    return _lazily(source, lambda item, scope: emit(call(function, (item,), {}), scope))
 
 
 @model(filter)

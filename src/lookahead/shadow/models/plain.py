@@ -5,6 +5,7 @@ from __future__ import annotations
 import _string
 import _thread
 import builtins
+import contextvars
 import copy
 import functools
 import itertools
@@ -42,6 +43,17 @@ def _wait(*args: Any, **kwargs: Any) -> None:
     """Only another thread could end this."""
     S.guard = 0
     raise Dead
+
+
+@model((contextvars.ContextVar, "reset"))
+def _reset(variable: Any, token: Any) -> None:
+    """A pass has a copy of the script's context, which does not accept the script's tokens."""
+    if type(token) is contextvars.Token:
+        try:
+            variable.reset(token)
+        except (ValueError, RuntimeError):
+            if token.old_value is not token.MISSING:
+                variable.set(token.old_value)
 
 
 @model(getattr)

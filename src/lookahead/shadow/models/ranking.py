@@ -6,11 +6,12 @@ import functools
 import itertools
 import operator
 import random
+from collections import Counter
 from collections.abc import Callable
 from typing import Any
 
 from lookahead.shadow import undo
-from lookahead.shadow.calls import call
+from lookahead.shadow.calls import call, drained, try_call
 from lookahead.shadow.chance import sample
 from lookahead.shadow.heap import fresh, get_item, has_gaps, item_for, scope_of, spoil
 from lookahead.shadow.iteration import Generator, drain, emit, iterate_for_calls, library_generators
@@ -102,6 +103,18 @@ def _sort(target: list[Any], **options: Any) -> None:
 
 def _top(reverse: bool, count: Any, items: Any, key: Any = None) -> Any:
     return fresh(get_item(ranked(sorted, items, key=key, reverse=reverse), apply(slice, count)))
+
+
+@model(Counter)
+def _counter(source: Any = None, /, **counts: Any) -> Any:
+    if type(source) is dict and not has_gaps(source):
+        return fresh(try_call(Counter, source, **counts))
+    return natively(Counter, drained(source), **counts)
+
+
+@model(Counter.most_common)
+def _most_common(counts: Any, n: Any = None) -> Any:
+    return _top(True, n, dict.items(counts), operator.itemgetter(1))
 
 
 for _function in (sorted, min, max):

@@ -3,11 +3,13 @@
 from __future__ import annotations
 
 import functools
+from collections.abc import Callable
 from typing import Any, NoReturn
 
 from lookahead.shadow import heap, undo
 from lookahead.shadow.calls import call_back, try_call
 from lookahead.shadow.heap import fresh, scope_of, spoil, view
+from lookahead.shadow.iteration import Generator, drain
 from lookahead.shadow.models.registry import model, natively, tolerate
 from lookahead.shadow.state import S
 from lookahead.shadow.values import ABSTRACT, OPERATORS, Blocked, Unknown, identity
@@ -67,6 +69,25 @@ def _store(target: Any, key: Any, value: Any) -> None:
         spoil(table, deps_of((key, value)), done=False)
 
 
+def _map_cells(value: Any, depth: int, fill: Callable[[Any], Any]) -> Any:
+    """Rows or columns, with `fill(cell)` for each cell."""
+    kind = type(value)
+    if not depth:
+        return fill(value)
+    if kind not in (list, tuple, dict) or heap.has_gaps(value):
+        return value
+    if kind is dict:
+        return {name: _map_cells(item, depth - 1, fill) for name, item in value.items()}
+    return kind(_map_cells(item, depth - 1, fill) for item in value)
+
+
+def _construct(kind: type, data: Any = None, *args: Any, **kwargs: Any) -> Any:
+    data = drain(data) if type(data) is Generator else data
+    if is_known(data) or not is_known(_map_cells(data, 2, lambda cell: None)):
+        return natively(kind, data, *args, **kwargs)
+    return fresh(try_call(kind, _map_cells(data, 2, _cell), *args, **kwargs))
+
+
 def _cells(series: Any) -> list[Any]:
     return series.tolist() if S.holes and series.dtype == object else []
 
@@ -75,6 +96,7 @@ def model_pandas(pandas: Any) -> None:
     series, frame, indexing = pandas.Series, pandas.DataFrame, pandas.core.indexing
     for method in filter(None, (series.apply, series.map, frame.apply, getattr(frame, "map", None))):
         model(method)(functools.partial(_apply, method))
+    model(frame)(functools.partial(_construct, frame))
     tolerate(series.tolist, series.to_dict, series.items, series.get, series.head, series.copy)
     for kind in (frame, indexing._LocIndexer, indexing._AtIndexer):
         heap.stores[kind.__setitem__] = _store
