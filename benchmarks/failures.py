@@ -2,7 +2,7 @@
 
     python benchmarks/failures.py flood|votes|deaths [--size 0.1] [--only TEXT]
 
-Size 1 is 5,000 slots with guesses that want 15,000; 600 killed loops; and 2,000 scripts that die at once.
+Size 1 is 5,000 slots with guesses that want 15,000 or more; 600 killed loops; and 2,000 scripts that die at once.
 Each case gets a new cluster on this machine. With `--runner-cores N` the runners keep to N cores, the simulator to
 one, and the other nodes to the rest, as if each had machines of their own. For a cluster on several machines:
 
@@ -100,11 +100,13 @@ def time_flood(options):
     for name, case in chosen(options, cases):
         with stage(options, *case) as staged:
             eager = options.first_come or name.startswith("first")
-            seen = scale.flood(staged, quota // 50, 8, wide=quota * 3 // 50, width=50, lead=20, eager=eager)
+            width = 100 if eager else 200  # A script's guesses run down to none in each round, and threads do not.
+            seen = scale.flood(staged, quota // 50, 8, wide=quota * 3 // 100, width=width, lead=20, eager=eager)
         print(
             f"{name}: chains took {statistics.median(seen.slowdowns):.3f}x their plain {seen.plain:.2f} s, at worst "
             f"{max(seen.slowdowns):.3f}x; {delays(seen.gaps, seen.waits)}; {len(seen.flood_calls)} other calls; "
-            f"{seen.wanted} slots wanted, peak {seen.peak} of {quota}; {seen.refused} refused",
+            f"median {statistics.median(seen.wanted):.0f} slots wanted, peak {seen.peak} of {quota}; "
+            f"{seen.refused} refused",
             flush=True,
         )
 

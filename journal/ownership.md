@@ -48,3 +48,15 @@ they are in the trail, which is opaque to it. But a script that asks for a plain
 until more trail is saved. So that request is where the gateway stops listening. A rolling restart of three gateways under
 six workloads took about 3 s a gateway, moved each run one to three times, and parked none. The slowest run took 19.0 s,
 against 18.1 s undisturbed.
+
+## A dead gateway's side effects
+
+A gateway's death leaves a side effect in doubt from its intent's commit to its outcome's. That has three parts.
+
+| Part | Lasts | What was done |
+|---|---|---|
+| Intent saved, request not yet sent | The commit's answer, and connecting | Nothing. Proof that it never left needs a second record, or the runner's go-ahead, before each send. That adds a round trip to every side effect, and opens a window of its own about as long. |
+| At the server | The call | Nothing can be. If the runner held the connection instead, a runner's death would park the run, and those are far commoner. |
+| Answered, not yet saved | A commit, or a whole stall of the store | Closed. The gateway already passes on unsaved parts for the shadow's sake, and a runner already delivers outcomes to any gateway, so it keeps them until they are saved. |
+
+The third matters more than its usual 10 ms suggests: a machine that fails often loses the store first.

@@ -64,6 +64,27 @@ A guess that times out is drained, not hung up on: the server works on it anyway
 the queue is gone. Two mistakes on the way: a needed call waited for ever behind a guess that was an endless stream, and
 one call failing twice was taken for strain, which at a 5% failure rate is one call in 400.
 
+### A host that queues and never fails
+
+With a generous timeout that server shows no strain at all. One slow call is no evidence, but a queue lets no call
+overtake, so we look for a row of slow calls with many ahead of them and no quick one. In seeded bursts of 40 calls of 2
+to 30 s, a healthy server was taken for a queue in 18 of 1,000, because quick answers come first and the row forms after
+them. Remembering how many the quick ones overtook brought that to 3 of 10,000. Queues 1, 2, 4 and 8 wide were then seen in
+100%, 100%, 95% and 63% of bursts. A queue that holds only right guesses is left alone: it harms nobody, and a wrong
+limit would.
+
+The gain is small for one script. With ten wrong guesses beside each needed call, on the server above:
+
+| Needed calls | In order | Without the rule | With it |
+|---|---|---|---|
+| 30 (three runs each) | 4.7 s | 8.0 s | 7.4 s |
+| 150 (two runs each) | 23.5 s | 26.8, 26.9 s | 26.2 s |
+
+We expected more. The waste limit already stops such a script after a few rounds, and the three slow calls that are the
+evidence are most of the loss. The rule stays because it belongs to the host, while each new run has a fresh allowance of
+waste; that case was not timed. Only a slow start for every host would avoid the first slow calls, at the cost of the
+first fan-out.
+
 ## Waste
 
 A limit that counts every unclaimed guess is truly hard, but makes every run start slowly, and most of the gain is in the

@@ -80,9 +80,7 @@ but there are several, and the next one added would bring the growth back.
 ## Restart storms
 
 On 8 cores, 2,000 scripts that restart at once starve their runners' heartbeats. On 272 cores, 1,827 restarted with no storm.
-A cap on starts was considered and not built. A script that sleeps or computes before its first call would hold its place,
-and delay others in a calm cluster. Lowering scripts' priority would bring them nearer to the shadows'. The storm on an
-overloaded machine remains.
+[restart-storms.md](restart-storms.md) has what was done about it.
 
 ## Clocks
 

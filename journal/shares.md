@@ -52,3 +52,32 @@ Nothing bounds a call at the server, so "must have ended" rests on a stated numb
 `tests/protocol/test_schedules.py` runs the real state machines against a model of the store, with pauses, partitions,
 stalls, kills, late statements and drifting clocks. It catches three planted bugs: no lease, no wait for a lost gateway's
 calls, and half that wait. The model is not the real store, so `test_postgres.py` holds the SQL to the same rules.
+
+## When scripts come to outnumber the slots
+
+Under overload, 3 of 20,790 needed calls waited behind a guess. One quota cannot do that, since it seats a run beyond its
+slots only when no guess is left. The schedules had never had more scripts than slots. With 60 scripts arriving at 40
+slots, and the stricter check that no needed call waits while a guess runs at *any* gateway, 17 of 20 seeds failed. The
+gateways' own count sees only their own guesses, so it had hidden most of it. There were two causes:
+
+- A gateway with no guesses seated runs beyond its share while another's guesses held the slots. It now waits while any
+  other holds more than its seats. That can cost a new run one beat.
+- New runs count as seats in the division, so a gateway's share shrank below its live scripts' seats. To pre-empt a guess
+  it had to shrink, and the slot then rested for 0.1 s. Now the share keeps the seats while any guess runs, and a separate
+  goal says how many guesses to hang up on. Seats are still given up to needed calls elsewhere, which would otherwise
+  wait for the guesses instead.
+
+All 20 pass.
+
+## Calls that outlast the longest
+
+Nothing can tell the others that a lost gateway's call has ended, so every rule is a bet. We narrowed it where there was
+knowledge going unused: calls in flight report their age, a gateway counts its own calls (it had counted only the
+others'), and one that is merely cut off hangs up before its share is reused. Two rules were reasoned about and not built:
+
+| Rule | Why not |
+|---|---|
+| Wait for the requests' own timeouts | The SDKs' is 600 s. With a quota of 1, a gateway's death would stop all runs for ten minutes. |
+| Keep guesses out of the share for that long | At 80% load, one gateway in six is all the room that guesses have. |
+
+What is left is a frozen or vanished gateway, or a quota that is not cancellable, with a call half as long again as any before.

@@ -80,7 +80,7 @@ async def test_a_starved_runner_that_freezes_is_lost(starved):
 
 async def test_scripts_start_a_few_at_a_time_and_before_any_shadow(monkeypatch):
     monkeypatch.setattr(os, "sched_getaffinity", lambda pid: {0, 1, 2})
-    runners = tuple(Node(f"runner{n}", "runner", f"host{n // 2}", "", {}, "") for n in range(4))
+    runners = tuple(Node(f"runner{n}", "runner", f"host{n // 4}", "", {}, "") for n in range(8))
     starts, order = Starts(Config("", SECRET, runners, {}), runners[0]), []
     starts.after_scripts(lambda: order.append("first shadow"))
     stacks = [ExitStack() for _ in range(5)]

@@ -9,7 +9,7 @@ import sys
 import time
 from collections import defaultdict
 from collections.abc import Callable, Sequence
-from concurrent.futures import ThreadPoolExecutor
+from concurrent.futures import ThreadPoolExecutor, wait
 from itertools import pairwise, product
 from pathlib import Path
 from typing import Any, NamedTuple
@@ -123,7 +123,7 @@ class Flood(NamedTuple):
     slowdowns: list[float]  # Of each chain, against a plain run of it.
     gaps: list[float]
     waits: list[float]  # Of the chains' calls.
-    wanted: int  # Slots that all calls wanted when the first chain ended. 0 if the quota has no slots.
+    wanted: list[int]  # Slots that all calls wanted, every two seconds until the first chain ended.
     peak: int
     refused: int
     flood_calls: list[Entry]
@@ -144,9 +144,12 @@ def flood(stage: Stage, chains: int, length: int, wide: int, width: int, lead: f
     stage.submit(timed, "chain.py", length)
     stage.started(timed)
     stage.submit(others, "wide.py", width, 10_000, "eager" if eager else "", sequential=eager)
-    stage.output(timed[0])
-    pools = [pool for pool in stage.ask_gateways("quota", "model")[0] if pool["kind"] == "slots"]
-    wanted = sum(gateway["guesses"] for pool in pools for gateway in pool["gateways"])
+    wanted = []
+    with ThreadPoolExecutor(1) as waiter:
+        first = waiter.submit(stage.output, timed[0])
+        while not wait([first], timeout=2).done:
+            pools = [pool for pool in stage.ask_gateways("quota", "model")[0] if pool["kind"] == "slots"]
+            wanted.append(sum(gateway["guesses"] for pool in pools for gateway in pool["gateways"]))
     slowdowns = [float(stage.output(run)) / plain for run in timed]
     logs, stats = stage.logs(), stage.sim.stats()
     stage.cancel(others)

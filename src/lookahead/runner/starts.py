@@ -16,7 +16,8 @@ _SHADOW_SECONDS = 0.1  # About what a new shadow takes, with two of them to a co
 class Starts:
     def __init__(self, config: Config, node: Node) -> None:
         neighbours = sum(other.host == node.host for other in config.of_role("runner"))
-        places = max(2, 2 * len(os.sched_getaffinity(0)) // neighbours)
+        # Two to a core, if only half of this machine's runners are left to use them.
+        places = max(2, 2 * len(os.sched_getaffinity(0)) // ((neighbours + 1) // 2))
         self._places, self._pace = asyncio.Semaphore(places), _SHADOW_SECONDS / places
         self._waiting = 0
         self._shadows: deque[Callable[[], None]] = deque()
