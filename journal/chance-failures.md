@@ -1,0 +1,30 @@
+# Tests that failed by chance
+
+**Problem.** One failure in a thousand tests fails the build, and rerunning finds few of them. The one in the fault
+tests is in [checking-from-outside.md](checking-from-outside.md).
+
+## How they were looked for
+
+| Way | Found |
+|---|---|
+| Repeating two tests that had each failed once, 7 times on three overloaded cores | Nothing |
+| Reading for sleeps and latencies, then putting a pause at the suspect place | The cancelled commit, below. Tests that raced with a latency of 0.4 to 1 s |
+| Pausing one of the test's processes, chosen at random, for up to 1 s about once a second: 1,560 tests | Three that assumed an order or a speed |
+| The whole suite on two cores, as a shell's background job | Six that failed because such a job ignores SIGINT |
+
+A busy machine slows all processes alike, so their order mostly holds. Pausing one changes the order, and costs no CPU.
+
+The cure was nearly always to hold a call at the simulator until the test has seen what it waits for: `"hold"`,
+`"stall"`, or `together=` in `tests/support/scripts.py`. Such a test no longer notices a slow shadow. Benchmarks do.
+
+## The cancelled commit
+
+The test stopped the standby, began a write, and cancelled whatever waited for a replica. If the write's connection took
+over 3 s to open, the store began to look for its primary, and that probe was cancelled in place of the write. A pause of
+3.5 s there failed the old test and not the new one, which connects first. The store was right. The first failure's log
+was not kept, so this is a cause, and not proved to be that one.
+
+## The full store
+
+Not reproduced in 82 runs with its limit of 1 MiB. In 30 more with other limits, one run finished where it should have
+parked, and looked like a result used without being saved. It was saved: rows are compressed, and it had fitted.
