@@ -10,7 +10,7 @@ tests is in [checking-from-outside.md](checking-from-outside.md).
 | Repeating two tests that had each failed once, 7 times on three overloaded cores | Nothing |
 | Reading for sleeps and latencies, then putting a pause at the suspect place | The cancelled commit, below. Tests that raced with a latency of 0.4 to 1 s |
 | Pausing one of the test's processes, chosen at random, for up to 1 s about once a second: 1,560 tests | Three that assumed an order or a speed |
-| The whole suite on two cores, as a shell's background job | Six that failed because such a job ignores SIGINT |
+| The whole suite on two cores, as a shell's background job | Six that failed because such a job ignores SIGINT. And `cluster down` killed an etcd node that took over 3 s to end: it now has as long as a store node |
 
 A busy machine slows all processes alike, so their order mostly holds. Pausing one changes the order, and costs no CPU.
 

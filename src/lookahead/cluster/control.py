@@ -87,7 +87,7 @@ def down(config: Config, seconds: float = DRAIN_SECONDS) -> None:
     _stop(config, config.of_role("gateway"), seconds)  # Before the store, to which they give back their shares.
     _stop(config, config.of_role("runner"), 0)
     _stop(config, config.of_role("store"), 15)
-    _stop(config, config.of_role("etcd"), 2)
+    _stop(config, config.of_role("etcd"), 15)
 
 
 def restart(config: Config, names: Sequence[str], report: Callable[[str], None]) -> None:
