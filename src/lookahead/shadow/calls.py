@@ -254,7 +254,9 @@ def _invoke(routine: Routine, function: FunctionType, args: Args, kwargs: Kwargs
     if len(S.stack) > DEEPEST or (S.doubt and S.odds() < 0.02):
         return Unknown(S.doubt or NEVER)
     S.tick()
-    if weight or S.body or routine.is_async:
+    if routine.is_async:
+        return _run_coroutine(routine, frame)
+    if weight or S.body:
         return run(routine.body, frame)
     before = S.guard, S.murky, len(S.raised)
     S.frames.append(frame)
@@ -271,6 +273,22 @@ def _invoke(routine: Routine, function: FunctionType, args: Args, kwargs: Kwargs
         outer.clock += S.clock - frame.clock
     S.weigh(routine.id, "light")
     return local_work(routine.id, routine.changes_things, function, args, kwargs)
+
+
+def _run_coroutine(routine: Routine, frame: Frame) -> Any:
+    """If the outermost one fails, that may well be for lack of an event loop, so the rest of the script goes on."""
+    guard, raised, depth = S.guard, len(S.raised), S.depths.get("await", 0)
+    S.depths["await"] = depth + 1
+    try:
+        return run(routine.body, frame)
+    except Dead:
+        if depth or S.body:
+            raise
+    finally:
+        S.depths["await"] = depth
+    S.guard = guard
+    del S.raised[raised:]
+    return S.stop(f"{routine.code.co_name} raised an error when it was run without an event loop")
 
 
 def run(body: Callable[[Frame], None], frame: Frame, must_return: bool = True) -> Any:

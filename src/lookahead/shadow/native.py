@@ -187,7 +187,8 @@ def _watch(function: Any, args: tuple[Any, ...], kwargs: dict[str, Any], site: S
     if is_due_to_holes(failure):
         return Unknown(S.holes)
     if failure is not None:
-        if type(failure) is FileNotFoundError and S.unseen_writes:
+        needs_loop = type(failure) is RuntimeError and "event loop" in str(failure)
+        if needs_loop or (type(failure) is FileNotFoundError and S.unseen_writes):
             return Unknown(NEVER)
         if _is_refusal(failure):
             return S.stop(f"the sandbox refused this ({failure})", "mark the function that does it with @tool")

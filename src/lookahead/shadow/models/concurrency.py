@@ -70,6 +70,8 @@ def model_asyncio(asyncio: Any) -> None:
     _follow(futures.Loop, asyncio.timeout)
     for name in ("gather", "to_thread", "sleep", "as_completed", "wait"):
         _follow(getattr(futures, name), getattr(asyncio, name))
+    for kind in (asyncio.Queue, asyncio.LifoQueue, asyncio.PriorityQueue):  # Their workers have run before they fill.
+        model(kind)(lambda *args, **kwargs: Unknown(NEVER))
     _ignore(asyncio.set_event_loop, asyncio.Lock.__aenter__, asyncio.Lock.__aexit__)
     for kind in (asyncio.Lock, asyncio.Semaphore, asyncio.BoundedSemaphore):
         _ignore(kind.acquire, kind.release)

@@ -5,6 +5,8 @@ from __future__ import annotations
 from collections.abc import Iterator
 from typing import Any
 
+from lookahead.shadow.values import NEVER, Unknown
+
 
 class Finished:
     """A future, or a task."""
@@ -100,6 +102,9 @@ class Loop:
 
     def __init__(self, *args: Any) -> None:
         pass
+
+    def __getattr__(self, name: str) -> Unknown:
+        return Unknown(NEVER)
 
     def create_task(self, value: Any, **options: Any) -> Finished:
         return task(value)
