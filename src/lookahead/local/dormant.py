@@ -35,7 +35,7 @@ def spawn(fd: int, lock: int, folder: str, log: str) -> None:
     ]
     command = [_SHELL, "-c", _WAIT, folder, sys.executable, "-P", "-c", _START, folder, str(os.getpid()), *sys.path]
     try:
-        child = os.posix_spawn(_SHELL, command, os.environ, file_actions=actions, setsid=True)
+        child = os.posix_spawn(_SHELL, command, os.environ, file_actions=actions, setpgroup=0)
     finally:
         for one in high:
             os.close(one)
@@ -48,6 +48,8 @@ def serve(folder: str, pid: str) -> None:
     bytecode.keep_for_this_package()
     from lookahead.local.standby import attend
 
+    with suppress(OSError):
+        os.setsid()
     os.closerange(_LOCK + 1, os.sysconf("SC_OPEN_MAX"))
     for fd in _LINK, _LOCK:
         os.set_inheritable(fd, False)
