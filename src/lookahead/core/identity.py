@@ -15,7 +15,10 @@ exchange in its body. The real thread and the shadow each keep a `Ledger`, and s
 from __future__ import annotations
 
 from _blake2 import blake2b  # What hashlib exports, without the milliseconds that it takes to load OpenSSL.
-from collections.abc import Iterable
+
+TYPE_CHECKING = False
+if TYPE_CHECKING:
+    from collections.abc import Iterable
 
 
 def digest(*parts: bytes) -> str:

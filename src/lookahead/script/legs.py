@@ -5,7 +5,6 @@ from __future__ import annotations
 from lookahead.core.messages import MAX_RESULT
 from lookahead.script import outcome, private
 from lookahead.script.data.paths import ATOMS
-from lookahead.script.data.watch import Watch
 from lookahead.script.files.changes import Work
 from lookahead.script.origin import other_threads
 from lookahead.script.state import Unsaveable
@@ -17,6 +16,7 @@ if TYPE_CHECKING:
 
     from lookahead.core.marks import Tool
     from lookahead.script.data.reach import Reach
+    from lookahead.script.data.watch import Watch
     from lookahead.script.runtime import Runtime
     from lookahead.script.streams import Print
     from lookahead.script.tools import Habits
@@ -57,7 +57,7 @@ class Legs:
     def survey(self) -> Reach:
         habits = self._habits
         if self._watch is None:
-            self._watch = Watch(self._runtime.tools.budget, self._roots, self._names, habits.seconds)
+            self._watch = self._start_watch(self._roots, habits.seconds)
             habits.http |= self._watch.reach.http
             habits.connections |= self._watch.reach.connections
             habits.threads |= self._watch.reach.threads
@@ -101,7 +101,7 @@ class Legs:
             return False
         with self._runtime.audit:
             try:
-                rival = self._as_rival = self._as_rival or Watch(self._runtime.tools.budget, roots, self._names, 0)
+                rival = self._as_rival = self._as_rival or self._start_watch(roots, 0)
                 return rival.may_have_changed(changed, line)
             except Exception:  # Its data changed while it was read.
                 return True
@@ -119,3 +119,8 @@ class Legs:
                 ) from None
         runtime.streams.repeat(leg.prints)
         return ending
+
+    def _start_watch(self, roots: tuple[Any, ...], seconds: float) -> Watch:
+        from lookahead.script.data.watch import Watch  # A tenth of a run's start, and no closed function needs it.
+
+        return Watch(self._runtime.tools.budget, roots, self._names, seconds)

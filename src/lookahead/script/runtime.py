@@ -10,7 +10,7 @@ from lookahead.core.identity import digest
 from lookahead.core.marks import Tool
 from lookahead.core.messages import Need, Request, Wrote
 from lookahead.core.settings import Settings, run_folder
-from lookahead.script import alarms, audit, drivers, exchanges, inputs, sleeps, trail
+from lookahead.script import alarms, audit, drivers, inputs, sleeps, trail
 from lookahead.script.actions import Actions
 from lookahead.script.alone import Alone
 from lookahead.script.arguments import Describer
@@ -109,6 +109,8 @@ class Runtime:
         return drivers.wrap(Body(self, tool, args, kwargs), made, self.ends.diverged)
 
     def exchange(self, request: Request, direct: Callable[[], Exchange]) -> Exchange:
+        from lookahead.script import exchanges
+
         try:
             return exchanges.begin(self, request, direct)
         except Diverged as error:

@@ -4,7 +4,7 @@ from __future__ import annotations
 
 from lookahead.core.errors import likeliest, say
 from lookahead.core.marks import ANYTHING
-from lookahead.script.data.watch import Budget
+from lookahead.script.data.budget import Budget
 
 TYPE_CHECKING = False
 if TYPE_CHECKING:

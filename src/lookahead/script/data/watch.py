@@ -8,11 +8,11 @@
 from __future__ import annotations
 
 import sys
-from time import monotonic
 
 from lookahead.script import state
 from lookahead.script.arguments import is_credential
 from lookahead.script.data import paths
+from lookahead.script.data.budget import ITEMS_A_SECOND, Budget
 from lookahead.script.data.images import Edge, Fields, Image, moves, slot_change
 from lookahead.script.data.paths import Path, is_array, peek
 from lookahead.script.data.reach import Reach
@@ -26,33 +26,15 @@ if TYPE_CHECKING:
 
     from lookahead.script.data.images import Change
 
-# Work is counted in items. Copying and comparing one takes about 0.4 microseconds.
-_ITEMS_A_SECOND = 2_500_000
 _FIRST_LOOK, _SHARE_OF_CALL = 5_000, 0.01
-_EVERY_CALL, _FIRST_CREDIT, _SHARE_OF_RUN = 20_000, 2_000_000, 0.03
 _TOO_MUCH = "may have changed more of the script's data than could be checked in time"
-
-
-class Budget:
-    """What a run may still spend on large data, and what it has learnt is not worth watching."""
-
-    def __init__(self) -> None:
-        self.ignored: dict[int, Any] = {}  # Objects of libraries that keep caches or connections to themselves.
-        self._began, self._spent = monotonic(), 0.0
-
-    def allowance(self) -> float:
-        credit = _FIRST_CREDIT + (monotonic() - self._began) * _SHARE_OF_RUN * _ITEMS_A_SECOND - self._spent
-        return _EVERY_CALL + max(credit, 0)
-
-    def spend(self, items: float) -> None:
-        self._spent += max(items - _EVERY_CALL, 0)
 
 
 class Watch:
     def __init__(self, budget: Budget, roots: tuple[Any, ...], names: list[str], seconds: float) -> None:
         """`names` are those of the last of the roots, and `seconds` is how long the tool's last call took."""
         self._budget, self._names = budget, names
-        self.reach = Reach(roots, _FIRST_LOOK + seconds * _SHARE_OF_CALL * _ITEMS_A_SECOND, budget.ignored)
+        self.reach = Reach(roots, _FIRST_LOOK + seconds * _SHARE_OF_CALL * ITEMS_A_SECOND, budget.ignored)
         self.has_looked = False
         self.changed: set[tuple[int, str]] = set()  # The objects found changed, each with its slot's name if any.
         self.is_partial = bool(self.reach.left_out)  # Some of what it can reach has not been walked.

@@ -1,0 +1,27 @@
+"""What watching the script's data may cost. Work is counted in items."""
+
+from __future__ import annotations
+
+from time import monotonic
+
+TYPE_CHECKING = False
+if TYPE_CHECKING:
+    from typing import Any
+
+ITEMS_A_SECOND = 2_500_000  # Copying and comparing one takes about 0.4 microseconds.
+_EVERY_CALL, _FIRST_CREDIT, _SHARE_OF_RUN = 20_000, 2_000_000, 0.03
+
+
+class Budget:
+    """What a run may still spend on large data, and what it has learnt is not worth watching."""
+
+    def __init__(self) -> None:
+        self.ignored: dict[int, Any] = {}  # Objects of libraries that keep caches or connections to themselves.
+        self._began, self._spent = monotonic(), 0.0
+
+    def allowance(self) -> float:
+        credit = _FIRST_CREDIT + (monotonic() - self._began) * _SHARE_OF_RUN * ITEMS_A_SECOND - self._spent
+        return _EVERY_CALL + max(credit, 0)
+
+    def spend(self, items: float) -> None:
+        self._spent += max(items - _EVERY_CALL, 0)
