@@ -137,3 +137,107 @@ measure. It would take native code.
 
 A permanent hook on `sys.stdout.write` made 5,000 prints take 7.1 ms instead of 2.4. It is now in place only while a
 tool's body runs.
+
+## Reads that the script sends itself
+
+A chained request cost 1.0 to 2.0 ms more than under plain Python, and the first one waited for the sidecar's imports.
+The sidecar's profile was flat: two hops, a commit and some 15 turns of its event loop. With no guess to pick up, none of
+that buys anything.
+
+Unless a table says otherwise, figures from here on are for CPython 3.11 on a 32-core EPYC sandbox whose host has other
+tenants. Old and new ran alternately, and old is commit `a65c2db`.
+
+| Option | Outcome |
+|---|---|
+| Send by the script's own transport | Not built. A thread that is blocked in a library's `recv` cannot fork a snapshot, so every script would lose the overlap of its first call. |
+| One sidecar shared by a user's runs | Not built. It would outlive runs, and have another run's environment, limits and network. |
+| Let the agent and the script race for each key | Not built. In a chain both come to the same call at the same moment, so it would often be sent twice. |
+| A sender in the script's process, on the gateway's parser, for as long as no snapshot exists (**chosen**) | Below. |
+
+The script forks each snapshot itself, so it knows without asking that no guess exists. A call that is in flight at the
+fork is handed to the gateway, which treats the script as its connection. So a 429 that a guess has caused is still hidden,
+and prefix caching still sees the call. Streams are handed over too, which keeps one way of saving parts. After 16 quick
+reads that gained nothing, the agent drops its snapshot and the script is on its own again.
+
+| Added to each call, ms | Old | New |
+|---|---|---|
+| A server that answers at once, 2,000 calls | 0.95, 1.09, 1.15, 1.21, 1.97, 2.00 | 0.16, 0.25, 0.31, 0.44, 0.45, 0.68 |
+| A server that takes 10 ms, 500 calls | 1.04, 1.08, 1.24, 1.32, 1.74, 1.95 | 0.06, 0.20, 0.45, 0.56, 0.67, 0.79 |
+
+Two things went wrong:
+
+- An idle connection of the script's blocks the sidecar's at a server that takes one at a time, and the reverse. Each side
+  now closes its idle connections when the other takes over.
+- The snapshot is now forked just after the first request has left, and a test of Ctrl-C then hung in one run of three.
+  Python ignores an exception in a fork handler, so that moment had always lost a Ctrl-C. Signals are now blocked for it.
+
+## Side effects
+
+The target of 1 ms is met for a function (0.6 ms) and **not** for a request. Under the profiler, a request's two syncs took
+1.4 ms and its new connection 0.7 ms. The script now syncs its trail while the sidecar syncs the intent. That changed
+nothing that we could measure: 2.45, 2.47 and 3.01 ms before, and 2.58, 2.71 and 2.80 ms after, with other work added to each
+call in between. Writing into space that was allocated in advance took a sync from 200 to 135 µs, which was too little to adopt.
+
+Only sending it from the script's process could get under 1 ms. Then a killed script would leave the outcome unknown and
+its run parked, where the sidecar now finishes the request and saves it. We kept that. Reusing a connection would risk
+the same parking, whenever a server closes it at the wrong moment.
+
+## A crowd
+
+Twenty runs on two cores. The last one starts its first call when all of them have started up, so each millisecond of
+start-up counts ten times.
+
+| Step | Effect |
+|---|---|
+| A waiting shell stands in for the sidecar, in place of a fork | 2,089 page faults in the script, against 3,138 |
+| An attempt that never needed its sidecar leaves its messages in a file, for the next reader to record | No SQLite import at its end, which took about 45 ms |
+| Sidecars wake in turn, and only on idle cores if the scripts are bound by CPU | 2 of 20 started, in each of two runs of the chain of sleeps |
+| This package's modules are found and read with fewer steps | 1.6 ms |
+| `msgpack` gets only the native half of `datetime`; the data watch and the exchanges are imported on first use | The last two: 8.6 million instructions |
+| Replacing `importlib`'s own loading function during start-up | Rejected: 4.3 million instructions are too few for that. |
+
+The first rule for a crowd asked that a run had waited for a core 1.5 times as long as it had run. A harness that starts its
+copies one after another gets less CPU as they pile up, so they wait less than that, and nearly every sidecar started:
+6.4 to 6.8 s of CPU, against 3.9 to 4.8 s before the change. The first run is also alone when it starts. So the rule now
+asks for half, and a sidecar checks between its imports whether a crowd has come.
+
+| Against plain | Old | New (commit `2e9fa20`) |
+|---|---|---|
+| HTTP chains whose imports and work saturate the cores | 1.32x, 1.47x, 1.50x | 1.03x, 1.15x, 1.21x |
+| Their CPU | 1.37x, 1.57x, 1.58x | 1.05x, 1.12x, 1.19x |
+| Chains of sleeps, best of three | 1.14x, 1.14x, 1.16x | 1.09x, 1.10x, 1.10x |
+
+The target is **not met**. What is left in the chain of sleeps is start-up: it may take about 22 ms, and took 44 to 50 ms
+in these runs. That is 74 million instructions on top of Python's 70, over a third of them spent reading the bytecode of some 80
+modules, none of which stands out.
+
+## Thousands of calls
+
+CPU grew in line with the calls, at 10 ms each, and half of it was the shadow's. A profile by process showed 41 snapshots for
+44 passes over 4,000 calls. A snapshot was replaced whenever the script was 96 calls ahead of it, often in the middle of a
+pass whose CPU was then never counted, and each new one paid for the shadow's imports and a fault on every page.
+It is now replaced once passing old calls again has cost as much as that does.
+
+| 2,000 calls of 50 ms, on 3 cores of a busy machine, one run each | Snapshots | CPU, s | Time, s |
+|---|---|---|---|
+| After 96 calls | 21 | 15.7 | 11.7 |
+| Once it pays (**chosen**) | 4 | 11.3 | 8.3 |
+
+With calls this quick the script is bound by CPU, since its library still builds and parses every request.
+
+## Hot loops
+
+Ordinary computing costs nothing: four more rounds of arithmetic, recursion, allocation, JSON, regular expressions and
+sorting took 4,235 million instructions under plain Python and 4,228 million under `lookahead run`. Wall times of such work
+ranged from 0.81x to 1.02x between pairs, so they could not have shown that.
+
+`time.monotonic` was the slowest reading, at 20 to 24 times plain, because it has to know who is asking and hashed the
+caller's code to find out. It now compares the caller's globals first.
+
+A loop that only reads a clock is still **not** within 5%.
+
+| Option | Outcome |
+|---|---|
+| Record less | A hot loop already records almost nothing. The cost is the Python call that stands in for the built-in. |
+| Serve a run of readings from `itertools` objects, with no Python frame | Not built. An exception or a second thread inside the chain would break it, and it would still be about twice plain. |
+| A native module | Not built. Installing from source would need a compiler, or else a second copy of the logic, for loops that do under 8 µs of work a reading. |
