@@ -123,6 +123,7 @@ class Flood(NamedTuple):
     slowdowns: list[float]  # Of each chain, against a plain run of it.
     gaps: list[float]
     waits: list[float]  # Of the chains' calls.
+    own_gaps: list[float]  # The part of each gap from the gateway's receiving an answer to its sending the next call.
     wanted: list[int]  # Slots that all calls wanted, every two seconds until the first chain ended.
     peak: int
     refused: int
@@ -154,9 +155,10 @@ def flood(stage: Stage, chains: int, length: int, wide: int, width: int, lead: f
     logs, stats = stage.logs(), stage.sim.stats()
     stage.cancel(others)
     calls = [[entry for run in runs for entry in logs[run]] for runs in (others, timed)]
-    return Flood(
-        plain, slowdowns, gaps(logs, timed), stage.waits(timed), wanted, stats["peak"], stats["refused"], *calls
-    )
+    timelines = [sorted(stage.client.timeline(run), key=lambda span: span.started) for run in timed]
+    own_gaps = [following.started - one.ended for spans in timelines for one, following in pairwise(spans)]
+    delays = gaps(logs, timed), stage.waits(timed), own_gaps
+    return Flood(plain, slowdowns, *delays, wanted, stats["peak"], stats["refused"], *calls)
 
 
 def votes(stage: Stage, copies: int) -> tuple[int, list[str]]:

@@ -14,7 +14,7 @@ _BUNDLED = os.path.join(_LIBRARIES[1], "bench", "workloads")
 # What these do on the way to an answer, such as running `uname` or caching bytecode, is safe to repeat.
 _CHORES = frozenset(
     {"importlib._bootstrap", "importlib._bootstrap_external", "platform", "uuid", "ctypes.util", "logging.handlers"}
-    | {"logging", "multiprocessing.resource_tracker"}
+    | {"logging", "multiprocessing.resource_tracker", "multiprocessing.forkserver"}
 )
 
 
