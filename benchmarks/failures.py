@@ -105,7 +105,8 @@ def time_flood(options):
         print(
             f"{name}: chains took {statistics.median(seen.slowdowns):.3f}x their plain {seen.plain:.2f} s, at worst "
             f"{max(seen.slowdowns):.3f}x; {delays(seen.gaps, seen.waits)}; "
-            f"the cluster's part of a gap was at most {max(seen.own_gaps) * 1000:.0f} ms; {len(seen.flood_calls)} other calls; "
+            f"the cluster's part of a gap was at most {max(seen.own_gaps) * 1000:.0f} ms; "
+            f"{len(seen.flood_calls)} other calls; "
             f"median {statistics.median(seen.wanted):.0f} slots wanted, peak {seen.peak} of {quota}; "
             f"{seen.refused} refused",
             flush=True,
