@@ -53,7 +53,8 @@ replay looks for the one object that equals it. That parked 27 to 29 of 500 gene
 ## What the generated tests found
 
 `tests/support/mutations.py` writes tools that reach a list by one of 33 routes, pass it through one of 13 aliases, and
-change it. They found no miss in the reading of source. All faults were in the sharing of results:
+change it. They found no miss in the reading of source, though a planted one gave wrong data in 23 of 40 scripts.
+All faults were in the sharing of results:
 
 - The driver counted references with the value already on its stack, so every result looked shared, and a new dict was
   taken for an equal old one. Only the test that kills real runs showed it.

@@ -91,6 +91,7 @@ RESTORED = {  # What the script has, what its tool does, and what is then compar
     "numpy's generator": ("data = np.random.default_rng(1)", "data.random(k)", "data.random()"),
     "a library's object": ("data = Ledger()", "data.add(k)", "data._rows, data.total"),
     "a library's connections": ("data = Pool(), []", "data[0].use(); data[1].append(k)", "data[1]"),
+    "a wrapper's cache": ("import tempfile; data = tempfile.NamedTemporaryFile()", "data.flush()", "data.close()"),
     "a path's cache": ("data = pathlib.Path('a') / 'b'", "str(data)", "data"),
     "an iterator": ("data = iter({n: n for n in range(9)})", "next(data)", "list(data)"),
     "what an iterator gives": ("rows = [[], [], []]; data = iter(rows)", "next(data).append(k)", "rows, list(data)"),

@@ -8,15 +8,17 @@
 from __future__ import annotations
 
 import sys
+from types import FunctionType
 
 from lookahead.script import state
 from lookahead.script.arguments import is_credential
 from lookahead.script.data import paths
 from lookahead.script.data.budget import ITEMS_A_SECOND, Budget
-from lookahead.script.data.images import Edge, Fields, Image, moves, slot_change
+from lookahead.script.data.images import Edge, Fields, Image, moves, slot_change, update
 from lookahead.script.data.paths import Path, is_array, peek
 from lookahead.script.data.reach import Reach
 from lookahead.script.data.roles import role_of
+from lookahead.script.origin import is_users
 from lookahead.script.state import Unsaveable
 
 TYPE_CHECKING = False
@@ -217,6 +219,10 @@ class Watch:
                 raise faults[0][1]
             return changes
         owners = [self._library_owner(change[1]) for change in changes]
+        changes = [
+            _less_cached_methods(one) if owner is not None else one
+            for one, (owner, _) in zip(changes, owners, strict=True)
+        ]
         for change, (owner, labels) in zip(changes, owners, strict=True):
             if owner is not None:
                 names = [name for name in (change[2], *(change[3] or ()), *labels) if type(name) is str]
@@ -276,6 +282,16 @@ def _foresight(reach: Reach, names: list[str]) -> Any:
         return Foresight(reach, names)
     except (CannotTell, RecursionError):
         return None
+
+
+def _less_cached_methods(change: Change) -> Change:
+    """A library's wrapper may keep the methods that it makes on demand, and it will make them again."""
+    make, thing, gone, items = change
+    if make is not update:
+        return change
+    pairs = zip(items[gone::2], items[gone + 1 :: 2], strict=True)
+    kept = [pair for pair in pairs if type(pair[1]) is not FunctionType or is_users(pair[1].__code__.co_filename)]
+    return make, thing, gone, [*items[:gone], *(part for pair in kept for part in pair)]
 
 
 def _are_private(names: list[Any]) -> bool:
