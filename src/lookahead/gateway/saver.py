@@ -18,7 +18,8 @@ from lookahead.store.base import Batch, Ending, Row, Store
 
 T = TypeVar("T")
 _log = logging.getLogger(__name__)
-GAP_SECONDS = 0.005  # Between the starts of a busy gateway's writes.
+_GAP_SECONDS = 0.005  # Between the starts of a busy gateway's writes,
+_BURST_SECONDS = 0.1  # once it has used up those that it did not make in this long.
 HOLD_SECONDS = 0.1  # The longest that rows gather if nobody waits for them.
 _WRITE_BYTES = 1 << 20  # No run joins a write that it would take past this. One run's rows always go together.
 
@@ -102,7 +103,8 @@ class Saver:
         if drafts := self._take():
             runs = {run for run, _ in drafts}
             self._busy |= runs
-            self._shared, self._gap_ends = len(runs) > 1, asyncio.get_running_loop().time() + GAP_SECONDS
+            self._shared, now = len(runs) > 1, asyncio.get_running_loop().time()
+            self._gap_ends = min(max(self._gap_ends, now - _BURST_SECONDS), now) + _GAP_SECONDS
             self._writes.add(task := asyncio.create_task(self._write(drafts)))
             task.add_done_callback(lambda _: self._end_write(task, runs))
             self._plan_write()
