@@ -29,7 +29,7 @@ def until_ready(process):
 def test_ctrl_c_interrupts_the_tool_which_cleans_up(scripts):
     process = scripts.start("run", HERE / "traps/ctrl_c.py")
     until_ready(process)
-    wait_until((process.cwd / "scratch2").exists)
+    assert (process.cwd / "scratch2").exists()
     os.killpg(process.pid, signal.SIGINT)
     assert process.communicate() == ("interrupted; scratch files: []\n", "")
     assert process.returncode == 130
