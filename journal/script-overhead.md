@@ -164,6 +164,10 @@ reads that gained nothing, the agent drops its snapshot and the script is on its
 | A server that answers at once, 2,000 calls | 0.95, 1.09, 1.15, 1.21, 1.97, 2.00 | 0.16, 0.25, 0.31, 0.44, 0.45, 0.68 |
 | A server that takes 10 ms, 500 calls | 1.04, 1.08, 1.24, 1.32, 1.74, 1.95 | 0.06, 0.20, 0.45, 0.56, 0.67, 0.79 |
 
+Slower calls cost more, which we put down to cold caches: relayed calls of 60 ms took 1.1 to 3.7 ms extra, at up to 1.06x.
+So "quick" was raised from 50 ms to 0.1 s. The script then sent 136 of 200 itself, for 1.8 ms each and 1.03x. Longer calls stay
+with the sidecar, since a rest could cost them more lookahead than it saves.
+
 Two things went wrong:
 
 - An idle connection of the script's blocks the sidecar's at a server that takes one at a time, and the reverse. Each side
@@ -207,8 +211,9 @@ asks for half, and a sidecar checks between its imports whether a crowd has come
 | Their CPU | 1.37x, 1.57x, 1.58x | 1.05x, 1.12x, 1.19x |
 | Chains of sleeps, best of three | 1.14x, 1.14x, 1.16x | 1.09x, 1.10x, 1.10x |
 
-The target is **not met**. What is left in the chain of sleeps is start-up: it may take about 22 ms, and took 44 to 50 ms
-in these runs. That is 74 million instructions on top of Python's 70, over a third of them spent reading the bytecode of some 80
+After the last imports were put off, six more pairs of each gave medians of 1.04x and 1.09x. So the target is met within the
+noise for the first, and is **not met** for the second. What is left there is start-up: it may take about 22 ms, and takes
+about 35. That is 74 million instructions on top of Python's 70, over a third of them spent reading the bytecode of some 80
 modules, none of which stands out.
 
 ## Thousands of calls

@@ -16,7 +16,7 @@ from lookahead.shadow.fork import unsupported
 
 Send = Callable[[Any], None]
 
-_QUICK = 0.05  # Relaying a longer call adds under 2% to it.
+_QUICK = 0.1  # Relaying a longer call adds under 3% to it.
 _STREAK = 16
 _RELAY_SECONDS = 0.001
 _FIRST_REST, _LONGEST_REST = 1.0, 8.0
