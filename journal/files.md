@@ -29,6 +29,14 @@ by content was rejected: another run's equal line would swallow one of ours.
 Other files are stamped at the first call after they are closed. For those still open, the sidecar notes when the script
 died, and a later change is someone else's.
 
+## Logs are evidence
+
+The first version replaced a log's lines with the replay's. Three of our own tests then lost their witness of what the
+crashed attempt had done, and users want the same after a crash. Leaving such a file in place was the obvious remedy, but
+`exists` and `tell` raise no event, so a script that skips work or writes a header by them would go another way. The file
+is still taken back, and its old lines return as soon as replay differs or has caught up. The price is that a line which
+differs on replay is there twice.
+
 ## What it costs
 
 CPU µs for each operation, from `benchmarks/overhead.py`, under a load average of 230 to 360 on 32 cores:
@@ -67,6 +75,8 @@ what 36 tests of single idioms had not:
 | 2, 7 | The sidecar closed a descriptor twice, and so could break its own thread as that put files back. |
 | 9, 18, 23 | A skipped tool's removal of a folder outside the run's came before that of its files. |
 | 33, 50 | A folder that a subprocess had made was lost if a later attempt removed it. |
+| 113 | A failed append by a side effect was taken for a queue that something had emptied. |
+| 129 | A call that was cut short, and ended on the next attempt, had its files put back though its result was saved. |
 
 ## A cluster's files elsewhere
 

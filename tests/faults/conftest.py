@@ -116,7 +116,7 @@ from lookahead import call_id, tool
 http = httpx.Client(
     base_url=os.environ["AGENT_URL"], headers={"Authorization": "Bearer " + os.environ["AGENT_RUN"]}, timeout=600
 )
-traces = open("/proc/self/root" + os.environ["TRACES"], "a", buffering=1)  # By this path, no resume takes it back.
+traces = open(os.environ["TRACES"], "a", buffering=1)
 
 
 def seen(*values):

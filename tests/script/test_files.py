@@ -10,6 +10,8 @@ from contextlib import closing
 import pytest
 from support.trees import tree
 
+from lookahead.script.files.lines import Lines
+
 PRELUDE = """
 import csv, gzip, json, logging, logging.handlers, shutil, sqlite3, subprocess, tempfile
 from pathlib import Path
@@ -470,17 +472,91 @@ def test_a_file_that_replay_does_not_make_again_is_not_lost(attempts):
     assert [path.read_text() for path in attempts.cwd.glob("pid-*")] == ["kept", "kept"]
 
 
-def test_a_script_that_kills_itself_once_gets_past_that(attempts):
-    source = """
+DIE_WHEN_ASLEEP = """
+def die_when_asleep():
+    def ring(_, frame):
+        if frame.f_code.co_name == "_live":
+            signal.signal(signal.SIGALRM, signal.SIG_DFL)
+
+    signal.signal(signal.SIGALRM, ring)
+    signal.setitimer(signal.ITIMER_REAL, 0.05, 0.05)
+"""
+DEATHS = {
+    "os.kill(os.getpid(), signal.SIGKILL)": -9,
+    "os._exit(3)": 3,
+    "resource.setrlimit(resource.RLIMIT_CORE, (0, 0)), os.abort()": -6,
+    "die_when_asleep(), time.sleep(600)": -14,
+}
+
+
+@pytest.mark.parametrize("death", DEATHS)
+def test_a_script_that_dies_once_after_leaving_a_marker_gets_past_that(attempts, death):
+    source = f"""
+import resource
 with open("old.txt", "a") as file:
     print(call(0), file=file)
 if not os.path.exists("died"):
     Path("died").touch()
-    os.kill(os.getpid(), signal.SIGKILL)
+    {death}
 print(call(1))
 """
-    crashed(attempts, source, "never")
+    furnish(attempts.cwd)
+    attempts.write(PRELUDE + DIE_WHEN_ASLEEP + source)
+    assert attempts.run().code == DEATHS[death]
     assert (attempts.finish(), (attempts.cwd / "old.txt").read_text()) == ("1\n", "old\n0\n")
+
+
+def test_a_small_file_is_no_marker_once_the_script_has_slept_and_lived(attempts):
+    source = 'if not os.path.exists("flag"):\n    Path("flag").touch()\n    print("new")\ntime.sleep(0.01)\ncrash(1)'
+    crashed(attempts, source)
+    assert attempts.finish() == "new\n"
+
+
+LOGS = """
+for n in range(3):
+    with open("audit.log", "a") as audit, open("results.jsonl", "a") as results:
+        print("begin", n, file=audit)
+        print(n, os.getpid(), file=audit)
+        print(n, file=results)
+    call(n)
+"""
+
+
+def test_every_attempts_own_lines_stay_in_a_log_and_equal_lines_come_once(attempts):
+    crashed(attempts, LOGS)
+    logs = [(attempts.cwd / "audit.log").read_text()]
+    for attempt in lambda: attempts.crash(0), lambda: attempts.crash(2), attempts.finish:
+        attempt()
+        await_end(attempts)
+        logs.append((attempts.cwd / "audit.log").read_text())
+        assert logs[-1].startswith(logs[-2])
+    assert attempts.cli("verify", "r").code == 0 and (attempts.cwd / "audit.log").read_text() == logs[-1]
+    firsts = [line.split()[0] for line in logs[-1].splitlines()]
+    assert [firsts.count(word) for word in ("begin", "0", "1", "2")] == [3, 4, 3, 2]
+    assert (attempts.cwd / "results.jsonl").read_text() == "0\n1\n2\n"
+
+
+def test_a_log_that_the_script_reads_has_only_one_attempts_lines(attempts):
+    crashed(attempts, LOGS + '    print(len(Path("audit.log").read_text().splitlines()))')
+    assert attempts.finish() == "2\n4\n6\n"
+
+
+@pytest.mark.parametrize("is_taken_back", [True, False])
+@pytest.mark.parametrize("size", [1, 3, 99])
+@pytest.mark.parametrize(
+    ("old", "replayed", "result"),
+    [
+        ("a\nb\n", "a\nb\nb\n", "a\nb\nb\n"),
+        ("a\nbc", "a\nbcd\ne", "a\nbcd\ne"),
+        ("a\npid 1\nb\n", "a\npid 2\nb\nb\n", "a\npid 1\nb\npid 2\nb\n"),
+        ("pid 1\nbc", "pid 2\nbcd\n", "pid 1\nbc\npid 2\nbcd\n"),
+        ("a\nb\n", "b\na\nc\n", "a\nb\nc\n"),
+    ],
+)
+def test_lines_are_matched_however_the_writes_are_cut(old, replayed, result, size, is_taken_back):
+    log, data = Lines(old.encode(), old.count("\n"), is_taken_back), replayed.encode()
+    written = b"".join(log.filter(data[at : at + size]) for at in range(0, len(data), size)) + log.bring_back()
+    assert old * (not is_taken_back) + written.decode() == result
 
 
 def test_appending_to_a_huge_file_or_replacing_one_copies_neither(attempts):

@@ -30,9 +30,9 @@ def take(runtime: Runtime, seconds: float) -> None:
         return runtime.turn(scope, stamp=True)
     if body:
         body.waits()
-    if runtime.root.turns:
-        return _among_threads(runtime, scope, seconds)
-    return _live(runtime, scope, seconds)
+    has_marker = runtime.folder.may_die()
+    (_among_threads if runtime.root.turns else _live)(runtime, scope, seconds)
+    return runtime.folder.has_lived() if has_marker else None
 
 
 def _among_threads(runtime: Runtime, scope: Scope, seconds: float) -> None:

@@ -1,7 +1,7 @@
 """Counts what the run appends to each file.
 
 The count tells whether anything else has appended to it too. If so, a resume leaves it as it is, and drops from
-what replay appends as many lines as are there already. Lines are counted since a replayed one may differ in length.
+what replay appends as many lines as are there already. In a log that the script never reads, they must be equal too.
 """
 
 from __future__ import annotations
@@ -11,6 +11,10 @@ from _struct import Struct
 
 from lookahead.core.tuples import NamedTuple
 from lookahead.script.files import images
+
+TYPE_CHECKING = False
+if TYPE_CHECKING:
+    from lookahead.script.files.lines import Lines
 
 _HEAD = 32
 _LAYOUT = Struct(f"<7Q{_HEAD}s")
@@ -68,10 +72,27 @@ class Appender:
     def __init__(self, tallies: Tallies, index: int, there: Mark = (0, 0)) -> None:
         self._tallies, self._index, self._there = tallies, index, there
         self.size = 0
+        self.lines: Lines | None = None  # Of a text log that the script does not read.
+        self.earlier = b""  # The tally that it had, if it was taken back.
         self._mark = self._before = 0, 0
 
-    def admit(self, data: bytes) -> int:
-        """Count `data`, and return how much of its start is in the file already."""
+    def admit(self, data: bytes) -> bytes:
+        """Count `data`, and return what to write for it."""
+        known = self.count(data)
+        if self.lines is None:
+            return data[known:] if known else data
+        written = self.lines.filter(data)
+        self._count_on_from_earlier()
+        return written
+
+    def bring_back(self) -> bytes:
+        """The earlier attempts' lines that replay has not written again."""
+        missing = self.lines.bring_back() if self.lines else b""
+        self._count_on_from_earlier()
+        return missing
+
+    def count(self, data: bytes) -> int:
+        """Returns how much of its start an earlier attempt has counted."""
         lines, rest = self._before = self._mark
         count = data.count(b"\n")
         self._mark = mark = (lines + count, len(data) - 1 - data.rfind(b"\n")) if count else (lines, rest + len(data))
@@ -92,4 +113,12 @@ class Appender:
     def retract(self, data: bytes, written: int) -> None:
         """Only the start of what was admitted could be written."""
         self._mark, self.size = self._before, self.size - len(data)
-        self.admit(data[:written])
+        self.count(data[:written])
+
+    def _count_on_from_earlier(self) -> None:
+        if self.earlier and self.lines and self.lines.cursor is None:
+            tally = Tally(*_LAYOUT.unpack(self.earlier))
+            if self._mark < (there := (tally.next_lines, tally.next_rest)):
+                self._tallies.write(self._index, self.earlier)
+                self._there = there
+            self.earlier = b""

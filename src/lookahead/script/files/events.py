@@ -49,7 +49,7 @@ def report(folder: Folder, event: str, args: tuple[Any, ...], paths: list[str]) 
     elif event == "open" and paths:
         flags = args[2]
         how = OVERWRITE if flags & os.O_TRUNC else APPEND if flags & os.O_APPEND else EDIT
-        folder.changing(how, paths[0], exclusive=bool(flags & os.O_EXCL), by_descriptor=args[1] is None)
+        folder.changing(how, paths[0], flags, by_descriptor=args[1] is None)
     elif event == "os.truncate" and not paths:
         folder.changing(EDIT, path_of(args[0]))
     elif event in _CHANGES and paths:

@@ -10,7 +10,7 @@ import os
 import stat
 import sys
 from _thread import RLock, get_ident
-from functools import cached_property
+from functools import cached_property, partial
 
 from lookahead.core.identity import digest
 from lookahead.core.settings import run_folder
@@ -80,6 +80,8 @@ class Folder:
         if not self.fresh and os.path.exists(os.path.join(self._home, "undo")):
             self._rewind(past)
         self.handles.install()
+        for name in ("_exit", "abort") if not self.fresh else ():
+            replace(os, name, partial(_end, self, getattr(os, name)))
 
     def reach(self, at_top: bool, earlier: Earlier | None) -> None:
         """A step begins: one of the script's own in order, if `at_top`. It is new if it has no record."""
@@ -153,6 +155,8 @@ class Folder:
         if not work:
             return []
         with self._lock:
+            if not self._runtime.root.replaying:  # A call that was cut short has ended, so the record moves on.
+                self._catch_up(False)
             return self.outcomes.save(work, (work.effect,) if work.effect else ())
 
     def restore(self, changes: Iterable[Change], in_order: bool) -> None:
@@ -167,14 +171,18 @@ class Folder:
     # What the script is about to do.
 
     def reading(self, path: str) -> None:
+        if self._runtime.audit.overlooks():
+            return
         self._read.add(name := path.rpartition("/")[2])
-        if self.undo and name in self.undo.names and not self._runtime.audit.overlooks():
+        if self.undo and name in self.undo.names:
             with self._guard():
                 if (real := self.paths.resolve(path, follow=True)) in self.undo.files:
                     self.undo.look(real, None, self.place())
 
-    def changing(self, how: str, path: str, exclusive: bool = False, by_descriptor: bool = False) -> None:
-        appending = how == APPEND and self._is_plain_script() and (path, working_folder(), by_descriptor)
+    def changing(self, how: str, path: str, flags: int = 0, by_descriptor: bool = False) -> None:
+        """`flags` are those of an `open`."""
+        exclusive, reads = flags & os.O_EXCL, flags & os.O_RDWR
+        appending = how == APPEND and self._is_plain_script() and (path, working_folder(), flags, by_descriptor)
         if appending in self._noted:
             self._made = None
             return
@@ -190,6 +198,8 @@ class Folder:
             if mode and (exclusive or how == CREATE or (how not in (UNLINK, EDIT) and not stat.S_ISREG(mode[0]))):
                 return
             self.track(real, how, *self.workers())
+            if reads and self.undo:
+                self.undo.note_read(real)
             if by_descriptor and how == APPEND:
                 self.handles.descriptors.add(real)
             if appending:
@@ -222,13 +232,24 @@ class Folder:
             with self._guard():
                 self.outcomes.suspect(works, command, cwd)
 
-    def killing_itself(self) -> None:
-        """A script that leaves itself a note and then kills itself would do so for ever if the note were undone."""
-        if self.undo and self._made:
-            path, how, place, code = self._made
-            small = sum(self.stamp(path)[1:2]) <= (0 if how == APPEND else _LARGEST_MARKER)
-            if small and (place, code) == (self.place(), origin.code()) and not self.handles.is_open_test()(path):
-                self.undo.history.log("marker", path, place)
+    def may_die(self) -> bool:
+        """The script is about to kill itself, or to sleep. Returns whether it has just left itself a marker.
+
+        If it dies here, it would do so again on every attempt, were the marker undone.
+        """
+        if not (self.undo and self._made and self.handles.is_on):
+            return False
+        path, how, place, code = self._made
+        small = sum(self.stamp(path)[1:2]) <= (0 if how == APPEND else _LARGEST_MARKER)
+        if not (small and (place, code) == (self.place(), origin.code())) or self.handles.is_open_test()(path):
+            return False
+        with self._guard():
+            self.undo.history.log("marker", path, place)
+        return True
+
+    def has_lived(self) -> None:
+        with self._guard():
+            self.open_undo().history.log("marker", "", 0)
 
     def track(self, path: str, how: str, works: list[Work], actors: tuple[int, ...]) -> None:
         self._made = None
@@ -251,7 +272,7 @@ class Folder:
                 work.pieces[path] = [(AT_END, bytearray())]
 
     def write(self, handle: Handle, plain: Callable[[Any], int], data: Any) -> int:
-        path, undo, appender, known = handle.path, self.undo, None, 0
+        path, undo, appender, written = handle.path, self.undo, None, data
         with self._lock:
             try:
                 is_plain = self._is_plain_script()
@@ -262,12 +283,17 @@ class Folder:
                     self._noted.add(path) if is_plain else self._noted.clear()
                 if undo and handle.appends and (appender := undo.appender(path)):
                     with self._runtime.audit:  # Opening the tallies is no write of the script's.
-                        known = appender.admit(data := bytes(memoryview(data)))
+                        written = appender.admit(data := bytes(memoryview(data)))
             except Exception:  # The write itself will say what is wrong, unless the interpreter is shutting down.
                 return plain(data)
-            count = known
+            count = 0
             try:
-                count += plain(data[known:] if known else data)
+                if written is data:
+                    count = plain(data)
+                else:
+                    while written:
+                        written = written[plain(written) :]
+                    count = len(data)
             finally:
                 if appender and count < len(data):
                     appender.retract(data, count)
@@ -300,7 +326,7 @@ class Folder:
     def _rewind(self, past: Past) -> None:
         with self._guard():
             undo = self.open_undo()
-            undo.rewind(past, self.root)
+            undo.rewind(past, self.root, not self._runtime.local)
         if any(map(undo.is_leftover, undo.files)):
             replace(os, "mkdir", self._tolerant_mkdir(undo))
         if any(file.is_database for file in undo.files.values()):
@@ -336,6 +362,12 @@ class Folder:
             origin.line(),
             key,
         )
+
+
+def _end(folder: Folder, plain: Callable[..., None], /, *args: Any, **kwargs: Any) -> None:
+    if folder.handles.is_on and origin.is_users(sys._getframe(1).f_code.co_filename):
+        folder.may_die()
+    plain(*args, **kwargs)
 
 
 class _Guard:

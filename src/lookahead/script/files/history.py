@@ -22,7 +22,7 @@ _VERSION = 1
 
 
 class File:
-    __slots__ = ("actors", "all_actors", "is_database", "last", "left", "original", "stuck", "tally")
+    __slots__ = ("actors", "all_actors", "is_database", "is_read", "last", "left", "original", "stuck", "tally")
 
     def __init__(self, original: Image, tally: int | None, is_database: bool) -> None:
         self.original, self.is_database = original, is_database
@@ -31,6 +31,7 @@ class File:
         self.last = -1  # The place of its last change.
         self.actors: set[int] = set()  # The side effects that have changed it since it was left.
         self.all_actors: set[int] = set()
+        self.is_read = False  # Noted only of a file that is appended to.
         self.stuck = False  # It cannot be taken back, or must not be.
 
 
@@ -125,8 +126,11 @@ class History:
     def _on_stuck(self, path: str, stuck: bool) -> None:
         self.files[path].stuck = stuck
 
+    def _on_read(self, path: str) -> None:
+        self.files[path].is_read = True
+
     def _on_marker(self, path: str, place: int) -> None:
-        self.marker = path, place
+        self.marker = (path, place) if path else None
 
     def _on_aside(self, path: str, image: Any, tally: bytes) -> None:
         if not self.asides:

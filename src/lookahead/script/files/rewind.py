@@ -144,8 +144,8 @@ class Rewind:
 
     def _is_shared_log(self, path: str, file: File, index: int, status: os.stat_result | None) -> bool:
         if status is None:
-            if file.all_actors and not path.startswith(self._root):  # What took a side effect's lines must not get
-                return file.left != ()  # them twice.
+            if file.all_actors and self._history.tallies.read(index).next_size and not path.startswith(self._root):
+                return file.left != ()  # Whatever took a side effect's lines must not get them twice.
             self._history.note("original", path, Image(ABSENT), True, False)
             return False
         grown, tally = status.st_size - file.original.size, self._history.tallies.read(index)

@@ -7,7 +7,7 @@ import stat
 from contextlib import suppress
 
 from lookahead.script.files import images
-from lookahead.script.files.appends import Appender
+from lookahead.script.files.appends import Appender, Mark
 from lookahead.script.files.changes import APPEND, CONNECT, CREATE, EDIT, MOVE, OVERWRITE, UNLINK
 from lookahead.script.files.history import File, History
 from lookahead.script.files.images import ABSENT, LOST, PREFIX, TREE, Image
@@ -37,9 +37,11 @@ class Undo:
         self._found: dict[str, Image] = {}
         self._untouched: set[str] = set()
         self._certain: set[str] = set()
+        self._logs: set[str] = set()  # Those that were taken back, and whose old lines have to return.
         self._guarded: dict[str, int] = {}  # Stuck files, and the place up to which a change is a repeat.
 
-    def rewind(self, past: Past, root: str) -> None:
+    def rewind(self, past: Past, root: str, is_trial: bool) -> None:
+        """A trial, as by `verify`, must add no line to a log."""
         from lookahead.script.files.rewind import Rewind
 
         history = self.history
@@ -50,6 +52,9 @@ class Undo:
         self._untouched, self._certain, self.is_behind = set(self._found), rewind.certain, True
         self._due = [entry for entry in history.foreign if entry[1] in self._found]
         self._guarded = {path: file.last for path, file in self.files.items() if file.stuck}
+        for path, file in self.files.items():
+            if file.tally is not None and not (file.is_read or is_trial):
+                self._keep_lines(path, file, rewind.there.get(path))
 
     def is_stuck(self, path: str) -> bool:
         return path in self._guarded
@@ -72,6 +77,8 @@ class Undo:
             self.look(path, how, place)
             if (file.tally is not None and how != APPEND) or (how == CONNECT and not file.is_database):
                 self._widen(path, file, how)
+        if how == APPEND and os.path.basename(path) in self._read:
+            self.note_read(path)
         if how in (EDIT, OVERWRITE, CONNECT):
             self.blobs.unshare(path)
         self.writing(path, place, actors)
@@ -85,6 +92,10 @@ class Undo:
             self.history.log("changing", path, place, actors)
             if (file := self.files[path]).tally is None and not file.is_database:
                 self._unstamped.add(path)
+
+    def note_read(self, path: str) -> None:
+        if (file := self.files[path]).tally is not None and not file.is_read:
+            self.history.log("read", path)
 
     def appender(self, path: str) -> Appender | None:
         index = self.files[path].tally
@@ -101,7 +112,9 @@ class Undo:
         """The script is about to read or change a file. What has happened to it meanwhile is an input."""
         self.advance(place)
         file = self.files[path]
-        if how:
+        if how is None:
+            self.note_read(path)
+        else:
             self._keep(path, MOVE if how == APPEND else how)
         if file.left is None or file.tally is not None or file.is_database or file.stuck:
             return
@@ -161,6 +174,8 @@ class Undo:
         for entry in [entry for entry in self._due if 0 <= entry[0] <= place or entry[0] == -step != 0]:
             self._due.remove(entry)
             when, path, image = entry
+            if path in self.appenders and (lines := self.appenders[path].lines) and lines.cursor is None:
+                continue  # It has all of its lines back already.
             if image.kind == LOST:
                 image, self._guarded[path] = self._found[path], self.files[path].last
             self.writing(path, self.files[path].last, ())
@@ -189,6 +204,8 @@ class Undo:
             self.is_behind = False
             self.history.log("caught_up")
             self.history.flag_behind(False)
+        for path in [path for path in self._logs if wholly or path not in self._untouched]:
+            self._bring_back(path)
         if wholly and self._untouched:  # Replay has not made these again, and they are not for us to lose.
             from lookahead.script.files import rewind
 
@@ -228,11 +245,46 @@ class Undo:
         else:
             self.blobs.put(path, image)
 
+    def _keep_lines(self, path: str, file: File, there: Mark | None) -> None:
+        """`there` is what a file that has stayed in place has of the run's appends."""
+        from lookahead.script.files import lines
+
+        found = self._found.get(path)
+        if found is None or found.kind == ABSENT:
+            source, start = path, file.original.size
+            if not there or there[1] or not os.path.exists(path):
+                return
+        else:
+            source, start = ("" if found.kind == images.DATA else self.blobs.path(found.data)), 0
+        if source and os.path.getsize(source) - start > lines.LARGEST:
+            return
+        old = b"".join(images.chunks(source, start)) if source else found.data  # type: ignore[union-attr]
+        if old and b"\0" not in old and (appender := self.appender(path)):
+            appender.lines = lines.Lines(old, there[0] if there else old.count(b"\n"), there is None)
+            if there is None:
+                appender.earlier = self.history.asides[path].tally
+                self._logs.add(path)
+
+    def _bring_back(self, path: str) -> None:
+        self._logs.remove(path)
+        if self.files[path].tally is not None and (missing := self.appenders[path].bring_back()):
+            self.writing(path, self.files[path].last, ())
+            os.makedirs(os.path.dirname(path), exist_ok=True)
+            fd = os.open(path, os.O_WRONLY | os.O_CREAT | os.O_APPEND, stat.S_IMODE(self._found[path].mode))
+            try:
+                while missing:
+                    missing = missing[os.writev(fd, [missing]) :]
+            finally:
+                os.close(fd)
+
     def _count_as_ours(self, path: str, index: int) -> None:
+        before = self.appenders.get(path)
         appender = self.appenders[path] = Appender(self.history.tallies, index)
         with suppress(FileNotFoundError):
             for chunk in images.chunks(path, self.files[path].original.size):
-                appender.admit(chunk)
+                appender.count(chunk)
+        if before and before.lines:
+            appender.lines, appender.earlier, before.lines.cursor = before.lines, before.earlier, appender.size
 
     def _database_with_lost_rows(self) -> str | None:
         for path, image in self._found.items():
