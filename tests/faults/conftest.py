@@ -89,7 +89,8 @@ class Local:
 
     def seen(self):
         """The lines that the script's `seen()` wrote, in all of its attempts."""
-        return self.traces.read_text().splitlines() if self.traces.exists() else []
+        lines = self.traces.read_text().splitlines() if self.traces.exists() else []
+        return [line.partition("\t")[0] for line in lines]
 
 
 class Clustered(Local):
@@ -120,7 +121,7 @@ traces = open(os.environ["TRACES"], "a", buffering=1)
 
 
 def seen(*values):
-    print(*values, file=traces)
+    print(*values, end=f"\\t{os.getpid()}\\n", file=traces)  # A resume would not append an equal line again.
 
 
 def chat(prompt, **options):
