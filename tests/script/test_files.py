@@ -466,6 +466,25 @@ def test_a_crash_at_any_point_of_the_undo_loses_nothing(attempts, tmp_path):
     assert (attempts.finish(), files(attempts.cwd)) == (plain.stdout, files(plain_cwd))
 
 
+def test_files_that_came_after_the_crash_outlive_a_replayed_clean_up(attempts):
+    source = """
+shutil.rmtree("out", ignore_errors=True)
+os.makedirs("out")
+for path in Path().glob("*.tmp"):
+    path.unlink()
+Path("out/result").write_text(str(call(0)))
+call(1)
+"""
+    crashed(attempts, source)
+    (attempts.cwd / "out/mine").mkdir()
+    for name in (names := ("out/notes", "out/mine/deep", "late.tmp")):
+        edit(attempts, name, "mine")
+    for attempt in lambda: attempts.crash(0), attempts.finish, attempts.finish:
+        attempt()
+        await_end(attempts)
+        assert [(attempts.cwd / name).read_text() for name in (*names, "out/result")] == ["mine"] * 3 + ["0"]
+
+
 def test_a_file_that_replay_does_not_make_again_is_not_lost(attempts):
     crashed(attempts, 'Path(f"pid-{os.getpid()}").write_text("kept")\ncall(1)')
     attempts.finish()

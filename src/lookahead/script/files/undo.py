@@ -37,6 +37,7 @@ class Undo:
         self._found: dict[str, Image] = {}
         self._untouched: set[str] = set()
         self._certain: set[str] = set()
+        self._crash = 0  # The place after the last recorded call.
         self._logs: set[str] = set()  # Those that were taken back, and whose old lines have to return.
         self._guarded: dict[str, int] = {}  # Stuck files, and the place up to which a change is a repeat.
 
@@ -45,6 +46,7 @@ class Undo:
         from lookahead.script.files.rewind import Rewind
 
         history = self.history
+        self._crash = 2 * len(past.root.ordered)
         rewind = Rewind(history, past, root)
         for path, there in rewind.there.items():
             self.appenders[path] = Appender(history.tallies, self.files[path].tally or 0, there)
@@ -67,7 +69,9 @@ class Undo:
     def change(self, path: str, how: str, place: int, actors: Actors) -> None:
         """Call before the change."""
         file = self.files.get(path)
-        if file is None:
+        if file is None and how == UNLINK and self.is_behind and place < self._crash and images.stamp(path):
+            self._spare(path)
+        elif file is None:
             self.names.add(os.path.basename(path))
             self.history.note("found", path, self._image(path, how), how == APPEND, how == CONNECT)
         elif path in self._guarded:
@@ -231,6 +235,18 @@ class Undo:
         for path in self._certain:
             if (image := self._found.get(path)) and image not in needed:
                 self.blobs.drop(image)
+
+    def _spare(self, path: str) -> None:
+        """Replay is about to remove a file that the run never met. It came later, so it returns at the crash."""
+        history, image = self.history, self.blobs.take(path, link=True)
+        self.names.add(os.path.basename(path))
+        self._found[path] = image
+        self._due.append((self._crash, path, image))
+        history.flag_behind(True)
+        history.note("found", path, Image(ABSENT), False, False)
+        history.note("left", path, ())
+        history.note("aside", path, image, b"")
+        history.note("foreign", self._crash, path, image)
 
     def _keep(self, path: str, how: str) -> None:
         if token := self._owed.pop(path, None):
