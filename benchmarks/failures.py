@@ -30,6 +30,8 @@ from lookahead.sim.process import Simulator
 
 SECONDS = 5.0
 """A model call."""
+VARIED = (4.4, 0.5, 2.0, 30.0)
+"""A log-normal latency with about that mean."""
 CORES = sorted(os.sched_getaffinity(0))
 
 
@@ -62,7 +64,7 @@ def stage(options, limits=None, cancellable=True):
         sim = Simulator(
             options.host,
             options.port,
-            latency={"ask": SECONDS},
+            latency={"ask": VARIED if options.varied else SECONDS},
             quota=quota.slots,
             hang_up="at-once" if quota.cancellable else "never",
             requests_per_minute=quota.requests_per_minute,
@@ -99,6 +101,7 @@ def time_flood(options):
     }
     for name, case in chosen(options, cases):
         with stage(options, *case) as staged:
+            staged.sim.script([{"seconds": SECONDS}] * 8 * (quota // 50 + 1), match="chain ")
             eager = options.first_come or name.startswith("first")
             width = 100 if eager else 200  # A script's guesses run down to none in each round, and threads do not.
             seen = scale.flood(staged, quota // 50, 8, wide=quota * 3 // 100, width=width, lead=20, eager=eager)
@@ -149,6 +152,7 @@ if __name__ == "__main__":
     parser.add_argument("--host", default="127.0.0.1")
     parser.add_argument("--port", type=int, default=0)
     parser.add_argument("--at", type=float)
+    parser.add_argument("--varied", action="store_true", help="the flood's calls take 2 to 30 s, not all the same")
     parser.add_argument("--first-come", action="store_true", help="the flood's scripts send all their calls at once")
     arguments = parser.parse_args()
     if arguments.cluster and (arguments.failure == "votes" or (arguments.failure == "deaths" and not arguments.at)):

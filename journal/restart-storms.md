@@ -57,6 +57,16 @@ With runners on cores of their own it was still 1.32x, and timing each hop showe
 lay between the gateway's sending and the simulator's seeing the request. The simulator spent half its CPU collecting
 garbage among 5,000 held calls. Collecting less often took it from 0.44 to 0.23 ms a call, and the worst chain to 1.033x.
 The wider flood gives 1.054x and 1.081x. Its longest gaps, 1.2 and 1.9 s, are about what the simulator needs for one wave
-of 5,000 calls, but the hops were not timed again.
+of 5,000 calls, so we blamed it again. Three more runs, on 17 cores with 11 for the runners, say that this is not all:
+
+| | Slots wanted | Worst chain | Longest gap | Longest part of a gap within the cluster |
+|---|---|---|---|---|
+| Hang-ups ignored | 11,700 | 1.045x | 1.15 s | 0.95 s |
+| The same, calls of 2 to 30 s (`--varied`) | 6,400 | 1.021x | 0.41 s | 0.11 s |
+| Hang-ups honoured, `--varied` | 4,300 | 1.033x | 0.70 s | 0.22 s |
+
+So a wave holds up needed calls inside the cluster too. Varied latencies remove the waves, but those runs prove little:
+their demand was far below three times the quota. Next to try: have a gateway handle and save needed results ahead of
+guesses' when both are ready.
 
 Two requests for virtual machines were refused, so none of this was run on separate machines.
