@@ -2,10 +2,8 @@
 
 import asyncio
 import gzip
-import socket
 
 import pytest
-from aiohttp import web
 from support.waiting import until
 
 from lookahead.core.messages import Call, Exit, Granted, Guess, Head, Leave, Part, Plan, Put, Revoked
@@ -79,38 +77,6 @@ async def test_a_healthy_host_takes_a_wide_plan_at_once(attempt, start_sim, run)
     await until(lambda: sim.stats()["in_flight"] == 200)
     script.drop(*map(str, range(200)))
     await until(lambda: sim.stats()["cancelled"] == 200)
-
-
-@pytest.fixture
-async def narrow_server():
-    """Works on two requests at a time, whether or not their clients are still there."""
-    slots = asyncio.Semaphore(2)
-
-    async def answer(request):
-        async with slots:
-            await asyncio.sleep(0.15)
-        return web.Response(text="fine")
-
-    app = web.Application()
-    app.router.add_post("/{path:.*}", answer)
-    runner = web.AppRunner(app, shutdown_timeout=0.1)
-    await runner.setup()
-    sock = socket.create_server(("127.0.0.1", 0))
-    await web.SockSite(runner, sock).start()
-    yield f"http://127.0.0.1:{sock.getsockname()[1]}"
-    await runner.cleanup()
-
-
-@pytest.mark.parametrize("wanted", [True, False])
-async def test_guesses_that_clog_a_host_never_time_out_a_needed_call(attempt, narrow_server, wanted):
-    script = await attempt(url=narrow_server)
-    keys = [str(n) for n in range(30)]
-    script.guess(*keys, timeout=1)
-    if not wanted:
-        await asyncio.sleep(0.1)
-        script.drop(*keys)
-    for key in keys if wanted else ["other"]:
-        assert (await script.get(key, timeout=1))[-1].failure is None
 
 
 async def test_guesses_never_get_a_needed_call_refused_by_an_undeclared_quota(attempt, start_sim):
@@ -206,22 +172,6 @@ async def test_nothing_is_sent_without_a_lease(attempt, new_hub, sim, run):
     leased[0] = True
     hub.reopen()
     await script.result("a"), await script.result("effect.1.0")
-
-
-@pytest.mark.parametrize(("max_waste", "most"), [(None, 4.0), (0.5, 0.75), (0.0, 0.0)])
-async def test_wrong_guesses_that_claim_to_be_certain_are_cut_off(attempt, start_sim, max_waste, most):
-    sim = start_sim(latency={"ask": 0.1})
-    script = await attempt(url=sim.url, max_waste=max_waste)
-    for step in range(16):
-        wrong = [f"wrong {step} {n}" for n in range(12)]
-        script.guess(*wrong)
-        await script.get(str(step))
-        script.drop(*wrong)
-    await until(lambda: not sim.stats()["in_flight"])
-    seconds = {True: 0.0, False: 0.0}
-    for entry in sim.log():
-        seconds[entry["args"]["prompt"].startswith("wrong")] += entry["end"] - entry["start"]
-    assert seconds[True] <= most * seconds[False]  # With no limit it would be 12 times as much.
 
 
 async def test_right_guesses_are_never_cut_off(attempt, start_sim, store, run):

@@ -2,34 +2,16 @@
 
 import asyncio
 import random
-import selectors
 import time
 from collections import Counter
 
 import pytest
 from support.attempts import Attempt, MemoryStore
+from support.virtual import run_virtually
 
 from lookahead.core.messages import Exit, Failure, Head, Leave, Park, Part
 from lookahead.gateway.hub import Hub
 from lookahead.quota.limit import Limit
-
-
-class VirtualLoop(asyncio.SelectorEventLoop):
-    """Jumps to the next timer rather than wait for it."""
-
-    def __init__(self):
-        self.now, loop = 1.0, self
-
-        class Jump(selectors.SelectSelector):
-            def select(self, timeout=None):
-                assert timeout is not None, "every task waits for another"
-                loop.now += timeout
-                return []
-
-        super().__init__(Jump())
-
-    def time(self):
-        return self.now
 
 
 class Server:
@@ -130,9 +112,6 @@ async def schedule(seed, limit):
 
 @pytest.mark.parametrize("limit", [None, Limit(1), Limit(6), Limit(6, cancellable=True)], ids=str)
 @pytest.mark.parametrize("seed", range(12))
-def test_results_hold_across_crashes_and_nothing_leaks(seed, limit, monkeypatch, caplog):
-    with asyncio.Runner(loop_factory=VirtualLoop) as runner, monkeypatch.context() as patch:
-        patch.setattr(time, "time", runner.get_loop().time)
-        patch.setattr(time, "monotonic", runner.get_loop().time)
-        runner.run(schedule(seed, limit))
+def test_results_hold_across_crashes_and_nothing_leaks(seed, limit, caplog):
+    run_virtually(schedule(seed, limit))
     assert not [record for record in caplog.records if record.levelname == "ERROR"]
