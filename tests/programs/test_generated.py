@@ -63,14 +63,12 @@ def test_a_killed_run_resumes_to_its_plain_replay(witnessed, seed):
     assert witnessed.violations() == []
 
 
-def test_the_programs_leave_room_for_lookahead(witnessed):
+@pytest.mark.parametrize("seed", range(6))
+def test_the_programs_leave_room_for_lookahead(witnessed, seed):
     """Without this, the tests above would pass on a runtime that never starts a call early."""
-    scripts, overlapping = witnessed.scripts, 0
-    for seed in range(6):
-        name = f"run{seed}"
-        scripts.ahead(scripts.write(program(seed)), env=witnessed.env(name))
-        overlapping += overlap(scripts.sim.log(name)) > 1
-    assert overlapping >= 4
+    scripts = witnessed.scripts
+    outcome = scripts.ahead(scripts.write(program(seed)), env=witnessed.env("run"), run="run", together=2)
+    assert overlap(scripts.calls(outcome)) > 1
 
 
 def test_the_checks_pass_on_plain_python(witnessed):
