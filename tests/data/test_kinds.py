@@ -131,6 +131,7 @@ def load(twins, tmp_path, monkeypatch):
     return lambda setup, body: twins.load(f"{IMPORTS}\n{setup}\ndef act(k):\n    {body}\n")
 
 
+@pytest.mark.filterwarnings("ignore:The inplace keyword in DataFrame.drop")  # No other call drops rows in place.
 @pytest.mark.parametrize("name", RESTORED)
 def test_a_change_is_restored(twins, load, name):
     setup, body, shown = RESTORED[name]
