@@ -1,0 +1,1 @@
+"""A small registry of tools for a planning agent."""
