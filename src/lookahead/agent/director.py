@@ -204,7 +204,7 @@ class Director:
         self._repeated_cpu += report.cpu * min(1.0, self._stepped_at / max(1, len(report.reached)))
         self._stops.update(stop for stop in report.stops if stop not in self._stops)
         knowledge = self._knowledge
-        if knowledge.take_report(report):
+        if knowledge.take_report(report) and self._budget.has_credit():  # Else the next pass is a long way off.
             report = self._guesses.without_new_doubts(report)
         knowledge.functions.update(report.functions)
         knowledge.modules.update(dict.fromkeys(report.modules))

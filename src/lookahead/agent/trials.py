@@ -51,6 +51,8 @@ class Trials:
             awaited |= int.from_bytes(deps)
         names = (name for bit, name in enumerate(report.names) if awaited >> bit & 1)
         self._awaited = {name: report.places[name] for name in names if name in report.places}
+        if not self._open.isdisjoint(report.reached):
+            self._tried.clear()  # A hunch has come true, so the next slow call is worth a round too.
         for key in report.wanted:
             self._alive.pop(key, None)
         if self._causes.isdisjoint(self._awaited):

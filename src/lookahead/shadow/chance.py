@@ -35,9 +35,9 @@ def partition(count: int, place: str) -> list[int]:
     return parts
 
 
-def one_of(value: Unknown, options: tuple[Any, ...], assume: bool = True) -> Any:
+def one_of(value: Unknown, options: tuple[Any, ...], assume: bool = True, most: int = MOST_OPTIONS) -> Any:
     """`value` as each of a few options in some worlds, since the script is using it to pick one. Else as it is."""
-    if value.valid is not None or not 1 < len(options) <= MOST_OPTIONS:
+    if value.valid is not None or not 1 < len(options) <= most:
         return value
     derived = value.derived = value.derived or {}
     if assume and (one_of, options) not in derived:

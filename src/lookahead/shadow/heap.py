@@ -37,6 +37,7 @@ MISSING: Any = object()
 LISTS = (list, deque)
 _LOOKING = frozenset({"copy", "count", "get", "index", "items", "keys", "values"})
 """Methods that do not spoil their object any further."""
+_LONGEST_MENU = 12
 ENTRIES_KEPT = 0.85
 """The odds that merging an unknown dict into another replaces none of its entries."""
 stores: dict[Any, Callable[[Any, Any, Any], None]] = {}
@@ -222,6 +223,8 @@ def get_item(target: Any, key: Any) -> Any:
     if type(key) is Split:
         return by_case(key.cases, key.deps, lambda one: get_item(target, one))
     if type(key) is Unknown:
+        if kind in (list, tuple) and 0 < len(target) <= _LONGEST_MENU and not has_gaps(target):
+            return _from_menu(target, key)
         if type(option := option_in(target, key)) is Split:
             return get_item(target, view(option))
         if issubclass(kind, dict) and hasattr(kind, "__missing__") and getattr(target, "default_factory", None):
@@ -240,6 +243,12 @@ def get_item(target: Any, key: Any) -> Any:
     if type(value) is Maybe:
         value = value.value
     return view(value) if type(value) is Split or identity(value) in S.spoilt else value
+
+
+def _from_menu(items: Any, index: Unknown) -> Any:
+    """An unknown index into a short list is taken to be each of its places in some worlds."""
+    place = view(one_of(index, tuple(range(len(items))), most=_LONGEST_MENU)) if len(items) > 1 else 0
+    return Unknown(index.deps) if type(place) is Unknown else get_item(items, place)
 
 
 def shuffled(value: Any) -> Shuffled | None:

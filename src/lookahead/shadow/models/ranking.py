@@ -44,6 +44,7 @@ def ranked(function: Callable[..., Any], *args: Any, key: Any = None, **options:
         return fresh(function(items, **options))
     keys = items if key is None else [call(key, (item,), {}) for item in items]
     order = functools.partial(_order, function, bool(options.get("reverse")))
+    callbacks = S.callbacks
     found = apply(order, keys)
     if type(found) is Unknown:
         has_own_order = has_own(type(keys[0]), "__lt__")
@@ -51,7 +52,10 @@ def ranked(function: Callable[..., Any], *args: Any, key: Any = None, **options:
             found = Unknown(found.deps | _compare_each(keys))
         if function is sorted and 1 < len(items) <= _MOST_GUESSED:
             found.about = Shuffled(items, len(items))
-        guessed = None if has_own_order else _guess(items, keys, order, found.deps)
+        is_plain = callbacks == S.callbacks and not has_own_order  # Else comparing again would make more calls.
+        if not is_plain:
+            S.wakes.add(found.deps)
+        guessed = _guess(items, keys, order, found.deps) if is_plain else None
         return found if guessed is None else fresh(guessed) if function is sorted else guessed[0]
     return fresh(apply(lambda places: [items[i] for i in places] if function is sorted else items[places[0]], found))
 
