@@ -12,6 +12,7 @@ from _weakref import ref
 from contextvars import ContextVar
 from functools import wraps
 from itertools import count
+from os import sysconf
 from time import monotonic
 
 from lookahead.core.marks import without_runtime_frames
@@ -27,6 +28,7 @@ if TYPE_CHECKING:
     from lookahead.script.scope import Scope
 
 _THREAD, _LIBRARYS_THREAD, _FUTURE, _TASK, _QUEUE, _ITEM = range(6)
+_MOST_MOMENTS = 100
 
 
 class Strand:
@@ -51,10 +53,25 @@ class Strand:
         return bool(made.is_alive()) if hasattr(made, "is_alive") else not made.done()
 
     def outlasts(self, seconds: float) -> bool:
-        """A thread that has just been told to stop gets a moment to do so."""
+        """A thread that has just been told to stop gets a moment to do so. Waiting for a core does not use that up."""
         if self.is_running() and hasattr(made := self.made(), "join"):
-            made.join(seconds)
+            cpu_limit = _scheduling(made)[1] + seconds
+            for _ in range(_MOST_MOMENTS):
+                made.join(seconds)
+                is_runnable, cpu = _scheduling(made)
+                if not is_runnable or cpu >= cpu_limit:
+                    break
         return self.is_running()
+
+
+def _scheduling(thread: Any) -> tuple[bool, float]:
+    """Whether a thread is on a core or in line for one, and its seconds of CPU."""
+    try:
+        with open(f"/proc/self/task/{thread.native_id}/stat", "rb", 0) as file:
+            state, *fields = file.read().rpartition(b")")[2].split()
+    except (OSError, ValueError):  # It has ended, or this is not Linux.
+        return False, 0.0
+    return state == b"R", (int(fields[10]) + int(fields[11])) / sysconf("SC_CLK_TCK")
 
 
 def wrap(owner: Any, name: str) -> Callable[[Callable[..., Any]], None]:
