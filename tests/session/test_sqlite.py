@@ -1,10 +1,12 @@
 """The local store."""
 
 import contextlib
+import fcntl
 import os
 import sqlite3
 import time
 from pathlib import Path
+from types import SimpleNamespace
 
 import pytest
 
@@ -12,7 +14,7 @@ from lookahead.core.errors import UsageError
 from lookahead.core.messages import Head, Park, Part
 from lookahead.core.settings import run_folder
 from lookahead.store import sqlite
-from lookahead.store.base import Batch, Ending
+from lookahead.store.base import Batch, Ending, Kind, Row
 from lookahead.store.record import part_row
 
 
@@ -95,3 +97,22 @@ def test_a_closed_record_is_read_wherever_it_lies(tmp_path, monkeypatch):
     store.begin("script.py", ())
     store.close()
     assert [(run.id, run.state) for run in sqlite.list_runs()] == [("run", "interrupted")]
+
+
+@pytest.mark.parametrize(("is_answered", "shown"), [(True, "finished"), (False, "running")])
+def test_a_reader_waits_for_a_slow_sidecar_but_not_for_a_side_effect(monkeypatch, is_answered, shown):
+    def sleep(_):
+        """The sidecar closes the record 10 s after its script has ended."""
+        clock.now += 1
+        if clock.now == 10:
+            store.commit([Batch("r", 1, (), ending=Ending(0, None, {}))], 0)
+            lock.close()
+
+    clock = SimpleNamespace(now=0, monotonic=lambda: clock.now, sleep=sleep, time=time.time)
+    monkeypatch.setattr(sqlite, "time", clock)
+    with begun("r") as store, open(Path(run_folder("r"), "lock"), "w") as lock:
+        fcntl.flock(lock, fcntl.LOCK_EX)
+        print(2**31 - 1, file=lock, flush=True)  # No process has this number.
+        rows = [Row(Kind.INTENT, "effect.1.0", 1, b""), *[part_row(part("effect.1.0", b""), True)] * is_answered]
+        store.commit([Batch("r", 1, rows)], 0)
+        assert sqlite.read_run("r").state == shown

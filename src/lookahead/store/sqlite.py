@@ -20,7 +20,8 @@ from lookahead.store.record import Record, span_of, timeline_row
 KEEP_SECONDS = 14 * 24 * 3600
 """For how long a finished run is kept."""
 
-_CLOSING_SECONDS, _OPENING_SECONDS = 2.0, 30.0  # How long a reader waits for the sidecar of a script that has ended.
+# How long a reader waits for the sidecar of a script that has ended, and for one that a side effect may keep alive.
+_CLOSING_SECONDS, _BUSY_SECONDS = 30.0, 2.0
 _VERSION = 1
 _FILE = "record.db"
 _DONE = "done"  # An empty file in the folder of a run that has exited, which spares opening its record.
@@ -203,9 +204,9 @@ def launched(run_id: str) -> float:
 def _await_sidecar(folder: str) -> None:
     """A script does not wait for its record to be closed, so a command that follows it at once has to."""
     began = time.monotonic()
-    while (waited := time.monotonic() - began) < _CLOSING_SECONDS or (
-        waited < _OPENING_SECONDS and not _run_in(folder)
-    ):
+    while (waited := time.monotonic() - began) < _CLOSING_SECONDS:
+        if waited > _BUSY_SECONDS and _awaits_outcome(folder):
+            return
         with _unless_running(folder) as free:
             pid = script_pid(folder)
             if free or pid is None:
@@ -214,6 +215,12 @@ def _await_sidecar(folder: str) -> None:
             os.kill(pid, 0)
             return
         time.sleep(0.01)
+
+
+def _awaits_outcome(folder: str) -> bool:
+    with _reading(folder) as db:
+        record = Record(_rows(db, (Kind.INTENT, *UNFENCED)) if db else ())
+    return not all(map(record.whole, record.intents))
 
 
 def _run_in(folder: str, idle: bool = False) -> Run | None:
