@@ -4,6 +4,7 @@ import pty
 import re
 import signal
 import subprocess
+import sys
 from contextlib import suppress
 from itertools import pairwise
 from xml.etree import ElementTree
@@ -134,9 +135,18 @@ SCRIPT = """
 """
 
 
+PATIENT = """
+from lookahead.__main__ import main
+from lookahead.script import ends
+ends.SUMMARY_SECONDS = 60
+main()
+"""
+
+
 def on_a_terminal(scripts, *command):
     screen, terminal = pty.openpty()
-    process = scripts.start(*command, stdin=subprocess.DEVNULL, stderr=terminal)
+    program = [sys.executable, "-c", PATIENT]
+    process = scripts.start(*command, program=program, stdin=subprocess.DEVNULL, stderr=terminal)
     os.close(terminal)
     assert len(process.communicate(timeout=120)[0].splitlines()) == 6
     os.set_blocking(screen, False)  # The line must be there by the time that the command has ended.

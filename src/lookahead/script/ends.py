@@ -19,6 +19,7 @@ if TYPE_CHECKING:
     from lookahead.script.runtime import Runtime
 
 _FAILED = 70
+SUMMARY_SECONDS = 0.5  # The longest wait for the sidecar's summary, which belongs before the shell's prompt.
 
 
 class Ends:
@@ -51,7 +52,7 @@ class Ends:
         marks.runtime = None
         runtime.audit.stop()
         if runtime.local and os.isatty(2):
-            runtime.link.await_end(0.5)  # The sidecar's summary belongs before the shell's prompt.
+            runtime.link.await_end(SUMMARY_SECONDS)
 
     def detach(self) -> None:
         """In a forked child: stop recording, and let go of the run's files and socket."""
