@@ -78,6 +78,17 @@ what 36 tests of single idioms had not:
 | 113 | A failed append by a side effect was taken for a queue that something had emptied. |
 | 129 | A call that was cut short, and ended on the next attempt, had its files put back though its result was saved. |
 
+## What a check from outside found
+
+About 100 everyday scripts were each run whole, replayed, and killed at every call, and held against plain Python.
+The generated programs had missed these, since they never held a query, a lock or a second writer.
+
+| Fault | Cause | Options, and the choice |
+|---|---|---|
+| `for row in db.execute(...): save(row)` lost every row saved before the crash, and exited with 0. | The query's lock refused the restore, which fell back to writing the file's bytes. The script's connection then wrote its cached pages over them. | Parking is safe, but the loop is common. So the rows are changed through the script's own connection, a second round undoes what triggers did, and the run parks unless the result equals the saved database. |
+| A resume took back another program's `UPDATE`, though the script only read. | Only the counts of rows were compared. | Comparing whole tables would park on `CURRENT_TIMESTAMP`. So the test is for a row that was there at the start, was gone at the crash, and is there again. |
+| A run that was never interrupted lost its `fcntl.lockf` lock. | Saving a tool's file closed a second descriptor of it. | An audit hook would miss locks that C code takes. So the kernel is asked before each close, and a locked file's descriptor is kept. |
+
 ## A cluster's files elsewhere
 
 They are left alone. The next runner may have another disk, so it cannot know whether the first attempt's lines are

@@ -12,7 +12,7 @@ from _sqlite3 import connect
 from contextlib import closing, contextmanager, suppress
 from urllib.parse import parse_qs, quote, unquote, urlsplit
 
-from lookahead.script.files import images
+from lookahead.script.files import connections, images
 from lookahead.script.files.images import Blobs, Image, Stamp
 from lookahead.script.inputs_hooks import replace
 
@@ -25,6 +25,7 @@ COMPANIONS = ("-wal", "-shm", "-journal")
 LARGEST = 64 << 20
 
 _CHANGES = (sqlite3.SQLITE_INSERT, sqlite3.SQLITE_UPDATE, sqlite3.SQLITE_DELETE)
+_LOCKED = (sqlite3.SQLITE_BUSY, sqlite3.SQLITE_LOCKED)
 _FORMAT = slice(18, 20)  # In the header: 1 for a rollback journal, and 2 for a write-ahead log.
 
 
@@ -50,13 +51,18 @@ def take(blobs: Blobs, path: str) -> Image:
     if status is None or not size(path):
         return blobs.take(path, link=False)
     name = blobs.new_name()
-    copy(path, blobs.path(name), 0o600)
+    with _opened(path) as database:
+        _back_up(database, blobs.path(name), 0o600)
     return images.described(images.DATABASE, status, name)
 
 
 def copy(source: str, target: str, mode: int) -> None:
+    """This also puts a database back when replay stops, so the script's queries are ended if nothing else works."""
     with _opened(source) as database:
-        _back_up(database, target, mode)
+        if not _through_script(database, target, users := _users(target)):
+            for user in users:
+                connections.interrupt(user)
+            _back_up(database, target, mode)
 
 
 def dump(path: str) -> bytes:
@@ -69,6 +75,8 @@ def load(path: str, mode: int, data: bytes) -> None:
     plain[_FORMAT] = b"\1\1"  # A database in memory can have no log.
     with closing(connect(":memory:")) as database:
         database.deserialize(plain)
+        if _through_script(database, path, _users(path)):
+            return
         _back_up(database, path, mode)
     if plain != data:
         with _opened(path) as database:
@@ -85,6 +93,19 @@ def has_lost_rows(before: str, now: str) -> bool:
     with suppress(OSError):
         old, new = _rows(before), _rows(now)
         return any(count > new.get(table, count) for table, count in old.items())
+    return False
+
+
+def has_revived_rows(original: str, before: str, now: str) -> bool:
+    """Whether a row that had been updated or deleted by the time of `before` is as in `original` again."""
+    with suppress(OSError), _opened(now) as database:
+        database.execute("attach ? as original", [_address(original)])
+        database.execute("attach ? as earlier", [_address(before)])
+        for _, quoted in database.execute(connections.TABLES).fetchall():
+            rows = [f'select * from {schema}."{quoted}"' for schema in ("original", "main", "earlier")]
+            with suppress(sqlite3.OperationalError):  # The run has made the table, or changed its columns.
+                if database.execute("{} intersect {} except {} limit 1".format(*rows)).fetchone():
+                    return True
     return False
 
 
@@ -110,17 +131,36 @@ def guard(is_guarded: Callable[[str], bool], before_change: Callable[[str], None
 
 def _rows(path: str) -> dict[str, int]:
     with _opened(path) as database:
-        tables = database.execute("select name, replace(name, '\"', '\"\"') from sqlite_master where type = 'table'")
         return {
             name: database.execute(f'select count(*) from "{quoted}"').fetchone()[0]
-            for name, quoted in tables.fetchall()
+            for name, quoted in database.execute(connections.TABLES).fetchall()
         }
+
+
+def _users(path: str) -> list[sqlite3.Connection]:
+    """Finding them takes a look at every object, so first see whether anything is in the way."""
+    if not os.path.exists(path + "-wal"):
+        try:
+            with _opened(path) as database:
+                database.executescript("pragma busy_timeout = 0; begin exclusive; rollback")
+            return []
+        except OSError as error:
+            if not isinstance(error, BlockingIOError):
+                return []
+    return connections.in_use(path)
+
+
+def _through_script(database: sqlite3.Connection, target: str, users: list[sqlite3.Connection]) -> bool:
+    if not users:
+        return False
+    with _opened(target) as present:
+        return any(connections.copy_rows(database, present, user) for user in users)
 
 
 def _back_up(database: sqlite3.Connection, target: str, mode: int) -> None:
     def give_up_if_locked(status: int, *_: int) -> None:
-        if status in (sqlite3.SQLITE_BUSY, sqlite3.SQLITE_LOCKED):
-            raise OSError(f"the database {target} is locked")
+        if status in _LOCKED:
+            raise BlockingIOError(f"the database {target} is locked")
 
     if not os.path.exists(target):
         images.write(target, stat.S_IFREG | mode, iter(()))
@@ -128,16 +168,21 @@ def _back_up(database: sqlite3.Connection, target: str, mode: int) -> None:
         with _opened(target) as other:
             other.execute("pragma synchronous = off")
             database.backup(other, progress=give_up_if_locked)
-    except OSError:  # It is damaged, or the script is part way through the rows of a query.
-        if os.path.exists(target + "-wal"):
+    except OSError as error:  # It may be damaged. Whoever has it locked would write old pages over these.
+        if isinstance(error, BlockingIOError) or os.path.exists(target + "-wal"):
             raise
         images.fill(target, iter([database.serialize()]))
+
+
+def _address(path: str) -> str:
+    return f"file:{quote(os.fsencode(path))}?mode=rw"
 
 
 @contextmanager
 def _opened(path: str) -> Iterator[sqlite3.Connection]:
     try:
-        with closing(connect(f"file:{quote(os.fsencode(path))}?mode=rw", timeout=0.2, uri=True)) as database:
+        with closing(connect(_address(path), timeout=0.2, uri=True)) as database:
             yield database
     except sqlite3.Error as error:
-        raise OSError(f"cannot use the database {path}: {error}") from error
+        is_locked = getattr(error, "sqlite_errorcode", None) in _LOCKED
+        raise (BlockingIOError if is_locked else OSError)(f"cannot use the database {path}: {error}") from error

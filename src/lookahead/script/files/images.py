@@ -7,6 +7,7 @@ import stat
 from contextlib import suppress
 
 from lookahead.core.tuples import NamedTuple
+from lookahead.script.files.locks import opened
 
 TYPE_CHECKING = False
 if TYPE_CHECKING:
@@ -56,26 +57,20 @@ def described(kind: str, status: os.stat_result, data: bytes = b"") -> Image:
 
 
 def chunks(path: str | bytes, start: int = 0, end: int = 1 << 62) -> Iterator[bytes]:
-    fd = os.open(path, os.O_RDONLY)
-    try:
+    with opened(path, os.O_RDONLY) as fd:
         while data := os.pread(fd, min(_CHUNK, end - start), start):
             start += len(data)
             yield data
-    finally:
-        os.close(fd)
 
 
 def fill(path: str | bytes, pieces: Iterator[bytes], start: int = 0, mode: int = 0o600) -> None:
     """Write in place, since the script may have the file open."""
-    fd = os.open(path, os.O_WRONLY | os.O_CREAT, mode)
-    try:
+    with opened(path, os.O_WRONLY | os.O_CREAT, mode) as fd:
         for data in pieces:
             while data:
                 count = os.pwrite(fd, data, start)
                 start, data = start + count, data[count:]
         os.ftruncate(fd, start)
-    finally:
-        os.close(fd)
 
 
 def clear(path: str) -> None:

@@ -307,7 +307,11 @@ class Undo:
             if image.kind == images.DATABASE and path not in self._untouched:
                 from lookahead.script.files import databases
 
-                if databases.has_lost_rows(self.blobs.path(image.data), path):
+                before, original = self.blobs.path(image.data), self.files[path].original
+                if databases.has_lost_rows(before, path) or (
+                    original.kind == images.DATABASE
+                    and databases.has_revived_rows(self.blobs.path(original.data), before, path)
+                ):
                     return path
         return None
 
