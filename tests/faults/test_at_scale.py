@@ -49,5 +49,5 @@ def test_scripts_that_die_at_once_lose_their_guesses_and_run_again(own_cluster, 
     with own_cluster("--runners", "4", "--gateways", "2", "--quota", "model=120", *cancellable) as cluster:
         stage = scale.Stage(cluster, sim, tmp_path)
         seen = deaths(stage, Signalled(stage, death), scripts=12, width=4, chains=4, length=30)
-    assert seen.guesses == 36 and len(seen.resumed) == 12
+    assert seen.guesses == 36 and seen.guesses_freed < float("inf") and len(seen.resumed) == 12
     assert seen.survivors_gaps and seen.refused == 0

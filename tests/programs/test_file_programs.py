@@ -8,8 +8,9 @@ from programs.file_programs import FURNITURE, program
 from support.trees import tree
 
 CALLS = 6
+FOUND_FAULTS = [2, 4, 6, 9, 18, 23, 33, 50, 113, 129]
 RANGE = os.environ.get("LOOKAHEAD_TEST_FILE_PROGRAMS")  # Such as 0:200.
-SEEDS = range(*map(int, RANGE.split(":"))) if RANGE else [2, 4, 9, 18, 33, 50, 113, 129]  # Each has found a fault.
+SEEDS = range(*map(int, RANGE.split(":"))) if RANGE else FOUND_FAULTS
 SHOW_ALL = """
 [file.close() for file in held.values()]
 for path in sorted(Path().rglob("*")):
