@@ -77,6 +77,7 @@ what 36 tests of single idioms had not:
 | 33, 50 | A folder that a subprocess had made was lost if a later attempt removed it. |
 | 113 | A failed append by a side effect was taken for a queue that something had emptied. |
 | 129 | A call that was cut short, and ended on the next attempt, had its files put back though its result was saved. |
+| 136, 154 | A file that such a call went on to remove was taken for one that had come after the crash, and brought back. |
 
 ## What a check from outside found
 

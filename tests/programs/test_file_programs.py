@@ -8,7 +8,7 @@ from programs.file_programs import FURNITURE, program
 from support.trees import tree
 
 CALLS = 6
-FOUND_FAULTS = [2, 4, 6, 9, 18, 23, 33, 50, 113, 129]
+FOUND_FAULTS = [2, 4, 6, 9, 18, 23, 33, 50, 113, 129, 136, 154]
 RANGE = os.environ.get("LOOKAHEAD_TEST_FILE_PROGRAMS")  # Such as 0:200.
 SEEDS = range(*map(int, RANGE.split(":"))) if RANGE else FOUND_FAULTS
 SHOW_ALL = """

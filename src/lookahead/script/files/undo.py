@@ -37,7 +37,7 @@ class Undo:
         self._found: dict[str, Image] = {}
         self._untouched: set[str] = set()
         self._certain: set[str] = set()
-        self._crash = 0  # The place after the last recorded call.
+        self._crash = 0  # The first place that the run may not have got through.
         self._logs: set[str] = set()  # Those that were taken back, and whose old lines have to return.
         self._guarded: dict[str, int] = {}  # Stuck files, and the place up to which a change is a repeat.
 
@@ -46,7 +46,8 @@ class Undo:
         from lookahead.script.files.rewind import Rewind
 
         history = self.history
-        self._crash = 2 * len(past.root.ordered)
+        calls = past.root.ordered
+        self._crash = 2 * len(calls) - bool(calls and not calls[-1].end)
         rewind = Rewind(history, past, root)
         for path, there in rewind.there.items():
             self.appenders[path] = Appender(history.tallies, self.files[path].tally or 0, there)
