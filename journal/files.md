@@ -88,6 +88,7 @@ The generated programs had missed these, since they never held a query, a lock o
 |---|---|---|
 | `for row in db.execute(...): save(row)` lost every row saved before the crash, and exited with 0. | The query's lock refused the restore, which fell back to writing the file's bytes. The script's connection then wrote its cached pages over them. | Parking is safe, but the loop is common. So the rows are changed through the script's own connection, a second round undoes what triggers did, and the run parks unless the result equals the saved database. |
 | A resume took back another program's `UPDATE`, though the script only read. | Only the counts of rows were compared. | Comparing whole tables would park on `CURRENT_TIMESTAMP`. So the test is for a row that was there at the start, was gone at the crash, and is there again. |
+| Lines were doubled in a file that the script appended to and a subprocess then reformatted. | Only the file's first length had been kept. | Copying every log before each subprocess costs too much. Its inode and last 4 KB are compared, and a change parks the resume. |
 | A run that was never interrupted lost its `fcntl.lockf` lock. | Saving a tool's file closed a second descriptor of it. | An audit hook would miss locks that C code takes. So the kernel is asked before each close, and a locked file's descriptor is kept. |
 
 ## A cluster's files elsewhere

@@ -117,3 +117,30 @@ def test_a_change_that_cannot_be_made_inside_a_query_parks_the_run_and_loses_no_
     attempts.park()
     with closing(sqlite3.connect(attempts.cwd / "jobs.db")) as database:
         assert database.execute("select count(result) from jobs").fetchone() == (2,)
+
+
+def test_an_append_is_not_repeated_on_a_file_that_a_subprocess_has_rewritten(attempts):
+    (attempts.cwd / "code.py").write_text("old\n")
+    attempts.write("""
+        import subprocess
+        for n in range(3):
+            with open("code.py", "a") as file:
+                print("old", n, file=file)
+            tool(subprocess.call)("sed -i s/old/new/ *.py", shell=True)
+            crash(n)
+    """)
+    attempts.crash(1)
+    assert "code.py" in attempts.park()
+    assert (attempts.cwd / "code.py").read_text() == "new\nnew 0\nnew 1\n"
+
+
+def test_a_private_folder_that_a_subprocess_filled_is_private_on_replay(attempts):
+    attempts.write("""
+        import shutil, subprocess
+        os.mkdir("private", 0o700)
+        tool(subprocess.call)("mkdir inner; touch inner/file", shell=True, cwd="private")
+        mode = os.stat("private").st_mode & 0o777
+        shutil.rmtree("private")
+        print(oct(mode))
+    """)
+    assert attempts.finish() == attempts.finish() == "0o700\n"

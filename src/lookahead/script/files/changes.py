@@ -23,6 +23,7 @@ class Work:
         "_bytes",
         "before",
         "effect",
+        "endings",
         "in_order",
         "is_opaque",
         "listing",
@@ -41,11 +42,14 @@ class Work:
         self.sizes: dict[str, int] = {}  # Of the files that it may add to, as it found them.
         self.suspects: dict[str, tuple[int, ...]] = {}  # Stamps of files that it may change unseen.
         self.before: dict[str, Image] = {}  # Of those that a command names.
+        self.endings: dict[str, tuple[int, bytes]] = {}  # Of append-only files that it may rewrite unseen.
         self.listing: Listing | None = None
         self._bytes = 0
 
     def __bool__(self) -> bool:
-        return bool(self.paths or self.pieces or self.sizes or self.suspects) or self.listing is not None
+        return bool(self.paths or self.pieces or self.sizes or self.suspects or self.endings) or (
+            self.listing is not None
+        )
 
     def add(self, path: str, offset: int, data: bytes) -> None:
         if path in self.paths:

@@ -342,6 +342,7 @@ class Folder:
             if not (real and undo.is_leftover(real)):
                 return plain(path, mode, dir_fd=dir_fd)
             with self._guard():
+                os.chmod(real, stat.S_IMODE(os.stat(real).st_mode) & (mode | ~0o777))
                 return self.track(real, CREATE, *self.workers())
 
         return mkdir

@@ -34,6 +34,7 @@ _LARGEST_LOCAL = 1 << 20  # Of a larger file, a local run saves a token.
 _LARGEST_LOCAL_DATABASE = 1 << 18  # Each version is saved whole.
 _MOST_SUSPECTS = 100
 _MOST_WORDS = 64
+_ENDING = 1 << 12
 _SHELL = str.maketrans(dict.fromkeys("<>|&;()'\"=", " "))
 
 
@@ -51,6 +52,11 @@ class Outcomes:
         paths = [handle.path for handle in folder.handles.all()]
         if undo := folder.undo:
             paths += islice(reversed(undo.files), _MOST_SUSPECTS)
+            for path in paths:
+                if undo.files[path].tally is not None and path.startswith(folder.root):
+                    size = sum(images.stamp(path)[1:2])
+                    for work in works:
+                        work.endings.setdefault(path, (size, _ending(path, size)))
             paths = [path for path in paths if undo.files[path].tally is None and not undo.files[path].is_database]
         for path in filter(None, named):
             if path not in paths and (image := self._before(path)):
@@ -132,6 +138,10 @@ class Outcomes:
                 paths.add(path)
                 if not folder.fresh:
                     folder.open_undo().made(path, work.before.get(path), folder.place(), actors)
+        for path, (size, ending) in work.endings.items():
+            is_counted = folder.open_undo().files[path].tally is not None
+            if is_counted and ending and _ending(path, size) not in (ending, b""):
+                folder.open_undo().give_up(path)  # Its first length no longer says how the run found it.
         for path, size in work.sizes.items():
             written = sum(len(data) for _, data in work.pieces.get(path, ()))
             counted = folder.undo and folder.undo.files[path].tally is not None
@@ -224,6 +234,14 @@ class Outcomes:
             _write_all(folder, Handle(path, fd, True), data)
         finally:
             os.close(fd)
+
+
+def _ending(path: str, size: int) -> bytes:
+    """What appending to a file of this size leaves alone. Nothing if it cannot be read."""
+    try:
+        return b"%d " % os.stat(path).st_ino + b"".join(images.chunks(path, max(0, size - _ENDING), size))
+    except OSError:
+        return b""
 
 
 def _may_hold_secrets(path: str, folder: Folder) -> bool:
