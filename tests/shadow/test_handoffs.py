@@ -36,6 +36,13 @@ BOTH = """
 async def both(topic):
     return await asyncio.gather(chat(topic + "1"), chat(topic + "2"))
 """
+FIRST_PAIR = """
+from lookahead.core import marks
+runtime, topic = marks.runtime, "first"
+{}
+if not runtime.shadowed:
+    runtime.link.wait(lambda: runtime.link.snapshot)
+"""
 
 
 def run(scripts, sim, name, before, waves):
@@ -60,4 +67,4 @@ def test_pairs_of_calls_after_a_plain_one_all_overlap(scripts, start_sim, name):
 @pytest.mark.parametrize("name", PAIRS)
 def test_with_no_plain_call_all_overlap_from_the_second_pair(scripts, start_sim, name):
     sim = scripts.sim = start_sim()
-    run(scripts, sim, name, "", [2, 8])
+    run(scripts, sim, name, FIRST_PAIR.format(PAIRS[name][1]), [2, 10])

@@ -27,7 +27,7 @@ for name, score in list(json.loads(json.dumps(scores)).items())[-2:]:
     print(ask(f"then {name}"))
 """,
     "label": """
-print(ask("then g" if scores["g"] else ""), ask("then " + "hgh"[2 * scores["slow"]]))
+print(ask("then g"), ask("then " + "hgh"[2 * scores["slow"]]))
 """,
 }
 

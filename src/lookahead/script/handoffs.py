@@ -7,6 +7,7 @@ from __future__ import annotations
 
 import sys
 from _thread import get_ident
+from _weakref import ref
 from functools import wraps
 
 from lookahead.core import marks
@@ -21,24 +22,39 @@ if TYPE_CHECKING:
 
 
 def install(runtime: Runtime) -> None:
-    def hook(owner: type, name: str, is_at_rest: Callable[[Any], bool]) -> None:
-        method = getattr(owner, name)
+    def offer() -> None:
+        if _is_free(runtime):
+            runtime.link.poll()
+            runtime.serve_snapshot(None)
 
-        @wraps(method)
-        def hooked(self: Any, /, *args: Any, **kwargs: Any) -> Any:
-            try:
-                if _is_free(runtime) and is_at_rest(self):
-                    runtime.link.poll()
-                    runtime.serve_snapshot(None)
-                return method(self, *args, **kwargs)
-            except BaseException as error:
-                error.__traceback__ = marks.without_runtime_frames(error.__traceback__)
-                raise
+    latest: list[Callable[[], Any]] = [lambda: None]  # The last job that was handed to a pool.
 
-        setattr(owner, name, hooked)
+    def submit(method: Callable[..., Any], /, *args: Any, **kwargs: Any) -> Any:
+        if (job := latest[0]()) is None or job.done():
+            offer()
+        latest[0] = ref(job := method(*args, **kwargs))
+        return job
 
-    when_imported("concurrent.futures.thread", lambda module: hook(module.ThreadPoolExecutor, "submit", _is_idle))
-    when_imported("asyncio.runners", lambda module: hook(module.Runner, "__init__", lambda runner: True))
+    def start(method: Callable[..., Any], /, *args: Any, **kwargs: Any) -> Any:
+        offer()
+        return method(*args, **kwargs)
+
+    when_imported("concurrent.futures.thread", lambda module: _hook(module.ThreadPoolExecutor, "submit", submit))
+    when_imported("asyncio.runners", lambda module: _hook(module.Runner, "__init__", start))
+
+
+def _hook(owner: type, name: str, around: Callable[..., Any]) -> None:
+    method = getattr(owner, name)
+
+    @wraps(method)
+    def hooked(*args: Any, **kwargs: Any) -> Any:
+        try:
+            return around(method, *args, **kwargs)
+        except BaseException as error:
+            error.__traceback__ = marks.without_runtime_frames(error.__traceback__)
+            raise
+
+    setattr(owner, name, hooked)
 
 
 def _is_free(runtime: Runtime) -> bool:
@@ -47,10 +63,3 @@ def _is_free(runtime: Runtime) -> bool:
         return False
     events = sys.modules.get("asyncio.events")
     return not (events and events._get_running_loop())
-
-
-def _is_idle(pool: Any) -> bool:
-    try:
-        return bool(pool._idle_semaphore._value >= len(pool._threads))
-    except AttributeError:  # A subclass that works in another way.
-        return False
