@@ -62,3 +62,12 @@ left, so each saving lost at least its share of the gain. Speed comes first, and
 What stayed concerns local work. Contract extraction computed 23 checksums a second time, only to start its last call one
 call's time sooner. Now each waiting call is shared out among all that it waits on, and a piece of work is done only if
 it costs less than twice the time that its share brings forward. That took the script's repeated work from 7.6 s to 4.6 s.
+
+## A counter in the wrapper
+Skipping a function needed it to change nothing. Once the benchmark's tools kept the last request's id in a global, as real
+wrappers keep a count of tokens, nothing was skipped and passes took three times as long. A store of a plain value, or a
+`+=`, is now noted and done again when the function is skipped.
+
+The first version redid a store on any object that the pass had not made itself. But an instance's `__dict__` is made by
+CPython, so the store went to the last pass's object, and product_listings sent 13 calls twice. Every answer was right and
+every test passed; a sweep for wrong calls with odds of 100% showed it. An object now has to be met by two passes first.
