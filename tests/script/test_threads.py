@@ -220,3 +220,5 @@ def test_changes_that_may_hold_those_of_a_call_cut_short_are_not_restored(attemp
     attempts.write(PRELUDE + SHARED.format(early="count[0] += 1"))
     attempts.crash()
     assert "an unfinished call of another thread" in attempts.park()
+    settled = attempts.settle("--not-done")
+    assert settled.stdout == "[None, None] [4]\n", settled.stderr

@@ -39,3 +39,15 @@ def address_of(symbol: str) -> int:
 def function(symbol: str) -> Any:
     """A C API function that returns an object. It takes bytes, small numbers, None, `Word`s and `Object`s."""
     return _Function(address_of(symbol))
+
+
+class _Int(_native._SimpleCData):  # type: ignore[misc]
+    _type_ = "i"
+
+
+def recursion_counts() -> Any:
+    """On CPython 3.11: the levels that this thread has left, and its limit, as an array that can be written to."""
+    get_state = function("PyThreadState_Get")
+    get_state.restype = Word
+    pair: Any = _Int * 2  # type: ignore[operator]
+    return pair.from_address(get_state().value + 32)

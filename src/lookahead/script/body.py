@@ -234,16 +234,19 @@ class Body:
 
     def _choose_replay(self, end: Any) -> None:
         runtime, step = self._runtime, self._step
-        settled = runtime.settled.get(step.key) if self.write or end else None
+        settled = runtime.settled.get(trail.name_of(step)) if self.write or end else None
         if settled and settled.done:
             import json
 
             value = settled.value if isinstance(settled.value, bytes) else json.loads(settled.value)
             self._answer(value)
         elif settled:
-            runtime.journal.add(Spent(step.key))
+            runtime.journal.add(Spent(settled.key))
             runtime.journal.save()
-            self.scope.earlier.end = None  # type: ignore[union-attr]
+            earlier: Any = self.scope.earlier
+            if self.scope.parent and self.scope.parent.turns:
+                self.scope.parent.turns.forget(earlier)
+            earlier.end = None
         elif end and self.scope.earlier.is_mixed:  # type: ignore[union-attr]
             self._park_lost("changed data that an unfinished call of another thread or task may have changed too")
         elif end and end.plan == SKIP:
@@ -342,7 +345,8 @@ class Body:
             return
         if reruns:
             self.legs.save(RAISED, error, 0, False)
-        if any(helper.outlasts(_THREAD_ENDS_IN) for helper in self.helpers):
+        if any(helper.outlasts(0 if self._habits.leaves_threads else _THREAD_ENDS_IN) for helper in self.helpers):
+            self._habits.leaves_threads = True
             self.legs.lost = "left a thread at work"
         if self._unsaved and not interrupted:
             self.legs.lost = "began to do more than HTTP after it had yielded"
@@ -392,4 +396,4 @@ class Body:
 
     def _park_lost(self, what: str) -> NoReturn:
         reason = f"has already run, and cannot be skipped on replay: it {what}"
-        self._runtime.ends.park_unknown(self._step, self.scope, reason)
+        self._runtime.ends.park_unknown(self._step._replace(key=trail.name_of(self._step)), self.scope, reason)

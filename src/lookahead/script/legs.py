@@ -48,6 +48,8 @@ class Legs:
             self._watch = None
 
     def close(self) -> None:
+        if self._watch:
+            self._watch.let_go()
         self._watch = None
 
     def let_go(self) -> None:

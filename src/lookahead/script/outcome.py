@@ -10,11 +10,13 @@ from types import BuiltinFunctionType, FunctionType, TracebackType
 from lookahead.core.marks import without_runtime_frames
 from lookahead.core.messages import MAX_RESULT
 from lookahead.script import private
-from lookahead.script.data.paths import ATOMS, follow
+from lookahead.script.data import shapes
+from lookahead.script.data.paths import ATOMS, follow, is_a
 from lookahead.script.state import Unsaveable
 
 TYPE_CHECKING = False
 if TYPE_CHECKING:
+    from collections.abc import Container
     from typing import Any
 
     from lookahead.script.data.watch import Watch
@@ -26,20 +28,22 @@ _CARRY_HEADERS = frozenset({"httpx", "httpx2", "requests", "urllib3", "aiohttp",
 Frame = tuple[str, str, tuple[int | None, ...]]  # File, function, and the lines and columns of what it was running.
 
 
-class _Pickler(_pickle.Pickler):
+class Pickler(_pickle.Pickler):
+    known: Container[int] = ()  # The objects that the script already had.
+
     def reducer_override(self, thing: Any) -> Any:
-        kind = type(thing)
+        kind: Any = type(thing)
         if kind.__module__ in _CARRY_HEADERS or kind.__module__.partition(".")[0] in _CARRY_HEADERS:
             raise Unsaveable(f"kept a {kind.__module__}.{kind.__name__}, which may hold credentials")
-        if not isinstance(thing, BaseException):
-            return NotImplemented
+        if not is_a(thing, BaseException):
+            return shapes.parts_of(thing, self.known) if shapes.has_hooks(kind) else NotImplemented
         base: Any = next(base for base in kind.__mro__ if base.__module__ == "builtins")
         links = thing.__cause__, thing.__context__, thing.__suppress_context__
         fields = kind, base, base.__reduce__(thing)[1], thing.args, _frames(thing.__traceback__)
         return _exception, fields, (thing.__dict__, links), None, None, _fill_exception
 
 
-class _SharingPickler(_Pickler):
+class _SharingPickler(Pickler):
     """Writes an object that the script already had as the way to it, so that it stays the same object."""
 
     watch: Watch
@@ -51,7 +55,7 @@ class _SharingPickler(_Pickler):
             return None
         if id(thing) in self.twins:
             return (id(thing), self.twins[id(thing)]), _pickled(thing, self.watch, {})
-        if isinstance(thing, type | FunctionType | BuiltinFunctionType) and _has_name(thing):
+        if is_a(thing, type | FunctionType | BuiltinFunctionType) and _has_name(thing):
             return None
         path = self.watch.path_of(thing)
         return None if path is None else (kind.__name__, path)
@@ -117,12 +121,15 @@ def with_changes(how: int, value: Any, holders: int, watch: Watch | None) -> tup
 
 
 def _pickled(value: Any, watch: Watch | None, twins: dict[int, bool], discreet: bool = False) -> bytes:
-    file, kind = io.BytesIO(), _SharingPickler if watch else _Pickler
+    known = watch.reach.holders if watch else ()
+    if watch and not (twins or discreet) and shapes.is_plain(value, known):
+        watch = None
+    file, kind = io.BytesIO(), _SharingPickler if watch else Pickler
     pickler: Any = (type("Pickler", (_Discreet, kind), {}) if discreet else kind)(file)
     if watch:
-        pickler.watch, pickler.twins = watch, twins
+        pickler.watch, pickler.twins, pickler.known = watch, twins, known
     try:
-        pickler.dump(value)
+        shapes.dump(pickler, value)
     except Unsaveable:
         raise
     except Exception as error:

@@ -115,7 +115,7 @@ class Past:
         return self._is_skipped(earlier) or any(map(self._never_runs, outer))
 
     def _is_skipped(self, earlier: Earlier) -> bool:
-        if settled := self.settled.get(earlier.step.key):
+        if settled := self.settled.get(trail.name_of(earlier.step)):
             return bool(settled.done)
         return bool(earlier.end and earlier.end.plan == trail.SKIP)
 

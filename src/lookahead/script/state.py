@@ -11,6 +11,7 @@ import stat
 import sys
 
 from lookahead.script import inputs
+from lookahead.script.data.paths import built_in
 from lookahead.script.files.handles import is_followed
 from lookahead.script.origin import other_threads
 
@@ -40,8 +41,17 @@ def _whole(look: Callable[[Any], Any], apply: Callable[[Any, Any], object]) -> K
     return Kind(look, lambda thing, before: None if (now := look(thing)) == before else now, apply)
 
 
-def _random_apply(generator: Any, state: object) -> None:
-    (generator or __import__("random")._inst).setstate(state)
+def _random_apply(_: None, state: object) -> None:
+    __import__("random")._inst.setstate(state)
+
+
+def _random_base(generator: Any) -> Any:
+    """The attributes of a subclass are watched apart."""
+    return next(base for base in type(generator).__mro__ if base.__module__ in ("random", "_random"))
+
+
+def _generator_apply(generator: Any, state: object) -> None:
+    _random_base(generator).setstate(generator, state)
 
 
 def _numpy_random(_: None) -> Any:
@@ -90,31 +100,53 @@ def _folder_apply(_: None, path: str) -> None:
 
 
 def _memory_look(file: Any) -> tuple[Any, ...]:
-    return () if file.closed else (file.getvalue(), file.tell())
+    base = built_in(type(file))
+    return () if file.closed else (base.getvalue(file), base.tell(file))
+
+
+def memory_size(file: Any) -> int:
+    if file.closed:
+        return 0
+    base = built_in(type(file))
+    place = base.tell(file)
+    size = base.seek(file, 0, os.SEEK_END)
+    base.seek(file, place)
+    return int(size)
+
+
+def _memory_change(file: Any, before: tuple[Any, ...]) -> tuple[Any, ...] | None:
+    """How much of its start is kept, what follows, and its place."""
+    if (now := _memory_look(file)) == before:
+        return None
+    kept = len(before[0]) if now and before and now[0].startswith(before[0]) else 0
+    return now and (kept, now[0][kept:], now[1])
 
 
 def _memory_apply(file: Any, change: tuple[Any, ...]) -> None:
     if not change:
         file.close()
         return
-    file.seek(0)
-    file.truncate()
-    file.write(change[0])
-    file.seek(change[1])
+    base = built_in(type(file))
+    base.seek(file, change[0])
+    base.truncate(file)
+    base.write(file, change[1])
+    base.seek(file, change[2])
 
 
 def _file_size(file: Any) -> int | None:
+    """A pipe or a socket is never flushed: its reader would notice, and it may block."""
     try:
+        if is_followed(file) or not stat.S_ISREG(os.fstat(file.fileno()).st_mode):
+            return None
         file.flush()
-        status = os.fstat(file.fileno())
+        return os.fstat(file.fileno()).st_size
     except (OSError, ValueError):
         return None
-    return status.st_size if stat.S_ISREG(status.st_mode) else None
 
 
 def _file_change(file: Any, before: int | None) -> tuple[int, bytes] | None:
     size = _file_size(file)
-    if is_followed(file) or before is None or size is None or size <= before:
+    if before is None or size is None or size <= before:
         return None
     try:
         with open(f"/proc/self/fd/{file.fileno()}", "rb") as reader:
@@ -147,10 +179,13 @@ def _database_rows(connection: Any) -> int | None:
 
 
 def _database_change(connection: Any, before: int | None) -> None:
-    if _database_rows(connection) not in (before, None) and (
-        connection.in_transaction or not tuple(connection.execute("pragma database_list").fetchone())[2]
-    ):
+    if _database_rows(connection) not in (before, None) and (connection.in_transaction or _is_in_memory(connection)):
         raise Unsaveable("changed a SQLite database that is in memory or not committed")
+
+
+def _is_in_memory(connection: Any) -> bool:
+    cursor = sys.modules["_sqlite3"].Cursor(connection)  # It has none of the script's row factories.
+    return not cursor.execute("pragma database_list").fetchone()[2]
 
 
 def _cache_change(cached: Any, before: int) -> None:
@@ -196,13 +231,13 @@ def _simple_queue_apply(queue: Any, items: list[Any]) -> None:
         queue.put(item)
 
 
-RANDOM = _whole(lambda generator: generator.getstate(), _random_apply)
+RANDOM = _whole(lambda generator: _random_base(generator).getstate(generator), _generator_apply)
 SHARED_RANDOM = _whole(_shared_random, _random_apply)
 NUMPY_RANDOM = _whole(_numpy_random, _numpy_random_apply)
 DRAWS = Kind(lambda _: dict(inputs.draws()), _draws_change, _draws_apply)
 ENVIRONMENT = Kind(lambda _: dict(os.environ), _environment_change, _environment_apply)
 WORKING_FOLDER = Kind(lambda _: os.getcwd(), _folder_change, _folder_apply)
-MEMORY_FILE = _whole(_memory_look, _memory_apply)
+MEMORY_FILE = Kind(_memory_look, _memory_change, _memory_apply)
 FILE = Kind(_file_size, _file_change, _file_apply)
 VARIABLE = Kind(lambda variable: variable.get(Kind), _variable_change, _variable_apply)
 LOCK = _whole(lambda lock: lock.locked(), _lock_apply)

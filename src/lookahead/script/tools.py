@@ -18,12 +18,24 @@ STREAK = 16  # Quick calls in a row, after which a tool that only computes is ru
 
 
 class Habits:
-    __slots__ = ("awaited", "connections", "http", "quick", "reruns", "seconds", "streak", "threads", "varies")
+    __slots__ = (
+        "awaited",
+        "connections",
+        "http",
+        "leaves_threads",
+        "quick",
+        "reruns",
+        "seconds",
+        "streak",
+        "threads",
+        "varies",
+    )
 
     def __init__(self) -> None:
         self.http = self.connections = self.threads = False  # As in `Reach`.
         self.reruns = False  # Its last call needed nothing saved but its exchanges.
         self.varies = False  # A call has needed more than that after one that did not.
+        self.leaves_threads = False  # A thread has outlasted one of its calls, so later calls do not wait for theirs.
         self.quick = False
         self.seconds = 0.0  # How long its last call took.
         self.streak = 0

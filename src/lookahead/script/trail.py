@@ -157,6 +157,11 @@ def decode(data: bytes) -> Any:
     return _KINDS[tag](*fields)
 
 
+def name_of(step: Any) -> str:
+    """The key under which it is settled. A `prefetch` call may have none of its own."""
+    return str(step.key or f"step.{step.number}")
+
+
 def settlement(key: str, done: bool, value: object = None, status: int = 200) -> bytes:
     """The entry that frees a run parked on `key`.
 

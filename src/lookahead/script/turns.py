@@ -128,6 +128,12 @@ class Turns:
                 self._last = strand, strand.steps, monotonic()
                 queue.popleft()
 
+    def forget(self, mine: Earlier) -> None:
+        """It is to be made again, so nothing waits for its recorded end."""
+        for queue in self._returning, self._changing:
+            if mine in queue:
+                queue.remove(mine)
+
     def _own(self, step: Any) -> Earlier | None:
         strand = self._strands.current().name
         steps = list(self._earlier.loose.get((step.name, step.asked), ()))

@@ -2,6 +2,7 @@
 
 from __future__ import annotations
 
+from _weakref import ref
 from time import monotonic
 
 TYPE_CHECKING = False
@@ -10,6 +11,12 @@ if TYPE_CHECKING:
 
 ITEMS_A_SECOND = 2_500_000  # Copying and comparing one takes about 0.4 microseconds.
 _EVERY_CALL, _FIRST_CREDIT, _SHARE_OF_RUN = 20_000, 2_000_000, 0.03
+_BYTES_AN_ITEM = 256  # So many bytes cost as much to copy and compare as one item of a list.
+_MOST_BYTES = 128 << 20  # A watch holds two copies, and must not be what exhausts the memory.
+
+
+def cost_of_bytes(count: int) -> float:
+    return count // _BYTES_AN_ITEM if count <= _MOST_BYTES else float("inf")
 
 
 class Budget:
@@ -18,6 +25,13 @@ class Budget:
     def __init__(self) -> None:
         self.ignored: dict[int, Any] = {}  # Objects of libraries that keep caches or connections to themselves.
         self._began, self._spent = monotonic(), 0.0
+
+    def ignore(self, thing: Any) -> None:
+        identity = id(thing)
+        try:
+            self.ignored[identity] = ref(thing, lambda _: self.ignored.pop(identity, None))
+        except TypeError:  # Keeping it keeps its id from being used again.
+            self.ignored[identity] = thing
 
     def allowance(self) -> float:
         credit = _FIRST_CREDIT + (monotonic() - self._began) * _SHARE_OF_RUN * ITEMS_A_SECOND - self._spent

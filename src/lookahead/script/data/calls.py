@@ -7,7 +7,18 @@ from functools import partial
 from types import BuiltinMethodType, FunctionType, MemberDescriptorType, MethodType, ModuleType
 
 from lookahead.script.data import habits, sources
-from lookahead.script.data.paths import ATOMS, BASE, FIELD, GONE, MODULE, is_users_module, peek
+from lookahead.script.data.paths import (
+    ATOMS,
+    BASE,
+    FIELD,
+    GONE,
+    MODULE,
+    defines,
+    is_a,
+    is_users_module,
+    module_name,
+    peek,
+)
 from lookahead.script.data.places import (
     BOUND,
     CODE,
@@ -51,7 +62,7 @@ def is_slot(member: object) -> bool:
 
 
 def _is_data(owner: object) -> bool:
-    return not (isinstance(owner, ModuleType | type | None) or hasattr(owner, "getrandbits"))
+    return not (is_a(owner, ModuleType | type | None) or defines(type(owner), "getrandbits"))
 
 
 class Calls(Places):
@@ -81,7 +92,7 @@ class Calls(Places):
             things = self._all_classes() if place[0] in (IN, NEW) else []
         found: Value = set()
         for thing in things:
-            cls = thing if isinstance(thing, type) else type(thing)
+            cls = thing if is_a(thing, type) else type(thing)
             for number, base in enumerate(cls.__mro__):
                 if (member := peek(base, name)) is not GONE and is_users_module(base.__module__):
                     self.exact(base, thing, (BASE, number))
@@ -93,7 +104,7 @@ class Calls(Places):
         self.protocol({place}, "__setattr__", value | {OUTSIDE}, name)
         for cls in [type(self.objects[place[1]])] if place[0] == IS else self._all_classes():
             if any(
-                hasattr(type(member := peek(base, name)), "__set__") and not is_slot(member) for base in cls.__mro__
+                defines(type(member := peek(base, name)), "__set__") and not is_slot(member) for base in cls.__mro__
             ):
                 self.change_all({place} | value)
 
@@ -138,19 +149,19 @@ class Calls(Places):
 
     def _bind(self, member: Any, base: type, name: str, place: Place, cls: Value) -> Value:
         value = self.exact(member, base, (FIELD, name))
-        on_class = place[0] == IS and isinstance(self.objects[place[1]], type)
+        on_class = place[0] == IS and is_a(self.objects[place[1]], type)
         if type(member) in (staticmethod, classmethod):
             inner = self.exact(member.__func__, member, (FIELD, "__func__"))
             return inner if type(member) is staticmethod else {(BOUND, one, owner) for one in inner for owner in cls}
-        if on_class or not hasattr(type(member), "__get__"):
+        if on_class or not defines(type(member), "__get__"):
             return value | self.stored_in((IS, id(base)))
         if is_slot(member):
-            return self.items({place}) if isinstance(base, type) and issubclass(base, tuple) else set()
+            return self.items({place}) if is_a(base, type) and issubclass(base, tuple) else set()
         if callable(member):
             return {(BOUND, one, place) for one in value}
-        if not isinstance(member, property):  # Such as a cached property.
+        if not is_a(member, property):  # Such as a cached property.
             self.change({place}, self.new(id(member), self.within({place})))
-        part = "fget" if isinstance(member, property) else "func"
+        part = "fget" if is_a(member, property) else "func"
         if not callable(getter := peek(member, part)):
             raise CannotTell
         return self.call(self.exact(getter, member, (FIELD, part)), Arguments([{place}]), id(member))
@@ -159,13 +170,14 @@ class Calls(Places):
         role = role_of(type(thing))
         if type(thing) in ATOMS:
             return {OUTSIDE}
-        if isinstance(thing, ModuleType):
-            if is_users_module(thing.__name__):
-                self.exact(thing.__dict__, thing, (FIELD, "__dict__"))
-                return self.exact(peek(thing, name), thing, (FIELD, name)) | self.get((IS, id(thing.__dict__), name))
-            member = thing.__dict__.get(name, GONE)
-            return self.exact(member) if callable(member) or isinstance(member, ModuleType) else {OUTSIDE}
-        if isinstance(thing, type):
+        if is_a(thing, ModuleType):
+            names = peek(thing, "__dict__")
+            if is_users_module(module_name(thing)):
+                self.exact(names, thing, (FIELD, "__dict__"))
+                return self.exact(peek(thing, name), thing, (FIELD, name)) | self.get((IS, id(names), name))
+            member = names.get(name, GONE)
+            return self.exact(member) if callable(member) or is_a(member, ModuleType) else {OUTSIDE}
+        if is_a(thing, type):
             inherited = None if is_users_module(thing.__module__) else getattr(thing, name, None)
             return (
                 self.exact(inherited) if callable(inherited) else self.members(place, name) or {(METHOD, place, name)}
@@ -197,7 +209,7 @@ class Calls(Places):
         if kind is partial:
             parts = [self.exact(getattr(thing, name), thing, (FIELD, name)) for name in ("func", "args", "keywords")]
             return self.call(parts[0], Arguments([], {}, given.all() | self.items(parts[1] | parts[2])), site)
-        if isinstance(thing, type) and is_users_module(thing.__module__):
+        if is_a(thing, type) and is_users_module(thing.__module__):
             made = self.new(site, given.all())
             for name in "__init__", "__post_init__":
                 written = {one for one in self.members(place, name) if self._has_source(one)}
@@ -205,7 +217,7 @@ class Calls(Places):
             return made
         if role_of(kind).users:
             return self.call(self.members(place, "__call__"), given, site)
-        wrapped = GONE if isinstance(thing, type) else peek(thing, "__wrapped__")
+        wrapped = GONE if is_a(thing, type) else peek(thing, "__wrapped__")
         if is_users_module(getattr(wrapped, "__module__", None)):
             return self.call(self.exact(wrapped, thing, (FIELD, "__wrapped__")), given, site)
         name = getattr(thing, "__name__", "")
@@ -225,7 +237,7 @@ class Calls(Places):
             return {OUTSIDE}
         if name in habits.CHANGE_RECEIVER and is_builtin:
             put = given.all() | self.items(given.all())
-            keys = first if name in ("setdefault", "pop") and isinstance(thing, dict) else None
+            keys = first if name in ("setdefault", "pop") and is_a(thing, dict) else None
             self.change(receiver, put, keys, appends=name in ("append", "extend"))
             self._call_back(given, receiver, site)
             return self.items(receiver, keys) | given.all() | self.new(site, self.items(receiver))
@@ -271,4 +283,4 @@ class Calls(Places):
         if place[0] == METHOD:
             return place[2] in habits.CHANGE_RECEIVER
         is_callable = place[0] == IS and callable(thing := self.objects[place[1]])
-        return place[0] in (CODE, BOUND) or (is_callable and not (isinstance(thing, type) and thing in ATOMS))
+        return place[0] in (CODE, BOUND) or (is_callable and not (is_a(thing, type) and thing in ATOMS))

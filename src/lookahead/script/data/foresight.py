@@ -14,7 +14,7 @@ from types import ModuleType
 
 from lookahead.script.data import sources
 from lookahead.script.data.calls import Arguments, Calls
-from lookahead.script.data.paths import CELL, FIELD, ITEM, KEY, MODULE, is_array, is_users_module, peek
+from lookahead.script.data.paths import CELL, FIELD, ITEM, KEY, MODULE, is_a, is_array, is_users_module, peek
 from lookahead.script.data.places import CODE, IS, OUTSIDE, CannotTell, Place, Value
 from lookahead.script.data.reach import Reach, names_in
 from lookahead.script.data.roles import role_of
@@ -36,13 +36,16 @@ _OPERATORS = "__add__ __sub__ __mul__ __or__ __and__ __matmul__ __lshift__ __rsh
 
 
 class Foresight(Calls):
-    def __init__(self, reach: Reach, names: list[str]) -> None:
-        """`names` are those of the last of the roots, which were given as keywords."""
+    def __init__(self, reach: Reach) -> None:
         super().__init__(reach)
         self.slots: dict[tuple[int, str], Any] = {}  # The variables and attributes that it may set, with their owners.
         self.first_change = 0  # The line of the first statement of the tool that may change anything, if known.
         self._frames: dict[object, _Frame] = {}
         self._read: set[object] = set()
+
+    def read(self, names: list[str]) -> None:
+        """`names` are those of the last of the roots, which were given as keywords."""
+        reach = self.reach
         tool, *values = (self.exact(thing, reach.roots, (ITEM, place)) for place, thing in enumerate(reach.roots))
         listed = len(values) - len(names)
         given = Arguments(values[:listed], dict(zip(names, values[listed:], strict=True)))
@@ -157,7 +160,7 @@ class _Frame:
             owners, keys = self.value(target.value), self.value(target.slice)
             sight.protocol(owners, "__setitem__ __delitem__", keys | value, target)
             moves = isinstance(target.ctx, ast.Del) and not all(
-                self._is(place, lambda one: isinstance(one, dict)) for place in owners
+                self._is(place, lambda one: is_a(one, dict)) for place in owners
             )
             put = value | keys | (sight.items(value) if isinstance(target.slice, ast.Slice) else set())
             if isinstance(target.slice, ast.Tuple) and all(self._is(place, is_array) for place in owners):
@@ -179,10 +182,10 @@ class _Frame:
     def _set_attribute(self, owners: Value, name: str, value: Value) -> None:
         sight = self._sight
         for place in sight.plain(owners):
-            thing = sight.objects[place[1]] if place[0] == IS else None
-            if isinstance(thing, ModuleType | type):
-                if is_users_module(thing.__name__ if isinstance(thing, ModuleType) else thing.__module__):
-                    sight.set_slot(thing if isinstance(thing, type) else thing.__dict__, name, value)
+            thing: Any = sight.objects[place[1]] if place[0] == IS else None
+            if is_a(thing, ModuleType | type):
+                if is_users_module(thing.__name__ if is_a(thing, ModuleType) else thing.__module__):
+                    sight.set_slot(thing if is_a(thing, type) else thing.__dict__, name, value)
                     sight.add(place, value)
                 continue
             sight.setters(place, name, value)

@@ -98,11 +98,9 @@ class Image:
 
     def _take(self) -> tuple[list[int], list[Any], list[Any]]:
         base, things = self.base, self.things
-        while True:
-            lengths, items = list(map(base.__len__, things)), list(_flat(map(base.__iter__, things)))
-            values = list(_flat(map(base.values, things))) if issubclass(base, dict) else []
-            if sum(lengths) == len(items) == len(values or items):  # Otherwise another thread came in between.
-                return lengths, items, values
+        values = _flat(map(base.values, things)) if issubclass(base, dict) else ()
+        # One call into C, so that no other thread comes in between.
+        return tuple(map(list, (map(base.__len__, things), _flat(map(base.__iter__, things)), values)))  # type: ignore
 
 
 class Fields:
@@ -117,6 +115,9 @@ class Fields:
         now = list(map(paths.peek, self.things, repeat(self.name)))
         for thing, value in compress(zip(self.things, now, strict=True), map(is_not, now, self.values)):
             yield slot_change(thing, self.name, value)
+
+    def forget_searches(self) -> None:
+        self._owners = {}
 
     def holder(self, thing: Any) -> tuple[Any, Label]:
         self._owners = self._owners or dict(zip(map(id, self.values), self.things, strict=True))

@@ -8,7 +8,8 @@ import io
 import sys
 from types import BuiltinFunctionType, CodeType, FunctionType, GeneratorType, ModuleType
 
-from lookahead.script.data.paths import ATOMS, built_in, peek, sources_of
+from lookahead.script.data.budget import cost_of_bytes
+from lookahead.script.data.paths import ATOMS, built_in, defines, fields_of, is_a, peek, sources_of, words
 from lookahead.script.state import Kind, Unsaveable
 
 TYPE_CHECKING = False
@@ -16,9 +17,7 @@ if TYPE_CHECKING:
     from typing import Any
 
 _BLOCK = 1 << 10
-_BYTES_AN_ITEM = 256  # So many bytes cost as much to copy and compare as one item of a list.
 _MOST_STEPS = 10_000_000
-_HEAD = object.__basicsize__
 _PURE = frozenset("builtins itertools json _json math operator _operator re string textwrap".split())
 _IMPURE = frozenset("breakpoint eval exec input open print".split())
 
@@ -56,7 +55,7 @@ def _buffer_change(thing: Any, before: tuple[object, bytes]) -> object:
 
 def _buffer_apply(thing: Any, change: tuple[Any, int, list[tuple[int, bytes]]]) -> None:
     data = _patched(_buffer_look(thing)[1], *change[1:])
-    if isinstance(thing, memoryview):
+    if is_a(thing, memoryview):
         thing.cast("B")[:] = data
     elif change[0] is None:
         thing[:] = type(thing)(thing.typecode, data) if hasattr(thing, "typecode") else data
@@ -119,18 +118,11 @@ def _whole_apply(thing: Any, change: tuple[bytes, list[Any]]) -> None:
     thing.__setstate__(_pickle.loads(change[0], buffers=buffers))
 
 
-def _words(thing: Any) -> list[int]:
-    """The fields of its C structure."""
-    from lookahead.core import cpython
-
-    return list(cpython.words((type(thing).__basicsize__ - _HEAD) // 8).from_address(id(thing) + _HEAD))
-
-
 def _sealed_look(thing: Any) -> object:
     if hasattr(thing, "ag_frame"):
         frame = None if thing.ag_running else thing.ag_frame
         return frame and (frame.f_lasti, list(map(id, frame.f_locals.values())))
-    return thing.copy().digest(*[16][thing.digest_size > 0 :]) if hasattr(thing, "hexdigest") else _words(thing)
+    return thing.copy().digest(*[16][thing.digest_size > 0 :]) if hasattr(thing, "hexdigest") else words(thing)
 
 
 def _sealed_change(thing: Any, before: object) -> None:
@@ -142,14 +134,14 @@ def _place(iterator: Any, depth: int = 0) -> Any:
     """How far it has come, in terms that are the same in every attempt."""
     kind = built_in(type(iterator))
     if kind is object or depth > 50:
-        return [value for value in getattr(iterator, "__dict__", {}).values() if type(value) in ATOMS]
+        return [value for value in fields_of(iterator) if type(value) in ATOMS]
     if kind is GeneratorType:
         frame = iterator.gi_frame
         if frame is None:
             return None
         own = frame.f_lasti, [repr(value) for value in frame.f_locals.values() if type(value) in ATOMS - {object}]
         return own, [_place(one, depth + 1) for one in sources_of(iterator)]
-    if hasattr(kind, "__length_hint__") and kind.__name__ != "repeat":
+    if defines(kind, "__length_hint__") and kind.__name__ != "repeat":
         return iterator.__length_hint__()
     if issubclass(kind, io.IOBase | io.TextIOWrapper):
         return _file_place(iterator)
@@ -157,7 +149,7 @@ def _place(iterator: Any, depth: int = 0) -> Any:
     if kind.__name__ in ("count", "repeat"):
         return repr(iterator).rpartition(",")[2] if kind.__name__ == "repeat" else repr(iterator)
     if kind.__module__ == "itertools" or kind is enumerate:
-        return [word for word in _words(iterator) if word < 1 << 20], inner  # Larger words may be addresses.
+        return [word for word in words(iterator) if word < 1 << 20], inner  # Larger words may be addresses.
     return getattr(iterator, "line_num", None), inner
 
 
@@ -167,13 +159,13 @@ def _file_place(file: Any) -> Any:
     try:
         return file.tell()
     except OSError:  # A text file in the middle of a loop. Its structure holds the place in the decoded block.
-        return file.buffer.tell(), [word for word in _words(file) if 1 < word < 1 << 14]
+        return file.buffer.tell(), [word for word in words(file) if 1 < word < 1 << 14]
 
 
 def _is_pure(thing: Any, depth: int = 0) -> bool:
     """Whether advancing or calling it only computes, so that replay may do that again."""
     kind = type(thing)
-    if kind in ATOMS or kind in (list, dict, set, frozenset) or isinstance(thing, io.IOBase):
+    if kind in ATOMS or kind in (list, dict, set, frozenset) or is_a(thing, io.IOBase):
         return thing is not sys.stdin
     if kind is GeneratorType or kind is FunctionType:
         frame = getattr(thing, "gi_frame", None)
@@ -231,25 +223,23 @@ SEALED = Kind(_sealed_look, _sealed_change, None)
 ITERATOR = Kind(_iterator_look, _iterator_change, _iterator_apply, is_place=True)
 
 
-def kind_of(thing: Any) -> tuple[Kind, int]:
+def kind_of(thing: Any) -> tuple[Kind, float]:
     """How to watch it, and what that costs, in items."""
     kind = type(thing)
-    if hasattr(kind, "__next__"):
-        is_known = (
-            kind.__module__ in (*_PURE, "_csv") or hasattr(kind, "__length_hint__") or isinstance(thing, io.IOBase)
-        )
+    if defines(kind, "__next__"):
+        is_known = kind.__module__ in (*_PURE, "_csv") or defines(kind, "__length_hint__") or is_a(thing, io.IOBase)
         return ITERATOR if is_known else SEALED, 0
-    if hasattr(kind, "ag_frame") or hasattr(kind, "hexdigest"):
+    if defines(kind, "ag_frame") or defines(kind, "hexdigest"):
         return SEALED, 0
-    if hasattr(kind, "__array_interface__") and hasattr(kind, "flat"):
+    if defines(kind, "__array_interface__") and defines(kind, "flat"):
         if thing.dtype.kind == "O":
             return CELLS, thing.size * 2
-        if not thing.dtype.hasobject and not hasattr(kind, "mask"):
-            return BUFFER, thing.nbytes // _BYTES_AN_ITEM
-    if isinstance(thing, bytearray | memoryview) or kind.__module__ == "array":
-        return BUFFER, memoryview(thing).nbytes // _BYTES_AN_ITEM
-    if manager := peek(thing, "_mgr") if kind.__module__.startswith("pandas") or hasattr(kind, "_mgr") else None:
+        if not thing.dtype.hasobject and not defines(kind, "mask"):
+            return BUFFER, cost_of_bytes(thing.nbytes)
+    if is_a(thing, bytearray | memoryview) or kind.__module__ == "array":
+        return BUFFER, cost_of_bytes(memoryview(thing).nbytes)
+    if manager := peek(thing, "_mgr") if kind.__module__.startswith("pandas") or defines(kind, "_mgr") else None:
         columns = [block.values for block in getattr(manager, "blocks", ())]
         return WHOLE, sum(one.size * 2 if one.dtype.kind == "O" else one.nbytes // 64 for one in columns)
-    size = getattr(thing, "nbytes", 0)
+    size = peek(thing, "nbytes")
     return WHOLE, size // 64 if type(size) is int else 0

@@ -26,8 +26,32 @@ ATOMS = frozenset({type(None), bool, int, float, complex, str, bytes, range, obj
 GONE = object()  # An atom, which stands for an empty slot.
 
 
+def is_a(thing: Any, kinds: Any) -> bool:
+    """`isinstance` would ask for its `__class__`, which wakes a lazy proxy."""
+    return issubclass(type(thing), kinds)
+
+
+def defines(kind: type, name: str) -> bool:
+    """`hasattr` would run a metaclass's `__getattr__`."""
+    return any(name in base.__dict__ for base in kind.__mro__)
+
+
+def module_name(module: Any) -> str:
+    """It leaves a lazy module unloaded."""
+    return str(peek(module, "__dict__").get("__name__"))
+
+
+def words(thing: Any) -> list[int]:
+    """The fields of its C structure."""
+    from lookahead.core import cpython
+
+    head = object.__basicsize__
+    return list(cpython.words((type(thing).__basicsize__ - head) // 8).from_address(id(thing) + head))
+
+
 def is_users_module(name: object) -> bool:
-    filename = getattr(sys.modules.get(name), "__dict__", {}).get("__file__") if isinstance(name, str) else None
+    names = peek(sys.modules.get(name), "__dict__") if type(name) is str else None
+    filename = names.get("__file__") if type(names) is dict else None
     return name == "__main__" or (isinstance(filename, str) and is_users(filename))
 
 
@@ -44,7 +68,7 @@ def peek(owner: Any, name: str) -> Any:
 
 
 def poke(owner: Any, name: str, value: Any) -> None:
-    base: Any = type if isinstance(owner, type) else object
+    base: Any = type if is_a(owner, type) else object
     if value is not GONE:
         owner.update({name: value}) if type(owner) is dict else base.__setattr__(owner, name, value)
     elif peek(owner, name) is not GONE:
@@ -73,13 +97,13 @@ def fields_of(thing: Any) -> list[Any]:
 def sources_of(iterator: Any) -> list[Any]:
     """The iterators that it draws from."""
     held = [one for part in gc.get_referents(iterator) for one in (part if type(part) is tuple else [part])]
-    return [one for one in held if hasattr(type(one), "__next__") and one is not iterator]
+    return [one for one in held if defines(type(one), "__next__") and one is not iterator]
 
 
 def held_by(thing: Any) -> list[Any]:
     """What an object that is written in C refers to, in an order that every attempt shares."""
     if type(thing) is not GeneratorType:
-        return [one for one in gc.get_referents(thing) if not isinstance(one, type)]
+        return [one for one in gc.get_referents(thing) if not is_a(one, type)]
     return [*thing.gi_frame.f_locals.values(), *sources_of(thing)] if thing.gi_frame and not thing.gi_running else []
 
 
@@ -100,7 +124,7 @@ def step(thing: Any, label: tuple[int, Any]) -> Any:
     if how == ROW:
         return thing[operand : operand + 1 or None]
     if how == BASE:
-        return (thing if isinstance(thing, type) else type(thing)).__mro__[operand]
+        return (thing if is_a(thing, type) else type(thing)).__mro__[operand]
     if how == CELL:
         return thing.__closure__[operand]
     if how == REFERENT:

@@ -15,7 +15,7 @@ from __future__ import annotations
 from collections import defaultdict
 from itertools import islice, product
 
-from lookahead.script.data.paths import ATOMS, GONE, ITEM, KEY, VALUE, Label, is_array
+from lookahead.script.data.paths import ATOMS, GONE, ITEM, KEY, VALUE, Label, defines, is_a, is_array
 from lookahead.script.data.roles import role_of
 
 TYPE_CHECKING = False
@@ -50,8 +50,8 @@ class Places:
         self.growth = 0  # It rises for as long as something new is learnt.
         self._sets: dict[object, Value] = defaultdict(set)
         self._results: dict[object, object] = {}
-        self._surprising = any(hasattr(kind, "__missing__") and kind.__name__ != "Counter" for kind in reach.sampled)
-        self._surprising |= any(hasattr(kind, "__next__") for kind in reach.sampled)
+        self._surprising = any(defines(kind, "__missing__") and kind.__name__ != "Counter" for kind in reach.sampled)
+        self._surprising |= any(defines(kind, "__next__") for kind in reach.sampled)
 
     def get(self, name: object) -> Value:
         return set(self._sets[name])
@@ -141,7 +141,7 @@ class Places:
         return found
 
     def are_lists(self, value: Value) -> bool:
-        return all(place[0] == IS and isinstance(self.objects[place[1]], list | tuple | str) for place in value)
+        return all(place[0] == IS and is_a(self.objects[place[1]], list | tuple | str) for place in value)
 
     def is_mutable(self, place: Place) -> bool:
         kind = type(self.objects[place[1]])
@@ -222,4 +222,4 @@ def _positions(items: Any, keys: list[Any] | None) -> list[int] | None:
 
 def is_table(thing: Any) -> bool:
     """An array or a data frame, whose methods are known by name."""
-    return type(thing).__module__.partition(".")[0] in ("numpy", "pandas") and hasattr(type(thing), "shape")
+    return type(thing).__module__.partition(".")[0] in ("numpy", "pandas") and defines(type(thing), "shape")

@@ -15,6 +15,7 @@ from lookahead.script.data.paths import (
     ITEM,
     MODULE,
     is_users_module,
+    module_name,
     peek,
     step,
 )
@@ -61,6 +62,13 @@ class Reach(Walk):
         """Whether it can hand work to other threads."""
         return not (self.libraries.isdisjoint(_THREADS) and self._names.isdisjoint(_THREADS))
 
+    def summary(self) -> Reach:
+        """What it has learnt of the tool, with none of its data."""
+        empty = Reach((None,), 0)
+        empty.http, empty.connections, empty.libraries = self.http, self.connections, self.libraries
+        empty._names = self._names
+        return empty
+
     def unimported(self) -> set[str]:
         """Names that may be of modules which the body is yet to import."""
         return {name for name in self._names if name not in sys.modules}
@@ -88,7 +96,7 @@ class Reach(Walk):
         names = names_in(code)
         self._note_names(names)
         self.link(namespace, function, (FIELD, "__globals__"), visit=False)
-        self._visited[id(namespace)] = namespace
+        self.seen[id(namespace)] = namespace
         for name in names:
             self.slot(namespace, name)
         if not ANY_GLOBAL.isdisjoint(names):
@@ -121,17 +129,17 @@ class Reach(Walk):
         self._names.update(names)
 
     def _module(self, module: ModuleType) -> None:
-        name = module.__name__
+        name, names = module_name(module), peek(module, "__dict__")
         if name in sys.builtin_module_names:
             return
-        self.link(module.__dict__, module, (FIELD, "__dict__"), visit=False)
+        self.link(names, module, (FIELD, "__dict__"), visit=False)
         if is_users_module(name):
-            self._visited[id(module.__dict__)] = module.__dict__
-            self._owners.append((module.__dict__, False))
+            self.seen[id(names)] = names
+            self._owners.append((names, False))
         else:
             self._library(name)
             if roles.may_hold_data(name):
-                self._packages.append(module.__dict__)
+                self._packages.append(names)
 
     def _library(self, module: object) -> None:
         """Any library may draw random numbers, and the script's own draws go on from there."""

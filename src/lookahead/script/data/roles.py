@@ -9,7 +9,8 @@ from functools import cache, partial
 from types import BuiltinMethodType, CellType, FunctionType, MemberDescriptorType, MethodType, ModuleType
 
 from lookahead.script import state
-from lookahead.script.data.paths import built_in, is_users_module
+from lookahead.script.data import streams
+from lookahead.script.data.paths import built_in, defines, is_users_module
 from lookahead.script.origin import other_threads
 
 TYPE_CHECKING = False
@@ -54,15 +55,15 @@ class Role:
         libraries = [one for one in kind.__mro__[:-1] if not is_users_module(one.__module__)]
         # A library's code may use any of its attributes, not only those that the script's code names.
         self.open = any(one.__module__ not in ("abc", "typing", "types", "builtins") for one in libraries)
-        self.connects = not self.users and any(hasattr(kind, name) for name in _CONNECTION_METHODS)
-        is_client = package in HTTP and not hasattr(kind, "model_fields")
-        is_value = package in _VALUES and not (hasattr(kind, "__next__") or hasattr(kind, "ag_frame"))
+        self.connects = not self.users and any(defines(kind, name) for name in _CONNECTION_METHODS)
+        is_client = package in HTTP and not defines(kind, "model_fields")
+        is_value = package in _VALUES and not (defines(kind, "__next__") or defines(kind, "ag_frame"))
         is_value &= kind not in (bytearray, memoryview)
         is_value &= not issubclass(kind, BaseException)
         self.opaque = not (self.users or self.container) and (
             self.connects or is_client or is_value or package in _HANDLES or _is_numpy_value(kind)
         )
-        self.opaque |= hasattr(kind, "_member_map_") and not self.users
+        self.opaque |= defines(kind, "_member_map_") and not self.users
         self.opaque &= self.name != "_thread._local"
         slots = [
             name
@@ -73,10 +74,12 @@ class Role:
         ]
         pointers = len(slots) + (kind.__dictoffset__ > 0) + (kind.__weakrefoffset__ > 0)
         is_plain = self.container or issubclass(kind, (BaseException, int, float, str, bytes))
-        self.native = hasattr(kind, "_constructor") or (  # The first is a pandas frame or series.
+        self.native = defines(kind, "_constructor") or (  # The first is a pandas frame or series.
             not (is_plain or self.name == "_thread._local") and kind.__basicsize__ > object.__basicsize__ + 8 * pointers
         )
         self.slots = [*slots, "args"] if issubclass(kind, BaseException) else slots
+        self.stream = issubclass(kind, io.IOBase)
+        self.is_final = defines(kind, "__del__") or kind is memoryview or package == "tempfile"  # Its end shows.
         self.has_dict = bool(kind.__dictoffset__)
 
 
@@ -106,19 +109,12 @@ def watcher_of(thing: Any, role: Role) -> state.Kind | None:
     kind = type(thing)
     if role.name in _SHARED:
         return None if other_threads() else _SHARED[role.name]
-    if isinstance(thing, io.StringIO | io.BytesIO):
-        return state.MEMORY_FILE
-    if isinstance(thing, io.IOBase):
-        return state.FILE if not (is_standard(thing) or thing.closed) and thing.writable() else None
+    if role.stream:
+        return streams.watcher_of(thing)
     if kind.__name__ in ("Client", "AsyncClient", "Session") and role.name.startswith(("httpx", "requests.")):
         return state.CLIENT
-    if hasattr(kind, "getrandbits"):
+    if any(base.__module__ == "_random" for base in kind.__mro__):
         return None if kind.__name__ == "SystemRandom" else state.RANDOM
-    if hasattr(kind, "total_changes"):
+    if defines(kind, "total_changes"):
         return state.DATABASE
     return state.VARIABLE if kind.__name__ == "ContextVar" else None
-
-
-def is_standard(file: Any) -> bool:
-    streams = sys.stdin, sys.stdout, sys.stderr, sys.__stdin__, sys.__stdout__, sys.__stderr__
-    return any(file is stream or file is getattr(stream, "buffer", None) for stream in streams)

@@ -6,7 +6,6 @@ replay, which may take its time, looks for the one object that equals each.
 
 from __future__ import annotations
 
-import _pickle
 import gc
 import io
 from collections import Counter
@@ -14,9 +13,11 @@ from itertools import compress, repeat
 from operator import eq, is_
 from sys import getrefcount
 
-from lookahead.script.data.paths import ATOMS, features, fields_of
+from lookahead.script.data import shapes
+from lookahead.script.data.paths import ATOMS, features, fields_of, is_a
 from lookahead.script.data.reach import Reach
 from lookahead.script.data.roles import role_of
+from lookahead.script.outcome import Pickler
 from lookahead.script.state import Unsaveable
 
 TYPE_CHECKING = False
@@ -31,9 +32,9 @@ _PLAIN = 40  # Something that pickles to fewer bytes may well have equals.
 
 def _is_data(thing: Any) -> bool:
     role = role_of(type(thing))
-    if type(thing) in ATOMS or role.code or role.opaque or isinstance(thing, BaseException):
+    if type(thing) in ATOMS or role.code or role.opaque or is_a(thing, BaseException):
         return False
-    return not isinstance(thing, tuple | frozenset) or any(map(_is_data, thing))
+    return not is_a(thing, tuple | frozenset) or any(map(_is_data, thing))
 
 
 def _explore(things: list[Any], known: Any) -> tuple[dict[int, Any], Counter[int]]:
@@ -86,10 +87,10 @@ def unplaced(watch: Watch, value: Any, holders: int, changes: list[Change], is_f
 
 
 def _content(thing: Any) -> bytes:
-    pickler = _pickle.Pickler(file := io.BytesIO())
+    pickler = Pickler(file := io.BytesIO())
     pickler.fast = True  # Equal data then gives equal bytes, whichever of its parts are one object.
     try:
-        pickler.dump(thing)
+        shapes.dump(pickler, thing)
     except Exception:  # It holds itself.
         return repr(features(fields_of(thing))).encode()
     return file.getvalue()

@@ -6,13 +6,13 @@ and keeps a list of what that did not cover.
 
 from __future__ import annotations
 
-import io
 from itertools import compress, islice, repeat
 from operator import is_, not_
 
 from lookahead.script import state
 from lookahead.script.arguments import is_credential
-from lookahead.script.data import roles
+from lookahead.script.data import roles, streams
+from lookahead.script.data.budget import cost_of_bytes
 from lookahead.script.data.images import Fields, Image
 from lookahead.script.data.paths import (
     ATOMS,
@@ -22,6 +22,7 @@ from lookahead.script.data.paths import (
     RESULT,
     VALUE,
     Label,
+    defines,
     held_by,
     peek,
 )
@@ -56,7 +57,7 @@ class Walk:
         self.must_cover = False  # Part of the walk is of no use, so it stops once it expects to run out.
         self.has_library_objects = False
         self._ignored = ignored
-        self._visited: dict[int, Any] = {}
+        self.seen: dict[int, Any] = {}  # Each object that has been visited.
         self._level: list[Any] = []
         self._packages: list[dict[str, Any]] = []
         self._later: list[Any] = []  # Objects of libraries, whose insides say nothing of what the script's code does.
@@ -72,13 +73,13 @@ class Walk:
         `again` is for things that hold some of what was left out.
         """
         if again:
-            self._visited = {identity: thing for identity, thing in self._visited.items() if _is_code(thing)}
+            self.seen = {identity: thing for identity, thing in self.seen.items() if _is_code(thing)}
         self._named = False
         self._take_settings()
         things = [*things, *self._later]
         self._later = []
         for thing in things:
-            self._visited.pop(id(thing), None)
+            self.seen.pop(id(thing), None)
         self._level += things
         self._walk()
 
@@ -100,7 +101,7 @@ class Walk:
         self._level, self._owners = [], owners
 
     def visited(self) -> list[Any]:
-        return list(self._visited.values())
+        return list(self.seen.values())
 
     def link(self, thing: Any, holder: Any, label: Label, visit: bool = True) -> None:
         if type(thing) not in ATOMS:
@@ -117,9 +118,9 @@ class Walk:
         while not (self.must_cover and self.left_out) and (self._level or self._follow_names()):
             level, self._level = self._level, []
             fresh = dict(zip(map(id, level), level, strict=True))
-            for identity in fresh.keys() & self._visited.keys():
+            for identity in fresh.keys() & self.seen.keys():
                 del fresh[identity]
-            self._visited.update(fresh)
+            self.seen.update(fresh)
             things = list(fresh.values())
             kinds = list(map(type, things))
             for kind in dict.fromkeys(kinds):
@@ -142,7 +143,7 @@ class Walk:
         else:
             self._library(kind.__module__ if kind.__module__ != "builtins" else None)
             self.connections |= role.connects and self._named
-        if role.native or role.opaque or roles.is_special(role) or isinstance(things[0], io.IOBase):
+        if role.native or role.opaque or roles.is_special(role) or role.stream:
             for thing in self._afford(things, _OBJECT):
                 self._one(thing, role)
         elif role.users or role.container or not self._postpones(kind, things):
@@ -252,11 +253,13 @@ class Walk:
     def _one(self, thing: Any, role: Role) -> None:
         kind = type(thing)
         if watcher := roles.watcher_of(thing, role):
-            self.special[id(thing)] = watcher, thing
-            self.connections |= watcher is state.FILE and self._named
-            if role.users:
-                self._fields([thing], role)
-        elif hasattr(kind, "cache_info"):
+            cost = cost_of_bytes(4 * state.memory_size(thing)) if watcher is state.MEMORY_FILE else 0
+            self.connections |= watcher in (state.FILE, streams.ENCODER) and self._named
+            self._watch(thing, role, watcher, cost)
+        elif role.stream and streams.is_object(thing):
+            self.connections |= self._named
+            self._fields([thing], role)
+        elif defines(kind, "cache_info"):
             self.link(peek(thing, "__wrapped__"), thing, (FIELD, "__wrapped__"))
             if (tool := getattr(thing, "__lookahead_tool__", None)) and not tool.prefetch:
                 self.special[id(thing)] = state.CACHED_EFFECT, thing
@@ -265,23 +268,29 @@ class Walk:
         elif role.opaque or roles.is_special(role):
             for name in roles.watched_slots(role):
                 self.slot(thing, name)
-        elif not (hasattr(kind, "getrandbits") or roles.is_standard(thing) or self._postpones(kind, [thing])):
+        elif not (defines(kind, "getrandbits") or streams.is_standard(thing) or self._postpones(kind, [thing])):
             self._native(thing, role)
+
+    def _watch(self, thing: Any, role: Role, watcher: state.Kind, cost: float) -> bool:
+        """Returns whether the allowance covered it."""
+        if cost and cost > self.allowance:
+            self.left_out.append(thing)
+            return False
+        self.allowance -= cost
+        self.special[id(thing)] = watcher, thing
+        if role.users:
+            self._fields([thing], role)
+        return True
 
     def _native(self, thing: Any, role: Role) -> None:
         from lookahead.script.data import native
 
         watcher, cost = native.kind_of(thing)
-        if cost > self.allowance:
-            self.left_out.append(thing)
+        if not self._watch(thing, role, watcher, cost):
             return
-        self.allowance -= cost
-        self.special[id(thing)] = watcher, thing
-        if role.users:
-            self._fields([thing], role)
         if watcher is native.CELLS:
             self.link(thing.tolist(), thing, (RESULT, "tolist"))
-        elif not (isinstance(thing, io.IOBase) or hasattr(type(thing), "_constructor")):
+        elif not (role.stream or defines(type(thing), "_constructor")):
             self._referents(thing)
 
     def _referents(self, thing: Any) -> None:

@@ -15,6 +15,7 @@ from lookahead.script.arguments import is_credential
 from lookahead.script.data import paths
 from lookahead.script.data.budget import ITEMS_A_SECOND, Budget
 from lookahead.script.data.images import Edge, Fields, Image, moves, slot_change, update
+from lookahead.script.data.mortals import Mortals
 from lookahead.script.data.paths import Path, is_array, peek
 from lookahead.script.data.reach import Reach
 from lookahead.script.data.roles import role_of
@@ -36,11 +37,16 @@ class Watch:
     def __init__(self, budget: Budget, roots: tuple[Any, ...], names: list[str], seconds: float) -> None:
         """`names` are those of the last of the roots, and `seconds` is how long the tool's last call took."""
         self._budget, self._names = budget, names
-        self.reach = Reach(roots, _FIRST_LOOK + seconds * _SHARE_OF_CALL * ITEMS_A_SECOND, budget.ignored)
+        self._blind = ""
+        self._mortals: Mortals | None = None
+        try:
+            self.reach = Reach(roots, _FIRST_LOOK + seconds * _SHARE_OF_CALL * ITEMS_A_SECOND, budget.ignored)
+        except Exception as error:  # A class of the user's objected, or another thread came in between.
+            self._blind, self.reach = _unreadable(error), Reach((None,), 0)
+            self.reach.connections = True
         self.has_looked = False
         self.changed: set[tuple[int, str]] = set()  # The objects found changed, each with its slot's name if any.
         self.is_partial = bool(self.reach.left_out)  # Some of what it can reach has not been walked.
-        self._blind = ""
         self._first_change: int | None = None
         self._modules, self._unimported = len(sys.modules), self.reach.unimported()
         self._before: list[tuple[object, state.Kind, Any, Any]] = []
@@ -49,35 +55,57 @@ class Watch:
     def look(self, late: bool = False) -> None:
         """`late`: the body has been running unwatched, which is safe only if it can change nothing."""
         reach, self.has_looked = self.reach, True
+        if self._blind:
+            return
         try:
             reach.extend()
             self.is_partial = bool(reach.left_out)
             if late:
-                sight = _foresight(reach, self._names)
-                self._blind = "" if sight and not sight.changes_anything else "began to do more than HTTP part way"
+                with _Foresight(reach, self._names) as sight:
+                    self._blind = "began to do more than HTTP part way" if not sight or sight.changes_anything else ""
             elif self.is_partial:
-                self._narrow()
+                with _Foresight(reach, self._names) as sight:
+                    self._narrow(sight)
+            if self._blind:
+                self._give_up(self._blind)
+                return
             for name, (kind, thing) in list(reach.special.items()):
                 self._before.append((name, *self._look_at(kind, thing)))
             # An iterator's place includes those of its sources. It is restored first, since advancing it moves them.
             self._before.sort(key=lambda one: -len(repr(one[3])) if one[1].is_place else 0)
-        except Exception as error:  # A class of the user's objected, or another thread came in between.
-            self._blind = f"reaches data that could not be read ({type(error).__name__})"
+            if not late:
+                self._mortals = Mortals(reach, self._before, self._on_death)
+        except Exception as error:
+            self._give_up(_unreadable(error))
+
+    def let_go(self) -> None:
+        """Hold none of the script's objects, whatever holds this."""
+        self._mortals, self._before, self._paths = None, [], {}
+        self.reach = self.reach.summary()
+
+    def _give_up(self, reason: str) -> None:
+        self._blind = reason
+        self.let_go()
+
+    def _on_death(self) -> None:
+        self._give_up("freed an object that has a finalizer or weak references")
 
     def changes(self, check: Callable[[Any], object]) -> list[Change]:
         """`check` raises `Unsaveable` for what cannot be saved."""
-        if self._has_changed_new_module():
-            raise Unsaveable("was the first to import a module of the script's, and may have changed its data")
+        if self._mortals:
+            self._mortals.hold()
         if self._blind:
             raise Unsaveable(self._blind)
+        if self._has_changed_new_module():
+            raise Unsaveable("was the first to import a module of the script's, and may have changed its data")
         found: dict[object, Change] = {}
-        faults: list[tuple[Any, Unsaveable]] = []
+        faults: list[tuple[Any, str]] = []
         for name, kind, thing, before in self._before:
             try:
                 if (change := kind.change(thing, before)) is not None:
                     found[name] = kind.apply, thing, change, None  # type: ignore[assignment]
             except Unsaveable as fault:
-                faults.append((thing, fault))
+                faults.append((thing, str(fault)))
         for (identity, name), (owner, value) in self.reach.slots.items():
             if (now := peek(owner, name)) is not value:
                 found[identity, name] = slot_change(owner, name, now)
@@ -88,6 +116,8 @@ class Watch:
 
     def may_have_changed(self, changed: set[tuple[int, str]], line: int | None) -> bool:
         """Whether a body that has come as far as this line of its function may have changed any of these."""
+        if self._blind:
+            return True
         reach = self.reach
         reach.extend()
         if not (
@@ -95,8 +125,9 @@ class Watch:
         ):
             return False
         if self._first_change is None:
-            sight = _foresight(reach, self._names)
-            self._first_change = sight.first_change if sight and sight.changes_anything else sys.maxsize * bool(sight)
+            with _Foresight(reach, self._names) as sight:
+                is_known = sight and sight.changes_anything
+                self._first_change = sight.first_change if is_known else sys.maxsize * bool(sight)
         return (sys.maxsize - 1 if line is None else line) >= self._first_change
 
     def path_of(self, thing: Any) -> Path | None:
@@ -116,6 +147,8 @@ class Watch:
     def place(self, things: list[Any], changes: list[Change]) -> list[Any]:
         """Search for the ways to these after the call. Returns those that may be there, but were not found."""
         after = Watch(self._budget, self.reach.roots, self._names, 0)
+        if after._blind:
+            raise Unsaveable(after._blind)
         reach = after.reach
         reach.allowance = allowance = self._budget.allowance() / 2
         left_out, reach.left_out, reach.must_cover = reach.left_out, [], True
@@ -155,9 +188,10 @@ class Watch:
         if len(sys.modules) == self._modules or not any(map(paths.is_users_module, self._unimported)):
             return False
         after = Reach(self.reach.roots, _FIRST_LOOK)
-        if (sight := _foresight(after, self._names)) is None:
-            return True
-        owners = [*sight.slots.values(), *map(sight.objects.get, (*sight.deep, *sight.shallow, *sight.edges))]
+        with _Foresight(after, self._names) as sight:
+            if sight is None:
+                return True
+            owners = [*sight.slots.values(), *map(sight.objects.get, (*sight.deep, *sight.shallow, *sight.edges))]
         return any(id(one) not in self.reach.holders and not role_of(type(one)).opaque for one in owners)
 
     def _holder(self, thing: Any) -> tuple[Any, Any]:
@@ -179,12 +213,12 @@ class Watch:
         except Exception:
             from lookahead.script.data import native
 
-            if kind is not native.WHOLE or hasattr(type(thing), "_constructor"):
+            if kind is not native.WHOLE or paths.defines(type(thing), "_constructor"):
                 raise
             return native.SEALED, thing, native.SEALED.look(thing)
 
-    def _narrow(self) -> None:
-        reach, sight = self.reach, _foresight(self.reach, self._names)
+    def _narrow(self, sight: Any) -> None:
+        reach = self.reach
         reach.allowance = allowance = self._budget.allowance()
         left_out, reach.left_out = reach.left_out, []
         if sight is None:
@@ -211,12 +245,12 @@ class Watch:
             self._blind = _TOO_MUCH
 
     def _without_machinery(
-        self, changes: list[Change], faults: list[tuple[Any, Unsaveable]], check: Callable[[Any], object]
+        self, changes: list[Change], faults: list[tuple[Any, str]], check: Callable[[Any], object]
     ) -> list[Change]:
         """A library's object that keeps a lock, a connection or a secret to itself is left to manage its own state."""
         if not self.reach.has_library_objects:
             if faults:
-                raise faults[0][1]
+                raise Unsaveable(faults[0][1])
             return changes
         owners = [self._library_owner(change[1]) for change in changes]
         changes = [
@@ -233,12 +267,12 @@ class Watch:
                 except Unsaveable:
                     if not _are_private(self._unsaveable_names(change, check) + labels):
                         raise
-                    self._budget.ignored[id(owner)] = owner
+                    self._budget.ignore(owner)
         for thing, fault in faults:
             owner, labels = self._library_owner(thing)
             if owner is None or not _are_private(labels):
-                raise fault
-            self._budget.ignored[id(owner)] = owner
+                raise Unsaveable(fault)
+            self._budget.ignore(owner)
         ignored = self._budget.ignored
         return [change for change, (owner, _) in zip(changes, owners, strict=True) if id(owner) not in ignored]
 
@@ -274,14 +308,29 @@ class Watch:
         return owner, inside
 
 
-def _foresight(reach: Reach, names: list[str]) -> Any:
-    from lookahead.script.data.foresight import Foresight
-    from lookahead.script.data.places import CannotTell
+def _unreadable(error: Exception) -> str:
+    return f"reaches data that could not be read ({type(error).__name__})"
 
-    try:
-        return Foresight(reach, names)
-    except (CannotTell, RecursionError):
-        return None
+
+class _Foresight:
+    """Gives None if it cannot tell. It is emptied afterwards, or its cycles would keep the script's objects."""
+
+    def __init__(self, reach: Reach, names: list[str]) -> None:
+        from lookahead.script.data.foresight import Foresight
+
+        self._sight, self._names = Foresight(reach), names
+
+    def __enter__(self) -> Any:
+        from lookahead.script.data.places import CannotTell
+
+        try:
+            self._sight.read(self._names)
+        except (CannotTell, RecursionError):
+            return None
+        return self._sight
+
+    def __exit__(self, *_: object) -> None:
+        vars(self._sight).clear()
 
 
 def _less_cached_methods(change: Change) -> Change:

@@ -1,0 +1,195 @@
+"""Watching a tool's data, and saving its outcome, must not show in a run that never crashes."""
+
+import pytest
+
+PRELUDE = """
+import gc, io, os, subprocess, sys, threading, weakref
+from lookahead import tool
+
+gc.disable()
+
+class Box:
+    def __init__(self, name): self.name = name
+    def __del__(self): print("freed", self.name)
+
+"""
+
+SOURCES = {
+    "a compressed file is not flushed": """
+import gzip
+packed = io.BytesIO()
+log = io.TextIOWrapper(gzip.GzipFile(fileobj=packed, mode="wb", mtime=0))
+note = tool(lambda n: log.write(f"line {n}"))
+note(1), note(2), log.close(), print(packed.getvalue())
+""",
+    "nor is a pipe, a spooled file or a stream of the script's": """
+import select, tempfile
+class Batch(io.TextIOBase):
+    def writable(self): return True
+    def write(self, text): pass
+    def flush(self): print("sent")
+ends = os.pipe()
+pipe, batch, spooled = open(ends[1], "w"), Batch(), tempfile.SpooledTemporaryFile(1000)
+note = tool(lambda: (pipe.write("x"), batch.write("x"), spooled.write(b"x")))
+note(), print(select.select(ends[:1], [], [], 0)[0], spooled.name), pipe.close(), batch.close()
+""",
+    "a detached file": """
+text = open(os.devnull, "w")
+text.detach().close()
+print(tool(lambda: text is None)())
+""",
+    "pickle hooks are not run": """
+class Client:
+    def __init__(self): self.lock = threading.Lock()
+    def __getstate__(self):
+        del self.__dict__["lock"]
+        return self.__dict__
+class Pages(list):
+    def __iter__(self): return iter([print("fetched")])
+class Named:
+    def __reduce__(self): return print("reduced") or "Named"
+client, *_ = tool(lambda: (Client(), Pages(), Named()))()
+print(list(vars(client)))
+""",
+    "a proxy stays asleep": """
+class Proxy:
+    __class__ = property(lambda self: print("woken") or 1 / 0)
+    def __getattr__(self, name): print("asked for", name)
+request, rows = Proxy(), [[n] for n in range(9000)]
+@tool
+def handle(use):
+    return request.user if use else (rows[0].append(1), Proxy())
+handle(False)
+""",
+    "so does a lazy module": """
+import importlib.util
+sys.dont_write_bytecode = True
+with open("heavy.py", "w") as file:
+    file.write("print('loaded')")
+spec = importlib.util.spec_from_file_location("heavy", os.path.abspath("heavy.py"))
+heavy = sys.modules["heavy"] = importlib.util.module_from_spec(spec)
+importlib.util.LazyLoader(spec.loader).exec_module(heavy)
+tool(lambda use: use and heavy.size)(False)
+""",
+    "metaclasses that object": """
+class Table(type):
+    def __getattr__(cls, name): return {}[name]
+class Column(type):
+    def __eq__(cls, other): return cls is other
+table, column = Table("T", (), {})(), Column("C", (), {})()
+print(tool(lambda: table is None)(), tool(lambda: column is None)())
+""",
+    "a body frees what it drops": """
+class Plain: pass
+class Owner:
+    def __init__(self): self.boxes = [Box("owned")]
+pool, last, plain, owner, data = {1: Box(1)}, Box("last"), [Plain()], [Owner()], bytearray(1)
+seen, views = weakref.WeakSet(plain), [memoryview(data)]
+def forget():
+    global last
+    last = None
+for drop in lambda: pool.clear(), forget, lambda: plain.clear(), lambda: owner[0].boxes and owner.clear():
+    tool(lambda: (drop(), print("dropped", len(seen))))()
+tool(lambda: (views.clear(), data.extend(b"grown")))()
+""",
+    "a dropped file is closed": """
+files = {"log": open("log", "w")}
+@tool
+def rotate():
+    files["log"].write("first")
+    files["log"] = None
+    return os.path.getsize("log")
+print(rotate())
+""",
+    "arguments are freed after the call": """
+rows = [{"n": n} for n in range(9000)]
+numbers = (print(n) for n in range(3))
+@tool
+def mark(box):
+    rows[box.name]["n"] = next(numbers)
+mark(Box(1))
+print("end")
+""",
+    "a deep value under a high recursion limit": """
+sys.setrecursionlimit(10**6)
+@tool
+def chain():
+    link = None
+    for _ in range(200_000):
+        link = [link]
+    return link
+print(len(chain()), sys.getrecursionlimit())
+""",
+    "a thread that keeps changing large data": """
+rows, done = [{"n": n} for n in range(60_000)], []
+def grow():
+    while not done:
+        rows[5][len(rows[5])] = sum(range(300))
+thread = threading.Thread(target=grow)
+thread.start()
+tool(lambda: rows[len(done)].clear() or rows[hash(7)].clear())()
+done.append(1), thread.join()
+""",
+}
+
+
+@pytest.mark.parametrize("name", SOURCES)
+def test_the_same_as_python(scripts, name):
+    path = scripts.write(PRELUDE + SOURCES[name])
+    plain = scripts.plain(path)
+    assert plain.code == 0, plain.stderr
+    assert scripts.ahead(path)[:3] == plain[:3]
+
+
+def test_objects_with_pickle_hooks_or_finalizers_are_restored(attempts):
+    attempts.write(
+        """
+        import collections, io, threading
+
+        class Client:
+            __slots__ = ("slot", "__dict__")
+            def __init__(self): self.lock, self.slot, self.me = threading.Lock(), 1, self
+            def __getstate__(self): raise TypeError
+        class Recent(collections.OrderedDict):
+            def __getitem__(self, key): return self.move_to_end(key)
+        class Box:
+            def __del__(self): pass
+
+        boxes, text = [Box(), Box()], io.StringIO("a")
+
+        @tool
+        def make():
+            note("made")
+            boxes.reverse()
+            boxes[0].mark = text.read() + str(text.write("b"))
+            return Client(), Recent(b=1, a=2), boxes[1]
+
+        client, recent, box = make()
+        print(client.lock.locked(), client.slot, client.me is client, *recent.items(), box is boxes[1])
+        print(vars(boxes[0]), text.getvalue(), text.tell())
+        crash()
+        """
+    )
+    attempts.crash()
+    assert attempts.finish() == "False 1 True ('b', 1) ('a', 2) True\n{'mark': 'a1'} ab 2\n"
+    assert attempts.notes() == ["made"]
+
+
+@pytest.mark.parametrize(
+    ("change", "reason"), [("log.write('x')", "wrote to a GzipFile"), ("boxes.clear()", "freed an object")]
+)
+def test_what_skipping_would_lose_parks_a_resume(attempts, change, reason):
+    attempts.write(
+        f"""
+        import gzip
+
+        class Box:
+            def __del__(self): pass
+
+        log, boxes = gzip.open("log.gz", "wt"), [Box()]
+        tool(lambda: {change})()
+        crash()
+        """
+    )
+    attempts.crash()
+    assert reason in attempts.park()
