@@ -66,7 +66,17 @@ of 5,000 calls, so we blamed it again. Three more runs, on 17 cores with 11 for 
 | Hang-ups honoured, `--varied` | 4,300 | 1.033x | 0.70 s | 0.22 s |
 
 So a wave holds up needed calls inside the cluster too. Varied latencies remove the waves, but those runs prove little:
-their demand was far below three times the quota. Next to try: have a gateway handle and save needed results ahead of
-guesses' when both are ready.
+their demand was far below three times the quota.
+
+Guesses that start together end together, so the cheapest cure is not to start them together. A gateway now starts 300 at
+once and then 600 a second. Alternating runs on 32 idle cores, with hang-ups ignored:
+
+| | Median chain | Worst chain | Longest gap |
+|---|---|---|---|
+| All at once (`ff2f64a`) | 1.035x, 1.045x, 1.041x | 1.052x, 1.053x, 1.046x | 425, 403, 403 ms |
+| **Paced** | 1.042x, 1.016x, 1.025x | 1.056x, 1.033x, 1.031x | 451, 258, 243 ms |
+
+As many guesses were made either way. One paced run of three still misses 5%, with at most 126 ms of any gap inside the
+cluster. Not tried: having a gateway handle needed results ahead of guesses' when both are ready.
 
 Two requests for virtual machines were refused, so none of this was run on separate machines.

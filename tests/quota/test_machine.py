@@ -7,7 +7,7 @@ import pytest
 
 from lookahead.core.errors import UsageError
 from lookahead.quota.limit import Limit, limits_of, parse_quotas
-from lookahead.quota.machine import COOLING, Preempt, Quota, Seated, Start, State
+from lookahead.quota.machine import COOLING, GUESS_BURST, GUESSES_A_SECOND, Preempt, Quota, Seated, Start, State
 from lookahead.quota.rates import WINDOW
 
 
@@ -311,3 +311,16 @@ def test_under_a_rate_a_stream_of_runs_is_not_held_up_by_guesses(load):
                 ends[todo.holder] = now + 0.5
                 early += todo.holder[2] > 0
     assert early > (1000 if load < 0.5 else 0)
+
+
+def test_a_wave_of_guesses_is_spread_out_and_holds_up_no_needed_call():
+    quota = seated(Limit(5000), "run")
+    for n in range(GUESS_BURST + GUESSES_A_SECOND):
+        quota.guess(n, "run", 10, 1.0)
+    assert len(started(quota.step(10))) == pytest.approx(GUESS_BURST, abs=1)
+    quota.need("needed", "run", 10)
+    assert started(quota.step(10)) == ["needed"]
+    now = 10
+    while wake := quota.wake_at(now):
+        quota.step(now := wake)
+    assert now == pytest.approx(11, abs=0.02) and not quota.is_short()

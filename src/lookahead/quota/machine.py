@@ -28,7 +28,10 @@ H = TypeVar("H", bound=Hashable)
 COOLING = 0.1
 """Seconds for which a slot stays taken after a hang-up, so that the server sees that before the next request."""
 
-_TICK = 0.05
+GUESS_BURST, GUESSES_A_SECOND = 300, 600
+"""Guesses that start together also end together, and needed calls would queue for CPU behind that wave."""
+
+_TICK, _PACE_TICK = 0.05, 0.01
 
 
 class State(Enum):
@@ -125,6 +128,7 @@ class Quota(Generic[H]):
         self._reserved = 0  # The sum over runs of the larger of its seat and its needed calls.
         self._busy = self._needed = self._speculative = self._leaving = 0
         self._rates = Rates()
+        self._paced_to = -math.inf  # When the guesses so far would all have started at an even pace.
         self._first_start = math.inf
         self._typical: float | None = None
         self._longest = 0.0
@@ -234,7 +238,8 @@ class Quota(Generic[H]):
         if self.limit.cancellable:
             goal = slots if self.limit.goal is None else self.limit.goal
             todo += self._preempt(self._committed() + len(self._joining) - self._leaving - len(self._cooling) - goal)
-        while self._may_guess() and self._committed() < slots:
+        self._paced_to = max(self._paced_to, now - GUESS_BURST / GUESSES_A_SECOND)
+        while self._may_guess() and self._committed() < slots and self._paced_to < now:
             holder = self._hoping.best()
             claim = self._claims[holder]
             if has_rates and not self._rates.admits_guess(self.limit, claim.tokens, self._pace(now), self._newcomers):
@@ -243,12 +248,15 @@ class Quota(Generic[H]):
             self._start(holder, claim, State.GUESSING, now)
             self._guessing[holder] = claim
             self._speculative += 1
+            self._paced_to += 1 / GUESSES_A_SECOND
             todo.append(Start(holder))
         return todo
 
     def wake_at(self, now: float) -> float | None:
         """When the passing of time alone may next give `step` something to say."""
         times = [self._cooling[0][0] if self._cooling else math.inf]
+        if self._paced_to >= now and self._may_guess():
+            times.append(self._paced_to + _PACE_TICK)
         if self._has_rates() and self.is_short():
             times.append(self._rates.next_expiry())
             if self._typical is None and self._busy:
