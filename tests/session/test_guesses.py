@@ -2,6 +2,7 @@
 
 import asyncio
 import gzip
+import math
 
 import pytest
 from support.waiting import until
@@ -58,11 +59,11 @@ async def test_a_needed_call_gets_its_own_failure_once(attempt, sim, run):
 
 async def test_a_guess_that_outlasts_the_timeout_is_not_a_result(attempt, start_sim):
     sim = start_sim()
-    sim.script(["hold"] * 20)
+    sim.script(["hold", *[{"seconds": 600}] * 20])  # The release must not answer a later try in time.
     script = await attempt(url=sim.url)
     script.guess("a", timeout=0.2)
     await until(sim.log)
-    [flight] = script.session.flights
+    flight = min(script.session.flights, key=lambda flight: flight.started or math.inf)
     await asyncio.sleep(0.5)  # At least its timeout.
     sim.release()
     await until(lambda: flight.ended)
