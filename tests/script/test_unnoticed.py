@@ -59,7 +59,7 @@ request, rows = Proxy(), [[n] for n in range(9000)]
 @tool
 def handle(use):
     return request.user if use else (rows[0].append(1), Proxy())
-handle(False)
+handle(False), tool(lambda given: None)(request)
 """,
     "so does a lazy module": """
 import importlib.util
@@ -82,13 +82,13 @@ print(tool(lambda: table is None)(), tool(lambda: column is None)())
     "a body frees what it drops": """
 class Plain: pass
 class Owner:
-    def __init__(self): self.boxes = [Box("owned")]
+    def __init__(self): self.box = Box("owned")
 pool, last, plain, owner, data = {1: Box(1)}, Box("last"), [Plain()], [Owner()], bytearray(1)
 seen, views = weakref.WeakSet(plain), [memoryview(data)]
 def forget():
     global last
     last = None
-for drop in lambda: pool.clear(), forget, lambda: plain.clear(), lambda: owner[0].boxes and owner.clear():
+for drop in lambda: pool.clear(), forget, lambda: plain.clear(), lambda: owner.clear():
     tool(lambda: (drop(), print("dropped", len(seen))))()
 tool(lambda: (views.clear(), data.extend(b"grown")))()
 """,
@@ -119,6 +119,13 @@ def chain():
         link = [link]
     return link
 print(len(chain()), sys.getrecursionlimit())
+""",
+    "a value too large to save is not copied": """
+import tracemalloc
+large = bytes(70 << 20)
+tracemalloc.start()
+tool(lambda: large)(), tool(lambda: {"body": large})()
+print(tracemalloc.get_traced_memory()[1] < 35 << 20)
 """,
     "a thread that keeps changing large data": """
 rows, done = [{"n": n} for n in range(60_000)], []

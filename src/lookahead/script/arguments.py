@@ -11,6 +11,7 @@ import msgpack
 from lookahead.core.identity import digest
 from lookahead.core.marks import Tool
 from lookahead.core.messages import Request
+from lookahead.script.data.paths import defines
 
 TYPE_CHECKING = False
 if TYPE_CHECKING:
@@ -30,13 +31,13 @@ def is_credential(name: str) -> bool:
 def _canonical(value: Any) -> object:
     """Data is compared by value. Anything else, such as a client, counts only by its class."""
     kind = type(value)
-    if isinstance(value, set | frozenset):
+    if issubclass(kind, set | frozenset):
         return "set", sorted(_pack(member) for member in value)
-    if isinstance(value, int):
+    if issubclass(kind, int):
         return "int", hex(value)
     if kind is complex or kind.__module__.partition(".")[0] in _BY_TEXT:
         return kind.__name__, str(value)
-    if hasattr(kind, "_member_map_"):
+    if defines(kind, "_member_map_"):
         return kind.__name__, value.name
     fields = getattr(kind, "__dataclass_fields__", None) or getattr(kind, "__pydantic_fields__", ())
     return kind.__name__, [getattr(value, name, None) for name in fields if not is_credential(name)]
@@ -91,14 +92,14 @@ class Describer:
             return [self._without_folder(item) for item in value]
         return value.replace(self._folder, "\0") if isinstance(value, str) else value
 
-    def _show(self, value: object) -> str:
+    def _show(self, value: Any) -> str:
         kind = type(value)
-        if isinstance(value, str):
+        if issubclass(kind, str):
             return repr(self._without_secrets(value))
-        if kind in (bool, float, type(None)) or (kind is int and value.bit_length() < 64):  # type: ignore[attr-defined]
+        if kind in (bool, float, type(None)) or (kind is int and value.bit_length() < 64):
             return repr(value)
         if kind in (list, tuple, dict, set, bytes):
-            return f"<{kind.__name__} of {len(value)}>"  # type: ignore[arg-type]
+            return f"<{kind.__name__} of {len(value)}>"
         return f"<{kind.__name__}>"
 
     def _without_secrets(self, text: str) -> str:

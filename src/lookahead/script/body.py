@@ -351,7 +351,7 @@ class Body:
         if self._unsaved and not interrupted:
             self.legs.lost = "began to do more than HTTP after it had yielded"
         if self.legs.lost:
-            journal.add(End(number, LOST, (), self.legs.lost, fingerprint(value), interrupted))
+            journal.add(End(number, LOST, (), self.legs.lost, "" if self.write else fingerprint(value), interrupted))
         else:
             journal.add(End(number, SKIP, self.legs.saved, "", "", interrupted, self._rivals()))
 
@@ -379,10 +379,10 @@ class Body:
         if self.write:
             self._hold_write()
             try:
-                data = outcome.dumps(value) if how == RETURNED and not self._runtime.settings.sequential else None
+                is_wanted = how == RETURNED and not self._runtime.settings.sequential
+                small = outcome.dumps(value, _LARGEST_WROTE) if is_wanted else None
             except Unsaveable:
-                data = None
-            small = data if data and len(data) <= _LARGEST_WROTE else None
+                small = None
             self._runtime.wrote(Wrote(self.write, self.tool.name, self._nth, small), late=self._habits.quick)
 
     def _hold_write(self) -> None:

@@ -98,9 +98,25 @@ class _Unpickler(_pickle.Unpickler):
         return thing
 
 
-def dumps(value: Any) -> bytes:
+class _Limited(io.BytesIO):
+    """It refuses a large value before that is copied."""
+
+    limit: int
+
+    def write(self, data: Any) -> int:
+        _check_size(self.tell() + memoryview(data).nbytes, self.limit)
+        return super().write(data)
+
+
+def dumps(value: Any, limit: int = MAX_RESULT) -> bytes:
     """An ordinary pickle."""
-    return _within_limit(_pickle.dumps(value)) if type(value) in ATOMS else _pickled(value, None, {})
+    return _atom(value, value, limit) if type(value) in ATOMS else _pickled(value, None, {}, limit=limit)
+
+
+def _atom(value: Any, whole: Any, limit: int = MAX_RESULT) -> bytes:
+    _check_size(len(value) if type(value) in (str, bytes) else 0, limit)
+    _check_size(len(data := _pickle.dumps(whole)), limit)
+    return data
 
 
 def with_changes(how: int, value: Any, holders: int, watch: Watch | None) -> tuple[bool, bytes]:
@@ -108,8 +124,8 @@ def with_changes(how: int, value: Any, holders: int, watch: Watch | None) -> tup
     changes = watch.changes(lambda change: _pickled(change, watch, {})) if watch else []
     if watch:
         watch.changed = {(id(it), name if type(name) is str else "") for _, it, name, _ in changes if it is not None}
-    if type(value) in ATOMS and not changes and not private.is_in(data := _pickle.dumps((how, value, ()))):
-        return False, _within_limit(data)
+    if type(value) in ATOMS and not changes and not private.is_in(data := _atom(value, (how, value, ()))):
+        return False, data
     twins: dict[int, bool] = {}
     if watch and watch.is_partial:
         from lookahead.script.data.twins import unplaced
@@ -120,12 +136,15 @@ def with_changes(how: int, value: Any, holders: int, watch: Watch | None) -> tup
     return any(change[1] is not None for change in changes), data
 
 
-def _pickled(value: Any, watch: Watch | None, twins: dict[int, bool], discreet: bool = False) -> bytes:
+def _pickled(
+    value: Any, watch: Watch | None, twins: dict[int, bool], discreet: bool = False, limit: int = MAX_RESULT
+) -> bytes:
     known = watch.reach.holders if watch else ()
     if watch and not (twins or discreet) and shapes.is_plain(value, known):
         watch = None
-    file, kind = io.BytesIO(), _SharingPickler if watch else Pickler
-    pickler: Any = (type("Pickler", (_Discreet, kind), {}) if discreet else kind)(file)
+    file, kind = _Limited(), _SharingPickler if watch else Pickler
+    file.limit = limit
+    pickler: Any = (type("Pickler", (_Discreet, kind), {}) if discreet else kind)(file, 4 if discreet else 5)
     if watch:
         pickler.watch, pickler.twins, pickler.known = watch, twins, known
     try:
@@ -134,13 +153,12 @@ def _pickled(value: Any, watch: Watch | None, twins: dict[int, bool], discreet: 
         raise
     except Exception as error:
         raise Unsaveable(f"gave a value that cannot be pickled ({type(error).__name__})") from error
-    return _within_limit(file.getvalue())
+    return file.getvalue()
 
 
-def _within_limit(data: bytes) -> bytes:
-    if len(data) > MAX_RESULT:
-        raise Unsaveable(f"gave a value of more than {MAX_RESULT >> 20} MiB")
-    return data
+def _check_size(size: int, limit: int) -> None:
+    if size > limit:
+        raise Unsaveable(f"gave a value of more than {limit >> 20} MiB")
 
 
 def loads(data: bytes, roots: tuple[Any, ...] = ()) -> Any:

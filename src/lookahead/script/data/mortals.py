@@ -76,11 +76,13 @@ def _strong(thing: Any) -> Any:
 
 def _mortals(reach: Reach) -> list[Any]:
     """Objects whose end can be noticed, and the objects that hold them."""
-    final = {kind for kind in reach.classes if role_of(kind).is_final}
-    own = {kind for kind in reach.classes if role_of(kind).users} - final
+    fields = reach.attributes()
+    kinds = reach.classes.union(map(type, fields))
+    final = {kind for kind in kinds if role_of(kind).is_final}
+    own = {kind for kind in kinds if role_of(kind).users} - final
     if not (final or own):
         return []
-    things = reach.visited()
+    things = reach.visited() + fields
     owned = list(compress(things, map(own.__contains__, map(type, things))))
     found = [
         *compress(things, map(final.__contains__, map(type, things))),

@@ -96,7 +96,7 @@ class Reach(Walk):
         names = names_in(code)
         self._note_names(names)
         self.link(namespace, function, (FIELD, "__globals__"), visit=False)
-        self.seen[id(namespace)] = namespace
+        self.seen[id(namespace)] = self._code_seen[id(namespace)] = namespace
         for name in names:
             self.slot(namespace, name)
         if not ANY_GLOBAL.isdisjoint(names):
@@ -134,7 +134,7 @@ class Reach(Walk):
             return
         self.link(names, module, (FIELD, "__dict__"), visit=False)
         if is_users_module(name):
-            self.seen[id(names)] = names
+            self.seen[id(names)] = self._code_seen[id(names)] = names
             self._owners.append((names, False))
         else:
             self._library(name)

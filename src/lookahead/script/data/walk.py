@@ -6,7 +6,7 @@ and keeps a list of what that did not cover.
 
 from __future__ import annotations
 
-from itertools import compress, islice, repeat
+from itertools import chain, compress, islice, repeat
 from operator import is_, not_
 
 from lookahead.script import state
@@ -58,6 +58,7 @@ class Walk:
         self.has_library_objects = False
         self._ignored = ignored
         self.seen: dict[int, Any] = {}  # Each object that has been visited.
+        self._code_seen: dict[int, Any] = {}  # Those that are code or its namespaces.
         self._level: list[Any] = []
         self._packages: list[dict[str, Any]] = []
         self._later: list[Any] = []  # Objects of libraries, whose insides say nothing of what the script's code does.
@@ -73,7 +74,7 @@ class Walk:
         `again` is for things that hold some of what was left out.
         """
         if again:
-            self.seen = {identity: thing for identity, thing in self.seen.items() if _is_code(thing)}
+            self.seen = dict(self._code_seen)
         self._named = False
         self._take_settings()
         things = [*things, *self._later]
@@ -103,6 +104,10 @@ class Walk:
     def visited(self) -> list[Any]:
         return list(self.seen.values())
 
+    def attributes(self) -> list[Any]:
+        """The values of the attributes that have been copied, even those that no code names."""
+        return list(chain.from_iterable(owner.values for owner, _ in self._owners if type(owner) in (Image, Fields)))
+
     def link(self, thing: Any, holder: Any, label: Label, visit: bool = True) -> None:
         if type(thing) not in ATOMS:
             self.holders.setdefault(id(thing), (holder, label, thing))
@@ -130,6 +135,7 @@ class Walk:
         role = role_of(kind)
         if role.code:
             for thing in things:
+                self._code_seen[id(thing)] = thing
                 self._code(thing, kind)
             return
         self.classes.add(kind)
@@ -311,10 +317,6 @@ def _inner_cost(base: Any, container: Any) -> int:
     """The least that each of its items is likely to add, going by the first."""
     first = next(iter(base.values(container) if issubclass(base, dict) else base.__iter__(container)), None)
     return 0 if type(first) in ATOMS else _CONTAINER + (len(first) if type(first) is dict else 0)
-
-
-def _is_code(thing: Any) -> bool:
-    return role_of(type(thing)).code or (type(thing) is dict and "__builtins__" in thing)
 
 
 def _namespace(owner: Any) -> Any:

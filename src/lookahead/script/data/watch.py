@@ -220,6 +220,10 @@ class Watch:
     def _narrow(self, sight: Any) -> None:
         reach = self.reach
         reach.allowance = allowance = self._budget.allowance()
+        data = frozenset(sight.deep if sight else map(id, reach.left_out))
+        if allowance < 2 * self._budget.too_large.get(data, 0):  # Failing again would only use up the credit.
+            self._blind = _TOO_MUCH
+            return
         left_out, reach.left_out = reach.left_out, []
         if sight is None:
             reach.must_cover = True
@@ -243,6 +247,8 @@ class Watch:
         self._budget.spend(allowance - reach.allowance)
         if reach.left_out:
             self._blind = _TOO_MUCH
+            if data and not (sight and sight.shallow) and allowance - reach.allowance > _FIRST_LOOK:
+                self._budget.too_large[data] = allowance
 
     def _without_machinery(
         self, changes: list[Change], faults: list[tuple[Any, str]], check: Callable[[Any], object]
