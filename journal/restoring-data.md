@@ -81,3 +81,33 @@ killed at different points. All 32 resumed with wrong data, since a saved change
 
 Parking on any overlap would stop nearly every such run. So an unfinished call counts only if it had reached the first
 statement that may change anything.
+
+## The watch in a run that never crashes
+
+We wrote 58 small scripts on real libraries and idioms, and compared output, exit code and files with plain Python. The
+libraries (pandas, pydantic, SQLAlchemy, rich, the two SDKs, networkx, diskcache, asyncio, multiprocessing) all matched.
+Of the first 45 scripts 28 did not: 4 hung, 1 died of a segmentation fault, and 5 ended in an exception of ours.
+
+| Cause | Seen as | Now |
+|---|---|---|
+| Every stream in reach was flushed | Other gzip bytes, a spooled file on disk, a hang on a full pipe | Only regular files are. A compressed file that was written to is not skippable. |
+| `isinstance`, `hasattr` on a class, `module.__name__` | Proxies and lazy modules woke, or raised into the script | The type and its dicts are read directly, and a failed survey only makes the watch blind. |
+| The result was pickled with the script's hooks | A `__getstate__` that deleted a live lock, and one that deadlocked | Objects are saved by their attributes. |
+| Copies held what the body dropped | A file was not closed, so a subprocess read nothing | Objects with finalizers are held weakly. |
+| Pickle under a recursion limit of 1,000,000 on 3.11 | Segmentation fault | The thread's allowance is cut to 5,000 while it pickles. |
+| A copy was retried until no thread came in between | It never ended | A copy is one call into C. |
+
+Running the hooks on a shallow clone would have kept more objects saveable, but a clone shares its lock, so the deadlock
+stays, and its `__del__` runs. We took the loss on resume instead. When a weakly held object dies the watch goes blind,
+since replay would run the finalizer outside the skipped body. Lists and dicts allow no weak references, so a dropped
+one still lives until the call ends.
+
+CPU ms for a call's before and after, over 40 calls, on a machine with a load of about 85:
+
+| Data | Before | After |
+|---|---|---|
+| 5,000 rows, changed at an unknown index | 34 to 39 | 24 to 28 |
+| A graph of 20,000 edges, once the credit is spent | 18 to 25, for a walk that failed again | 3 to 5 |
+
+We had put an item at 0.4 µs and measured 0.7, and 20,000 free items a call were 28% of a 50 ms tool. Both figures are
+corrected. A heap of 6,000,000 rows cost 1 MB, and no more time than no data. A 400 MB array cost 763 MB, hence the cap on arrays.

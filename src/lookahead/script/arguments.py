@@ -43,6 +43,12 @@ def _canonical(value: Any) -> object:
     return kind.__name__, [getattr(value, name, None) for name in fields if not is_credential(name)]
 
 
+def _unless_proxy(value: object) -> object:
+    """The packer asks what it does not know for its `__class__`, which would wake a lazy proxy."""
+    kind = type(value)
+    return kind.__name__ if any("__class__" in vars(base) for base in kind.__mro__[:-1]) else value
+
+
 def _pack(value: object) -> bytes:
     try:
         data: bytes = msgpack.Packer(default=_canonical, unicode_errors="surrogatepass", buf_size=1024).pack(value)
@@ -75,7 +81,8 @@ class Describer:
         shown = [self._show(value) for value in values]
         named = {name: value for name, value in kwargs.items() if not is_credential(name)}
         shown += [f"{name}={self._show(value)}" for name, value in named.items()]
-        data = _pack((values, named))
+        plain = list(map(_unless_proxy, values)), {name: _unless_proxy(value) for name, value in named.items()}
+        data = _pack(plain)
         if self._folder and os.fsencode(self._folder) in data:
             data = _pack(self._without_folder(msgpack.unpackb(data, object_pairs_hook=list, **_ANY_DATA)))
         return digest(data), f"{tool.name}({', '.join(shown[:8])})"
