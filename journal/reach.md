@@ -62,6 +62,47 @@ from 1% to 53%. Those now have odds of zero.
 - The first shadow handed pandas its own unknowns. Its `isinstance` checks stop on those after one row.
 - An object's address seemed a safe name within a pass. Passes reuse addresses, so two regex matches were taken for one.
 
+## Four more batches
+Ten scripts each. The first tries are in [../docs/benchmarks.md](../docs/benchmarks.md); they ran on four shared cores, at a
+load of 70 to 220 on 32.
+
+| Batch | Commit | Each script on its first try: speedup, share of ideal, extra model time |
+|---|---|---|
+| 4 | 8506aab | citation_snowball 2.4x, 51%, 37%; incident_postmortem 1.7x, 57%, 21%; moderation_appeals 5.8x, 80%, 31%; prompt_tuner 2.7x, 36%, 0%; release_notes 4.5x, 73%, 0%; skills_taxonomy 4.2x, 92%, 8%; sql_analyst 3.2x, 44%, 0%; tender_scoring 5.9x, 60%, 41%; trial_matching 6.5x, 69%, 28% |
+| 5 | 4bf8ac3 | book_index 7.0x, 50%, 12%; canary_rollout 1.0x, 89%, 69%; chatbot_acceptance 4.8x, 95%, 5%; fermi_estimates 4.9x, 87%, 6%; fleet_maintenance 5.2x, 57%, 28%; plain_language 4.3x, 256%, 11%; rental_shortlist 9.2x, 90%, 1%; slow_query_tuner 1.3x, 98%, 5%; survey_coding 7.2x, 53%, 21%; wiki_gardener 5.2x, 203%, 24% |
+| 6 | 1513869 | access_review 4.1x, 151%, 10%; archive_transcripts 1.0x, 91%, 6%; cloud_costs 1.4x, 85%, 2%; competitor_watch 4.6x, 228%, 12%; conference_schedule 3.8x, 52%, 23%; customs_codes 5.2x, 59%, 11%; forecast_backtest 5.9x, 86%, 2%; log_templates 1.2x, 13%, 55%; proof_search 1.1x, 46%, 18%; roadmap_ranking 1.7x, 22%, 29% |
+| 7 | 3c36201 | booking_requests 4.9x, 59%, 2%; dag_backfill 1.2x, 90%, 99%; delphi_panel 4.9x, 85%, 0%; dunning_run 2.1x, 35%, 45%; gene_annotation 5.0x, 96%, 9%; pr_reviewer 2.7x, 103%, 0%; rag_ingest 3.2x, 55%, 9%; retrosynthesis 3.8x, 51%, 26%; security_questionnaire 3.9x, 65%, 12%; tutorial_checker 1.3x, 116%, 6% |
+
+flaky_quarantine was judged wrong. It logs to stdout, so httpx's lines were in its output and not in the replay's. A real
+plain run printed the same as lookahead, and the workloads' tools now keep that logger quiet.
+
+| Kind | Found in | Fix |
+|---|---|---|
+| One slow call holds up a filter, a query or a sort | 1 to 5 | [Trials](trials.md): 61% of ideal became 66% on 24 scripts. |
+| `print` of objects in an unknown order skipped their `__str__` | 1 | auction_catalogue: 11.7 s became 6.2 s. |
+| A mistake in a generated query was taken for the sandbox's refusal | 4 | sql_analyst: 15.4 s became 12.1 s. |
+| The runtime's own tally file counted as a write, so each read went twice | 5 | 24 wasted reads became none. |
+| The snapshot was taken inside an SQLite transaction | 5 | Copy the database with its open changes. |
+| A sort by a comparison function ended the pass | 6 | roadmap_ranking: 44 s became 41 s. The rest is a true chain. |
+| A reply is an index into a menu | 6 | Each place in some worlds. log_templates: 60 s became 54 s. |
+| Guesses waited for a pass that had no credit | 6 | proof_search: 29 s became 25 s, for 53% extra model time from 28%. |
+| Thread pools, asyncio, LangChain's `batch` and parallel steps | known | Each job is done where it is handed in. |
+| `tee` and `heapq.merge` in progress, `format_map` | known | Read their state; fill a template field by field. |
+
+**Probes found stops faster than batches.** Of 81 scripts of a few lines, each on one feature, 27 failed: `locals()`,
+`globals()`, `eval`, `f(**reply)`, `inspect`, context variables and others. Most are now in `tests/shadow/constructs.txt`.
+No batch had shown them.
+
+**The fixes did not move the batches' means.** The longest paths show why. Most run through a score or a label that the
+next prompt quotes, which ideal takes as foreseen. The formula was left as it is, so that the figures stay comparable.
+
+**Coroutines run where they are called.** Scheduling tasks as an event loop does would need a stack for each, in every
+world. Running each to its end at once makes `await` the identity and `gather` a list. It fails for workers that wait on a
+queue, so such queues are unknown, and an error in the outermost coroutine does not end the pass.
+
 ## Left
-`itertools.tee` and `heapq.merge` in progress at a snapshot, `format_map` with a `__missing__` that calls, and calls on
-other threads. All but the last were tried in the table, failed, and are not in it in that form.
+- Batch 7's kinds: a loop that peeks at a heap with doubtful entries (dunning_run, 35%), and a file that is read back while
+  it is still open for writing (security_questionnaire).
+- A branch with no outcome yet stands at even odds for all its items. In log_templates that starts 23 wrong calls at once,
+  and uses up the allowance for waste.
+- `except*`, `shelve`, a named temporary file that is read back, and the test methods of `unittest`.
