@@ -2,6 +2,7 @@
 
 import json
 import os
+import sys
 import threading
 from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
 
@@ -34,6 +35,17 @@ if marks.runtime:  # The first call waits for the snapshot, however quick it is.
 if late := int(os.environ.get("SNAPSHOT_AFTER", 0)):
     runtime = marks.runtime
     runtime._replaying = lambda: sum(runtime.journal.ledger.counts.values()) <= late
+"""
+# Trials, and guesses at a branch that stays undecided, depend on how far apart a wave's answers happen to arrive.
+# Whether a tool on a socket is overlapped from its first call depends on how soon the sidecar starts.
+UNTIMED = """
+from lookahead.__main__ import main
+from lookahead.agent import policy, trials
+from lookahead.script import body
+body._AGENT_STARTS_IN *= 30
+policy.PATIENCE *= 1e9
+trials.Trials.is_due = lambda *_: False
+main()
 """
 
 
@@ -94,7 +106,8 @@ def check_waves(scripts, source, waves, snapshot_after=0, wasted=0, stdin=""):
     assert plain.code == 0, plain.stderr
     with Waves(waves) as server:
         env = {"WAVES": server.url, "SNAPSHOT_AFTER": str(snapshot_after), "LOOKAHEAD_DEBUG": "1"}
-        ahead = scripts.ahead(script, options=["--run-id=waves"], env=env, stdin=stdin)
+        program = [sys.executable, "-c", UNTIMED]
+        ahead = scripts.ahead(script, options=["--run-id=waves"], program=program, env=env, stdin=stdin)
     assert (ahead.code, ahead.stdout) == (0, plain.stdout), ahead.stderr
     unneeded = len(server.asked) - len(plain_server.asked)
     if server.stalled or unneeded > wasted:
