@@ -30,6 +30,7 @@ STAYS_ON_TOP = 0.85
 
 It is multiplied for each further item."""
 _HALVINGS = 5
+_COMPARED_BY_FUNCTION: type = type(functools.cmp_to_key(operator.sub))
 
 
 def ranked(function: Callable[..., Any], *args: Any, key: Any = None, **options: Any) -> Any:
@@ -52,12 +53,19 @@ def ranked(function: Callable[..., Any], *args: Any, key: Any = None, **options:
             found = Unknown(found.deps | _compare_each(keys))
         if function is sorted and 1 < len(items) <= _MOST_GUESSED:
             found.about = Shuffled(items, len(items))
-        is_plain = callbacks == S.callbacks and not has_own_order  # Else comparing again would make more calls.
+        is_plain = callbacks == S.callbacks and not any(map(_may_call, keys))  # Else a guess would make more calls.
         if not is_plain:
             S.wakes.add(found.deps)
         guessed = _guess(items, keys, order, found.deps) if is_plain else None
         return found if guessed is None else fresh(guessed) if function is sorted else guessed[0]
     return fresh(apply(lambda places: [items[i] for i in places] if function is sorted else items[places[0]], found))
+
+
+def _may_call(key: Any) -> bool:
+    """Whether comparing this key can run the script's code."""
+    if type(key) is tuple:
+        return any(map(_may_call, key))
+    return type(key) is _COMPARED_BY_FUNCTION or has_own(type(key), "__lt__")
 
 
 def _compare_each(keys: list[Any]) -> int:
