@@ -11,11 +11,33 @@ tests is in [checking-from-outside.md](checking-from-outside.md).
 | Reading for sleeps and latencies, then putting a pause at the suspect place | The cancelled commit, below. Tests that raced with a latency of 0.4 to 1 s |
 | Pausing one of the test's processes, chosen at random, for up to 1 s about once a second: 1,560 tests | Three that assumed an order or a speed |
 | The whole suite on two cores, as a shell's background job | Six that failed because such a job ignores SIGINT. And `cluster down` killed an etcd node that took over 3 s to end: it now has as long as a store node |
+| The same pauses over newer tests, and pauses of up to 0.35 s ten times as often | Nothing |
+| Listing each short wait in the product, and making the other side late: a sidecar that ends 1.5 s late | The test of the terminal's summary. From the list alone, two faults of the product, below |
+| Delaying three in ten of a wave's answers by up to 0.6 s, with and without every undecided guess taken as overdue | Three constructs, and a fault of the shadow, below |
 
 A busy machine slows all processes alike, so their order mostly holds. Pausing one changes the order, and costs no CPU.
 
 The cure was nearly always to hold a call at the simulator until the test has seen what it waits for: `"hold"`,
 `"stall"`, or `together=` in `tests/support/scripts.py`. Such a test no longer notices a slow shadow. Benchmarks do.
+
+Tests of what the gateway does with time, such as a clogged host and the limit on waste, run on a virtual clock
+(`tests/support/virtual.py`). They give up real sockets for that.
+
+## Answers that arrive apart
+
+Pausing a whole process delays all its answers alike, so it missed these. When some answers of a wave came late, a trial
+or an overdue guess made one more call, as designed, and a construct that allows no wrong call failed. Allowing doubtful
+calls would have hidden wrong ones too, so the construct tests switch those two off instead, and keep their limits.
+
+The fourth failure was the shadow's. An answer that nearly always came before the first pass came after it, and
+`sorted` then guessed an order by calling a `cmp_to_key` function on two copies of one item.
+
+## Waits that a busy machine used up
+
+| Wait | What went wrong | Now |
+|---|---|---|
+| 50 ms for a thread that a tool has told to stop | The run could not be resumed. On one core with 20 busy processes, 4 cancelled timers in 100 were late | Waiting for a core does not count: 0 in 100. A longer flat wait would slow every tool that leaves a thread asleep |
+| 2 s for the sidecar to close the record | A run that had ended would be shown as running | 30 s, unless a side effect is in flight |
 
 ## The cancelled commit
 
