@@ -48,6 +48,13 @@ def _await_end(pid: int) -> None:
         try:
             select.select([os.pidfd_open(pid)], [], [])
         except (AttributeError, OSError):  # There is no such call here.
-            while True:
+            while not _is_zombie(pid):
                 os.kill(pid, 0)
                 time.sleep(_PAUSE)
+
+
+def _is_zombie(pid: int) -> bool:
+    """It has ended, but takes signals until its parent waits for it, which may be only after the next attempt."""
+    with suppress(OSError), open(f"/proc/{pid}/stat", "rb") as file:
+        return file.read().rpartition(b") ")[2].startswith(b"Z")
+    return False
