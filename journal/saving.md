@@ -6,7 +6,8 @@ The script may see a result only once it is saved, and a call may add at most 1 
 
 Everything is a row `(run, kind, key, number)`, inserted if absent. So a write whose fate is unknown is simply made again,
 and a store needs one table. A run's rows keep to one queue with one write in flight, which is all the ordering there is:
-trail before intent, intent before send. Whatever comes during a write joins the next, so there is no batching delay to tune.
+trail before intent, intent before send. Whatever comes during a write joins the next. A busy gateway also
+[spaces its writes](scale.md#fewer-transactions).
 Guesses are saved as they end, so claiming one costs no write. Requests are never stored, so a chat history costs its answers only.
 
 ## SQLite: on the event loop, or in a thread

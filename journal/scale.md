@@ -47,11 +47,93 @@ A gateway costs 2.5 ms a call at 200 calls a second, but one carried 810 a secon
 the load rises. So we did not add a delay to batch them, which would have cost the chains time.
 
 We expected the slow saves to be a gateway's collections. But of 147 half-seconds with a save over 50 ms, 65 had one at several
-gateways, and 17 at all six, in a sample of a quarter of the runs. The primary's machine also lost 0.18 of a core to its host. We
-did not find the cause, and the target of 50 ms is missed.
+gateways, and 17 at all six, in a sample of a quarter of the runs. The primary's machine also lost 0.18 of a core to its host. The
+likely cause is [below](#slow-saves-at-all-gateways-together).
 
-Next to try for 10,000 a second: a store of 8 cores, two generators, and fewer rows. A call saved 4.5 to 5 rows, and the
-checker's trace on stderr is among them.
+A call saved 4.5 to 5 rows, and the checker's trace on stderr was among them.
+
+## The second round had one machine
+
+Every request for machines was refused, down to 48 cores. So all that follows, up to the failover, is from one shared machine, and the
+real machines' two misses (83 ms, and 8,300 a second) stand until someone repeats them. The same machine passes both targets with the
+*old* code too, so it shows what got cheaper, and not that those misses are closed.
+
+## Slow saves at all gateways together
+
+The suspects were checkpoints, vacuum, large batches and the log's files. A probe with no gateway in it committed 6 KB 400 times a
+second, and noted each commit's place in the log and what the server waited for. In the first run, all 11 commits over 25 ms were at
+the edge of a 16 MB file, in `WALInitWrite` and `WALInitSync`, and then in `SyncRep` while the standby made its own. Old files are reused
+only after `wal_keep_size` and a checkpoint, and the load on real machines was a new cluster's first minutes.
+
+| Option | Slowest commit at an edge, median (two runs) | Median commit | |
+|---|---|---|---|
+| 16 MB files | 28, 30 ms | 1.8 to 2.2 ms | |
+| 4 MB | 14, 14 ms | 2.1 to 2.2 ms | |
+| **2 MB** | 11, 12 ms | 1.9 to 2.3 ms | Chosen, with `min_wal_size` at 1 GB so that files are reused. |
+| 1 MB | 7, 10 ms | 2.0 to 2.3 ms | Twice the edges, for little. |
+| `wal_init_zero = off` | 7 ms (one run) | 2.6 to 3.7 ms | Every commit also syncs the file system's journal. |
+| The store's node makes the next files itself | Not run | | [Written](log-files/segments.py), and dropped. |
+
+The last looked best. But PostgreSQL checks that a name is free and then renames onto it, under a lock that we cannot take. If our
+file came in between and was opened, the rename would drop a log that had been written to.
+
+On this disk, other work caused stalls of 100 ms under every option, so the p99 of a 25 s run says little.
+
+## Fewer transactions
+
+Each trail entry and each piece of output began a transaction, and the run's result then queued behind it. Four changes:
+
+- Rows that nobody waits for are held up to 0.1 s, joined, and sent with the run's next write. A call that prints saves at most a result, a trail row and an output row, and
+  now and then a timeline row. The trail is acknowledged only when the script waits for it.
+- Any of three connections takes the next write. Before, a run was tied to one of two, behind whatever was large there.
+- Arrays are packed by us. psycopg's adapter was about half of a write's CPU.
+- Rows up to 8 KB stay out of TOAST, and small ones are deflated with a small window (25 µs instead of 56 µs for 1,200 bytes).
+
+`benchmarks/gateway_load.py`, old (`a65c2db`) and new in turn:
+
+| Load | | Old | New |
+|---|---|---|---|
+| 1,100 results a second, 6 gateways, three runs | Save, p99 | 19, 21, 21 ms | 17, 12, 18 ms |
+| | Gateway, µs a call | 1,155, 987, 924 | 1,028, 891, 1,004 |
+| | Primary, µs a call | 607, 520, 476 | 477, 426, 469 |
+| 3,000 chains, 8 gateways, one run | Results a second | 10,496 | 10,940 |
+| | Save, p99 | 61 ms | 46 ms |
+| | Gateway and primary, µs a call | 559, 210 | 510, 184 |
+| 500 chains, one gateway, one run | Results a second; save, p99 | 1,763; 123 ms | 1,798; 64 ms |
+
+That is less than we hoped: about a tenth of the CPU. Group commit already batched well under load, and the gateway's profile is flat,
+with 70% in the interpreter and no function of ours above 6%. One row for a run's whole batch was not built, since the primary is at 2 cores for
+11,000 a second.
+
+The first version always left 5 ms between a busy gateway's writes. It cut the primary's CPU at 1,100 a second from 600 to 330 µs a call, but
+raised the p99 from 17 and 21 ms to 29 ms in its one undisturbed run (`f512ebd`). Two more runs, while other work filled every core, gave 576 and 192 ms, and the old code 100 ms.
+The gap now applies only above 200 writes a second. That still bounds what 16 gateways can ask of a primary.
+
+## A full gateway
+
+It now takes only as many runs as would keep its thread 85% busy, and the rest wait in the queue for any gateway. We did not move live
+runs: a move is a resume, which repeats local work and can park a run, and runs end within minutes anyway. Answering a submit with 503
+was the other way, but a client then avoids that gateway for a minute. The cost shows in bursts: when 3,000 chains arrive at 400 a second and fill eight
+gateways, the slowest 1% start after 3.3 s, against 0.1 s before.
+
+A run that was queued is followed at one gateway and hosted at another, and each change in its output cost the first a read. Those
+reads are now limited to 100 a second, or passing runs on would have been no relief.
+
+## Against `baseline`
+
+One machine, six cores, in turn, twice each: `bench --rate 3600 --scale 0.2 --work 0 --quota 90 --warm-up 40 --seconds 100 --baseline estimate`.
+All 131 runs were right each time, and no needed call waited. Each side used its own copy of the workloads' tools.
+
+| | `baseline` | `1513869` |
+|---|---|---|
+| Median speedup | 3.96x, 3.92x | 4.57x, 4.56x |
+| Worst 1% | 0.975x, 0.974x | 0.975x, 0.973x |
+| Extra model time | 3.4%, 3.8% | 5.7%, 5.2% |
+| Submit to first call, median | 0.29, 0.30 s | 0.13, 0.13 s |
+| Save, p99 | 25, 29 ms | 23, 30 ms |
+| CPU for a run: gateways; stores | 0.38, 0.40 s; 0.56, 0.58 s | 0.33, 0.34 s; 0.44, 0.44 s |
+
+The runners' CPU cannot be compared, because of the meter's fault at `baseline`.
 
 ## Does the failover show in the worst 1%?
 
@@ -68,7 +150,8 @@ guesses, and one later run lost 43 s. It also parked one run.
 We expected the median to fall to about 3x at 93%, because empty seats keep some 5% of the slots idle: about 1,020 of 1,075
 were in use while over 1,000 guesses waited. It was 4.8x. Certain calls go first, and the oldest run's first among those, so
 the doubtful guesses take the loss: extra model time fell from 6% to 2%, and `screening` from 8.1x to 4.8x. The waiting guesses
-were still growing when the run ended, so a longer run, or 95%, may well give less.
+were still growing when the run ended, so we thought that a longer run, or 95%, might give less. On one machine, with 297 slots, 95.1% gave
+4.76x. A first try that came to only 93.7%, on busier cores, gave 4.69x.
 
 ## A gateway's memory
 
@@ -87,3 +170,8 @@ On 8 cores, 2,000 scripts that restart at once starve their runners' heartbeats.
 The virtual machines' clocks were up to 0.19 s apart after 45 minutes. The checker
 allows 0.1 s, and failed 27 runs on the three worst simulator machines, for their times alone. We measured the offsets, and
 did not widen the limit.
+
+Estimating each run's offset would not do: clocks drift within a run, and a resume changes machines. The check is now causal. A result
+must come with the random id of its answer, and a side effect with the script's own reading of its clock, which no early sender can know.
+Keeping the stamp in a global that every call wrote, with the id, cost `deep_research` about a fifth more CPU, since the shadow interprets
+that code on each pass. Only side effects write it now.

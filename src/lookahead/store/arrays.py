@@ -1,4 +1,4 @@
-"""Lists as arrays in PostgreSQL's binary format. The driver's own adapter took a fifth of a gateway's time."""
+"""Lists as arrays in PostgreSQL's binary format. The driver's own adapter took about half of a write's CPU."""
 
 from __future__ import annotations
 
