@@ -19,3 +19,16 @@ suspected the cut from 16 to 6 workers for that work. Three more pairs on three 
 timings, by up to 13%, and behind in three, by up to 10%. It is 16 again, but the cause is not established.
 
 What did change is reach. The first blind batch went from 2.70x at the baseline to 4.71x: see [reach.md](reach.md).
+
+## With trials, and fresher odds
+The same method, with new seeds but for the first.
+
+| Seed | `baseline` | c814864 | asyncio by hand, in those two runs |
+|---|---|---|---|
+| 0 | 4.54x | 4.95x | 4.35x, 4.50x |
+| 1 | 4.87x | 5.20x | 4.87x, 4.82x |
+| 2 | 4.82x | 5.13x | 4.37x, 4.35x |
+
+Now every pair shows a gain, of 6% to 9%. Nearly all of it is on screening and the beam search. Contract extraction is 2% to
+16% slower than at the baseline, probably as the shadow no longer repeats 23 checksums to start its last call early. That saving
+did not pay for the trials: CPU over plain Python went from 1.95x to 2.26x ([passes.md](passes.md)).

@@ -1,5 +1,6 @@
 """The shadow finds every independent call in ordinary Python, from wherever its snapshot is taken."""
 
+import math
 import re
 import shutil
 from pathlib import Path
@@ -26,6 +27,14 @@ def test_construct(scripts, source, waves, snapshot_after, wasted):
     for library in re.findall(r"import (pandas|numpy)", source):
         pytest.importorskip(library)
     check_waves(scripts, source + "\n", waves, snapshot_after, wasted)
+
+
+@pytest.mark.parametrize(
+    ("source", "waves"),
+    [pytest.param(*one.values[:2], id=one.id) for one in constructs() if len(one.values[1]) > 1 and not one.values[2]],
+)
+def test_trials_and_late_guesses_change_no_output_and_hold_up_no_wave(scripts, source, waves):
+    check_waves(scripts, source + "\n", waves, wasted=math.inf, timed=True)
 
 
 @pytest.mark.parametrize("reading", ["sys.stdin", "iter(input, 'end')"])

@@ -97,7 +97,7 @@ class _Handler(BaseHTTPRequestHandler):
         pass
 
 
-def check_waves(scripts, source, waves, snapshot_after=0, wasted=0, stdin=""):
+def check_waves(scripts, source, waves, snapshot_after=0, wasted=0, stdin="", timed=False):
     """The script prints what it does under plain Python, its calls come in these waves, and few others are made."""
     scripts.write(TOOLS, "wave_tools.py")
     script = scripts.write("from wave_tools import ask, read, write\n" + source)
@@ -106,8 +106,8 @@ def check_waves(scripts, source, waves, snapshot_after=0, wasted=0, stdin=""):
     assert plain.code == 0, plain.stderr
     with Waves(waves) as server:
         env = {"WAVES": server.url, "SNAPSHOT_AFTER": str(snapshot_after), "LOOKAHEAD_DEBUG": "1"}
-        program = [sys.executable, "-c", UNTIMED]
-        ahead = scripts.ahead(script, options=["--run-id=waves"], program=program, env=env, stdin=stdin)
+        program = {} if timed else {"program": [sys.executable, "-c", UNTIMED]}
+        ahead = scripts.ahead(script, options=["--run-id=waves"], env=env, stdin=stdin, **program)
     assert (ahead.code, ahead.stdout) == (0, plain.stdout), ahead.stderr
     unneeded = len(server.asked) - len(plain_server.asked)
     if server.stalled or unneeded > wasted:
