@@ -50,7 +50,7 @@ def test_a_killed_run_resumes_to_its_plain_replay(witnessed, seed):
     for _ in range(3):
         point = witnessed.received("run") + rng.randint(1, 8)
         process = start(witnessed, path)
-        wait_until(lambda: witnessed.received("run") >= point or process.poll() is not None)  # noqa: B023
+        wait_until(lambda: witnessed.received_by(process) >= point or process.poll() is not None)  # noqa: B023
         time.sleep(rng.uniform(0, 0.04))
         if process.poll() is None:
             os.killpg(process.pid, signal.SIGKILL)

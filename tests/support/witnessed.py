@@ -28,6 +28,11 @@ class Witnessed:
     def received(self, run):
         return max(map(len, self.attempts(run)), default=0)
 
+    def received_by(self, process):
+        """While an attempt replays, the traces of earlier ones are set aside, so only its own may be read."""
+        own = (self.folder / "traces").glob(f"*-{process.pid}.jsonl")
+        return sum(path.read_text().count("\n") - 1 for path in own)
+
     def note(self, run, script, args, code, stdout, stderr):
         answers = self.runs.setdefault(run, Run(script.name, list(map(str, args)))).answers
         answers.append(Answer(code, stdout, stderr, time.time(), time.time()))
