@@ -56,6 +56,7 @@ def test_a_killed_run_resumes_to_its_plain_replay(witnessed, seed):
             os.killpg(process.pid, signal.SIGKILL)
         stdout, stderr = process.communicate(timeout=60)
         witnessed.note("run", path, [], process.returncode, stdout, stderr)
+        witnessed.await_tidying()
         earlier += witnessed.attempts("run")
     finish(witnessed, path, start(witnessed, path))
     traces = witnessed.attempts("run")

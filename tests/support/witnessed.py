@@ -1,5 +1,6 @@
 """Running scripts on the chaos witness's tools, and holding the runs against the promises."""
 
+import fcntl
 import shutil
 import time
 
@@ -30,8 +31,17 @@ class Witnessed:
 
     def received_by(self, process):
         """While an attempt replays, the traces of earlier ones are set aside, so only its own may be read."""
-        own = (self.folder / "traces").glob(f"*-{process.pid}.jsonl")
-        return sum(path.read_text().count("\n") - 1 for path in own)
+        try:
+            own = (self.folder / "traces").glob(f"*-{process.pid}.jsonl")
+            return sum(path.read_text().count("\n") - 1 for path in own)
+        except FileNotFoundError:  # So is their folder, until the attempt makes it again.
+            return 0
+
+    def await_tidying(self):
+        """The helper process of a killed attempt may still be putting files back."""
+        [lock] = self.scripts.state.rglob("lock")
+        with open(lock) as file:
+            fcntl.flock(file, fcntl.LOCK_EX)
 
     def note(self, run, script, args, code, stdout, stderr):
         answers = self.runs.setdefault(run, Run(script.name, list(map(str, args)))).answers
