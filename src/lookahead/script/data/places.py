@@ -99,15 +99,13 @@ class Places:
 
     def plain(self, value: Value) -> Value:
         """With each attribute that is used as data taken for something inside its owner."""
-        found: Value = set()
-        pending = list(value)
-        while pending:
-            if (place := pending.pop()) not in found:
-                found.add(place)
-                if place[0] == METHOD:
-                    owner = (IN, place[1][1]) if place[1][0] == IS else place[1]
-                    pending += [owner, *self.stored_in(owner)]
-        return {place for place in found if place[0] != METHOD}
+        return {place for place in _closure(value, self._behind_method) if place[0] != METHOD}
+
+    def _behind_method(self, place: Place) -> Value:
+        if place[0] != METHOD:
+            return set()
+        owner = (IN, place[1][1]) if place[1][0] == IS else place[1]
+        return {owner, *self.stored_in(owner)}
 
     def items(self, value: Value, keys: Value | None = None) -> Value:
         """What subscripting it with `keys` gives, or iterating over it."""
@@ -127,18 +125,14 @@ class Places:
 
     def within(self, value: Value) -> Value:
         """It, and everything that it holds at any depth."""
-        found: Value = set()
-        pending = list(value)
-        while pending:
-            if (place := pending.pop()) not in found:
-                found.add(place)
-                if place[0] == METHOD:
-                    pending.append(place[1])
-                elif place[0] in (NEW, IN):
-                    pending += self.stored_in(place)
-                elif place[0] == IS and self.is_mutable(place):
-                    pending += [(IN, place[1])]
-        return found
+        return _closure(value, self._held_by)
+
+    def _held_by(self, place: Place) -> Value:
+        if place[0] == METHOD:
+            return {place[1]}
+        if place[0] in (NEW, IN):
+            return self.stored_in(place)
+        return {(IN, place[1])} if place[0] == IS and self.is_mutable(place) else set()
 
     def are_lists(self, value: Value) -> bool:
         return all(place[0] == IS and is_a(self.objects[place[1]], list | tuple | str) for place in value)
@@ -223,3 +217,14 @@ def _positions(items: Any, keys: list[Any] | None) -> list[int] | None:
 def is_table(thing: Any) -> bool:
     """An array or a data frame, whose methods are known by name."""
     return type(thing).__module__.partition(".")[0] in ("numpy", "pandas") and defines(type(thing), "shape")
+
+
+def _closure(value: Value, step: Callable[[Place], Value]) -> Value:
+    """These places, and all that any number of steps leads to."""
+    found: Value = set()
+    pending = list(value)
+    while pending:
+        if (place := pending.pop()) not in found:
+            found.add(place)
+            pending += step(place)
+    return found
