@@ -50,3 +50,11 @@ was not kept, so this is a cause, and not proved to be that one.
 
 Not reproduced in 82 runs with its limit of 1 MiB. In 30 more with other limits, one run finished where it should have
 parked, and looked like a result used without being saved. It was saved: rows are compressed, and it had fitted.
+
+## A full disk
+
+One build failed 427 tests with "No space left on device". Each stopped cluster left 450 MB, four fifths of it etcd's
+preallocated log, so a run of the suite left 13.8 GB, and pytest kept three runs. Several passes in a row had hidden this,
+and had helped to fill the disk. A cluster's data now goes when it stops, and its logs stay. pytest's own removal of passed
+tests' folders was not taken: it misses shared clusters, and gives the freed name to the next test while a sidecar may still
+be writing there.

@@ -10,7 +10,7 @@ from pathlib import Path
 import psutil
 import pytest
 import trustme
-from support.clusters import Cluster
+from support.clusters import Cluster, discard_disks
 from support.scripts import LOOKAHEAD
 from support.store_nodes import StoreNodes
 from support.waiting import wait_until
@@ -142,6 +142,7 @@ def test_nodes_run_in_the_foreground_and_a_stray_server_does_not_block_the_next(
         cluster.command("wait")
     finally:
         cluster.command("down")
+        discard_disks(tmp_path)
     assert [running[name].wait() for name in ("store1", "store2", "etcd1", "gateway1")] == [0] * 4
     assert processes_in(tmp_path) == []
 
@@ -153,6 +154,7 @@ def test_a_taken_port_fails_up_with_its_cause_and_leaves_nothing(tmp_path):
     assert cluster("init", "--gateways=1", "--runners=1").returncode == 0
     with socket.create_server(("127.0.0.1", load(tmp_path).node("store2").ports["sql"])):
         done = cluster("up")
+    discard_disks(tmp_path)
     assert done.returncode != 0
     assert "store2 cannot listen" in done.stderr and "sql_port" in done.stderr
     assert processes_in(tmp_path) == []

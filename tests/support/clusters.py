@@ -1,6 +1,7 @@
 """A real cluster on this machine, driven through its commands."""
 
 import json
+import shutil
 import subprocess
 from contextlib import contextmanager
 
@@ -22,6 +23,11 @@ class Cluster:
         return [node for node in json.loads(self.command("ps", "--json")) if role in (None, node["role"])]
 
 
+def discard_disks(folder):
+    """Free the 450 MB that a stopped cluster holds. Its logs stay."""
+    shutil.rmtree(folder / "data", ignore_errors=True)
+
+
 @contextmanager
 def running_cluster(folder, *flags):
     cluster = Cluster(folder)
@@ -31,3 +37,4 @@ def running_cluster(folder, *flags):
     finally:
         if cluster.config.exists():
             cluster.command("down")
+        discard_disks(folder)

@@ -13,6 +13,7 @@ import psycopg
 
 from lookahead.cluster import control, layout
 from lookahead.cluster.node import pid_of
+from support.clusters import discard_disks
 from support.waiting import wait_until
 
 STORES = ("store1", "store2", "store3")
@@ -38,6 +39,7 @@ class StoreNodes:
 
     def __exit__(self, *error):
         control.down(self.config, 0)
+        discard_disks(Path(self.config.folder))
 
     def start(self, *names):
         control.start(self.config, *names, wait=False)
@@ -77,7 +79,7 @@ class StoreNodes:
 
     def copy_disk(self, name):
         """As a snapshot of the running machine's disk would."""
-        copy = Path(self.config.folder, f"copy of {name} {time.monotonic()}")
+        copy = Path(self.config.folder, "data", f"copy of {name} {time.monotonic()}")
         self.signal(signal.SIGSTOP, name)
         time.sleep(0.5)
         shutil.copytree(self.data(name), copy)
