@@ -45,7 +45,8 @@ Marking that work as a tool shows what it would give (one run each, scale 0.25, 
 That would meet two targets that are otherwise missed. But it would have to swap an unmarked function for a
 stand-in, and the real thread's running unchanged code is what the
 rest of the design leans on. Real local work also calls libraries, and so is not closed: the gain would fall mostly on
-the benchmark's own stand-in for it. A user who wants it can mark such a function `@tool(prefetch=True)`.
+the benchmark's own stand-in for it. A user who wants it can mark such a function `@tool(prefetch=True)`, and
+`explain` suggests that. Following its advice took contract extraction from 15.0 s to 9.3 s (one run each, the same output).
 
 I had blamed local work for all three. With it turned off (seed 1, one run), fact checking ran at 1.13x of its twin and
 contract extraction at 0.94x, but code repair was still at 0.80x: 41.2 s against 33.1 s. Its timeline has the whole gap in

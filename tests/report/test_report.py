@@ -52,6 +52,19 @@ def test_findings_name_the_line_the_cost_and_the_remedy():
     assert [finding.kind for finding in findings(SPANS, {})] == ["unmarked", "wrong", "chain"]
 
 
+def test_time_between_calls_is_charged_to_the_next_call():
+    spans = [
+        span("needed", 100, 104, 100, saving=0.5),
+        span("needed", 101, 102, 101, line="a.py:6"),  # From another thread, while the first is waited for.
+        span("early", 100, 103, 106.5, line="a.py:7"),
+        span("early", 100, 103, 106.75, line="a.py:8"),
+        span("early", 100, 103, 109.75, line="a.py:7"),
+    ]
+    (work,) = [finding for finding in findings(spans, {}) if finding.kind == "local"]
+    assert work[1:4] == ("a.py:7", 5, "ask: the script spent 5.0 s on its way to 2 calls")
+    assert "local" not in {finding.kind for finding in findings(spans, {}, resumed=True)}
+
+
 def test_an_unmarked_call_is_not_also_listed_as_a_stop():
     stops = [{"line": "a.py:12", "reason": "an unmarked request is a side effect", "remedy": "Mark it.", "count": 1}]
     assert [finding.kind for finding in findings(SPANS[4:], {"stops": stops})] == ["unmarked"]

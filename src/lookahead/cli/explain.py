@@ -11,6 +11,7 @@ import textwrap
 import time
 from collections.abc import Sequence
 from contextlib import suppress
+from functools import partial
 from itertools import groupby
 from pathlib import Path
 from typing import IO
@@ -47,10 +48,11 @@ def _title(run: Run) -> str:
 def _findings(client: Client, run: Run, spans: Sequence[Span]) -> tuple[list[Finding], dict[str, str]]:
     """With the code at each line, where its file can still be found."""
     notes, whole = run.ending.notes if run.ending else {}, exit_code(run) in (0, None)
-    found, sources = findings(spans, notes, None, whole), {}
+    explained = partial(findings, spans, notes, whole=whole, resumed=run.epoch > 1)
+    found, sources = explained(), {}
     with tempfile.TemporaryDirectory() as scratch, suppress(OSError, UsageError):
         origin = client.checkout(run.id, Path(scratch, "code"))
-        found = findings(spans, notes, origin.settings, whole)
+        found = explained(origin.settings)
         for finding in found:
             file, number = place_of(finding.line)
             sources[finding.line] = linecache.getline(str(Path(origin.script).parent / file), number).strip()

@@ -8,7 +8,7 @@ from collections import defaultdict
 from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
 from typing import TYPE_CHECKING, Any, NamedTuple
 
-from lookahead.report.summary import blocked, length, plural, used
+from lookahead.report.summary import blocked, length, plural, reached_at, used
 
 if TYPE_CHECKING:
     from lookahead.core.settings import Settings
@@ -23,6 +23,7 @@ HEADINGS = {
     "cut": "Early calls that were unused when the run stopped",
     "failed": "Early calls that failed",
     "quota": "Waits for quota",
+    "local": "Local work and sleeps, which run in order",
     "effect": "Side effects, which always run in order",
     "chain": "Calls that came first, needed an earlier result, or lay behind an unlikely branch",
 }
@@ -34,6 +35,7 @@ _ROUTE = re.compile(r"[A-Z]+ \S+")  # The tool name of a request made outside an
 _HIDDEN = re.compile(r"\$\w+|\.\.\.$")  # In such a name: the value of a variable, or the end of a long URL.
 _FOR_THE_SHADOW = ".early"  # Ends the key of a read whose result the script never gets.
 _SLOW_SECONDS = 0.05
+_NOTABLE_SHARE = 0.1  # Of the run's time.
 
 
 class Finding(NamedTuple):
@@ -45,13 +47,19 @@ class Finding(NamedTuple):
 
 
 def findings(
-    spans: Sequence[Span], notes: Mapping[str, Any], settings: Settings | None = None, whole: bool = True
+    spans: Sequence[Span],
+    notes: Mapping[str, Any],
+    settings: Settings | None = None,
+    whole: bool = True,
+    resumed: bool = False,
 ) -> list[Finding]:
     """In the order of HEADINGS, and the dearest first under each. `whole` says that the script ran to its end."""
     if settings and settings.sequential:
         notes = _SEQUENTIAL
     missed = [span for span in spans if span.fate == "needed" and not span.effect]
     found = [*_effects(spans), *_waste(spans, whole), *_quota(spans)]
+    if not resumed:  # The pause between two attempts would pass for work.
+        found += _local_work(spans)
     unmarked = {finding.line for finding in found if finding.kind == "unmarked"}
     limited = notes.get("waste_limited", ())
     stops = _stops_and_chains([span for span in missed if span.quota not in limited], notes.get("stops", ()))
@@ -136,6 +144,24 @@ def _effects(spans: Sequence[Span]) -> Iterator[Finding]:
         else:
             remedy = "" if first.writes else f"If {first.tool} changes nothing, mark it @tool(prefetch=True)."
             yield Finding("effect", first.line, seconds, f"{first.tool}: {waited}", remedy)
+
+
+def _local_work(spans: Sequence[Span]) -> Iterator[Finding]:
+    """The time in which the script waited for no call, charged to the call that it made next."""
+    reached = sorted((span for span in spans if used(span)), key=reached_at)
+    if not reached:
+        return
+    first = free = reached_at(reached[0])
+    gaps = defaultdict(list)
+    for span in reached:
+        if (gap := reached_at(span) - free) >= _SLOW_SECONDS:
+            gaps[span.line, span.tool].append(gap)
+        free = max(free, reached_at(span), span.ended + span.saving)
+    remedy = "If a function there only computes from its arguments, @tool(prefetch=True) runs it early on another core."
+    for (line, tool), group in gaps.items():
+        if (seconds := sum(group)) >= max(1.0, _NOTABLE_SHARE * (free - first)):
+            what = f"{tool}: the script spent {seconds:.1f} s on its way to {plural(len(group), 'call')}"
+            yield Finding("local", line, seconds, what, remedy)
 
 
 def _waste(spans: Sequence[Span], whole: bool) -> Iterator[Finding]:

@@ -45,11 +45,16 @@ def length(span: Span) -> float:
     return max(0.0, span.ended - span.started)
 
 
+def reached_at(span: Span) -> float:
+    """When the script came to a call that it used."""
+    return span.started if span.needed is None else span.needed
+
+
 def blocked(span: Span) -> float:
     """How long the script stood still while this call was on its way."""
     if not used(span):
         return 0.0
-    return max(0.0, span.ended - max(span.started, span.started if span.needed is None else span.needed))
+    return max(0.0, span.ended - max(span.started, reached_at(span)))
 
 
 def plural(count: int, noun: str) -> str:
