@@ -50,10 +50,10 @@ def test_any_sleep_after_a_write_parts_the_reads_of_it():
     ledger = Ledger()
     ledger.pause()
     ledger.act(["job"])
-    assert ledger.next_key("status", ["job"]) == "status.1.0.0"
+    assert ledger.next_key("status", ["job"]) == "status.1j.0.0"
     ledger.pause()
     ledger.pause()
-    assert [ledger.next_key(name, [name]) for name in ("job", "other")] == ["job.1.1.0", "other.0.0.0"]
+    assert [ledger.next_key(name, [name]) for name in ("job", "other")] == ["job.1j.1.0", "other.0.0.0"]
 
 
 def rounds_of(ledger, *reads):

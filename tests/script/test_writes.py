@@ -95,6 +95,40 @@ def read(name):
 start_job()
 print(get("wait"), get("data"))
 """,
+    "a long poll and the fetch from one place": """
+start_job()
+for name in "wait", "data":
+    print(read(name))
+""",
+    "a long poll amid fetches from one place": """
+start_job()
+print([read(name) for name in ("other", "wait", "data?1", "other?1", "data?2")])
+""",
+    "a long poll and the fetch in one tool": """
+@tool(prefetch=True, reads="job", quota="jobs")
+def result():
+    return [urllib.request.urlopen(os.environ["FILES"] + name).read() for name in ("other", "wait", "data")]
+
+start_job()
+print(result())
+""",
+    "a long poll and the fetch from one place, with no HTTP": """
+@tool(prefetch=True, reads="job")
+def look(path, until):
+    while until not in (text := open(path).read()):
+        time.sleep(0.01)
+    time.sleep(0.02)
+    return text
+
+start_job()
+print([look(path, until) for path, until in (("other", ""), ("data", "new"), ("data", ""))])
+""",
+    "long polls that differ and time out": """
+start_job()
+for n in range(8):
+    last = read(f"wait?briefly={n}")
+print(last)
+""",
     "long polls that time out": """
 start_job()
 for _ in range(8):
@@ -232,6 +266,7 @@ def test_a_read_sees_the_write(scripts, tmp_path, writer):
         outcomes = []
         for run in scripts.plain, scripts.ahead:
             (cwd / "data").write_text("old")
+            (cwd / "other").write_text("other")
             server.changes = []
             outcomes.append(run(path, cwd=cwd, env={"FILES": f"http://127.0.0.1:{server.server_port}/"})[:3])
         server.shutdown()

@@ -12,7 +12,7 @@ from typing import Any
 from lookahead.agent.budget import Budget
 from lookahead.agent.closed_calls import ClosedCalls
 from lookahead.agent.guesses import Guesses
-from lookahead.agent.knowledge import Knowledge, size_of
+from lookahead.agent.knowledge import Knowledge
 from lookahead.agent.passes import LocalWork, Passes
 from lookahead.agent.peers import Door, Peer
 from lookahead.agent.trials import Trials
@@ -81,11 +81,25 @@ class Director:
         self._waiting_for = None if key in self._knowledge.all.results else key
         if self._guesses.needed(key, call):
             self._window = min(WIDEST_WINDOW, self._window + 2)
-        if self._guesses.is_held_back and key in self._foreseen:
+        if (self._guesses.is_held_back or self._guesses.awaits_scouts) and key in self._foreseen:
             self._guesses.reconsider()
         if key not in self._foreseen:
             self._unforeseen.append(key)
         self._consider()
+
+    def drop_stale(self, key: str, tool: str) -> list[str]:
+        """Before the real thread gets a read of a job: give up the early ones that began too soon, and name them."""
+        stale = self._guesses.drop_stale(key, tool)
+        for early in stale:
+            self.closed.stop(early)
+            self._incoming.pop(early, None)
+            self._is_lost |= early in self._knowledge.all.results  # The passes have built on it.
+        self._knowledge.forget(stale)
+        return stale
+
+    def left(self, key: str) -> None:
+        """The real thread has hung up."""
+        self._guesses.scouts.left(key, time.monotonic())
 
     def began(self) -> None:
         """The real thread has entered a tool."""
@@ -101,11 +115,13 @@ class Director:
         self._consider()
 
     def arrived(self, part: Part) -> None:
-        self._incoming[part.key].append(part)
+        self._incoming[part.key][part.number :] = [part]  # Those of a stale read may have come first.
         if part.last:
             parts = tuple(self._incoming.pop(part.key))
             self._knowledge.add_result(part.key, parts)
-            self._guesses.arrived(part.key, size_of(parts))
+            self._guesses.arrived(part.key, parts)
+            if self._guesses.awaits_scouts:
+                self._guesses.reconsider()
             if part.key == self._waiting_for:
                 self._waiting_for = None
             self._consider()
@@ -187,7 +203,8 @@ class Director:
         asked = {key.partition(".")[0] for key in ahead}
         self._knowledge.restart(past, asked)
         self._trials.forget(set(past))
-        self._guesses.recipes = {name: recipe for name, recipe in self._guesses.recipes.items() if name in asked}
+        for name in self._guesses.recipes.keys() - asked:
+            del self._guesses.recipes[name]
         self._passes, self._asked_at, self._is_lost = Passes(peer, self._knowledge), None, False
         self._unforeseen, self._stepped_at, self._reported_at = [], 0, 0.0
         self._megabytes, self._snapshot_cpu = joined.megabytes, 0.0

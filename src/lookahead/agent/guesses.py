@@ -3,12 +3,14 @@
 from __future__ import annotations
 
 import time
-from collections.abc import Callable
+from collections.abc import Callable, Sequence
 from typing import Any, NamedTuple
 
+from lookahead.agent.knowledge import size_of
 from lookahead.agent.policy import SURE, Policy
-from lookahead.core.identity import fences_of
-from lookahead.core.messages import Call, Guess, Plan, Request
+from lookahead.agent.scouts import Scouts
+from lookahead.core.identity import fences_of, follows_job
+from lookahead.core.messages import Call, Guess, Part, Plan, Request
 from lookahead.shadow.protocol import Findings
 
 _MOST_CLOSED = 64
@@ -34,6 +36,7 @@ class Guesses:
         self._to_gateway = to_gateway
         self.policy = Policy()
         self.recipes: dict[str, Request | bytes] = {}  # By digest: the request, or the packed call.
+        self.scouts = Scouts(self.recipes)
         self.started: dict[str, Started] = {}
         self.written = 0
         self.snapshot = 0
@@ -46,6 +49,7 @@ class Guesses:
         self._taken: set[str] = set()  # Keys that the script has reached, or whose result is here.
         self._rounds: dict[str, int] = {}  # The latest that the script has reached, by `_pace`.
         self._report: Findings | None = None
+        self.awaits_scouts = False  # A chosen read has to wait for answers to those before it.
 
     def needed(self, key: str, call: Call) -> bool:
         """The script has reached a call. Returns whether it was started early."""
@@ -61,8 +65,19 @@ class Guesses:
         self._taken.add(key)
         return guess is not None
 
-    def arrived(self, key: str, size: int) -> None:
-        self._typical_size += (size - self._typical_size) / 8
+    def drop_stale(self, key: str, tool: str) -> list[str]:
+        """The script is coming to a read of a job. Returns the early ones that it must not use."""
+        self.scouts.reach(key, tool, time.monotonic())
+        horizon = self.scouts.horizon
+        stale = [early for early, guess in self.started.items() if guess.at < horizon and follows_job(early)]
+        self._taken.difference_update(stale)
+        if stale:
+            self._send({}, {}, {}, stale)
+        return stale
+
+    def arrived(self, key: str, parts: Sequence[Part]) -> None:
+        self.scouts.arrived(key, parts, time.monotonic())
+        self._typical_size += (size_of(parts) - self._typical_size) / 8
         self._taken.add(key)
         if key in self._flying:
             call, since = self._flying.pop(key)
@@ -82,7 +97,7 @@ class Guesses:
         return len(self._flying)
 
     def sure(self, key: str, call: Call) -> None:
-        if guess := self._start(key, call, 1.0):
+        if not follows_job(key) and (guess := self._start(key, call, 1.0)):
             self._to_gateway(Plan((guess,), {}, ()))
 
     def follow(self, report: Findings) -> int:
@@ -127,7 +142,14 @@ class Guesses:
     def _choose(self, report: Findings) -> tuple[dict[str, tuple[Call, float]], dict[str, float]]:
         wanted = {key: entry for key, entry in report.wanted.items() if key not in self._taken and self._may_start(key)}
         done = sum(self.started[key].odds * self.policy.is_costly(self.started[key].call) for key in self._took)
-        return wanted, self.policy.choose(wanted, report.foreseen + done, self.started, time.monotonic())
+        chosen = self.policy.choose(wanted, report.foreseen + done, self.started, time.monotonic())
+        reads = {key: wanted[key][0] for key in chosen if follows_job(key)}
+        waiting, scouts = self.scouts.arrange(reads, report.reached, self.started) if reads else (set(), {})
+        self.awaits_scouts = bool(waiting)
+        for key, scout in scouts.items():
+            if key in chosen:
+                wanted[scout], chosen[scout] = wanted[key], chosen[key]
+        return wanted, {key: odds for key, odds in chosen.items() if key not in waiting}
 
     def _send(
         self, wanted: dict[str, tuple[Call, float]], chosen: dict[str, float], odds: dict[str, float], drop: list[str]
@@ -135,6 +157,7 @@ class Guesses:
         for key in drop:
             guess = self.started.pop(key)
             self._flying.pop(key, None)
+            self.scouts.forget(key)
             self.policy.wasted(guess.call, self._took.pop(key, time.monotonic() - guess.at))
         self.is_held_back = False
         add = [new for key, chance in chosen.items() if (new := self._start(key, wanted[key][0], chance))]

@@ -100,15 +100,21 @@ class Knowledge:
         self.all.asks.clear()
         self._news.asks.clear()
 
-    def restart(self, past: list[str], asked: set[str]) -> None:
-        """A new snapshot knows nothing. It will not come to the keys in `past`, and needs only the digests `asked`."""
-        facts, gone = self.all, set(past)
+    def forget(self, keys: Iterable[str]) -> None:
+        """Keep these results, and what tools made of them, from the next snapshot."""
+        facts, gone = self.all, set(keys)
         for key in gone:
             size = size_of(facts.results.pop(key, ()))
             self._large_bytes -= size * (size > _LARGE)
-        values = [name for name in facts.values if name.rpartition("/")[2] not in gone]
+        for name in [name for name in facts.values if name.rpartition("/")[2] in gone] if gone else ():
+            del facts.values[name]
+
+    def restart(self, past: list[str], asked: set[str]) -> None:
+        """A new snapshot knows nothing. It will not come to the keys in `past`, and needs only the digests `asked`."""
+        self.forget(past)
+        facts = self.all
         self.all = facts._replace(
-            values={name: facts.values[name] for name in values[-_MOST_VALUES:]},
+            values=dict(list(facts.values.items())[-_MOST_VALUES:]),
             asks={name: ask for name, ask in facts.asks.items() if ask[0] in asked},
         )
         self._news = Facts.none()

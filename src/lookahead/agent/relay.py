@@ -10,7 +10,7 @@ from typing import Any
 
 from lookahead.agent.director import Director
 from lookahead.agent.forks import Forks
-from lookahead.core.identity import may_be_early
+from lookahead.core.identity import follows_job, may_be_early
 from lookahead.core.messages import Arrived, Began, Granted, Kept, Leave, Need, Part, Put, Rest, Revoked, Wrote
 from lookahead.shadow.fork import unsupported
 
@@ -50,6 +50,10 @@ class Agent:
         if self._forks.take(message):
             return
         kind, director = type(message), self._director
+        if kind in (Need, Began):
+            self._drop_stale(message.key, message.call.tool)
+        elif kind is Put:  # Of a function that ran inside another tool, this is the first news.
+            self._drop_stale(message.part.key, "")
         if kind is Need:
             is_relayed_read = message.request and not (message.effect or self._needed or message.key in self._held)
             self._streak, self._asked_at = self._streak + 1 if is_relayed_read else 0, monotonic()
@@ -69,6 +73,8 @@ class Agent:
             director.reached(message.key, message.call)
         elif kind is Began:
             director.began()
+        elif kind is Leave:
+            director.left(message.key)
         elif kind is Put and may_be_early(message.part.key):
             director.closed.stop(message.part.key)
             director.arrived(message.part)
@@ -78,6 +84,8 @@ class Agent:
             return
         kind, director = type(message), self._director
         if kind is Arrived:
+            if not message.part.number:  # Those of a stale read may have come first.
+                self._held.pop(message.part.key, None)
             self._held[message.part.key].append(message.part)
             if director and may_be_early(message.part.key):
                 director.arrived(message.part)
@@ -96,6 +104,11 @@ class Agent:
         """End the shadow's processes. Returns the notes for `Exit`."""
         self._forks.close()
         return self._director.close() if self._director else {}
+
+    def _drop_stale(self, key: str | None, tool: str) -> None:
+        if self._director and key and follows_job(key):
+            for stale in self._director.drop_stale(key, tool):
+                self._held.pop(stale, None)
 
     def _release(self, key: str) -> None:
         if key not in self._needed or key not in self._kept:

@@ -3,7 +3,8 @@
 A key is `DIGEST.WRITE.ROUND.K`:
 
 - DIGEST covers what is asked: an HTTP request, or a function and its arguments.
-- WRITE numbers the last write to anything that the call reads, or is 0.
+- WRITE numbers the last write to anything that the call reads, or is 0. A `j` follows it if the call reads a write
+  that may have started a job.
 - ROUND goes up when the script sleeps between two equal calls, so polls never start together. For a read that
   follows a write, it goes up after anything by which the script may have waited for that write to take effect.
 - K counts the earlier calls that share the other three.
@@ -41,7 +42,18 @@ def may_be_early(key: str) -> bool:
 def fences_of(key: str) -> tuple[str, int, int]:
     """The digest, write number and round of a key that `Ledger` made."""
     asked, write, round_, _ = key.split(".")
-    return asked, int(write), int(round_)
+    return asked, int(write.rstrip("j")), int(round_)
+
+
+def follows_job(key: str) -> bool:
+    """Whether an early copy of this read may turn out to be stale."""
+    return "j." in key
+
+
+def scout_of(key: str) -> str:
+    """The key for a copy of a read that goes after its write, but before any wait. The script never asks for it."""
+    asked, write, _ = fences_of(key)
+    return f"{asked}.{write}.0.early"
 
 
 def _lineage(name: str) -> list[str]:
@@ -191,7 +203,10 @@ class Ledger:
         if write := self.last_write(reads):
             round_ = self._reads.read(write, self._jobs.last(reads), self.writes, place, asked == self._last_asked)
         self._rounds[asked], self.is_paused, self._last_asked = (round_, self._pauses), False, asked
-        return f"{asked}.{write}.{round_}"
+        return self.last_series(asked, reads)
+
+    def last_series(self, asked: str, reads: tuple[str, ...]) -> str:
+        return f"{asked}.{self.last_write(reads)}{'j' * bool(self._jobs.last(reads))}.{self.round_of(asked)}"
 
     def next_key(self, asked: str, reads: tuple[str, ...], place: Place = NOWHERE) -> str:
         """Count one more occurrence of a call that may be prefetched, and return its key."""

@@ -7,6 +7,7 @@ import functools
 import time
 from typing import TYPE_CHECKING
 
+from lookahead.core.identity import follows_job
 from lookahead.core.messages import Arrived, Call, Failure, Kept, Part, Request
 from lookahead.gateway.flight import Flight
 from lookahead.gateway.hosts import Host
@@ -61,6 +62,11 @@ class Occurrence:
         self._paused: Host | None = None
         self._done_at = self._saving = 0.0
 
+    @property
+    def is_provisional(self) -> bool:
+        """Its agent may yet find it stale, so a resume must not find it saved."""
+        return self.needed_at is None and follows_job(self.key)
+
     # From the session.
 
     def launch(self) -> None:
@@ -80,11 +86,15 @@ class Occurrence:
             self._show(self._saved)
             self._retire()
             return
+        is_provisional = self.is_provisional
         self.call, self.effect, self.needed_at = call, effect, time.time()
         if call.quota is not None and (gate := self.session.hub.gates.get(call.quota)):
             gate.reached()
         if self.done:
             self.session.waste(call.quota).claimed(self)
+            if is_provisional:
+                self._done_at = time.monotonic()
+                self._save(self._parts)
             self._retire()
             return
         self.request = request
@@ -296,9 +306,12 @@ class Occurrence:
             self.done, self._done_at, self.request = True, time.monotonic(), None
             if self.flight and not self.effect:
                 seconds = self.flight.ended_at - self.flight.started
-                self.session.waste(self.call.quota).finished(self, seconds, self.needed_at is not None)
+                waste = self.session.waste(self.call.quota)
+                if waste.is_strict or not self.key.endswith(".early"):  # By default, a read may cost one more copy.
+                    waste.finished(self, seconds, self.needed_at is not None)
         self._show()
-        self._save(parts)
+        if not self.is_provisional:
+            self._save(parts)
 
     def _save(self, parts: list[Part]) -> None:
         for part in parts:

@@ -347,6 +347,9 @@ class Session:
     def _drop(self, call: Occurrence) -> None:
         if call.done:
             self._wastes[call.call.quota].write_off(call)
+            if call.is_provisional:
+                call.detach()
+                self.forget(call)
         else:
             self._proposed[call.call.quota].discard(call)
             call.abort()

@@ -16,7 +16,7 @@ class Waste:
     """With a `share`, every guess is waste until it is claimed. Without, only those known or likely to be wrong."""
 
     def __init__(self, share: float | None) -> None:
-        self._share = share
+        self._share, self.is_strict = share, share is not None
         self.open = 0
         self.was_reached = False
         self._used = self._wasted = self._unclaimed = 0.0

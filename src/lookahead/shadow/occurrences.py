@@ -2,7 +2,7 @@
 
 from __future__ import annotations
 
-from lookahead.core.identity import digest, fences_of
+from lookahead.core.identity import digest, fences_of, follows_job, scout_of
 from lookahead.core.messages import Call, Request
 from lookahead.shadow.protocol import Recipe, Sure
 from lookahead.shadow.stand_ins import stand_in
@@ -68,7 +68,7 @@ def _result(asked: str, call: Call, reads: tuple[str, ...], place: str) -> tuple
     S.places[key] = place
     _, write, round_ = fences_of(key)
     # A read that has to wait may be sent ahead, after its write or even before. Only the shadow uses that result.
-    after = f"{place} after", f"{asked}.{write}.0.early", not is_poll
+    after = f"{place} after", scout_of(key), not is_poll
     before = place, f"{asked}.0.0.early", not repeated
     probes = [after, before] if write and call.quota is None else []
     S.probes += [(name, early, key) for name, early, _ in probes if _arrived(early)]
@@ -86,6 +86,8 @@ def _result(asked: str, call: Call, reads: tuple[str, ...], place: str) -> tuple
     if early in trusted:
         _want(early, call, odds)
         return None, S.pending(early)
+    if follows_job(key) and after[1] in trusted:  # The agent may send that one by itself.
+        S.wakes.add(S.pending(after[1]))
     return None, S.pending(key)
 
 
@@ -124,7 +126,7 @@ def _next_key(series: str) -> tuple[str, float]:
 
 def _replayed(asked: str, reads: tuple[str, ...]) -> str | None:
     """The key of a call that the real thread had made before the snapshot, in the expression being redone."""
-    series = f"{asked}.{S.ledger.last_write(reads)}.{S.ledger.round_of(asked)}"
+    series = S.ledger.last_series(asked, reads)
     count = S.ledger.counts.get(series, 0)
     key = f"{series}.{count - 1}" if count else S.in_flight
     if not count and key:
