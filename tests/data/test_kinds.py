@@ -81,6 +81,12 @@ RESTORED = {  # What the script has, what its tool does, and what is then compar
     "a model": (MODEL, "data.words.append(k); data.n += 1", "data.model_dump(exclude_unset=True)"),
     "reflection": (POINT + "data = Point([])", "getattr(data, 'n').append(k); globals()['x'] = k", "data.n, x"),
     "a large array": ("data = np.zeros((2000, 1000))", "data[1500, k] = 7", "data.nonzero()[1].tolist()"),
+    "a resized array": ("data = [np.arange(3)]", "data[0].resize(3 + k); data[0][-1] = k", "data[0].tolist()"),
+    "a list of open files": (
+        "data = {'open': [(open(__file__), [])]}",
+        "data['open'][0][1].append(k); data[k] = data['open']",
+        "data['open'][0][1], data[1] is data['open'], data[1][0][0].close()",
+    ),
     "a view": ("base = np.zeros((9, 9)); data = base[::2, 3]", "data[k] += 1", "base.tolist()"),
     "an array of objects": ("data = np.array([{}, None])", "data[0][k] = data[1] = k", "data.tolist()"),
     "a masked array": ("data = np.ma.array([1, 2, 3, 4])", "data[k] = np.ma.masked", "data.tolist()"),
@@ -117,6 +123,11 @@ REFUSED = {
     "a compressor": ("data = zlib.compressobj()", "data.compress(b'x')", "changed a Compress"),
     "a generator that prints": ("data = (print(n) for n in range(9))", "next(data)", "does more than compute"),
     "a function kept in a library": ("data = Ledger()", "data.total = lambda: 1", "cannot be pickled"),
+    "a database in memory": (
+        "import sqlite3; data = sqlite3.connect(':memory:'); data.execute('create table t(x)')",
+        "data.execute('insert into t values (1)'); data.commit()",
+        "in memory or not committed",
+    ),
     "too much": ("data = [[]] * 20_000_000", "data.reverse()", "more of the script's data"),
 }
 
@@ -148,6 +159,7 @@ def test_a_change_that_cannot_be_restored_is_never_lost_silently(twins, load, na
     load(setup, body)
     with pytest.raises(Unsaveable, match=re.escape(reason)):
         twins.record("act, 1")
+    twins.both("hasattr(data, 'commit') and data.close()")
 
 
 def test_a_packages_data_is_restored_where_the_tool_names_it(twins, load):

@@ -59,7 +59,7 @@ request, rows = Proxy(), [[n] for n in range(9000)]
 @tool
 def handle(use):
     return request.user if use else (rows[0].append(1), Proxy())
-handle(False), tool(lambda given: None)(request)
+handle(False), tool(lambda given: None)(request), tool(lambda given: None)({1: [(request,)]})
 """,
     "so does a lazy module": """
 import importlib.util
@@ -100,6 +100,44 @@ def rotate():
     files["log"] = None
     return os.path.getsize("log")
 print(rotate())
+""",
+    "so are those in a list, tuple or dict that it drops": """
+class Slim:
+    __slots__ = ("boxes",)
+    def __init__(self): self.boxes = [Box("unnamed")]
+flat, nested, shared, slim = [Box("flat")], {"a": ([Box("nested")],)}, [Box("shared")], [Slim()]
+other, many = [shared[0]], {n: [Box(n)] for n in range(9000)}
+def flatten():
+    global flat
+    flat = []
+def both():
+    global shared, other
+    shared = other = None
+for drop in flatten, lambda: nested.clear(), both, lambda: slim.pop() and 0, lambda: many.pop(7) and 0:
+    tool(lambda: (drop(), print("dropped")))()
+Box.__del__ = lambda box: None
+""",
+    "an array can be resized": """
+import numpy
+table, held = numpy.arange(3), {"a": [numpy.arange(2)]}
+grow = tool(lambda size: (table.resize(size), held["a"][0].resize(size)))
+grow(4), grow(9), print(table, held)
+""",
+    "a trace callback hears nothing": """
+import sqlite3
+for name in ":memory:", "":
+    db = sqlite3.connect(name, isolation_level=None)
+    db.set_trace_callback(print), db.execute("create table t(x)")
+    tool(lambda: db.execute("insert into t values (1)") and None)(), db.close()
+""",
+    "no warning is added or repeated": """
+import itertools, warnings
+warnings.simplefilter("default")
+rows = [[n] for n in range(9000)]
+for n in range(2):
+    warnings.warn("once")
+    tool(lambda: rows[n].append(1) or itertools.count())()
+print(len(warnings.filters))
 """,
     "arguments are freed after the call": """
 rows = [{"n": n} for n in range(9000)]

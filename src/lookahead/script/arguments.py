@@ -3,6 +3,7 @@
 from __future__ import annotations
 
 import os
+from collections import OrderedDict
 from functools import cache
 from types import CodeType
 
@@ -21,6 +22,16 @@ _SHOWN = 60
 _CREDENTIALS = ("api_key", "apikey", "secret", "password", "credential", "auth", "authorization", "headers", "cookies")
 _ANY_DATA = {"strict_map_key": False, "unicode_errors": "surrogatepass"}
 _BY_TEXT = frozenset({"pathlib", "datetime", "decimal", "fractions", "uuid"})
+_EXACT: tuple[tuple[type, Any], ...] = (  # How to read a subclass of each without running its code.
+    (int, lambda value: ["int", hex(value)]),
+    (str, str.__str__),
+    (float, float.__float__),
+    (bytes, bytes.__bytes__),
+    (tuple, lambda value: [*tuple.__iter__(value)]),
+    (list, list.copy),
+    (OrderedDict, lambda value: dict(OrderedDict.items(value))),
+    (dict, lambda value: dict(dict.items(value))),
+)
 
 
 @cache
@@ -31,27 +42,26 @@ def is_credential(name: str) -> bool:
 def _canonical(value: Any) -> object:
     """Data is compared by value. Anything else, such as a client, counts only by its class."""
     kind = type(value)
+    if kind is tuple:
+        return list(value)
     if issubclass(kind, set | frozenset):
-        return "set", sorted(_pack(member) for member in value)
-    if issubclass(kind, int):
-        return "int", hex(value)
+        return ["set", sorted(_pack(member) for member in value)]
+    for base, exact in _EXACT:
+        if issubclass(kind, base):
+            return exact(value)
     if kind is complex or kind.__module__.partition(".")[0] in _BY_TEXT:
-        return kind.__name__, str(value)
+        return [kind.__name__, str(value)]
     if defines(kind, "_member_map_"):
-        return kind.__name__, value.name
+        return [kind.__name__, value.name]
     fields = getattr(kind, "__dataclass_fields__", None) or getattr(kind, "__pydantic_fields__", ())
-    return kind.__name__, [getattr(value, name, None) for name in fields if not is_credential(name)]
-
-
-def _unless_proxy(value: object) -> object:
-    """The packer asks what it does not know for its `__class__`, which would wake a lazy proxy."""
-    kind = type(value)
-    return kind.__name__ if any("__class__" in vars(base) for base in kind.__mro__[:-1]) else value
+    return [kind.__name__, [getattr(value, name, None) for name in fields if not is_credential(name)]]
 
 
 def _pack(value: object) -> bytes:
+    """Unless it is strict, the packer asks what it does not know for its `__class__`, which wakes a lazy proxy."""
     try:
-        data: bytes = msgpack.Packer(default=_canonical, unicode_errors="surrogatepass", buf_size=1024).pack(value)
+        packer = msgpack.Packer(default=_canonical, strict_types=True, unicode_errors="surrogatepass", buf_size=1024)
+        data: bytes = packer.pack(value)
     except Exception:  # It contains itself, or has a property that raises.
         return _pack(type(value).__name__)
     return data
@@ -81,8 +91,7 @@ class Describer:
         shown = [self._show(value) for value in values]
         named = {name: value for name, value in kwargs.items() if not is_credential(name)}
         shown += [f"{name}={self._show(value)}" for name, value in named.items()]
-        plain = list(map(_unless_proxy, values)), {name: _unless_proxy(value) for name, value in named.items()}
-        data = _pack(plain)
+        data = _pack([list(values), named])
         if self._folder and os.fsencode(self._folder) in data:
             data = _pack(self._without_folder(msgpack.unpackb(data, object_pairs_hook=list, **_ANY_DATA)))
         return digest(data), f"{tool.name}({', '.join(shown[:8])})"

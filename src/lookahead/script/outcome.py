@@ -127,7 +127,7 @@ def with_changes(how: int, value: Any, holders: int, watch: Watch | None) -> tup
     if type(value) in ATOMS and not changes and not private.is_in(data := _atom(value, (how, value, ()))):
         return False, data
     twins: dict[int, bool] = {}
-    if watch and watch.is_partial:
+    if watch and watch.reach.is_partial:
         from lookahead.script.data.twins import unplaced
 
         twins = unplaced(watch, value, holders, changes, how != YIELDED)

@@ -184,8 +184,10 @@ def _database_change(connection: Any, before: int | None) -> None:
 
 
 def _is_in_memory(connection: Any) -> bool:
+    """The pragma's answer stands in its program, so it need not run, and no trace callback hears of it."""
     cursor = sys.modules["_sqlite3"].Cursor(connection)  # It has none of the script's row factories.
-    return not cursor.execute("pragma database_list").fetchone()[2]
+    texts = [step[5] for step in cursor.execute("explain pragma database_list") if step[1] in ("String8", b"String8")]
+    return not (texts[1:] and texts[1])
 
 
 def _cache_change(cached: Any, before: int) -> None:

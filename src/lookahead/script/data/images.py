@@ -4,14 +4,14 @@ from __future__ import annotations
 
 from collections import deque
 from itertools import accumulate, chain, compress, count, repeat
-from operator import is_, is_not
+from operator import is_, is_not, ne
 
 from lookahead.script.data import paths
 from lookahead.script.data.paths import ATOMS, GONE, Label
 
 TYPE_CHECKING = False
 if TYPE_CHECKING:
-    from collections.abc import Callable, Iterator
+    from collections.abc import Callable, Container, Iterable, Iterator
     from typing import Any
 
     Change = tuple[Callable[..., object], Any, Any, list[Any]]
@@ -30,6 +30,35 @@ def _common(one: Any, other: Any) -> int:
     return next(compress(count(), map(is_not, one, other)), min(len(one), len(other)))
 
 
+def _among(things: Iterable[Any], identities: Container[int]) -> Iterator[int]:
+    return compress(count(), map(identities.__contains__, map(id, things)))
+
+
+def _places_of(thing: Any, *lists: list[Any]) -> Iterator[int]:
+    return compress(count(), map(is_, chain(*lists), repeat(thing)))
+
+
+def lengths_of(base: Any, things: list[Any]) -> list[int]:
+    """They are of one class. `len` is the quicker, but would run the code of a subclass."""
+    return list(_measures(base, things))
+
+
+def _measures(base: Any, things: list[Any]) -> Iterator[int]:
+    return map(len if things and type(things[0]) is base else base.__len__, things)
+
+
+class _Search:
+    def __init__(self) -> None:
+        self._places: dict[int, int] = {}
+
+    def place(self, thing: Any, *lists: list[Any]) -> int:
+        if len(self._places) == 8:  # More searches are likely, so index them all.
+            self._places = dict(zip(map(id, chain(*lists)), count()))
+        if (identity := id(thing)) not in self._places:
+            self._places[identity] = next(_places_of(thing, *lists))
+        return self._places[identity]
+
+
 class Image:
     """What some containers of one built-in type held, laid end to end."""
 
@@ -37,14 +66,24 @@ class Image:
         self.base, self.things = base, things
         self.lengths, self.items, self.values = self._take()
         self._starts: list[int] = []
-        self._places: dict[int, int] = {}
+        self._search = _Search()
+
+    def contents(self) -> tuple[list[Any], ...]:
+        return self.items, self.values
+
+    def is_current(self, now: tuple[list[int], list[Any], list[Any]] | None = None) -> bool:
+        lengths, items, values = now or self._take()
+        return lengths == self.lengths and _same(items, self.items) and _same(values, self.values)
+
+    def holders_of(self, identities: Container[int]) -> list[Any]:
+        return [self._holder_at(place)[0] for place in _among(chain(self.items, self.values), identities)]
 
     def changes(self) -> Iterator[Change]:
         if self.base in (tuple, frozenset):
             return
-        lengths, items, values = self._take()
-        if lengths == self.lengths and _same(items, self.items) and _same(values, self.values):
+        if self.is_current(now := self._take()):
             return
+        lengths, items, values = now
         old, new = [0, *accumulate(self.lengths)], [0, *accumulate(lengths)]
         spans = [(0, len(lengths))]
         while spans:  # Halving finds the few that changed.
@@ -62,14 +101,11 @@ class Image:
 
     def holder(self, thing: Any) -> tuple[Any, Label]:
         """Which container held this object, and where."""
-        return self._holder_at(self._place(thing))
+        return self._holder_at(self._search.place(thing, self.items, self.values))
 
     def every_holder(self, thing: Any) -> Iterator[tuple[Any, Label]]:
         if self.base not in (set, frozenset):
-            yield from map(self._holder_at, self._search(thing))
-
-    def _search(self, thing: Any) -> Iterator[int]:
-        return compress(count(), map(is_, chain(self.items, self.values), repeat(thing)))
+            yield from map(self._holder_at, _places_of(thing, self.items, self.values))
 
     def _holder_at(self, place: int) -> tuple[Any, Label]:
         from bisect import bisect
@@ -89,59 +125,81 @@ class Image:
         number = next(compress(count(), map(is_, self.things, repeat(mapping))), None)
         return None if number is None else self.values[sum(self.lengths[:number]) :][: self.lengths[number]]
 
-    def _place(self, thing: Any) -> int:
-        if len(self._places) == 8:  # More searches are likely, so index them all.
-            self._places = dict(zip(map(id, chain(self.items, self.values)), count()))
-        if (identity := id(thing)) not in self._places:
-            self._places[identity] = next(self._search(thing))
-        return self._places[identity]
-
     def _take(self) -> tuple[list[int], list[Any], list[Any]]:
         base, things = self.base, self.things
+        items = _flat(things if things and type(things[0]) is base else map(base.__iter__, things))
         values = _flat(map(base.values, things)) if issubclass(base, dict) else ()
         # One call into C, so that no other thread comes in between.
-        return tuple(map(list, (map(base.__len__, things), _flat(map(base.__iter__, things)), values)))  # type: ignore
+        return tuple(map(list, (_measures(base, things), items, values)))  # type: ignore[return-value]
 
 
-class Fields:
+class _Columns:
+    """Some places in each of many objects. `values` has one run for each place, in the order of `things`."""
+
+    def __init__(self, things: list[Any], labels: list[Label]) -> None:
+        self.things, self._labels, self._search = things, labels, _Search()
+        self.values = self._take()
+
+    def contents(self) -> tuple[list[Any], ...]:
+        return (self.values,)
+
+    def holders_of(self, identities: Container[int]) -> list[Any]:
+        return [self.things[place % len(self.things)] for place in _among(self.values, identities)]
+
+    def holder(self, thing: Any) -> tuple[Any, Label]:
+        column, number = divmod(self._search.place(thing, self.values), len(self.things))
+        return self.things[number], self._labels[column]
+
+    def _take(self) -> list[Any]:
+        raise NotImplementedError
+
+
+class Fields(_Columns):
     """One attribute of many objects."""
 
     def __init__(self, name: str, things: list[Any]) -> None:
-        self.name, self.things = name, things
-        self.values = list(map(paths.peek, things, repeat(name)))
-        self._owners: dict[int, Any] = {}
+        self.name = name
+        super().__init__(things, [(paths.FIELD, name)])
 
     def changes(self) -> Iterator[Change]:
-        now = list(map(paths.peek, self.things, repeat(self.name)))
+        now = self._take()
         for thing, value in compress(zip(self.things, now, strict=True), map(is_not, now, self.values)):
             yield slot_change(thing, self.name, value)
 
-    def forget_searches(self) -> None:
-        self._owners = {}
+    def _take(self) -> list[Any]:
+        try:
+            return list(map(object.__getattribute__, self.things, repeat(self.name)))
+        except (AttributeError, ValueError):
+            return list(map(paths.peek, self.things, repeat(self.name)))
 
-    def holder(self, thing: Any) -> tuple[Any, Label]:
-        self._owners = self._owners or dict(zip(map(id, self.values), self.things, strict=True))
-        return self._owners[id(thing)], (paths.FIELD, self.name)
 
+class Edge(_Columns):
+    """Lists or dicts of one type that can only grow at their ends, or change at known keys. Their size is no cost."""
 
-class Edge:
-    """A large list or dict that can only grow at its end, or change at known keys. It costs the same at any size."""
-
-    def __init__(self, thing: Any, keys: list[Any]) -> None:
-        self._thing, self._base = thing, paths.built_in(type(thing))
-        self._length, self._before = self._base.__len__(thing), {key: self._at(key) for key in keys}
+    def __init__(self, things: list[Any], keys: list[Any]) -> None:
+        self._base, self._keys = paths.built_in(type(things[0])), keys
+        super().__init__(things, [(paths.ITEM if self._base is list else paths.KEY, key) for key in keys])
+        self._lengths = self._measure()
 
     def changes(self) -> Iterator[Change]:
-        thing, length = self._thing, self._base.__len__(self._thing)
-        now = {key: self._at(key) for key in self._before}
-        changed = [key for key, value in now.items() if value is not self._before[key]]
+        size = len(self.things)
+        changed = {place % size for place in compress(count(), map(is_not, self._take(), self.values))}
+        if (lengths := self._measure()) != self._lengths:
+            changed.update(compress(count(), map(ne, lengths, self._lengths)))
+        for number in sorted(changed) if size > 1 else [0]:
+            before = dict(zip(self._keys, self.values[number::size], strict=True))
+            yield from self._changes_of(self.things[number], self._lengths[number], before)
+
+    def _changes_of(self, thing: Any, was: int, before: dict[Any, Any]) -> Iterator[Change]:
+        length, now = self._base.__len__(thing), {key: self._at(thing, key) for key in before}
+        changed = [key for key, value in now.items() if value is not before[key]]
         if self._base is list:
-            if length != self._length:
-                yield splice, thing, (self._length, 0), list.__getitem__(thing, slice(self._length, None))
-            if places := [place for place in changed if place < self._length]:
+            if length != was:
+                yield splice, thing, (was, 0), list.__getitem__(thing, slice(was, None))
+            if places := [place for place in changed if place < was]:
                 yield assign, thing, places, [now[place] for place in places]
             return
-        added = length - self._length - sum((now[key] is not GONE) - (self._before[key] is not GONE) for key in now)
+        added = length - was - sum((now[key] is not GONE) - (before[key] is not GONE) for key in now)
         last = []  # A key that was removed and set again has moved to the end.
         for key in self._base.__reversed__(thing):
             if key not in now and (added := added - 1) < 0:
@@ -150,12 +208,19 @@ class Edge:
         if changed or last:
             gone = [key for key in changed if now[key] is GONE] + last
             keys = [*dict.fromkeys(key for key in changed if key not in gone), *reversed(last)]
-            yield update, thing, len(gone), [*gone, *_flat((key, self._at(key)) for key in keys)]
+            yield update, thing, len(gone), [*gone, *_flat((key, self._at(thing, key)) for key in keys)]
 
-    def _at(self, key: Any) -> Any:
+    def _measure(self) -> list[int]:
+        return lengths_of(self._base, self.things)
+
+    def _take(self) -> list[Any]:
+        at = self._at if self._base is list else dict.get
+        return list(_flat([map(at, self.things, repeat(key), repeat(GONE)) for key in self._keys]))
+
+    def _at(self, thing: Any, key: Any, missing: object = GONE) -> Any:
         if self._base is list:
-            return list.__getitem__(self._thing, key) if key < list.__len__(self._thing) else GONE
-        return dict.get(self._thing, key, GONE)
+            return list.__getitem__(thing, key) if key < list.__len__(thing) else missing
+        return dict.get(thing, key, missing)
 
 
 def slot_change(owner: Any, name: str, value: Any) -> Change:

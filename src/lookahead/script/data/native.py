@@ -10,6 +10,7 @@ from types import BuiltinFunctionType, CodeType, FunctionType, GeneratorType, Mo
 
 from lookahead.script.data.budget import cost_of_bytes
 from lookahead.script.data.paths import ATOMS, built_in, defines, fields_of, is_a, peek, sources_of, words
+from lookahead.script.data.quiet import Quiet
 from lookahead.script.state import Kind, Unsaveable
 
 TYPE_CHECKING = False
@@ -44,13 +45,16 @@ def _patched(before: Any, size: int, patches: list[tuple[int, bytes]]) -> bytear
     return data
 
 
-def _buffer_look(thing: Any) -> tuple[object, bytes]:
-    return getattr(thing, "shape", None), thing.tobytes() if hasattr(thing, "tobytes") else bytes(thing)
+def _buffer_look(thing: Any) -> tuple[Any, bytes]:
+    form = (thing.shape, getattr(thing, "dtype", None)) if hasattr(thing, "shape") else None
+    return form, thing.tobytes() if hasattr(thing, "tobytes") else bytes(thing)
 
 
-def _buffer_change(thing: Any, before: tuple[object, bytes]) -> object:
+def _buffer_change(thing: Any, before: tuple[Any, bytes]) -> object:
     now = _buffer_look(thing)
-    return None if now == before else (now[0], len(now[1]), _patches(before[1], now[1]))
+    if now[0] and now[0][1] != before[0][1]:
+        raise Unsaveable("changed the type of an array's items")
+    return None if now == before else (now[0] and now[0][0], len(now[1]), _patches(before[1], now[1]))
 
 
 def _buffer_apply(thing: Any, change: tuple[Any, int, list[tuple[int, bytes]]]) -> None:
@@ -85,11 +89,12 @@ def _pickled(value: Any) -> tuple[bytes, list[bytes]]:
 
 def _whole_look(thing: Any) -> Any:
     """What it is built from, less objects that are watched themselves, and the state that it is then given."""
-    parts: list[Any] = [*thing.__reduce_ex__(5), None]
-    _, arguments, state, *items = parts
-    held = set(map(id, gc.get_referents(thing)))
-    built = [one for one in arguments if type(one) in ATOMS or id(one) not in held]
-    return _pickled((built, [list(one) for one in items if one])), _pickled(state)
+    with Quiet():
+        parts: list[Any] = [*thing.__reduce_ex__(5), None]
+        _, arguments, state, *items = parts
+        held = set(map(id, gc.get_referents(thing)))
+        built = [one for one in arguments if type(one) in ATOMS or id(one) not in held]
+        return _pickled((built, [list(one) for one in items if one])), _pickled(state)
 
 
 def _whole_change(thing: Any, before: Any) -> object:

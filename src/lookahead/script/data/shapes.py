@@ -12,6 +12,7 @@ from operator import not_
 from types import FunctionType, MemberDescriptorType
 
 from lookahead.script.data.paths import ATOMS, GONE, built_in, is_users_module, peek, poke
+from lookahead.script.data.quiet import Quiet
 from lookahead.script.origin import is_users
 
 TYPE_CHECKING = False
@@ -111,6 +112,11 @@ def is_plain(value: Any, known: Container[int]) -> bool:
 
 
 def dump(pickler: Any, value: Any) -> None:
+    with Quiet():
+        _dump_shallowly(pickler, value)
+
+
+def _dump_shallowly(pickler: Any, value: Any) -> None:
     """CPython 3.11 lets C code recurse up to the script's limit, so this thread's allowance is cut for the while."""
     if sys.version_info >= (3, 12) or sys.getrecursionlimit() <= _SAFE_DEPTH:
         pickler.dump(value)

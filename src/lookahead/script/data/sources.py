@@ -9,6 +9,7 @@ from types import CodeType
 
 from lookahead.script.data.paths import is_users_module
 from lookahead.script.data.places import CannotTell
+from lookahead.script.data.quiet import Quiet
 
 TYPE_CHECKING = False
 if TYPE_CHECKING:
@@ -27,11 +28,9 @@ def _codes(code: CodeType) -> Iterator[CodeType]:
 
 @cache
 def _parsed(filename: str) -> tuple[set[CodeType], dict[tuple[str, int], list[Any]]]:
-    import warnings
-
     definitions: dict[tuple[str, int], list[Any]] = {}
     try:
-        with open(filename, "rb") as file, warnings.catch_warnings(action="ignore"):
+        with open(filename, "rb") as file, Quiet():
             tree = ast.parse(file.read())
             codes = set(_codes(compile(tree, filename, "exec", dont_inherit=True)))
     except (OSError, SyntaxError, ValueError):

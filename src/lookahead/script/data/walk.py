@@ -6,6 +6,7 @@ and keeps a list of what that did not cover.
 
 from __future__ import annotations
 
+from collections import deque
 from itertools import chain, compress, islice, repeat
 from operator import is_, not_
 
@@ -13,7 +14,7 @@ from lookahead.script import state
 from lookahead.script.arguments import is_credential
 from lookahead.script.data import roles, streams
 from lookahead.script.data.budget import cost_of_bytes
-from lookahead.script.data.images import Fields, Image
+from lookahead.script.data.images import Fields, Image, lengths_of
 from lookahead.script.data.paths import (
     ATOMS,
     FIELD,
@@ -52,6 +53,7 @@ class Walk:
         self.slots: dict[tuple[int, str], tuple[Any, Any]] = {}  # Owners and values.
         self.special: dict[object, tuple[state.Kind, Any]] = {}
         self.left_out: list[Any] = []  # What the allowance did not cover.
+        self.is_partial = False  # Some of what the body can reach has not been walked.
         self.classes: set[type] = set()
         self.sampled: set[type] = set()  # Classes that were seen inside what was left out.
         self.must_cover = False  # Part of the walk is of no use, so it stops once it expects to run out.
@@ -103,6 +105,17 @@ class Walk:
 
     def visited(self) -> list[Any]:
         return list(self.seen.values())
+
+    def has_walked(self, thing: Any) -> bool:
+        return id(thing) in self.seen and not self.is_partial
+
+    def is_lasting(self, thing: Any) -> bool:
+        """Whether it is code, a namespace or the call's arguments, which outlive the call."""
+        return id(thing) in self._code_seen or thing is self.roots or role_of(type(thing)).code
+
+    def names(self, name: str) -> bool:
+        """Whether the code that it has followed uses this name."""
+        return name in self._names
 
     def attributes(self) -> list[Any]:
         """The values of the attributes that have been copied, even those that no code names."""
@@ -175,7 +188,7 @@ class Walk:
 
     def _contents(self, base: Any, things: list[Any], is_fields: bool | None = None) -> None:
         """`is_fields` is for the dicts of objects: it says whether any of their attributes may be used."""
-        lengths = list(map(base.__len__, things))
+        lengths = lengths_of(base, things)
         cost = sum(lengths) + _CONTAINER * len(things)
         if self.must_cover and cost > _SMALL and cost * (1 + _inner_cost(base, things[0])) > self.allowance:
             self.left_out += things
@@ -213,8 +226,11 @@ class Walk:
     def _take(self, items: list[Any], image: Any, visit: bool = True) -> None:
         if not ATOMS.issuperset(map(type, items)):
             found = list(compress(items, map(not_, map(ATOMS.__contains__, map(type, items)))))
-            self.holders.update(dict.fromkeys(set(map(id, found)).difference(self.holders), image))
+            self._note(found, image)
             self._level += found * visit
+
+    def _note(self, things: list[Any], image: Any) -> None:
+        deque(map(self.holders.setdefault, map(id, things), repeat(image)), 0)
 
     def _fields(self, things: list[Any], role: Role) -> None:
         is_open = role.open or not role.users
@@ -226,7 +242,7 @@ class Walk:
         if role.has_dict:
             self.images.append(fields := Fields("__dict__", things))
             dicts = [one for one in fields.values if type(one) is dict]
-            self.holders.update(dict.fromkeys(set(map(id, dicts)).difference(self.holders), fields))
+            self._note(dicts, fields)
             self._contents(dict, dicts, is_open)
         elif role.name == "_thread._local":
             for thing in things:

@@ -46,7 +46,7 @@ class Watch:
             self.reach.connections = True
         self.has_looked = False
         self.changed: set[tuple[int, str]] = set()  # The objects found changed, each with its slot's name if any.
-        self.is_partial = bool(self.reach.left_out)  # Some of what it can reach has not been walked.
+        self.reach.is_partial = bool(self.reach.left_out)
         self._first_change: int | None = None
         self._modules, self._unimported = len(sys.modules), self.reach.unimported()
         self._before: list[tuple[object, state.Kind, Any, Any]] = []
@@ -59,11 +59,11 @@ class Watch:
             return
         try:
             reach.extend()
-            self.is_partial = bool(reach.left_out)
+            reach.is_partial = bool(reach.left_out)
             if late:
                 with _Foresight(reach, self._names) as sight:
                     self._blind = "began to do more than HTTP part way" if not sight or sight.changes_anything else ""
-            elif self.is_partial:
+            elif reach.is_partial:
                 with _Foresight(reach, self._names) as sight:
                     self._narrow(sight)
             if self._blind:
@@ -92,8 +92,8 @@ class Watch:
 
     def changes(self, check: Callable[[Any], object]) -> list[Change]:
         """`check` raises `Unsaveable` for what cannot be saved."""
-        if self._mortals:
-            self._mortals.hold()
+        if self._mortals and not self._mortals.hold():
+            self._on_death()
         if self._blind:
             raise Unsaveable(self._blind)
         if self._has_changed_new_module():
@@ -109,10 +109,14 @@ class Watch:
         for (identity, name), (owner, value) in self.reach.slots.items():
             if (now := peek(owner, name)) is not value:
                 found[identity, name] = slot_change(owner, name, now)
+        partial: list[Change] = []
         for image in self.reach.images:
-            for change in image.changes():
-                found[id(change[1]), change[0], change[2] if type(image) is Fields else 0] = change
-        return self._without_machinery(list(found.values()), faults, check)
+            if type(image) is Edge:
+                partial += image.changes()
+            else:
+                found |= {(id(one[1]), one[2] if type(image) is Fields else None): one for one in image.changes()}
+        partial = [change for change in partial if (id(change[1]), None) not in found]
+        return self._without_machinery([*found.values(), *partial], faults, check)
 
     def may_have_changed(self, changed: set[tuple[int, str]], line: int | None) -> bool:
         """Whether a body that has come as far as this line of its function may have changed any of these."""
@@ -228,7 +232,7 @@ class Watch:
         if sight is None:
             reach.must_cover = True
             reach.extend(left_out)
-            self.is_partial = bool(reach.left_out)
+            reach.is_partial = bool(reach.left_out)
         else:
             for (_, name), owner in sight.slots.items():
                 reach.slot(owner, name, visit=False)
@@ -240,7 +244,7 @@ class Watch:
                         reach.link(row := paths.step(thing, (paths.ROW, key)), thing, (paths.ROW, key), visit=False)
                         sight.deep[id(row)] = row
                 else:
-                    reach.images.append(Edge(thing, list(keys)))
+                    reach.images.append(Edge([thing], list(keys)))
             reach.copy_alone([thing for identity, thing in sight.shallow.items() if identity not in sight.deep])
             reach.must_cover = True
             reach.extend(sight.deep.values(), again=True)
