@@ -81,7 +81,7 @@ def machine(tmp_path, monkeypatch):
     monkeypatch.setenv("LOOKAHEAD_STATE", str(tmp_path))
     monkeypatch.setattr(crowd, "monotonic", lambda: machine["now"])
     monkeypatch.setattr(crowd, "time", lambda: 1000 + machine["now"])
-    monkeypatch.setattr(crowd, "_cpu_seconds", lambda _: machine["cpu"])
+    monkeypatch.setattr(crowd, "cpu_seconds", lambda _: machine["cpu"])
     monkeypatch.setattr(crowd, "_idle_seconds", lambda _: machine["idle"])
     monkeypatch.setattr(os, "sched_getaffinity", lambda _: {0, 1})
     return machine

@@ -10,6 +10,7 @@ from functools import cache
 from pathlib import Path
 from typing import NamedTuple
 
+from lookahead.core import proc
 from lookahead.core.wire import record
 
 
@@ -47,8 +48,8 @@ def allow_most_files() -> None:
 
 def _start_time(pid: int) -> str:
     """Empty if there is no such process, or only its remains."""
-    fields = _read(f"/proc/{pid}/stat").rpartition(")")[2].split()
-    return fields[19] if fields and fields[0] != "Z" else ""
+    fields = proc.status(pid)
+    return fields[19].decode() if fields and fields[0] != b"Z" else ""
 
 
 @record

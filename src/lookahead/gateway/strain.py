@@ -9,6 +9,8 @@ import math
 import time
 from typing import NamedTuple
 
+from lookahead.core import proc
+
 ALWAYS = 50  # So that a few heavy runs, or a flood of requests, cannot shut out all others.
 _FULL = 0.85
 _TELLING = 0.5  # Below this, the load says more about fixed costs than about runs.
@@ -24,11 +26,7 @@ class Reading(NamedTuple):
 
 
 def read() -> Reading:
-    try:
-        with open("/proc/thread-self/schedstat", "rb") as counters:
-            waiting = int(counters.read().split()[1]) / 1e9
-    except OSError:
-        waiting = 0.0
+    _, waiting = proc.cpu_seconds("thread-self")
     return Reading(time.monotonic(), time.thread_time(), waiting)
 
 

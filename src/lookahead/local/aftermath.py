@@ -8,6 +8,8 @@ import time
 from _thread import allocate_lock, start_new_thread
 from contextlib import suppress
 
+from lookahead.core import proc
+
 TYPE_CHECKING = False
 if TYPE_CHECKING:
     from collections.abc import Callable
@@ -55,6 +57,4 @@ def _await_end(pid: int) -> None:
 
 def _is_zombie(pid: int) -> bool:
     """It has ended, but takes signals until its parent waits for it, which may be only after the next attempt."""
-    with suppress(OSError), open(f"/proc/{pid}/stat", "rb") as file:
-        return file.read().rpartition(b") ")[2].startswith(b"Z")
-    return False
+    return proc.status(pid)[:1] == [b"Z"]

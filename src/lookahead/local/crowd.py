@@ -10,6 +10,7 @@ from contextlib import suppress
 from time import monotonic, time
 
 from lookahead.core.messages import Began, Forked, Need, Park
+from lookahead.core.proc import cpu_seconds
 from lookahead.core.settings import state_folder
 
 TYPE_CHECKING = False
@@ -45,7 +46,7 @@ class Crowd:
             earlier = os.fstat(file.fileno())
             file.write(b"\n")
             self._arrived = os.fstat(file.fileno()).st_mtime_ns
-            self._has_company = bool(earlier.st_size) and 0 <= time() - earlier.st_mtime < sum(_cpu_seconds(self._pid))
+            self._has_company = bool(earlier.st_size) and 0 <= time() - earlier.st_mtime < sum(cpu_seconds(self._pid))
 
     def is_here(self) -> bool:
         """Whether the calling process is short of CPU, and another run has arrived since this one began."""
@@ -53,12 +54,12 @@ class Crowd:
             self._has_company = self._has_company or self._arrived not in (None, os.stat(self._path).st_mtime_ns)
         if not self._has_company:
             return False
-        ran, waited = _cpu_seconds(os.getpid())
+        ran, waited = cpu_seconds(os.getpid())
         return waited > _SHORT * ran
 
     def take_turn(self, silent_for: float) -> bool:
         """Whether to start the sidecar now. `silent_for` is the time since the script's last message."""
-        now, (ran, waited) = monotonic(), _cpu_seconds(self._pid)
+        now, (ran, waited) = monotonic(), cpu_seconds(self._pid)
         try:
             cores, met = os.sched_getaffinity(self._pid), os.stat(self._path)
             turn = _LONG_CALL_TURN if silent_for > _LONG_CALL else min(_LONGEST_TURN, 1 + 2 * waited / (ran or 1))
@@ -78,16 +79,6 @@ class Crowd:
         idle, since = self._idle, self._looked
         self._idle, self._looked = _idle_seconds(cores), now
         return idle is not None and self._idle - idle > (now - since) * min(1.0, len(cores) / 2)
-
-
-def _cpu_seconds(pid: int) -> tuple[float, float]:
-    """For how long a process has run, and has waited for a core."""
-    try:
-        with open(f"/proc/{pid}/schedstat", "rb", 0) as file:
-            ran, waited, _ = map(int, file.read().split())
-    except (OSError, ValueError):
-        return 0.0, 0.0
-    return ran / 1e9, waited / 1e9
 
 
 def _idle_seconds(cores: set[int]) -> float:

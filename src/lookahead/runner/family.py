@@ -9,6 +9,8 @@ import time
 from collections import defaultdict
 from contextlib import suppress
 
+from lookahead.core import proc
+
 _PR_SET_PDEATHSIG, _PR_SET_CHILD_SUBREAPER = 1, 36
 _MEMORY_CHECK_SECONDS = 0.1
 _FAMILY_CHECK_SECONDS = 1.0  # Finding children means reading all of /proc.
@@ -53,7 +55,7 @@ class Family:
         if self._memory_limit:
             if time.monotonic() - self._listed > _FAMILY_CHECK_SECONDS:
                 self._members, self._listed = [self._script, *_descendants(self._script)], time.monotonic()
-            if sum(map(_resident, self._members)) > self._memory_limit:
+            if sum(map(proc.resident_bytes, self._members)) > self._memory_limit:
                 return "memory"
         return None
 
@@ -75,7 +77,7 @@ def kill_descendants() -> None:
     thousands of keepers do it at once.
     """
     while reap():
-        for pid in _pids():
+        for pid in proc.pids():
             try:
                 os.waitid(os.P_PID, pid, os.WEXITED | os.WNOHANG | os.WNOWAIT)  # Raises unless it is a child.
                 os.kill(pid, signal.SIGKILL)
@@ -85,33 +87,12 @@ def kill_descendants() -> None:
             os.wait()
 
 
-def status(pid: int) -> list[bytes]:
-    """The fields of /proc/PID/stat from the state on, or none if the process is gone."""
-    return _proc(pid, "stat").rpartition(b")")[2].split()
-
-
 def _descendants(ancestor: int) -> list[int]:
     children = defaultdict(list)
-    for pid in _pids():
-        if fields := status(pid):
+    for pid in proc.pids():
+        if fields := proc.status(pid):
             children[int(fields[1])].append(pid)
     found = children.pop(ancestor, [])
     for pid in found:
         found += children.pop(pid, [])
     return found
-
-
-def _pids() -> list[int]:
-    return [int(name) for name in os.listdir("/proc") if name.isdigit()]
-
-
-def _resident(pid: int) -> int:
-    return int(statm.split()[1]) * os.sysconf("SC_PAGE_SIZE") if (statm := _proc(pid, "statm")) else 0
-
-
-def _proc(pid: int, name: str) -> bytes:
-    try:
-        with open(f"/proc/{pid}/{name}", "rb", buffering=0) as file:
-            return file.read(4096)
-    except OSError:
-        return b""

@@ -12,7 +12,7 @@ import signal
 import time
 from contextlib import suppress
 
-from lookahead.core import wire
+from lookahead.core import proc, wire
 from lookahead.runner import family
 from lookahead.runner.launch import Finished
 
@@ -77,7 +77,7 @@ def _watch(script: int, runner: int, place: int, watched: family.Family) -> Fini
 
 def _is_starting(script: int) -> bool:
     """Until it first waits for anything, or has computed for so long that this is its work rather than its start."""
-    fields = family.status(script)
+    fields = proc.status(script)
     if not fields or fields[0] not in b"RD":
         return False
     return int(fields[11]) + int(fields[12]) < _LONGEST_START_SECONDS * os.sysconf("SC_CLK_TCK")

@@ -2,10 +2,9 @@
 
 from __future__ import annotations
 
-from os import O_RDONLY, close, read
-from os import open as open_fd
 from time import monotonic
 
+from lookahead.core import proc
 from lookahead.core.identity import NOWHERE
 from lookahead.script import origin
 
@@ -19,15 +18,8 @@ _LONG = 0.02
 
 def _times() -> tuple[float, float]:
     """A clock that stands still while the script waits for a core, and the script's CPU time."""
-    try:
-        fd = open_fd("/proc/self/schedstat", O_RDONLY)
-    except OSError:
-        return monotonic(), 0.0
-    try:
-        running, queued, _ = map(int, read(fd, 100).split())
-    finally:
-        close(fd)
-    return monotonic() - queued / 1e9, running / 1e9
+    ran, queued = proc.cpu_seconds("self")
+    return monotonic() - queued, ran
 
 
 class Waits:

@@ -1,0 +1,39 @@
+"""What Linux's /proc says of a process or a thread. Of one that is gone, or on another system, it says nothing."""
+
+from __future__ import annotations
+
+from os import O_RDONLY, close, listdir, read, sysconf
+from os import open as open_fd  # Bound now, as a script may replace these.
+
+Task = int | str
+"""A process id, or another folder of /proc: "self", "thread-self" or "self/task/ID"."""
+
+
+def pids() -> list[int]:
+    return [int(name) for name in listdir("/proc") if name.isdigit()]
+
+
+def status(task: Task) -> list[bytes]:
+    """The fields of its `stat` file, from the state on."""
+    return _read(task, "stat").rpartition(b")")[2].split()
+
+
+def cpu_seconds(task: Task) -> tuple[float, float]:
+    """For how long it has run, and has waited for a core. Of a process, this counts the main thread alone."""
+    ran, waited, *_ = _read(task, "schedstat").split() or (b"0", b"0")
+    return int(ran) / 1e9, int(waited) / 1e9
+
+
+def resident_bytes(task: Task) -> int:
+    return int(sizes.split()[1]) * sysconf("SC_PAGE_SIZE") if (sizes := _read(task, "statm")) else 0
+
+
+def _read(task: Task, name: str) -> bytes:
+    try:
+        fd = open_fd(f"/proc/{task}/{name}", O_RDONLY)
+        try:
+            return read(fd, 4096)
+        finally:
+            close(fd)
+    except OSError:
+        return b""
