@@ -14,7 +14,7 @@ from lookahead.shadow.heap import fresh, has_gaps, spoil
 from lookahead.shadow.iteration import Generator, drain, takeovers
 from lookahead.shadow.loops import murky_turn
 from lookahead.shadow.native import BUILT_IN, call_native, receiver_of
-from lookahead.shadow.routines import Routine, routine_of
+from lookahead.shadow.routines import MOST_FUNCTIONS, Routine, routine_of
 from lookahead.shadow.source import is_users_class
 from lookahead.shadow.state import Dead, Frame, Heavy, S, Site
 from lookahead.shadow.tools import call_tool
@@ -32,6 +32,7 @@ models: dict[Any, Callable[..., Any]] = {}
 
 One that is filed under the `identity` of a code object serves all its functions, and is given the function first."""
 _CALLABLE = frozenset({FunctionType, MethodType, functools.partial})
+_DATA = ATOMS | ABSTRACT | {list, tuple, dict}
 _MARKS = "lookahead.core.marks"
 COROUTINE = 0x80
 _REFLECTING = ("inspect", "typing")
@@ -50,7 +51,8 @@ def tool_of(function: FunctionType) -> Any:
 def call(function: Any, args: Args, kwargs: Kwargs) -> Any:
     kind = type(function)
     if kind is FunctionType:
-        return _call_function(function, args, kwargs)
+        way = _way_into(function)
+        return way(args, kwargs) if way else _call_library(function, args, kwargs)
     if kind in BUILT_IN:
         model = models.get(identity(function))
         if model is None and (model := _method_model(function.__self__, function.__name__)):
@@ -62,12 +64,7 @@ def call(function: Any, args: Args, kwargs: Kwargs) -> Any:
             return _call_library(function, args, kwargs)
         return call(inner, (function.__self__, *args), kwargs)
     if kind is Unknown:
-        deps = deps_of([drain(arg) if type(arg) is Generator else arg for arg in (*args, *kwargs.values())])
-        _foresee_callbacks(args, kwargs, function.deps | deps)
-        spoil(function, deps, done=False)
-        if function.valid is not None or deps:
-            return Unknown(function.deps | deps)
-        return function.part(args) if not kwargs and ATOMS.issuperset(map(type, args)) else Unknown(function.deps)
+        return _call_unknown(function, args, kwargs)
     if kind is Split:
         return by_case(function.cases, function.deps, lambda one: call(one, args, kwargs))
     if model := models.get(identity(function)):
@@ -85,6 +82,15 @@ def call(function: Any, args: Args, kwargs: Kwargs) -> Any:
     if model := _method_model(function, "__call__"):
         return model(function, *args, **kwargs)
     return _call_library(function, args, kwargs)
+
+
+def _call_unknown(function: Unknown, args: Args, kwargs: Kwargs) -> Unknown:
+    deps, is_plain = 0, not kwargs and ATOMS.issuperset(map(type, args))
+    if not is_plain:
+        deps = deps_of([drain(arg) if type(arg) is Generator else arg for arg in (*args, *kwargs.values())])
+        _foresee_callbacks(args, kwargs, function.deps | deps)
+    spoil(function, deps, done=False)
+    return function.part(args) if is_plain and function.valid is None else Unknown(function.deps | deps)
 
 
 def _foresee_callbacks(args: Args, kwargs: Kwargs, deps: int) -> None:
@@ -109,12 +115,22 @@ def _method_model(receiver: Any, name: str) -> Callable[..., Any] | None:
 
 def is_followed(function: Any) -> bool:
     """Whether this is a function that the interpreter goes into."""
-    if type(function) is not FunctionType:
-        return False
-    code = function.__code__  # Each read of it calls the audit hooks.
-    if identity(function) in models or identity(code) in models:
-        return True
-    return bool(routine_of(code) or tool_of(function) or _wrapped(function))
+    return type(function) is FunctionType and _way_into(function) is not None
+
+
+@functools.lru_cache(MOST_FUNCTIONS)
+def _way_into(function: FunctionType) -> Callable[[Args, Kwargs], Any] | None:
+    """How to call it, unless it runs natively. Each look at a function's code calls the audit hooks."""
+    if routine := routine_of(code := function.__code__):
+        return functools.partial(_call_routine, routine, function)
+    if tool := tool_of(function):
+        run_tool = functools.partial(call_tool, tool, invoke=call)
+        return functools.partial(shortcuts.through, tool.name, function, run_tool)
+    if model := models.get(identity(function)):
+        return lambda args, kwargs: model(*args, **kwargs)
+    if shared := models.get(identity(code)):
+        return lambda args, kwargs: shared(function, *args, **kwargs)
+    return _way_into(inner) if (inner := _wrapped(function)) else None
 
 
 def _wrapped(function: FunctionType) -> Any:
@@ -126,18 +142,6 @@ def _wrapped(function: FunctionType) -> Any:
     return None if package in sys.stdlib_module_names or package in ("click", "pydantic") else inner
 
 
-def _call_function(function: FunctionType, args: Args, kwargs: Kwargs) -> Any:
-    if routine := routine_of(code := function.__code__):
-        return _call_routine(routine, function, args, kwargs)
-    if tool := tool_of(function):
-        return shortcuts.through(tool.name, function, args, kwargs, lambda: call_tool(tool, args, kwargs, call))
-    if model := models.get(identity(function)) or models.get(identity(code)):
-        return model(function, *args, **kwargs) if identity(function) not in models else model(*args, **kwargs)
-    if inner := _wrapped(function):
-        return _call_function(inner, args, kwargs)
-    return _call_library(function, args, kwargs)
-
-
 def _call_routine(routine: Routine, function: FunctionType, args: Args, kwargs: Kwargs) -> Any:
     before, depth = len(S.trace) + S.blocked, S.depths.get(routine.id, 0)
     if depth >= BLIND_DEPTH and S.odds() < 0.5 and any(type(arg) in ABSTRACT or has_gaps(arg) for arg in args):
@@ -146,8 +150,7 @@ def _call_routine(routine: Routine, function: FunctionType, args: Args, kwargs: 
     S.depths[routine.id] = depth + 1
     try:
         if routine.makes_one_call:
-            invoke = functools.partial(_invoke, routine, function, args, kwargs)
-            return shortcuts.through(routine.id, function, args, kwargs, invoke)
+            return shortcuts.through(routine.id, function, functools.partial(_invoke, routine, function), args, kwargs)
         value = _invoke(routine, function, args, kwargs)
     finally:
         S.depths[routine.id] = depth
@@ -186,18 +189,23 @@ def _is_async(function: Any) -> bool:
 
 def _for_library(value: Any) -> Any:
     kind = type(value)
+    if kind in _DATA:
+        return value
     if kind in _CALLABLE and (kind is not FunctionType or is_followed(value)) and not _is_async(value):
         return Callback(value)
     return drained(value)
 
 
 def _call_library(function: Any, args: Args, kwargs: Kwargs) -> Any:
-    if not kwargs and ATOMS.issuperset(map(type, args)) and type(receiver_of(function)) is str:
+    is_plain = not kwargs and ATOMS.issuperset(map(type, args))
+    if is_plain and type(receiver_of(function)) is str:
         value = function(*args)
         return value if type(value) in ATOMS else fresh(value)
     if type(function) is FunctionType and function.__module__ in _REFLECTING:
         with entries.disarmed():
             return call_native(function, args, kwargs, S.stack[-1])
+    if is_plain:
+        return call_native(function, args, kwargs, S.stack[-1])
     callbacks, named = S.callbacks, {name: _for_library(value) for name, value in kwargs.items()}
     value = call_native(function, tuple(map(_for_library, args)), named, S.stack[-1])
     if type(value) is Unknown and callbacks == S.callbacks:

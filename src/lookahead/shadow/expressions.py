@@ -165,11 +165,13 @@ class Expressions(Variables):
         return run
 
     def _JoinedStr(self, node: ast.JoinedStr) -> Expression:
-        pieces = [self.expression(piece) for piece in node.values]
+        pieces = self.items(node.values)
 
         def run(f: Frame) -> Any:
-            texts = [piece(f) for piece in pieces]
-            return "".join(texts) if ABSTRACT.isdisjoint(map(type, texts)) else apply(_concatenate, *texts)
+            texts = pieces(f)
+            if ABSTRACT.isdisjoint(map(type, texts)):
+                return "".join(texts)
+            return Unknown(deps_of(texts)) if Unknown in map(type, texts) else apply(_concatenate, *texts)
 
         return run
 
@@ -193,8 +195,7 @@ class Expressions(Variables):
             (isinstance(n, ast.Starred), self.expression(n.value if isinstance(n, ast.Starred) else n)) for n in nodes
         ]
         if not any(starred for starred, _ in parts):
-            produce = [part for _, part in parts]
-            return lambda f: [part(f) for part in produce]
+            return _each([part for _, part in parts])
         return lambda f: [item for starred, part in parts for item in (drain(part(f)) if starred else (part(f),))]
 
     def _List(self, node: ast.List) -> Expression:
@@ -291,6 +292,20 @@ class Expressions(Variables):
             return _either(f, truth(value, even_site if is_verdict else site), *arms)
 
         return run
+
+
+def _each(parts: list[Expression]) -> Callable[[Frame], list[Any]]:
+    """Most lists of arguments are short, and a comprehension takes as long as they do."""
+    match parts:
+        case []:
+            return lambda f: []
+        case [only]:
+            return lambda f: [only(f)]
+        case [first, second]:
+            return lambda f: [first(f), second(f)]
+        case [first, second, third]:
+            return lambda f: [first(f), second(f), third(f)]
+    return lambda f: [part(f) for part in parts]
 
 
 def _concatenate(*texts: str) -> str:

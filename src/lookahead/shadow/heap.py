@@ -54,7 +54,7 @@ def view(value: Any) -> Any:
         if len(seen) != 1:
             return value if seen else Unknown(value.deps)
         value = seen[0]
-    spoilt = S.spoilt.get(identity(value))
+    spoilt = S.spoilt.get(identity(value)) if S.spoilt else None
     return spoilt if spoilt is not None and S.guard & ~(spoilt.valid or 0) else value
 
 
@@ -111,13 +111,15 @@ def has_gaps(value: Any) -> bool:
 
 def spoil(target: Any, deps: int, done: bool) -> None:
     """The current worlds change `target`. If the change is `done` it is right for them alone, else for the rest."""
+    if type(target) is Unknown and target.valid is None:
+        S.touched |= target.deps
+        return
     undo.is_new(target)
-    if type(target) is Unknown:
-        if target.valid is not None:
-            target.deps |= deps
-            target.valid &= ~S.guard
-            target.about.vague |= S.guard
-            target.about.shuffled, target.about.kept = None, 0
+    if type(target) is Unknown and target.valid is not None:
+        target.deps |= deps
+        target.valid &= ~S.guard
+        target.about.vague |= S.guard
+        target.about.shuffled, target.about.kept = None, 0
         return
     if done and not scope_of(target) & ~S.guard:
         return
@@ -175,7 +177,7 @@ def get_attribute(target: Any, name: str) -> Any:
         value = getattr(target, name)
     except Blocked as blocked:
         return Unknown(blocked.deps)
-    return view(value) if type(value) is Split or identity(value) in S.spoilt else value
+    return view(value) if type(value) is Split or S.spoilt else value
 
 
 def set_attribute(target: Any, name: str, value: Any) -> None:
@@ -242,7 +244,7 @@ def get_item(target: Any, key: Any) -> Any:
         return Unknown(blocked.deps | deps_of(key))
     if type(value) is Maybe:
         value = value.value
-    return view(value) if type(value) is Split or identity(value) in S.spoilt else value
+    return view(value) if type(value) is Split or S.spoilt else value
 
 
 def _from_menu(items: Any, index: Unknown) -> Any:

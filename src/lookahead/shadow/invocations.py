@@ -34,6 +34,13 @@ class Invocations(Expressions):
             return ast.copy_location(ast.Call(node.func, [*node.args, outer, inner], []), node)
         return outer if name == "globals" else inner
 
+    def _keywords(self, keywords: list[ast.keyword]) -> Expression:
+        names, values = [keyword.arg for keyword in keywords], [keyword.value for keyword in keywords]
+        if None in names:
+            return self.mapping([name and ast.Constant(name) for name in names], values)
+        produce = self.items(values)
+        return lambda f: dict(zip(names, produce(f), strict=False))
+
     def _Call(self, node: ast.Call) -> Expression:
         if (explicit := self._with_namespaces(node)) is not node:
             return self.expression(explicit)
@@ -41,8 +48,7 @@ class Invocations(Expressions):
         if isinstance(node.func, ast.Name) and node.func.id == "super" and not node.args:
             own = [ast.Name("__class__"), ast.Name(self.routine.code.co_varnames[0])]
             positional = self.items(own)  # type: ignore[arg-type]
-        names = [keyword.arg and ast.Constant(keyword.arg) for keyword in node.keywords]
-        named = self.mapping(names, [keyword.value for keyword in node.keywords]) if names else None
+        named = self._keywords(node.keywords) if node.keywords else None
         starred, routine = any(isinstance(arg, ast.Starred) for arg in node.args), self.routine
 
         def run(f: Frame) -> Any:

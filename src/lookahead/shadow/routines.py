@@ -16,6 +16,8 @@ from lookahead.shadow.source import Source, is_interpreted, nested_code, source_
 from lookahead.shadow.state import Frame
 from lookahead.shadow.values import identity
 
+MOST_FUNCTIONS = 1024
+"""Of which details are kept. A pass may make any number."""
 _VARIADIC, _GENERATOR, _ASYNC = 0x04 | 0x08, 0x20 | 0x200, 0x80 | 0x200
 _routines: dict[int, tuple[CodeType, Routine | None]] = {}
 
@@ -63,15 +65,20 @@ class Routine:
         if not kwargs and self._positional is not None and len(args) == len(self._positional):
             variables = dict(zip(self._positional, args, strict=True))
         else:
-            binder = FunctionType(self.binder, {}, None, function.__defaults__)
-            binder.__kwdefaults__ = function.__kwdefaults__
-            variables = binder(*args, **kwargs)
+            variables = _with_defaults(self, function)(*args, **kwargs)
         code = self.code
         for name in code.co_cellvars:
             variables[name] = CellType(variables[name]) if name in variables else CellType()
         if function.__closure__:
             variables.update(zip(code.co_freevars, function.__closure__, strict=True))
         return variables
+
+
+@functools.lru_cache(MOST_FUNCTIONS)
+def _with_defaults(routine: Routine, function: FunctionType) -> FunctionType:
+    binder = FunctionType(routine.binder, {}, None, function.__defaults__)
+    binder.__kwdefaults__ = function.__kwdefaults__
+    return binder
 
 
 def routine_of(code: CodeType) -> Routine | None:

@@ -7,6 +7,7 @@ unknown branch and made only simple stores, the next pass need only count its ca
 from __future__ import annotations
 
 import contextlib
+import functools
 import marshal
 from collections.abc import Callable
 from typing import Any
@@ -19,6 +20,8 @@ from lookahead.shadow.state import Change, Reached, S
 from lookahead.shadow.values import ABSTRACT, ATOMS, Unknown, identity
 from lookahead.shadow.worlds import Survey
 
+Args = tuple[Any, ...]
+Kwargs = dict[str, Any]
 _firsts: dict[Any, Reached] = {}
 _waiting: dict[Any, list[Change]] = {}  # Those that give an Unknown while their call has no result.
 _values: dict[Any, tuple[Callable[[], Any], list[Change]]] = {}
@@ -26,9 +29,10 @@ _blocked: dict[Any, tuple[bool, list[Change]]] = {}
 """Those that cannot make their call for an unknown argument, and if it has a quota."""
 
 
-def through(routine: str, function: Any, args: tuple[Any, ...], kwargs: dict[str, Any], run: Callable[[], Any]) -> Any:
-    """`run()`, or what it gave the last time."""
-    if S.replaying or S.body or S.murky is not None or S.odds() < WORTH_BUILDING:
+def through(routine: str, function: Any, invoke: Callable[[Args, Kwargs], Any], args: Args, kwargs: Kwargs) -> Any:
+    """`invoke(args, kwargs)`, or what it gave the last time."""
+    run = functools.partial(invoke, args, kwargs)
+    if S.replaying or S.body or S.odds() < WORTH_BUILDING:
         return run()
     values, deps = [*args, *kwargs.values()], 0
     for index, value in enumerate(values):
@@ -45,6 +49,8 @@ def through(routine: str, function: Any, args: tuple[Any, ...], kwargs: dict[str
         S.foreseen += S.odds() * has_quota
         redo.again(changes, deps)
         return Unknown(deps)
+    if S.murky is not None:
+        return run()
     # Equal arguments may meet other globals, so each occurrence is run once for itself.
     nth = S.occurrences[name] = S.occurrences.get(name, 0) + 1
     name += (nth,)
@@ -69,6 +75,7 @@ def _observe(name: Any, deps: int, run: Callable[[], Any]) -> Any:
     traced, blocked, foreseen, born, guard = len(S.trace), S.blocked, S.foreseen, len(S.born), S.guard
     others = S.doubts, len(S.raised), sum(S.draws.values())
     outer, S.oldest_change = S.oldest_change, born
+    outer_touched, S.touched = S.touched, 0
     changes: list[Change] = []
     outer_changes, S.redo = S.redo, changes
     try:
@@ -79,9 +86,11 @@ def _observe(name: Any, deps: int, run: Callable[[], Any]) -> Any:
             outer_changes += changes
         is_clean = S.oldest_change >= born
         S.oldest_change = min(outer, S.oldest_change)
+        touched, S.touched = S.touched, S.touched | outer_touched
     if not is_clean or S.guard != guard or others != (S.doubts, len(S.raised), sum(S.draws.values())):
         return value
-    if not redo.waits_only_on(changes, value.deps if type(value) is Unknown else -1):
+    waits = value.deps if type(value) is Unknown else 0
+    if touched & ~waits or not redo.waits_only_on(changes, waits or -1):  # A later pass may see more to change.
         return value
     calls, blocked = S.trace[traced:], S.blocked - blocked
     if deps and not calls and blocked == 1 and type(value) is Unknown and value.deps == deps:

@@ -125,6 +125,7 @@ class State:
         # The heap.
         self.born: dict[int, tuple[int, int, Any]] = {}  # Objects made in this pass: in which worlds, in what order.
         self.oldest_change = 0  # The lowest place in that order to have been changed; -1 for anything else.
+        self.touched = 0  # What the unknown values wait on that may have been changed, as by a call of a method.
         self.redo: list[Change] | None = None  # Of the function being watched for a shortcut.
         self.saved: dict[int, Any] = {}  # Older objects whose content can be put back.
         self.twins: dict[int, tuple[Any, Any]] = {}  # Older iterators, and what stands in for each.

@@ -45,14 +45,14 @@ class Variables:
             value = f.globals.get(name, MISSING)
             if value is MISSING and (value := _builtins.get(name, MISSING)) is MISSING:
                 return _unbound(name)
-            return view(value) if type(value) is Split or identity(value) in _spoilt else value
+            return view(value) if type(value) is Split or (_spoilt and identity(value) in _spoilt) else value
 
         def load_local(f: Frame) -> Any:
             try:
                 value = f.vars[name]
             except KeyError:
                 return load_global(f)
-            return view(value) if type(value) is Split or identity(value) in _spoilt else value
+            return view(value) if type(value) is Split or (_spoilt and identity(value) in _spoilt) else value
 
         def load_cell(f: Frame) -> Any:
             try:

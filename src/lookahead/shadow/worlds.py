@@ -61,7 +61,7 @@ class Survey:
         if kind in ABSTRACT:
             self._visit_abstract(value, mask, depth)
             return
-        spoilt = S.spoilt.get(identity(value))
+        spoilt = S.spoilt.get(identity(value)) if S.spoilt else None
         if spoilt is not None and (wrong := mask & ~(spoilt.valid or 0)):
             self.dark |= wrong
             self.deps |= spoilt.deps
