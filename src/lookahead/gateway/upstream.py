@@ -30,7 +30,7 @@ class Upstream:
         try:
             server, message = http1.prepare(request)
         except ValueError as error:
-            yield Part(key, 0, b"", True, None, http1.unsendable(error))
+            yield http1.unsendable(key, error)
             return
         connection = self._take(server)
         if connection and effect:
@@ -43,7 +43,7 @@ class Upstream:
                     async with asyncio.timeout(request.connect_timeout):
                         connection = await _connect(server)
                 except (OSError, ValueError) as error:
-                    yield Part(key, 0, b"", True, None, http1.connect_failure(error))
+                    yield http1.unconnected(key, error)
                     return
             try:
                 if self.ready and not reused:

@@ -59,11 +59,17 @@ def prepare(request: Request) -> tuple[Server, bytes]:
     return Server(host, port, (request.trust or Trust()) if scheme == "https" else None), head + request.body
 
 
-def unsendable(error: ValueError) -> Failure:
-    return Failure("connect", f"the request cannot be sent: {error}")
+def unsendable(key: str, error: ValueError) -> Part:
+    """The only part of a request that `prepare` refused."""
+    return Part(key, 0, b"", True, None, Failure("connect", f"the request cannot be sent: {error}"))
 
 
-def connect_failure(error: Exception) -> Failure:
+def unconnected(key: str, error: Exception) -> Part:
+    """The only part of a request whose server could not be reached."""
+    return Part(key, 0, b"", True, None, _connect_failure(error))
+
+
+def _connect_failure(error: Exception) -> Failure:
     if isinstance(error, TimeoutError):
         return Failure("connect_timeout", "timed out")
     if is_tls(error):

@@ -32,7 +32,7 @@ class Sender:
         try:
             server, message = http1.prepare(request)
         except ValueError as error:
-            yield Part(key, 0, b"", True, None, http1.unsendable(error))
+            yield http1.unsendable(key, error)
             return
         connection = self._take(server)
         while True:
@@ -41,7 +41,7 @@ class Sender:
                 try:
                     connection = yield from _connect(server, request.connect_timeout)
                 except (OSError, ValueError) as error:
-                    yield Part(key, 0, b"", True, None, http1.connect_failure(error))
+                    yield http1.unconnected(key, error)
                     return
             response = http1.Response(key, request.method)
             try:
