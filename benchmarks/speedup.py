@@ -7,12 +7,16 @@
 plain    start-up and local work under plain Python, plus the latency of every call that the script consumed.
          With --paired, a real plain run instead.
 ideal    every branch is foreseen, and a call starts once the results that it quotes have arrived.
+sure     the same with no guess: a call also waits for each result that can change its arguments, or whether it is
+         made. With --sure, which runs the script again several times for each call.
 extra    model time beyond the calls that the script consumed.
 cpu      of all the product's processes, over that of a plain run (with no latency, unless --paired).
 """
 
 import argparse
+import functools
 import json
+import math
 import os
 import shlex
 import shutil
@@ -22,6 +26,7 @@ from concurrent.futures import ProcessPoolExecutor
 from pathlib import Path
 from statistics import geometric_mean
 
+from dependence import needs_of
 from rich.console import Console
 from rich.table import Column, Table
 from timing import LOOKAHEAD, PLAIN, timed
@@ -40,16 +45,19 @@ def measure(script, twin, url, plain_url, options):
     run = timed([*options.runner, script, *args], url, env | history, timeout=options.timeout)
     if options.verbose:
         print(run.stderr, end="", file=sys.stderr)
-    row = {"script": script.stem}
+    row = {"script": script.parent.name if script.stem == "main" else script.stem}
     if run.code:
         return row | {"faults": [f"exit code {run.code}: {run.stderr[-600:]}"]}
-    verdict = judge(script, args, run.stdout, run.trace, run.log, work=options.scale * options.work)
+    sure = {"needs_of": functools.partial(needs_of, script, args)} if options.sure else {}
+    verdict = judge(script, args, run.stdout, run.trace, run.log, work=options.scale * options.work, **sure)
     if verdict.faults:
         return row | {"faults": verdict.faults}
     plain = timed([*PLAIN, script, *args], plain_url, env, timeout=options.timeout)
     start_up = read_trace(plain.trace)[0].asked - plain.began
     row |= verdict._asdict() | {"took": run.seconds, "cpu": run.cpu, "plain_cpu": plain.cpu}
     row |= {"plain": plain.seconds if options.paired else start_up + verdict.plain, "ideal": start_up + verdict.ideal}
+    if options.sure:
+        row["sure"] = start_up + verdict.unguessed
     if twin:
         by_hand = timed([*PLAIN, twin, *args], url, env, timeout=options.timeout)
         row["asyncio"] = by_hand.seconds
@@ -61,8 +69,8 @@ def measure(script, twin, url, plain_url, options):
 def figures(rows):
     """Ratios of times are geometric means over the rows. Model time and CPU are summed first."""
 
-    def mean(over, under):
-        ratios = [row[over] / row[under] for row in rows if over in row and under in row]
+    def mean(over, under, most=math.inf):
+        ratios = [min(most, row[over] / row[under]) for row in rows if over in row and under in row]
         return geometric_mean(ratios) if ratios else None
 
     def total(name):
@@ -72,6 +80,9 @@ def figures(rows):
         "speedup": mean("plain", "took"),
         "ideal_speedup": mean("plain", "ideal"),
         "of_ideal": mean("ideal", "took"),
+        "of_ideal_capped": mean("ideal", "took", 1),
+        "of_sure": mean("sure", "took"),
+        "of_sure_capped": mean("sure", "took", 1),
         "extra": total("model_spent") / total("model_needed") - 1 if total("model_needed") else None,
         "asyncio_speedup": mean("plain", "asyncio"),
         "over_asyncio": mean("asyncio", "took"),
@@ -86,6 +97,7 @@ COLUMNS = {
     "speedup": ("speedup", "{:.2f}x"),
     "ideal_speedup": ("ideal", "{:.2f}x"),
     "of_ideal": ("of ideal", "{:.0%}"),
+    "of_sure": ("of sure", "{:.0%}"),
     "extra": ("extra", "{:.0%}"),
     "asyncio_speedup": ("asyncio", "{:.2f}x"),
     "over_asyncio": ("over it", "{:.2f}x"),
@@ -125,6 +137,7 @@ def parse():
     add("--hang-up", default="at-once", choices=["at-once", "late", "never"])
     add("--no-twins", action="store_true", help="leave out the asyncio twins")
     add("--paired", action="store_true", help="time real plain runs, which takes minutes")
+    add("--sure", action="store_true", help="also work out the best time with no guess")
     add("--state", type=Path, help="a state folder to keep, with its branch counts; default: a fresh one each run")
     add("--jobs", type=int, default=max(1, len(os.sched_getaffinity(0)) // 2), help="scripts at once")
     add("--timeout", type=float, default=3600)
@@ -138,7 +151,7 @@ def chosen(names, workloads):
         path = Path(name).resolve() if Path(name).exists() else workloads / f"{name}.py"
         if not path.exists():
             sys.exit(f"{name} is no script, folder or workload")
-        yield from scripts_in(path) if path.is_dir() else [path]
+        yield from [*scripts_in(path), *sorted(path.glob("*/main.py"))] if path.is_dir() else [path]
 
 
 def main():

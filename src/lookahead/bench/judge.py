@@ -10,7 +10,7 @@ import subprocess
 import sys
 import tempfile
 import time
-from collections.abc import Sequence
+from collections.abc import Callable, Sequence
 from itertools import pairwise
 from pathlib import Path
 from typing import NamedTuple
@@ -41,6 +41,7 @@ class Verdict(NamedTuple):
     ideal: float = 0.0  # Each call at the first moment that it could start, with every branch foreseen.
     model_needed: float = 0.0  # Seconds of the model calls that the script consumed,
     model_spent: float = 0.0  # and of all that were made for it.
+    unguessed: float = 0.0  # As `ideal`, but a call waits for the results that decide whether it is made, and how.
 
 
 def read_trace(text: str) -> list[Traced]:
@@ -59,8 +60,12 @@ def judge(
     log: list[Entry],
     *,
     work: float = 0.0,
+    needs_of: Callable[[list[Entry]], list[list[int]]] = lambda consumed: [[]] * len(consumed),
 ) -> Verdict:
-    """`work` scales the replay's local work. The script's clock is never compared with the simulator's."""
+    """`work` scales the replay's local work. `needs_of` gives each call's true dependences, by their numbers.
+
+    The script's clock is never compared with the simulator's.
+    """
     trace = read_trace(trace_text)
     consumed = _served(trace, log)
     if not trace or len(consumed) < len(trace):
@@ -78,7 +83,8 @@ def judge(
         faults,
         len(trace),
         plain=sum(local) + sum(entry["seconds"] for entry in consumed),
-        ideal=_ideal(consumed, local),
+        ideal=_earliest_end(consumed, local, [[]] * len(consumed)),
+        unguessed=_earliest_end(consumed, local, needs_of(consumed)),
         model_needed=sum(entry["end"] - entry["start"] for entry in consumed if entry["tool"] == "ask"),
         model_spent=sum(entry.get("end", time.time()) - entry["start"] for entry in log if entry["tool"] == "ask"),
     )
@@ -141,18 +147,19 @@ def _words(value: object) -> set[str]:
     return set(WORD.findall(json.dumps(value).lower()))
 
 
-def _ideal(consumed: list[Entry], local: list[float]) -> float:
-    """A call can start once the results whose words it quotes have arrived. Side effects and local work keep
-    their order, and a read waits for earlier writes."""
+def _earliest_end(consumed: list[Entry], local: list[float], needs: list[list[int]]) -> float:
+    """A call can start once the results that it `needs`, or whose words it quotes, have arrived. Side effects and
+    local work keep their order, and a read waits for earlier writes."""
     script_at = written_at = 0.0
     known_at: dict[str, float] = {}
-    for entry, work_after in zip(consumed, local, strict=True):
+    ends: list[float] = []
+    for entry, work_after, needed in zip(consumed, local, needs, strict=True):
         if entry["tool"] in EFFECTS:
             start = script_at
         else:
             start = max((known_at.get(word, 0.0) for word in _words(entry["args"])), default=0.0)
-            start = max(start, written_at if entry["tool"] == "read_file" else 0.0)
-        end = start + entry["seconds"]
+            start = max(start, written_at if entry["tool"] == "read_file" else 0.0, *(ends[n] for n in needed))
+        ends.append(end := start + entry["seconds"])
         for word in _words(entry["result"]):
             known_at.setdefault(word, end)
         if entry["tool"] in ("write_file", "sandbox"):

@@ -38,7 +38,7 @@ def _run_of(request: web.Request) -> str:
     return request.headers.get("x-api-key") or request.headers.get("Authorization", "").removeprefix("Bearer ")
 
 
-def _tool_work(tool: Tool, args: Json, files: dict[str, str], rng: Random) -> Callable[[], Any]:
+def tool_work(tool: Tool, args: Json, files: dict[str, str], rng: Random) -> Callable[[], Any]:
     """What a tool does when its call ends. A read sees the state at its start and a write lands at its end,
     which is the worst case for whoever orders them."""
 
@@ -124,7 +124,7 @@ class _Routes:
 
     async def tool(self, request: web.Request) -> web.StreamResponse:
         tool, args = cast(Tool, request.match_info["tool"]), dict(await request.json())
-        work = _tool_work(tool, args, self._state.accounts[_run_of(request)].files, self._state.seeded(tool, args))
+        work = tool_work(tool, args, self._state.accounts[_run_of(request)].files, self._state.seeded(tool, args))
         entry = self._begin(request, tool, args)
         call = Call(self._state, request, entry, self._released)
 
