@@ -52,6 +52,9 @@ def _run(script: str, args: list[str], options: dict[str, Any]) -> None:
         sys.exit(subprocess.call([sys.executable, script, *args]))
     gc.disable()  # Until the script starts: imports make no garbage.
     _import_msgpack()
+    from lookahead.core.bytecode import import_together
+
+    import_together("run", "lookahead.local.launch", "lookahead.script.options", "lookahead.script.boot")
     from lookahead.local.launch import launch
     from lookahead.script.options import settings_for
 

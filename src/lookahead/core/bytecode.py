@@ -1,4 +1,4 @@
-"""Loads this package's modules in half the usual time, which is much of the start of a run.
+"""Loads this package's modules with less work than `importlib` does, since that is most of the start of a run.
 
 It also keeps their bytecode where the installer wrote none and PYTHONDONTWRITEBYTECODE is set: compiling them at
 every start would take longer than all the rest of starting. No other code is affected.
@@ -17,10 +17,15 @@ if TYPE_CHECKING:
     from types import CodeType, ModuleType
     from typing import Any
 
+    Loaded = tuple[str, str, bytes, CodeType]  # A module's name, its source's path and `_header`, and its code.
+
 _PACKAGE = os.path.dirname(os.path.dirname(__file__))
 _LOADED_FIRST = ["__init__.py", "__main__.py", "core/__init__.py", "core/marks.py", "core/bytecode.py"]
-_IS_USUAL = cache_from_source("a/b.py") == f"a/__pycache__/b.{sys.implementation.cache_tag}.pyc"
+_TAG = sys.implementation.cache_tag
+_IS_USUAL = cache_from_source("a/b.py") == f"a/__pycache__/b.{_TAG}.pyc"
 _BY_TIME = MAGIC_NUMBER + bytes(4)
+
+_loaded: list[Loaded] | None = None  # While a batch is being made: its modules, in the order in which they finished.
 
 
 class _Loader(SourceFileLoader):
@@ -41,6 +46,8 @@ class _Loader(SourceFileLoader):
             code = self.get_code(self.name)
             _keep_first()
         exec(code, vars(module))
+        if _loaded is not None:
+            _loaded.append((self.name, self.path, self.header, code))
 
 
 def _read(path: str) -> bytes:
@@ -51,30 +58,36 @@ def _read(path: str) -> bytes:
         return b""
 
 
+def _header(source: str) -> bytes:
+    """How the bytecode of this file begins, if it is up to date. Empty if there is no such file."""
+    try:
+        status = os.stat(source)
+    except OSError:
+        return b""
+    return _BY_TIME + (status.st_size << 32 | int(status.st_mtime) & 0xFFFFFFFF).to_bytes(8, "little")
+
+
+def _spec(name: str, source: str, header: bytes) -> Any:
+    folder, _, file = source.rpartition("/")
+    loader = _Loader(name, source)
+    spec = ModuleSpec(name, loader, origin=source)
+    spec.has_location, loader.header = True, header
+    if file == "__init__.py":
+        spec.submodule_search_locations = [folder]
+    if _IS_USUAL:
+        spec.cached = loader.cached = f"{folder}/__pycache__/{file[:-3]}.{_TAG}.pyc"
+    return spec
+
+
 class _Finder:
     @staticmethod
-    def find_spec(name: str, path: object = None, target: object = None) -> ModuleSpec | None:
-        if not name.startswith("lookahead."):
-            return None
-        stem = _PACKAGE + name.removeprefix("lookahead").replace(".", "/")
-        for source in f"{stem}.py", f"{stem}/__init__.py":
-            try:
-                status = os.stat(source)
-                break
-            except OSError:
-                continue
-        else:
-            return None
-        folder, _, file = source.rpartition("/")
-        loader = _Loader(name, source)
-        spec = ModuleSpec(name, loader, origin=source)
-        spec.has_location = True
-        if folder == stem:
-            spec.submodule_search_locations = [stem]
-        if _IS_USUAL:
-            spec.cached = loader.cached = f"{folder}/__pycache__/{file[:-3]}.{sys.implementation.cache_tag}.pyc"
-        loader.header = _BY_TIME + (status.st_size << 32 | int(status.st_mtime) & 0xFFFFFFFF).to_bytes(8, "little")
-        return spec
+    def find_spec(name: str, path: object = None, target: object = None) -> Any:
+        if name.startswith("lookahead."):
+            stem = _PACKAGE + name.removeprefix("lookahead").replace(".", "/")
+            for source in f"{stem}.py", f"{stem}/__init__.py":
+                if header := _header(source):
+                    return _spec(name, source, header)
+        return None
 
 
 def _keep_first() -> None:
@@ -87,3 +100,64 @@ def _keep_first() -> None:
 
 def keep_for_this_package() -> None:
     sys.meta_path.insert(0, _Finder)
+
+
+def import_together(batch: str, *names: str) -> None:
+    """Import these modules. Their code, with that of all they import from this package, is kept in one file.
+
+    One file is read at once, and holds each name once. Its modules run in the order in which they first finished,
+    so every one finds its imports done. Nothing is lost where the file cannot be written but that time.
+    """
+    global _loaded
+    path = f"{_PACKAGE}/__pycache__/{batch}.{_TAG}.batch"
+    if _IS_USUAL and (modules := _read_batch(path)):
+        _run(modules)
+    elif _IS_USUAL and os.access(_PACKAGE, os.W_OK):
+        _loaded, given = [], [name for name in sys.modules if name.startswith("lookahead.") and "__main__" not in name]
+    try:
+        for name in names:
+            __import__(name)
+        if _loaded:
+            _write_batch(path, given, _loaded)
+    finally:
+        _loaded = None
+
+
+def _read_batch(path: str) -> list[Loaded]:
+    """Empty unless it is whole and up to date, and whatever had been imported when it was made has been again."""
+    data = _read(path)
+    if not data.startswith(_BY_TIME):
+        return []
+    try:
+        package, given, modules = marshal.loads(memoryview(data)[len(_BY_TIME) :])
+    except (EOFError, ValueError, TypeError):
+        return []
+    fits = package == _PACKAGE and sys.modules.keys() >= set(given)
+    if not (fits and all(_header(source) == header for _, source, header, _ in modules)):
+        return []
+    return [loaded for loaded in modules if loaded[0] not in sys.modules]
+
+
+def _write_batch(path: str, given: list[str], modules: list[Loaded]) -> None:
+    from _frozen_importlib_external import _write_atomic  # type: ignore[attr-defined]
+
+    try:
+        _write_atomic(path, _BY_TIME + marshal.dumps((_PACKAGE, given, modules)))
+    except OSError:
+        return
+
+
+def _run(modules: list[Loaded]) -> None:
+    for name, source, header, _ in modules:
+        spec, module = _spec(name, source, header), type(sys)(name)
+        spec._initializing = False  # Or each import from it would raise and catch an AttributeError.
+        vars(module).update(
+            __spec__=spec, __loader__=spec.loader, __package__=spec.parent, __file__=source, __cached__=spec.cached
+        )
+        if spec.submodule_search_locations:
+            module.__path__ = spec.submodule_search_locations
+        sys.modules[name] = module
+    for name, _, _, code in modules:
+        exec(code, vars(module := sys.modules[name]))
+        package, _, last = name.rpartition(".")
+        setattr(sys.modules[package], last, module)

@@ -1,6 +1,6 @@
 """`typing.NamedTuple`, made so that it does not slow the start of every run.
 
-It needs no `typing`, and compiles a class's constructor only when that is first called.
+It needs no `typing`, and compiles a class's constructor only when that is first given a keyword.
 """
 
 from __future__ import annotations
@@ -13,19 +13,23 @@ TYPE_CHECKING = False
 if TYPE_CHECKING:
     from typing import NamedTuple
 else:
-    _Widest = namedtuple("_Widest", "a b c d e f g h i j k l m n o p")
-    _GETTERS = [getattr(_Widest, field) for field in _Widest._fields]
+    from collections import _tuplegetter
 
     class _Record(tuple):
         __slots__ = ()
-        _asdict, __getnewargs__ = _Widest._asdict, _Widest.__getnewargs__
 
         def __new__(cls, /, *args, **kwargs):
-            if len(args) == len(cls._fields) and not kwargs:
-                return tuple.__new__(cls, args)
+            if not kwargs and (rest := cls._rests.get(len(args))) is not None:
+                return tuple.__new__(cls, args + rest)
             made = namedtuple(cls.__name__, cls._fields, defaults=cls._field_defaults.values())
             cls.__new__ = staticmethod(made.__new__)
             return cls(*args, **kwargs)
+
+        def __getnewargs__(self):
+            return tuple(self)
+
+        def _asdict(self):
+            return dict(zip(self._fields, self, strict=True))
 
         def _replace(self, /, **changes):
             made = tuple.__new__(type(self), map(changes.pop, self._fields, self))
@@ -40,7 +44,9 @@ else:
         def __new__(cls, name, bases, body):
             fields = tuple(body.get("__annotations__", ()))
             body["_field_defaults"] = {field: body[field] for field in fields if field in body}
-            body |= zip(fields, _GETTERS[: len(fields)], strict=True)
+            defaults = tuple(body["_field_defaults"].values())  # `_rests` has what to add to each number of arguments.
+            body["_rests"] = {len(fields) - len(defaults) + at: defaults[at:] for at in range(len(defaults) + 1)}
+            body |= {field: _tuplegetter(place, None) for place, field in enumerate(fields)}
             return type(name, (_Record,), body | {"__slots__": (), "_fields": fields, "__match_args__": fields})
 
     NamedTuple = type.__new__(_Maker, "NamedTuple", (), {})

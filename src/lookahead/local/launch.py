@@ -12,6 +12,7 @@ from contextlib import suppress
 from lookahead.core import hashing, unrecorded, wire
 from lookahead.core.errors import UsageError, say
 from lookahead.core.settings import Settings, run_folder, state_folder
+from lookahead.local import dormant
 from lookahead.local.crowd import Crowd
 from lookahead.script import link, spool, trail
 
@@ -113,8 +114,6 @@ def _start_sidecar(
     ours, theirs = (end.detach() for end in pair)
     log = os.path.join(folder, "sidecar.log")
     if may_wait:
-        from lookahead.local import dormant
-
         with suppress(OSError):
             file = unrecorded.begin(folder, settings.run_id, script, args)
             try:

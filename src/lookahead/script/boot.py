@@ -9,6 +9,7 @@ import os
 import sys
 import time
 from _thread import get_ident
+from functools import partial
 from types import ModuleType, TracebackType
 
 from lookahead import transport
@@ -16,7 +17,6 @@ from lookahead.core import hashing, marks
 from lookahead.core.settings import Settings
 from lookahead.script import handoffs, inputs, trail
 from lookahead.script.past import Past
-from lookahead.script.races import Races
 from lookahead.script.runtime import Runtime
 from lookahead.script.sleeps import Sleep
 from lookahead.script.spool import Spool
@@ -35,7 +35,7 @@ def preload() -> None:
     """Import now what would be imported on demand, for an interpreter that will be forked for each script."""
     for name in "ast", "json", "shutil", "lookahead.script.options", "lookahead.shadow.fork":
         __import__(name)
-    for name in "data.watch", "exchanges":
+    for name in "data.watch", "exchanges", "races":
         __import__(f"lookahead.script.{name}")
 
 
@@ -68,7 +68,8 @@ def execute(
     marks.runtime = runtime
     transport.install(settings.volatile_headers)
     runtime.strands.install()
-    Races(runtime)
+    for name in "threading", "queue", "concurrent.futures._base":
+        when_imported(name, partial(_record_races, runtime))
     inputs.install(runtime, past.start.seed)
     if not settings.sequential:
         handoffs.install(runtime)
@@ -86,6 +87,12 @@ def execute(
         _hide_runtime_frames_once()
         raise
     raise SystemExit
+
+
+def _record_races(runtime: Runtime, module: ModuleType) -> None:
+    from lookahead.script.races import Races
+
+    Races(runtime).hook(module)
 
 
 def _follow_forks(runtime: Runtime) -> None:

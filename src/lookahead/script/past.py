@@ -15,6 +15,20 @@ if TYPE_CHECKING:
     from typing import Any
 
 
+class Diverged(Exception):
+    """The script does not do what it did before. It is caught by the runtime, which parks the run."""
+
+    def __init__(self, was: Any, now: Any, line: str = "") -> None:
+        rows = [("", "recorded", "now")]
+        for label, field in (("call", "shown"), ("line", "line"), ("digest", "asked")):
+            rows.append((label, *(getattr(step, field) if step else "(none)" for step in (was, now))))  # type: ignore[arg-type]
+        width = max(len(row[1]) for row in rows)
+        table = "".join(f"\n  {label:8}{left:{width}}  |  {right}" for label, left, right in rows)
+        remedy = "Restore the script and its inputs, then resume; or start afresh under a new run id."
+        super().__init__(f"replay diverged from the record:{table}\n{remedy}")
+        self.line: str = line or (now or was).line
+
+
 class Earlier:
     """A recorded step, or the script itself, with what happened inside it that replay has not reached yet."""
 

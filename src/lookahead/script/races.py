@@ -11,7 +11,6 @@ from lookahead.core.marks import without_runtime_frames
 from lookahead.script import origin
 from lookahead.script.strands import is_for_script, wrap
 from lookahead.script.trail import Input
-from lookahead.transport.imports import when_imported
 
 TYPE_CHECKING = False
 if TYPE_CHECKING:
@@ -27,9 +26,10 @@ _TICK = 0.001
 class Races:
     def __init__(self, runtime: Runtime) -> None:
         self._runtime = runtime
-        when_imported("threading", self._threads)
-        when_imported("queue", self._queues)
-        when_imported("concurrent.futures._base", self._futures)
+
+    def hook(self, module: Any) -> None:
+        """Call with `threading`, `queue` or `concurrent.futures._base`, once it has been imported."""
+        {"threading": self._threads, "queue": self._queues}.get(module.__name__, self._futures)(module)
 
     def _met(self, kind: str, wait: Callable[[float], object], timeout: float) -> bool:
         """Whether `wait` succeeded in time. If it once did, replay waits for as long as that takes."""

@@ -5,10 +5,9 @@ from __future__ import annotations
 from _thread import get_ident
 
 from lookahead.script import trail
+from lookahead.script.past import Diverged as Diverged
 from lookahead.script.past import Earlier
 from lookahead.script.strands import Strands
-from lookahead.script.turns import Diverged as Diverged
-from lookahead.script.turns import Turns
 
 TYPE_CHECKING = False
 if TYPE_CHECKING:
@@ -16,6 +15,7 @@ if TYPE_CHECKING:
     from typing import Any
 
     from lookahead.script.body import Body
+    from lookahead.script.turns import Turns
 
 
 class Scope:
@@ -29,7 +29,11 @@ class Scope:
         self.stream: str = parent.stream if parent else ""  # Which of the seeded streams it draws from.
         self.stretch = 0  # Ordered steps so far.
         self.strands: Strands = parent.strands if parent else Strands(self)
-        self.turns = Turns(earlier, self.strands) if earlier and (earlier.loose or earlier.disowned) else None
+        self.turns: Turns | None = None
+        if earlier and (earlier.loose or earlier.disowned):
+            from lookahead.script import turns
+
+            self.turns = turns.Turns(earlier, self.strands)
 
     @property
     def replaying(self) -> bool:

@@ -7,9 +7,9 @@ an item from a queue becomes that item's strand, since which worker gets which i
 from __future__ import annotations
 
 import sys
+from _contextvars import ContextVar
 from _thread import RLock, _local, get_ident
 from _weakref import ref
-from contextvars import ContextVar
 from functools import wraps
 from itertools import count
 from os import sysconf

@@ -6,6 +6,7 @@ from collections import deque
 from time import monotonic
 
 from lookahead.script import trail
+from lookahead.script.past import Diverged
 
 TYPE_CHECKING = False
 if TYPE_CHECKING:
@@ -20,20 +21,6 @@ _LAST = 1 << 62
 _CLAIM = 1.5  # The same, for the strand that made a call to come for it, before another may take its place.
 # Live calls take time, in which the script starts its other threads and sees each return. Replayed ones need some too.
 _FIRST_RETURN, _NEXT_RETURN, _BUSY_RETURN = 0.25, 0.01, 0.25
-
-
-class Diverged(Exception):
-    """The script does not do what it did before. It is caught by the runtime, which parks the run."""
-
-    def __init__(self, was: Any, now: Any, line: str = "") -> None:
-        rows = [("", "recorded", "now")]
-        for label, field in (("call", "shown"), ("line", "line"), ("digest", "asked")):
-            rows.append((label, *(getattr(step, field) if step else "(none)" for step in (was, now))))  # type: ignore[arg-type]
-        width = max(len(row[1]) for row in rows)
-        table = "".join(f"\n  {label:8}{left:{width}}  |  {right}" for label, left, right in rows)
-        remedy = "Restore the script and its inputs, then resume; or start afresh under a new run id."
-        super().__init__(f"replay diverged from the record:{table}\n{remedy}")
-        self.line: str = line or (now or was).line
 
 
 def _changes_data(earlier: Earlier) -> bool:
