@@ -130,8 +130,9 @@ class Flight:
             self.hang_up()
 
     def hang_up(self) -> None:
-        if self._task and self._task is not asyncio.current_task():
-            self._task.cancel()
+        task, self._task = self._task, None  # Its cancellation would refer back to this, and keep the request alive.
+        if task and task is not asyncio.current_task():
+            task.cancel()
         self.end(hung_up=True)
 
     def end(self, hung_up: bool = False, answered: bool = False) -> None:

@@ -18,6 +18,7 @@ from lookahead.core import channel, machine
 from lookahead.core.config import Config
 from lookahead.core.errors import UsageError
 from lookahead.core.nodes import Fetch, Outcome
+from lookahead.gateway import garbage
 from lookahead.gateway.api import make_app
 from lookahead.gateway.bundles import Bundles
 from lookahead.gateway.desk import Desk
@@ -179,14 +180,16 @@ async def _serve(config: Config, name: str, mount: Mount | None) -> None:
 
     for number in (signal.SIGTERM, signal.SIGINT):
         asyncio.get_running_loop().add_signal_handler(number, on_signal, number)
-    await Gateway(config, name).serve(stop, mount)
+    collecting = asyncio.create_task(garbage.collect())
+    try:
+        await Gateway(config, name).serve(stop, mount)
+    finally:
+        collecting.cancel()
 
 
 def main(config: Config, name: str, mount: Mount | None = None) -> None:
     """Run a gateway until a signal has drained it. A second signal ends it at once."""
     logging.basicConfig(level=logging.INFO, format="%(asctime)s %(levelname)s %(message)s")
     machine.allow_most_files()
-    # A collection holds up every call, so young ones are kept small. Ended runs wait for a full one.
     gc.freeze()
-    gc.set_threshold(2000, 5, 50)
     uvloop.run(_serve(config, name, mount))
