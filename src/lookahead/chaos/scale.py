@@ -6,7 +6,6 @@ import os
 import signal
 import subprocess
 import sys
-import time
 from collections import defaultdict
 from collections.abc import Callable, Sequence
 from concurrent.futures import ThreadPoolExecutor, wait
@@ -20,6 +19,7 @@ from lookahead.chaos.record import Received, read_traces
 from lookahead.client import Client
 from lookahead.client.gateways import Gateways
 from lookahead.core.config import load
+from lookahead.core.polling import holds_within
 from lookahead.sim.client import SimClient
 from lookahead.sim.state import Entry
 
@@ -28,11 +28,8 @@ PATIENCE_SECONDS = 600.0
 
 
 def wait_for(condition: Callable[[], object], what: str) -> None:
-    deadline = time.monotonic() + PATIENCE_SECONDS
-    while not condition():
-        if time.monotonic() > deadline:
-            raise TimeoutError(f"waited {PATIENCE_SECONDS:.0f} s for {what}")
-        time.sleep(0.2)
+    if not holds_within(PATIENCE_SECONDS, condition, 0.2):
+        raise TimeoutError(f"waited {PATIENCE_SECONDS:.0f} s for {what}")
 
 
 class Stage:

@@ -9,6 +9,7 @@ from typing import TYPE_CHECKING
 
 from lookahead.chaos.controls import RECOVERY_SECONDS
 from lookahead.core.errors import UsageError
+from lookahead.core.polling import holds_within
 
 if TYPE_CHECKING:
     from lookahead.chaos.lab import Lab
@@ -21,17 +22,8 @@ STALLED_SECONDS = 20.0
 """The longest that heartbeats are held up, which is within a lease."""
 
 
-def _within(seconds: float, condition: Callable[[], object]) -> bool:
-    deadline = time.monotonic() + seconds
-    while not condition():
-        if time.monotonic() > deadline:
-            return False
-        time.sleep(0.1)
-    return True
-
-
 def _await(what: str, condition: Callable[[], object]) -> None:
-    if not _within(RECOVERY_SECONDS, condition):
+    if not holds_within(RECOVERY_SECONDS, condition, 0.1):
         raise UsageError(f"the fault waited {RECOVERY_SECONDS:.0f} s for {what}, and cannot go on")
 
 
@@ -95,4 +87,4 @@ def usurp(lab: Lab, nodes: Sequence[str]) -> Iterator[None]:
         yield
         with lab.heartbeats_stalled():
             cut.close()
-            _within(STALLED_SECONDS, stale.has_ended)
+            holds_within(STALLED_SECONDS, stale.has_ended, 0.1)

@@ -7,16 +7,16 @@ import signal
 import subprocess
 import sys
 import time
-from collections.abc import Callable, Collection, Iterator, Sequence
+from collections.abc import Collection, Iterator, Sequence
 from contextlib import suppress
 from pathlib import Path
-from typing import Any
 
 from lookahead.client.backend import Origin
 from lookahead.client.describe import ACTIVE
 from lookahead.core.api import Conflict, UnknownRun
 from lookahead.core.job import MIB
 from lookahead.core.messages import Output
+from lookahead.core.polling import holds_within
 from lookahead.core.settings import run_folder, state_folder
 from lookahead.script import spool
 from lookahead.store import sqlite
@@ -93,7 +93,7 @@ class Local:
         if now.state == "running" and (pid := sqlite.script_pid(run_folder(run))):
             with suppress(ProcessLookupError):
                 os.kill(pid, signal.SIGKILL)  # As on a cluster. A handler could make the run count as finished.
-            _wait(lambda: getattr(sqlite.read_run(run), "state", None) != "running", _STOP_SECONDS)
+            holds_within(_STOP_SECONDS, lambda: getattr(sqlite.read_run(run), "state", None) != "running")
 
     def resume(self, run: Run, entry: bytes | None) -> None:
         """The new process has this one's environment, since a run's own is never stored."""
@@ -115,8 +115,8 @@ class Local:
             stderr=nothing,
             start_new_session=True,
         )
-        _wait(lambda: self.run(run.id).epoch > run.epoch or process.poll(), float("inf"))
-        if process.returncode and not _wait(lambda: self.run(run.id).epoch > run.epoch, _STOP_SECONDS):
+        holds_within(float("inf"), lambda: self.run(run.id).epoch > run.epoch or process.poll())
+        if process.returncode and not holds_within(_STOP_SECONDS, lambda: self.run(run.id).epoch > run.epoch):
             raise Conflict(f"run {run.id} did not start: see why with `lookahead run --run-id {run.id} SCRIPT`")
 
 
@@ -127,12 +127,3 @@ def _output_after(run: str, seen: dict[int, int]) -> Iterator[Output]:
             while data := file.read(MIB):
                 seen[number] += len(data)
                 yield Output(number, seen[number] - len(data), data)
-
-
-def _wait(condition: Callable[[], Any], seconds: float) -> bool:
-    deadline = time.monotonic() + seconds
-    while not condition():
-        if time.monotonic() > deadline:
-            return False
-        time.sleep(_POLL_SECONDS)
-    return True

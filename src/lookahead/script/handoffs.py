@@ -8,9 +8,8 @@ from __future__ import annotations
 import sys
 from _thread import get_ident
 from _weakref import ref
-from functools import wraps
 
-from lookahead.core import marks
+from lookahead.script.strands import wrap
 from lookahead.transport.imports import when_imported
 
 TYPE_CHECKING = False
@@ -39,22 +38,8 @@ def install(runtime: Runtime) -> None:
         offer()
         return method(*args, **kwargs)
 
-    when_imported("concurrent.futures.thread", lambda module: _hook(module.ThreadPoolExecutor, "submit", submit))
-    when_imported("asyncio.runners", lambda module: _hook(module.Runner, "__init__", start))
-
-
-def _hook(owner: type, name: str, around: Callable[..., Any]) -> None:
-    method = getattr(owner, name)
-
-    @wraps(method)
-    def hooked(*args: Any, **kwargs: Any) -> Any:
-        try:
-            return around(method, *args, **kwargs)
-        except BaseException as error:
-            error.__traceback__ = marks.without_runtime_frames(error.__traceback__)
-            raise
-
-    setattr(owner, name, hooked)
+    when_imported("concurrent.futures.thread", lambda module: wrap(module.ThreadPoolExecutor, "submit")(submit))
+    when_imported("asyncio.runners", lambda module: wrap(module.Runner, "__init__")(start))
 
 
 def _is_free(runtime: Runtime) -> bool:
