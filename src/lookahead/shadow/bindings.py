@@ -12,7 +12,7 @@ from collections.abc import Callable
 from types import CellType, CodeType
 from typing import Any
 
-from lookahead.shadow import entries, heap, redo, undo
+from lookahead.shadow import entries, heap, redo, totals, undo
 from lookahead.shadow.calls import adopt, call_at
 from lookahead.shadow.comprehensions import Comprehensions
 from lookahead.shadow.expressions import OPERATORS
@@ -46,7 +46,8 @@ class Bindings(Comprehensions):
 
     def _AugAssign(self, node: ast.AugAssign) -> Block:
         produce, target, name = self.expression(node.value), node.target, OPERATORS[type(node.op)]
-        update = functools.partial(_update, getattr(operator, f"__{name}__"), getattr(operator, f"__i{name}__"))
+        operations = getattr(operator, f"__{name}__"), getattr(operator, f"__i{name}__")
+        update = functools.partial(_update, self.site(node).id, *operations)
         if isinstance(target, ast.Name) and not self.is_global(target.id):
             load, store = self.expression(target), self.store_name(target.id)
             return lambda f: update(load(f), produce(f), lambda value: store(f, value))
@@ -143,7 +144,7 @@ def _namespace(f: Frame) -> dict[str, Any]:
     return namespace
 
 
-def _update(plain: Any, in_place: Any, old: Any, value: Any, store: Callable[[Any], None]) -> None:
+def _update(place: str, plain: Any, in_place: Any, old: Any, value: Any, store: Callable[[Any], None]) -> None:
     if type(old) is list and plain is operator.__add__:
         extend(old, value)
     elif type(old) is dict and type(value) is Unknown and plain is operator.__or__:
@@ -152,4 +153,4 @@ def _update(plain: Any, in_place: Any, old: Any, value: Any, store: Callable[[An
         undo.before_change(old)
         store(apply(in_place, old, value))
     else:
-        store(apply(plain, old, value))
+        store(totals.stepped(place, plain, old, value, apply(plain, old, value)))

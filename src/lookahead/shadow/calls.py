@@ -243,13 +243,19 @@ def call_back(function: Any, args: Args, kwargs: Kwargs) -> Any:
         return function(*args, **kwargs)
     guard, raised, leaks = S.guard, len(S.raised), len(S.leaks)
     S.callbacks += 1
+    S.catchers.append(_catches_all)
     try:
         return call(function, args, kwargs)
     except Dead:
         raise (S.raised[-1][1] if len(S.raised) > raised else Blocked(NEVER)) from None
     finally:
         S.guard = guard
+        S.catchers.remove(_catches_all)
         del S.raised[raised:], S.leaks[leaks:]
+
+
+def _catches_all(error: BaseException) -> bool:
+    return True
 
 
 def _invoke(routine: Routine, function: FunctionType, args: Args, kwargs: Kwargs) -> Any:

@@ -7,7 +7,7 @@ import operator
 from collections.abc import Callable
 from typing import Any
 
-from lookahead.shadow import heap, members, redo
+from lookahead.shadow import heap, members, redo, totals
 from lookahead.shadow.branches import truth
 from lookahead.shadow.heap import fresh, get_attribute, get_item
 from lookahead.shadow.iteration import drain, unpack
@@ -53,13 +53,13 @@ def _comparison(op: ast.cmpop) -> Callable[[Any, Any], Any]:
                 return compare(left.about.least, right)
             verdict = left.part((name, right))
             verdict.about = verdict.about or bool
-            return verdict
+            return totals.judged(compare, left, right, verdict)
         if is_identity and (type(left) is Split or type(right) is Split):
             split, other = (left, right) if type(left) is Split else (right, left)
             return by_case(split.cases, split.deps, lambda one: run(one, other))
         if not is_identity and (heap.has_gaps(left) or heap.has_gaps(right)):
             return Unknown(deps_of((left, right)))
-        return apply(compare, left, right)
+        return totals.judged(compare, left, right, apply(compare, left, right))
 
     return run
 
@@ -111,12 +111,26 @@ class Expressions(Variables):
         return lambda f: value
 
     def _Attribute(self, node: ast.Attribute) -> Expression:
-        owner, name = self.expression(node.value), self.mangled(node.attr)
-        return lambda f: get_attribute(owner(f), name)
+        owner, name, site = self.expression(node.value), self.mangled(node.attr), self.site(node)
+
+        def run(f: Frame) -> Any:
+            try:
+                return get_attribute(owner(f), name)
+            except AttributeError as error:
+                return S.past(error, site)
+
+        return run
 
     def _Subscript(self, node: ast.Subscript) -> Expression:
-        container, key = self.expression(node.value), self.expression(node.slice)
-        return lambda f: get_item(container(f), key(f))
+        container, key, site = self.expression(node.value), self.expression(node.slice), self.site(node)
+
+        def run(f: Frame) -> Any:
+            try:
+                return get_item(container(f), key(f))
+            except LookupError as error:
+                return S.past(error, site)
+
+        return run
 
     def _Slice(self, node: ast.Slice) -> Expression:
         bounds = [self.expression(part or ast.Constant(None)) for part in (node.lower, node.upper, node.step)]
@@ -135,7 +149,7 @@ class Expressions(Variables):
             if type(a) is dict and type(b) is Unknown and operation is operator.or_:
                 heap.add_entries(table := fresh(dict(a)), b.deps)
                 return heap.view(table)
-            return fresh(apply(operation, a, b))
+            return fresh(totals.worked_out(operation, a, b, apply(operation, a, b)))
 
         return run
 

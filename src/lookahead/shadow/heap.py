@@ -219,7 +219,9 @@ def get_item(target: Any, key: Any) -> Any:
         if (kept := _kept(target, key)) and key in target.about.target:
             cases = [(kept, get_item(target.about.target, key)), (ALL & ~kept, Unknown(target.deps))]
             return view(choice(cases, target.deps))
-        return target.part((key,)) if type(key) in ATOMS or target.valid is not None else _unknown(target, key)
+        if target.valid is not None:
+            return target
+        return view(target.part((key,))) if type(key) in ATOMS else _unknown(target, key)
     if kind is Split:
         return by_case(target.cases, target.deps, lambda one: get_item(view(one), key))
     if type(key) is Split:
@@ -295,6 +297,8 @@ def set_item(target: Any, key: Any, value: Any) -> None:
         store(target, key, value)
     elif kind is Unknown and _kept(target, key):
         set_item(target.about.target, key, value)
+    elif kind is Unknown and target.valid is None and type(key) in ATOMS:
+        target.derived = {**(target.derived or {}), (key,): merged(value, target.part((key,)), scope_of(target))}
     elif kind is Unknown or type(key) is Unknown or (issubclass(kind, LISTS) and has_gaps(target)):
         spoil(target, deps_of((key, value)), done=False)
     else:

@@ -60,7 +60,7 @@ class Invocations(Expressions):
                 value = call_at(site, function, tuple(args), kwargs)
             except Exception as error:
                 tracebacks.note(error, raised, routine, node)
-                raise
+                return S.past(error, site)
             if S.left_body:
                 S.left_body = False
                 if not routine.changes_things:  # Nothing in the rest of this function can matter.

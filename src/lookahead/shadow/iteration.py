@@ -183,7 +183,7 @@ def unpack(value: Any, count: int, star: int | None) -> list[Any]:
     """The values for `count` targets, of which the one at `star` takes a list."""
     kind = type(value)
     if kind is Unknown:
-        return [value.part((index,)) for index in range(count)]
+        return [view(value.part((index,))) for index in range(count)]
     items = [value] if kind is Split else drain(value)
     if kind is Split or has_gaps(items):
         if kind is Split and star is None:

@@ -3,7 +3,7 @@
 from __future__ import annotations
 
 import operator
-from collections.abc import Iterable
+from collections.abc import Callable, Iterable
 from typing import Any
 
 from lookahead.shadow.state import S
@@ -22,10 +22,14 @@ from lookahead.shadow.worlds import apply, by_case, deps_of, is_known
 
 SEEN_BEFORE = 0.15
 """The odds that a container which is still being filled already holds an item."""
+tests: dict[type, Callable[[Any, Any], Any]] = {}
+"""Models of `item in container` for libraries' classes."""
 
 
 def contains(container: Any, item: Any) -> Any:
     kind = type(container)
+    if kind in tests and type(item) is not Split:
+        return tests[kind](container, item)
     if kind is dict and type(item) in ATOMS and type(entry := container.get(item)) is Maybe:
         return choice([(entry.mask, True), (ALL & ~entry.mask, False)], entry.deps)
     if type(item) is Unknown and kind in (set, list, dict) and not container:
@@ -35,10 +39,10 @@ def contains(container: Any, item: Any) -> Any:
     if kind is list and type(item) in ATOMS and any(type(one) is type(item) and one == item for one in container):
         return True
     verdict = apply(operator.contains, container, item)
-    return _unlikely(verdict.deps) if kind is list and type(verdict) is Unknown and deps_of(container) else verdict
+    return unlikely(verdict.deps) if kind is list and type(verdict) is Unknown and deps_of(container) else verdict
 
 
-def _unlikely(deps: int) -> Unknown:
+def unlikely(deps: int) -> Unknown:
     verdict = Unknown(deps)
     verdict.odds = SEEN_BEFORE
     return verdict
@@ -50,11 +54,11 @@ def _contains_spoilt(stand_in: Unknown, item: Any) -> Any:
     if type(item) is Split:
         return by_case(item.cases, item.deps, lambda one: _contains_spoilt(stand_in, one))
     if not is_known(item):
-        return _unlikely(stand_in.deps | deps_of(item))
+        return unlikely(stand_in.deps | deps_of(item))
     if contains(about.target, item) is True:
         return True
     added = about.added.get(item, 0) if about.added else 0
-    cases = [(added, True), (about.vague & ~added, _unlikely(stand_in.deps)), (ALL & ~about.vague & ~added, False)]
+    cases = [(added, True), (about.vague & ~added, unlikely(stand_in.deps)), (ALL & ~about.vague & ~added, False)]
     return choice([(mask, value) for mask, value in cases if mask & S.guard], stand_in.deps)
 
 

@@ -13,18 +13,21 @@ from typing import Any
 from lookahead.core.marks import ANYTHING
 from lookahead.shadow.calls import call, try_call
 from lookahead.shadow.heap import despite_spoiling, fresh, merged, view
+from lookahead.shadow.iteration import iterate, takeovers
 from lookahead.shadow.models import concurrency, plain  # noqa: F401  (Importing one registers its models.)
 from lookahead.shadow.models.containers import model_simple_queue
 from lookahead.shadow.models.databases import model_sqlite
 from lookahead.shadow.models.ranking import model_heapq
 from lookahead.shadow.models.registry import model, natively, tolerate
+from lookahead.shadow.models.scratch import model_tempfile
+from lookahead.shadow.models.shelves import model_shelve
 from lookahead.shadow.models.tables import model_pandas
 from lookahead.shadow.models.wrappers import patch_cached_property
 from lookahead.shadow.source import has_own
 from lookahead.shadow.state import S
 from lookahead.shadow.tools import unmarked_effect
 from lookahead.shadow.values import ABSTRACT, ALL, NEVER, Blocked, Split, Unknown
-from lookahead.shadow.worlds import Survey, by_case, deps_of
+from lookahead.shadow.worlds import Survey, by_case, deps_of, is_known
 
 _WRITING = os.O_WRONLY | os.O_RDWR | os.O_CREAT | os.O_TRUNC | os.O_APPEND
 _PROCESSES = frozenset({"subprocess.Popen", "os.system", "os.posix_spawn", "os.exec", "socket.connect"})
@@ -68,16 +71,35 @@ def _note_write(path: Any, content: Any) -> None:
 class _Written(io.StringIO):
     """A file that only this pass sees."""
 
+    name = ""
+
     def close(self) -> None:
         pass
+
+
+class _ProgressBar:
+    def __init__(self, iterable: Any = None, *args: Any, **kwargs: Any) -> None:
+        self.iterable = Unknown(NEVER) if iterable is None else iterable
+
+    def __enter__(self, *args: Any) -> _ProgressBar:
+        return self
+
+    __exit__ = __enter__
+
+    def __getattr__(self, name: str) -> Unknown:
+        return Unknown(NEVER)
+
+
+takeovers[_ProgressBar] = lambda bar: iterate(view(bar.iterable))
 
 
 @model(plain_open)
 def _open(file: Any, mode: Any = "r", *args: Any, **kwargs: Any) -> Any:
     if not ABSTRACT.isdisjoint((type(file), type(mode))) or type(file) is int:
         return Unknown(deps_of((file, mode)) or NEVER)
-    if mode in ("w", "wt"):
+    if mode in ("w", "wt", "w+", "w+t", "wt+", "x"):
         _note_write(file, written := fresh(_Written()))
+        written.name = file
         return written
     if mode in ("a", "at"):
         _note_write(file, Unknown(NEVER))
@@ -86,6 +108,13 @@ def _open(file: Any, mode: Any = "r", *args: Any, **kwargs: Any) -> Any:
         content = view(content)
         return Unknown(content.deps) if type(content) in ABSTRACT else fresh(io.StringIO(content.getvalue()))
     return natively(plain_open, file, mode, *args, **kwargs)
+
+
+def _exists(test: Any, path: Any, **options: Any) -> Any:
+    written = S.files.get(os.path.abspath(path)) if S.files and is_known(path) else None
+    if written is None:
+        return natively(test, path, **options)
+    return Unknown(written.deps) if type(written) is Split else True
 
 
 @model(builtins.print)
@@ -142,14 +171,22 @@ def model_loaded_libraries() -> None:
     """Models for parts of the standard library that the script has imported, and that are slow to import."""
     patch_cached_property()
     model(builtins.open)(_open)  # The runtime's stand-in.
+    tests = [os.path.exists, os.path.isfile]
     if dataclasses := sys.modules.get("dataclasses"):
         tolerate(dataclasses.replace, dataclasses.asdict, dataclasses.astuple, dataclasses.fields)
     if string := sys.modules.get("string"):
         tolerate(string.Template.substitute, string.Template.safe_substitute)
     if pathlib := sys.modules.get("pathlib"):
         model(pathlib.Path.open)(_open)
+        tests += [pathlib.Path.exists, pathlib.Path.is_file]
         model(pathlib.Path.read_text)(_read_text)
         model(pathlib.Path.write_text)(lambda path, text, *args, **kwargs: _write(_open(path, "w"), text))
+    for test in tests:
+        model(test)(functools.partial(_exists, test))
+    if tempfile := sys.modules.get("tempfile"):
+        model_tempfile(tempfile, _open)
+    if shelve := sys.modules.get("shelve"):
+        model_shelve(shelve)
     if processor := getattr(sys.modules.get("platform"), "_Processor", None):
         processor.from_subprocess = staticmethod(lambda: "")  # SDKs ask before their first request, and ignore it.
     if pydantic := sys.modules.get("pydantic.main"):
@@ -169,6 +206,5 @@ def model_loaded_libraries() -> None:
     if logging := sys.modules.get("logging"):
         logging.disable(logging.CRITICAL)
     if tqdm := sys.modules.get("tqdm.std"):
-        kinds = [tqdm.tqdm, *tqdm.tqdm.__subclasses__()]
-        model(*kinds)(lambda iterable=None, *args, **kwargs: Unknown(NEVER) if iterable is None else iterable)
+        model(tqdm.tqdm, *tqdm.tqdm.__subclasses__())(_ProgressBar)
     concurrency.model_loaded()

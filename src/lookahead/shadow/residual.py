@@ -98,7 +98,7 @@ class Residual:
             return self.block(child.body) if self._next(child) in child.body else []
         if isinstance(child, ast.ExceptHandler):
             return [ast.Try(self.block(child.body), [], [], node.finalbody)]
-        if isinstance(node, ast.Try) and child in node.body:
+        if isinstance(node, ast.Try | ast.TryStar) and child in node.body:
             twin.body = self.block(node.body)
             return [twin]
         if isinstance(child, ast.stmt):

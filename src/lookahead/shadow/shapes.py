@@ -21,10 +21,24 @@ def _gives_up(block: list[ast.stmt]) -> bool:
     return bool(block) and (isinstance(block[-1], ast.Raise) or _called(block[-1]) in _EXITS)
 
 
+def _is_memo(branch: ast.If) -> bool:
+    """Whether it tests `key in table`, and an arm has `table[key]`."""
+    test = branch.test
+    if not (isinstance(test, ast.Compare) and isinstance(test.ops[0], ast.In | ast.NotIn)):
+        return False
+    entry = f"{ast.unparse(test.comparators[0])}[{ast.unparse(test.left)}]"
+    first = branch.body[-1]
+    wanted = ast.Store if isinstance(test.ops[0], ast.NotIn) else ast.Load if isinstance(first, ast.Return) else None
+    parts = (part for statement in branch.body for part in ast.walk(statement) if isinstance(part, ast.Subscript))
+    return any(type(part.ctx) is wanted and ast.unparse(part) == entry for part in parts)
+
+
 def prior_of(branch: ast.If) -> float:
     """The odds of the first arm. Checks that end the script are taken to pass."""
     if _gives_up(branch.body) != _gives_up(branch.orelse):
         return 0.0 if _gives_up(branch.body) else 1.0
+    if _is_memo(branch):
+        return 0.05 if isinstance(branch.body[-1], ast.Return) and " not in " not in ast.unparse(branch.test) else 0.95
     is_emptiness = isinstance(branch.test, ast.UnaryOp) and isinstance(branch.test.operand, ast.Name)
     if is_emptiness and isinstance(branch.body[-1], ast.Return | ast.Continue | ast.Break):
         return 0.15  # As in `if not reply: return`.

@@ -37,6 +37,8 @@ _CALLING_BACK = {
         "html/parser.py": ("HTMLParser.",),
         "queue.py": ("Queue.", "LifoQueue.", "PriorityQueue."),
         "sched.py": ("scheduler.",),
+        "unittest/case.py": ("TestCase.run", "TestCase.__call__", "TestCase._call"),
+        "unittest/suite.py": ("BaseTestSuite.__call__", "BaseTestSuite._remove", "TestSuite.run"),
     }.items()
 }
 """Classes of the standard library that run the script's loops or hold its work, and so are interpreted too."""

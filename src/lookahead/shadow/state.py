@@ -10,6 +10,7 @@ from typing import Any, NamedTuple, NoReturn
 from lookahead.core.identity import Ledger
 from lookahead.core.marks import Tool
 from lookahead.core.messages import Call
+from lookahead.shadow.links import describe
 from lookahead.shadow.protocol import Facts, StandIns, Step
 from lookahead.shadow.values import ALL, NEVER, WORLDS, Rest, Unknown
 
@@ -18,6 +19,10 @@ UNLIKELY = 0.04
 """Worlds that add up to less than this are not worth following."""
 PASS_SECONDS = 1.0
 HEAVY_STEPS = 500
+MADE_UP = "made-up-by-the-shadow"
+"""Part of each name that the script will not get, so a request that has it is not worth sending."""
+PAST_AN_ERROR = ALL >> WORLDS // 10
+"""The worlds in which an error which would end the script is only the shadow's."""
 cpu_time = functools.partial(time.clock_gettime, time.CLOCK_THREAD_CPUTIME_ID)
 """Of this process, which has one thread. The usual clocks are the script's, and slower."""
 Change = tuple[Callable[..., None], Any, Any, Any]
@@ -109,11 +114,12 @@ class State:
 
         # The path.
         self.guard = ALL  # The worlds that run the current statement.
-        self.limit = ALL  # In a generator: the worlds that asked it for an item.
+        self.limit = ALL  # In a generator: the worlds that asked it for an item. Fewer, too, past an error.
         self.murky: Rest | None = None  # In the one turn given to a loop of unknown length.
         self.open: list[int] = []  # What each branch since all worlds were together waits on.
         self.doubt = 0  # All of those.
         self.raised: list[tuple[int, BaseException]] = []
+        self.catchers: list[Callable[[BaseException], bool]] = []  # Of each `try` or library call in progress.
         self.stack: list[Site] = []
         self.body: Body | None = None
         self.frames: list[Frame] = []  # Of the functions in progress that may turn out to be local work.
@@ -231,6 +237,14 @@ class State:
         """A value that no result will settle, with the reason for the run's report."""
         self.oldest_change = -1
         self.stops.add((self.line(), reason, remedy))
+        return Unknown(NEVER)
+
+    def past(self, error: Exception, site: Site) -> Unknown:
+        """The value of an expression that has failed. The error is raised again if the script is ready for it."""
+        if type(error) in (Dead, StopIteration) or any(catches(error) for catches in self.catchers):
+            raise error
+        self.limit, self.oldest_change = self.limit & PAST_AN_ERROR, -1
+        self.stops.add((site.line, f"the shadow met {describe(error)}", ""))
         return Unknown(NEVER)
 
     def give_up_attempt(self) -> None:

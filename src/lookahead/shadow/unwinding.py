@@ -5,7 +5,9 @@ from __future__ import annotations
 import _thread
 import ast
 import contextlib
+import functools
 import threading
+from collections.abc import Callable
 from typing import Any
 
 from lookahead.shadow import tracebacks
@@ -13,12 +15,14 @@ from lookahead.shadow.bindings import Bindings
 from lookahead.shadow.calls import call_at
 from lookahead.shadow.heap import get_attribute
 from lookahead.shadow.loops import Block
+from lookahead.shadow.source import has_own
 from lookahead.shadow.state import SCRIPT_ERRORS, Frame, S
 from lookahead.shadow.values import ABSTRACT
 from lookahead.shadow.variables import Store
 
 _LOCKS = (_thread.LockType, _thread.RLock, threading.Semaphore, threading.Condition)
 _MOST_CALLS_RETRIED = 4
+Handler = tuple[Any, Store | Any, Block]
 
 
 class Unwinding(Bindings):
@@ -70,11 +74,12 @@ class Unwinding(Bindings):
             (h.type and self.expression(h.type), h.name and self.store_name(h.name), self.block(h.body))
             for h in node.handlers
         ]
+        handle = _handle if type(node) is ast.Try else _handle_group
         recovers = any(not isinstance(h.body[-1], ast.Raise) or len(h.body) > 1 for h in node.handlers)
 
         def run(f: Frame) -> None:
             entered, before, traced = S.guard, len(S.raised), len(S.trace)
-            body(f)
+            _watched(body, f, functools.partial(_is_caught, f, handlers))
             if recovers and not S.body and len(S.trace) - traced <= _MOST_CALLS_RETRIED:
                 S.wakes.update(call.deps for call in S.trace[traced:])  # Its result may well lead to a handler.
             caught = S.raised[before:]
@@ -83,7 +88,7 @@ class Unwinding(Bindings):
                 orelse(f)
             going_on = S.guard
             for S.guard, error in caught:
-                _handle(f, error, handlers)
+                handle(f, error, handlers)
                 going_on |= S.guard
             S.guard = entered
             if final:
@@ -110,7 +115,7 @@ class Unwinding(Bindings):
                 store(f, value)
             entered, before = S.guard, len(S.raised)
             try:
-                body(f)
+                _watched(body, f, functools.partial(_may_swallow, manager))
             except SCRIPT_ERRORS as failure:
                 S.throw(failure)
             going_on, S.guard = S.guard, entered
@@ -129,6 +134,28 @@ class Unwinding(Bindings):
     _AsyncWith = _With
 
 
+def _watched(body: Block, f: Frame, catches: Callable[[BaseException], bool]) -> None:
+    catchers = S.catchers
+    catchers.append(catches)
+    try:
+        body(f)
+    finally:
+        catchers.remove(catches)
+
+
+def _may_swallow(manager: Any, error: BaseException) -> bool:
+    """A generator's `try` speaks for itself."""
+    return type(manager) is contextlib.suppress or has_own(type(manager), "__exit__")
+
+
+def _is_caught(f: Frame, handlers: list[Handler], error: BaseException) -> bool:
+    return any(_matches(f, kinds, error) for kinds, _, _ in handlers)
+
+
+def _matches(f: Frame, kinds: Any, error: BaseException) -> bool:
+    return kinds is None or (type(wanted := kinds(f)) not in ABSTRACT and isinstance(error, wanted))
+
+
 def _suppress(manager: Any, since: int) -> int:
     """The worlds whose errors it swallows."""
     worlds, raised = 0, S.raised[since:]
@@ -141,9 +168,9 @@ def _suppress(manager: Any, since: int) -> int:
     return worlds
 
 
-def _handle(f: Frame, error: BaseException, handlers: list[tuple[Any, Store | Any, Block]]) -> None:
+def _handle(f: Frame, error: BaseException, handlers: list[Handler]) -> None:
     for kinds, store, body in handlers:
-        if kinds is None or (type(wanted := kinds(f)) not in ABSTRACT and isinstance(error, wanted)):
+        if _matches(f, kinds, error):
             try:
                 raise error
             except SCRIPT_ERRORS:  # So that `raise` and `traceback.format_exc` find it.
@@ -152,3 +179,15 @@ def _handle(f: Frame, error: BaseException, handlers: list[tuple[Any, Store | An
                     store(f, error)
                 return body(f)
     S.throw(error)
+
+
+def _handle_group(f: Frame, error: BaseException, handlers: list[Handler]) -> None:
+    """`except*`: each handler takes its part of the group."""
+    left: Any = error if isinstance(error, BaseExceptionGroup) else BaseExceptionGroup("", [error])
+    for kinds, store, body in handlers:
+        if left and S.guard and type(wanted := kinds(f)) not in ABSTRACT:
+            part, left = left.split(wanted)
+            if part:
+                _handle(f, part, [(None, store, body)])
+    if left:
+        S.throw(left if isinstance(error, BaseExceptionGroup) else error)

@@ -55,7 +55,7 @@ class Unknown(Abstract):
         self.truth: int | None = None  # The worlds in which it is true, once a branch has asked.
         self.odds: float | None = None  # That it is true, if more is known than the shape of the branch tells.
         self.derived: dict[Any, Any] | None = None
-        self.about: Any = None  # What little is known: `bool`, a `Shuffled`, an `AtLeast` or a `Spoilt`.
+        self.about: Any = None  # What little is known: `bool`, a `Shuffled`, an `AtLeast`, a `Total` or a `Spoilt`.
         self.valid: int | None = None  # If it stands for a spoilt object: the worlds in which that is still right.
 
     def part(self, how: Any) -> Unknown:

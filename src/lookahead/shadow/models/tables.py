@@ -94,8 +94,10 @@ def _cells(series: Any) -> list[Any]:
 
 def model_pandas(pandas: Any) -> None:
     series, frame, indexing = pandas.Series, pandas.DataFrame, pandas.core.indexing
-    for method in filter(None, (series.apply, series.map, frame.apply, getattr(frame, "map", None))):
-        model(method)(functools.partial(_apply, method))
+    for kind in (series, frame, pandas.core.groupby.SeriesGroupBy, pandas.core.groupby.DataFrameGroupBy):
+        for name in ("apply", "map", "aggregate", "transform"):
+            if method := getattr(kind, name, None):  # tqdm adds a twin with a progress bar.
+                model(method, getattr(kind, f"progress_{name}", None))(functools.partial(_apply, method))
     model(frame)(functools.partial(_construct, frame))
     tolerate(series.tolist, series.to_dict, series.items, series.get, series.head, series.copy)
     for kind in (frame, indexing._LocIndexer, indexing._AtIndexer):
