@@ -10,7 +10,7 @@ FIRST_SECONDS = 0.15
 """Of CPU for passes, and again of the real thread's time for snapshots."""
 PASS_SHARE, FORK_SHARE = 0.2, 0.25
 """Of the time saved, for each of those two."""
-TRIAL_SHARE = 0.02
+TRIAL_SHARE = 0.01
 """Of the time saved and of the run's time, for trials. They take nothing from the credit of ordinary passes."""
 WORK_PER_SECOND = 2.0
 """Seconds of local work that may be done twice, to start a call a second sooner."""

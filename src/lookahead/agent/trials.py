@@ -101,7 +101,7 @@ class Trials:
         """Returns whether the round is over."""
         self._round.append(trial)
         found = Counter(key for one in self._round for key in one.wanted if key not in self._known)
-        if len(self._round) == 2 and not self._hunches and 2 not in found.values():
+        if len(self._round) <= 2 and not self._hunches and len(self._round) not in found.values():
             self._left = []
         if self._left:
             return False

@@ -66,6 +66,14 @@ def fingerprint(*values: Any) -> str:
         return f"{id(values):x}"
 
 
+def text_of(*values: Any) -> bytes:
+    """All the strings that their fingerprint covers."""
+    try:
+        return ascii(_outline(values, 9)).encode()
+    except ValueError:
+        return b""
+
+
 def dumps(value: Any) -> bytes | None:
     try:
         data = pickle.dumps(value, pickle.HIGHEST_PROTOCOL)

@@ -4,8 +4,8 @@ from __future__ import annotations
 
 from lookahead.core.identity import digest, fences_of, follows_job, scout_of
 from lookahead.core.messages import Call, Request
+from lookahead.shadow import stand_ins
 from lookahead.shadow.protocol import Recipe, Sure
-from lookahead.shadow.stand_ins import stand_in
 from lookahead.shadow.state import UNLIKELY, Reached, S
 from lookahead.shadow.values import ALL, NEVER, WORLDS
 
@@ -28,16 +28,18 @@ def reach(
     worlds, first = S.body.unanswered.get(asked, (0, None)) if S.body else (0, None)
     if first and worlds & S.guard and worlds != S.guard:
         return first  # A tool's retry is not guessed at before its first try has failed.
-    place = place or _place()
+    place = place or place_here()
     S.note_call()
     S.calls += 1
     if S.calls > S.window:
         S.finish(True)
     S.check_time()
-    if request or closed:
+    if S.stand_ins and stand_ins.is_quoted_in(request.url.encode() + request.body if request else closed or b""):
+        stand_ins.nonsense.add(asked)
+    if (request or closed) and not (S.stand_ins and asked in stand_ins.nonsense):
         S.send(Recipe(asked, request, closed))
     key, deps = _result(asked, call, reads, place)
-    if not key and S.stand_ins and (key := stand_in(asked, place)):
+    if not key and S.stand_ins and (key := stand_ins.stand_in(asked, place)):
         deps = 0
     if key:
         S.last_key = key
@@ -49,7 +51,7 @@ def reach(
     return S.trace[-1]
 
 
-def _place() -> str:
+def place_here() -> str:
     """The calls that have led here. Recursion adds nothing, so its levels count as one place."""
     return digest(" ".join({site.id: None for site in S.stack}).encode())
 
@@ -96,7 +98,7 @@ def _arrived(key: str) -> bool:
 
 
 def _want(key: str, call: Call, odds: float) -> None:
-    if odds >= UNLIKELY:
+    if odds >= UNLIKELY and not (S.stand_ins and key.partition(".")[0] in stand_ins.nonsense):
         S.wanted[key] = call, max(odds, S.wanted.get(key, (None, 0.0))[1])
     if odds == 1 and key not in _announced and S.stand_ins is None:
         _announced.add(key)

@@ -12,11 +12,15 @@ _MOST_OWNERS = 2000
 _owners: dict[int, tuple[Any, float]] = {}  # Each with the deadline of the first pass that met it.
 
 
+def is_namespace(owner: Any) -> bool:
+    return type(owner) is dict and "__builtins__" in owner
+
+
 def _is_lasting(owner: Any) -> bool:
     """A module's globals, or what an earlier pass has met too. Libraries make objects without the pass knowing."""
     if type(owner) in ABSTRACT or identity(owner) in S.born:
         return False
-    if type(owner) is dict and "__builtins__" in owner:
+    if is_namespace(owner):
         return True
     if len(_owners) > _MOST_OWNERS:
         _owners.clear()

@@ -12,21 +12,26 @@ import marshal
 from collections.abc import Callable
 from typing import Any
 
-from lookahead.shadow import memory, redo
-from lookahead.shadow.heap import fresh
+from lookahead.shadow import memory, redo, stand_ins
+from lookahead.shadow.heap import MISSING, fresh
 from lookahead.shadow.native import WORTH_BUILDING, note_blocked_call
-from lookahead.shadow.occurrences import reach
+from lookahead.shadow.occurrences import place_here, reach
 from lookahead.shadow.state import Change, Reached, S
 from lookahead.shadow.values import ABSTRACT, ATOMS, Unknown, identity
 from lookahead.shadow.worlds import Survey
 
 Args = tuple[Any, ...]
 Kwargs = dict[str, Any]
+Kept = tuple[Callable[[], Any], list[Change]]
 _firsts: dict[Any, Reached] = {}
 _waiting: dict[Any, list[Change]] = {}  # Those that give an Unknown while their call has no result.
-_values: dict[Any, tuple[Callable[[], Any], list[Change]]] = {}
+_values: dict[Any, Kept] = {}
 _blocked: dict[Any, tuple[bool, list[Change]]] = {}
 """Those that cannot make their call for an unknown argument, and if it has a quota."""
+_lenders: dict[tuple[str, str], Kept] = {}
+"""By function and key: values that a trial may use for other calls, to save parsing a stand-in."""
+_examples: dict[tuple[str, str], Reached | None] = {}
+"""By function and place: the call that it has been seen to make, if it has got so far."""
 
 
 def through(routine: str, function: Any, invoke: Callable[[Args, Kwargs], Any], args: Args, kwargs: Kwargs) -> Any:
@@ -54,7 +59,10 @@ def through(routine: str, function: Any, invoke: Callable[[Args, Kwargs], Any], 
     # Equal arguments may meet other globals, so each occurrence is run once for itself.
     nth = S.occurrences[name] = S.occurrences.get(name, 0) + 1
     name += (nth,)
-    if first := _firsts.get(name):
+    first = _firsts.get(name)
+    if S.stand_ins and not first and (value := _skip_nonsense(name, function, values)) is not MISSING:
+        return value
+    if first:
         reached = reach(first.asked, first.call, first.reads, place=first.place)
         if reached.key is None and name in _waiting:
             redo.again(_waiting[name], reached.deps)
@@ -62,11 +70,41 @@ def through(routine: str, function: Any, invoke: Callable[[Args, Kwargs], Any], 
         if kept := _values.get((name, reached.key)):
             redo.again(kept[1], 0)
             return kept[0]()
+        if S.stand_ins and reached.key and (value := _borrow(routine, reached.key)) is not MISSING:
+            return value
         S.recalled = S.trace.pop()
     try:
         return _observe(name, 0, run)
     finally:
         S.recalled = None
+
+
+def _skip_nonsense(name: Any, function: Any, values: list[Any]) -> Any:
+    """A call that quotes a stand-in will never be made, so a trial does not build it."""
+    routine = name[0]
+    if (where := (routine, place_here())) not in _examples:
+        return MISSING
+    if not stand_ins.is_quoted_in(memory.text_of(function, values)):
+        return MISSING
+    stand_ins.nonsense.add(asked := f"nonsense{hash(name):x}")
+    if not (example := _examples[where]):
+        S.note_call()
+        return Unknown(S.pending(asked))
+    reached = reach(asked, example.call, example.reads, place=example.place)
+    if reached.key is None:
+        return Unknown(reached.deps)
+    if (value := _borrow(routine, reached.key)) is MISSING:
+        S.trace.pop()
+    return value
+
+
+def _borrow(routine: str, key: str) -> Any:
+    if not (kept := _lenders.get((routine, stand_ins.source_of(key)))):
+        return MISSING
+    if not stand_ins.is_taken_from(value := kept[0](), stand_ins.source_of(key)):
+        return MISSING
+    redo.again(kept[1], 0)
+    return fresh(stand_ins.altered(value, key))
 
 
 def _observe(name: Any, deps: int, run: Callable[[], Any]) -> Any:
@@ -95,19 +133,22 @@ def _observe(name: Any, deps: int, run: Callable[[], Any]) -> Any:
     calls, blocked = S.trace[traced:], S.blocked - blocked
     if deps and not calls and blocked == 1 and type(value) is Unknown and value.deps == deps:
         _blocked[name] = S.foreseen > foreseen, changes
+        _examples.setdefault((name[0], place_here()), None)
     elif not deps and len(calls) == 1 and not blocked:
-        first = _firsts[name] = calls[0]
+        first = _firsts[name] = _examples[name[0], place_here()] = calls[0]
         if first.key is None and type(value) is Unknown and value.deps == first.deps:
             _waiting[name] = changes
         elif first.key and type(value) not in ABSTRACT:
-            _keep((name, first.key), value, changes)
+            _keep(name, first.key, value, changes)
     return value
 
 
-def _keep(name: Any, value: Any, changes: list[Change]) -> None:
+def _keep(name: Any, key: str, value: Any, changes: list[Change]) -> None:
     if type(value) in ATOMS or any(value is kept for kept in S.last_recalled):
-        _values[name] = (lambda: value), changes
+        _values[name, key] = (lambda: value), changes
     elif identity(value) in S.born:
         with contextlib.suppress(ValueError):
             data = marshal.dumps(value)
-            _values[name] = (lambda: fresh(marshal.loads(data))), changes
+            _values[name, key] = (lambda: fresh(marshal.loads(data))), changes
+    if (name, key) in _values and all(redo.is_namespace(owner) for _, owner, *_ in changes):
+        _lenders[name[0], key] = _values[name, key]
