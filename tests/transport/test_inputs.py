@@ -175,6 +175,41 @@ def test_a_hot_loop_replays_exactly_from_a_small_record(scripts):
     assert (scripts.state / "runs" / "again" / "trail").stat().st_size < 1_000_000  # Unbatched: tens of megabytes.
 
 
+def test_a_hot_monotonic_loop_replays_however_often_waiters_read_that_clock(scripts):
+    path = scripts.write("""
+        import os, queue, time
+        waits, last, total = int(os.environ["WAITS"]), 0, 0
+        for number in range(20_000):
+            now, exact = time.monotonic(), time.monotonic_ns()
+            assert last < now and abs(now - exact / 1e9) < 1000
+            last, total = now, hash((total, now, exact))
+            if number % waits == 0:
+                try:
+                    queue.Queue().get(timeout=0)
+                except queue.Empty:
+                    pass
+        for wrong in lambda: time.monotonic(1), lambda: time.time({}):
+            try:
+                wrong()
+            except TypeError:
+                print(total, time.monotonic, time.monotonic.__name__)
+    """)
+    first = scripts.ahead(path, options=AGAIN, env={"WAITS": "7"})
+    assert first.stdout.count("<built-in function monotonic> monotonic") == 2, first.stderr
+    assert scripts.ahead(path, options=AGAIN, env={"WAITS": "11"}).stdout == first.stdout
+
+
+def test_the_fastest_loop_does_not_run_ahead_of_the_machines_clock(scripts):
+    path = scripts.write("""
+        import datetime, time
+        for read, seconds in (time.time, float), (datetime.datetime.now, datetime.datetime.timestamp):
+            values = [read() for _ in range(200_000)]
+            now = time.clock_gettime(time.CLOCK_REALTIME)
+            print(seconds(values[-1]) <= now, values == sorted(set(values)))
+    """)
+    assert scripts.ahead(path, env={"TZ": "UTC"}).stdout == "True True\n" * 2
+
+
 @pytest.mark.parametrize("resumed_with", ["the same input", "the rest"])
 def test_stdin_goes_on_where_a_crash_left_it(scripts, resumed_with):
     path = scripts.write("""

@@ -9,6 +9,7 @@ from __future__ import annotations
 import sys
 import time
 from _thread import RLock, get_ident
+from itertools import repeat, starmap
 
 from lookahead.script.inputs_hooks import RUNTIME, SCRIPT, package_of, replace
 from lookahead.transport.imports import when_imported
@@ -29,77 +30,96 @@ _WAITERS = frozenset({
 # Once a series has had this many readings between two calls, those that come close together are saved as one run:
 # its first value and its length. Each reading in a run is one tick after the last, so no interval is zero.
 _EXACT_READINGS = 1000
-_WINDOW_NS = 1_000_000
+_WINDOW = 0.001
 # A run lasts another window if it is busy, up to a length that grows with the runs before it.
-_BUSY_READINGS, _GROWTH_NS, _LONGEST_RUN_NS = 10, 10_000, 50_000_000
+_BUSY_READINGS, _GROWTH, _LONGEST_RUN = 10, 0.00001, 0.05
 
 
 class _Series:
-    """One caller's readings of one clock. Its times are by the machine's clock, and `shift` makes them the run's."""
+    """One caller's readings of one clock."""
 
-    __slots__ = ("at", "began", "kind", "left", "renewed", "runs", "shift", "until")
+    __slots__ = ("base", "began", "count", "first", "kind", "left", "renewed", "runs", "until")
 
     def __init__(self, kind: str) -> None:
         self.kind = kind
-        self.runs = self.at = self.shift = 0
-        self.began = self.renewed = self.until = 0  # Of the live run in progress.
-        self.left = 0  # Readings left in the run being replayed.
+        self.runs = 0
+        self.first, self.base = 0, 0.0  # The first reading of the run in progress, in nanoseconds and in seconds.
+        self.count = self.renewed = 0.0  # Its readings since then, and by its last renewal. Floats are quickest.
+        self.began = self.until = 0.0  # If it is live, by the machine's clock.
+        self.left = 0  # If it is being replayed, the readings to come.
 
 
 class _Clock:
-    def __init__(self, name: str, real: Callable[[], int], recorder: Recorder, *, tick: int, steady: bool) -> None:
-        self._name, self._real, self._recorder, self._tick, self._steady = name, real, recorder, tick, steady
+    def __init__(self, name: str, source: str, recorder: Recorder, *, tick: int, steady: bool, grain: int = 1) -> None:
+        """`source` is its function in `time`. Readings are multiples of `grain`, in nanoseconds like `tick`."""
+        self._name, self._recorder, self._tick, self._steady = name, recorder, tick, steady
+        self._real: Callable[[], int] = getattr(time, f"{source}_ns")
+        self._seconds: Callable[[], float] = getattr(time, source)
+        self._step, self._grain = tick / 1e9, grain
         self.thread: int | None = get_ident()  # The one whose readings are recorded.
+        self.on_first_run: Callable[[], object] | None = None
         self._offset: int | None = None if steady else 0  # From this machine's clock to the run's.
-        self._callers: dict[CodeType, _Series | None] = {}
+        self._callers: dict[int, tuple[_Series | None, CodeType]] = {}  # By address: a code's own hash reads it all.
         self._script = _Series(f"clock.{name}")
         self._users: dict[str, Any] | None = None  # The globals of the user's module that read it last.
         self.used: list[_Series] = []
         self._lock = RLock()
 
-    def reader(self, depth: int, *, for_waiters: bool = False, seconds: bool = False) -> Callable[[], Any]:
-        """A function that gives nanoseconds, or `seconds`, to the code `depth` frames above it."""
-        real, script, tick = self._real, self._script, self._tick
+    def reader(self, depth: int, *, for_waiters: bool = False, seconds: bool = False) -> Callable[..., Any]:
+        """A function that gives nanoseconds, or `seconds`, to the code `depth` frames above it.
 
-        def read() -> float:
-            now = real()
-            # Finding the caller is most of a reading's cost, so a run of the script's serves whoever asks.
+        Finding that code is most of a reading's cost, so a live run of the script's serves whoever asks. One that is
+        `for_waiters` too can do so only if it is passed the caller's globals.
+        """
+        clock, script, tick, step = self._seconds, self._script, self._tick, self._step
+
+        def read(caller: object = None, /) -> float:
+            ahead = (count := script.count + 1.0) * step
             if (
-                now < script.until
-                and script.at <= now
+                script.began + ahead <= clock() < script.until
                 and get_ident() == self.thread
-                and not (for_waiters and _caller(depth).f_globals is not self._users)
+                and (caller is self._users if for_waiters else caller is None)
             ):
-                script.at = at = script.at + tick
-                now = at + script.shift
-            else:
-                now = self._read(now, depth + 1, for_waiters)
-            return now / 1e9 if seconds else now
+                script.count = count
+                return script.base + ahead if seconds else script.first + int(count) * tick
+            if not (caller is None or (for_waiters and type(caller) is dict)):
+                clock(caller)  # type: ignore[call-arg]  # For its error.
+            found = self._advance(depth + 1, for_waiters)
+            if isinstance(found, int):
+                return found / 1e9 if seconds else found
+            return found.base + found.count * step if seconds else found.first + int(found.count) * tick
 
         return read
 
-    def _read(self, now: int, depth: int, for_waiters: bool) -> int:
+    def _advance(self, depth: int, for_waiters: bool) -> _Series | int:
+        """The caller's series, moved on to its next reading. For a reading that is in none, its nanoseconds."""
         series, ours = self._script, get_ident() == self.thread
-        if for_waiters or not (ours and (series.left or self._goes_on(series, now))):
-            frame = _caller(depth)
-            if frame.f_globals is not self._users:
-                try:
-                    found = self._callers[code := frame.f_code]
-                except KeyError:
-                    found = self._callers[code] = self._series_of(frame)
-                if found is None:
-                    return now
-                if found is series and "__file__" in frame.f_globals:
-                    self._users = frame.f_globals
-                series = found
+        if for_waiters or not (ours and (series.left or (series.until and self._goes_on(series)))):
+            if (found := self._find_series(depth + 1)) is None:
+                return self._real()
+            series = found
         if not ours:
-            return self._read_elsewhere(series, now)
+            return self._read_elsewhere(series, self._real())
         if series.left:
             series.left -= 1
-        elif not self._goes_on(series, now):
-            return self._begin_run(series)
-        series.at += self._tick
-        return series.at + series.shift
+        elif not (series.until and self._goes_on(series)):
+            self._begin_run(series)
+            return series
+        series.count += 1
+        return series
+
+    def _find_series(self, depth: int) -> _Series | None:
+        try:
+            frame = sys._getframe(depth)
+        except ValueError:  # C code, such as an exit handler, has no frame.
+            return None
+        if frame.f_globals is self._users:
+            return self._script
+        if (known := self._callers.get(object.__hash__(code := frame.f_code))) is None:
+            known = self._callers[object.__hash__(code)] = self._series_of(frame), code
+        if known[0] is self._script and "__file__" in frame.f_globals:
+            self._users = frame.f_globals
+        return known[0]
 
     def _read_elsewhere(self, series: _Series, now: int) -> int:
         """On another thread, each of the script's first readings after a call is saved by itself."""
@@ -110,15 +130,17 @@ class _Clock:
                 return self._saved(series.kind, now)[0]
         return now + (self._offset or 0)
 
-    def _goes_on(self, series: _Series, now: int) -> bool:
-        if not series.until or now < series.began:
-            return False
+    def _goes_on(self, series: _Series) -> bool:
+        """Whether a live run may give another reading. If it is read more often than it ticks, this waits."""
+        while (now := self._seconds()) < series.began + (series.count + 1) * self._step:
+            if now < series.began:
+                return False
         if (
-            series.until <= now < series.until + _WINDOW_NS
-            and series.at - series.renewed >= _BUSY_READINGS * self._tick
-            and now - series.began < min((series.runs - _EXACT_READINGS) * _GROWTH_NS, _LONGEST_RUN_NS)
+            series.until <= now < series.until + _WINDOW
+            and series.count - series.renewed >= _BUSY_READINGS
+            and now - series.began < min((series.runs - _EXACT_READINGS) * _GROWTH, _LONGEST_RUN)
         ):
-            series.renewed, series.until = series.at, now + _WINDOW_NS
+            series.renewed, series.until = series.count, now + _WINDOW
         return now < series.until
 
     def stamp(self) -> None:
@@ -144,26 +166,30 @@ class _Clock:
             return None
         return _Series(f"clock.{self._name}.{package}.{function}")
 
-    def _begin_run(self, series: _Series) -> int:
+    def _begin_run(self, series: _Series) -> None:
         self._end_run(series)
         if not series.runs:
             self.used.append(series)
         series.runs += 1
-        series.at = now = self._real()
-        value, live = self._saved(series.kind, now)
-        series.shift = value - now
-        if series.runs > _EXACT_READINGS:
-            if live:
-                series.began, series.renewed, series.until = now, now, now + _WINDOW_NS
-            else:
-                series.left = self._recorder.recorded(f"{series.kind}+", int)
-        return value
+        now, began = self._real(), self._seconds()
+        now -= now % self._grain
+        series.first, live = self._saved(series.kind, now)
+        series.base, series.count, series.renewed = series.first / 1e9, 0.0, 0.0
+        if series.runs <= _EXACT_READINGS:
+            return
+        if not live:
+            series.left = self._recorder.recorded(f"{series.kind}+", int)
+            return
+        if series is self._script and self.on_first_run:
+            self.on_first_run()
+            self.on_first_run = None
+        series.began, series.until = began, began + _WINDOW
 
     def _end_run(self, series: _Series) -> None:
         with self._lock:
-            until, series.until = series.until, 0
+            until, series.until = series.until, 0.0
         if until:
-            self._recorder.recorded(f"{series.kind}+", lambda: (series.at - series.began) // self._tick)
+            self._recorder.recorded(f"{series.kind}+", lambda: int(series.count))
 
     def _saved(self, kind: str, now: int) -> tuple[int, bool]:
         """A reading through the record, and whether it is a new one."""
@@ -178,13 +204,13 @@ class Clocks:
     """Creating it replaces the clocks in `time` and `datetime`."""
 
     def __init__(self, recorder: Recorder) -> None:
-        self._wall = _Clock("wall", time.time_ns, recorder, tick=250, steady=False)  # The least that a float shows.
-        self._calendar = _Clock("calendar", time.time_ns, recorder, tick=1000, steady=False)
-        self._monotonic = _Clock("monotonic", time.monotonic_ns, recorder, tick=10, steady=True)
+        self._wall = _Clock("wall", "time", recorder, tick=250, steady=False)  # The least that a float shows.
+        self._calendar = _Clock("calendar", "time", recorder, tick=1000, steady=False, grain=1000)
+        self._monotonic = _Clock("monotonic", "monotonic", recorder, tick=10, steady=True)
         self._counter = self._monotonic
         if time.get_clock_info("perf_counter").implementation != time.get_clock_info("monotonic").implementation:
-            self._counter = _Clock("counter", time.perf_counter_ns, recorder, tick=10, steady=True)
-        self._cpu = _Clock("cpu", time.process_time_ns, recorder, tick=10, steady=True)
+            self._counter = _Clock("counter", "perf_counter", recorder, tick=10, steady=True)
+        self._cpu = _Clock("cpu", "process_time", recorder, tick=10, steady=True)
         named = {"time": self._wall, "monotonic": self._monotonic, "perf_counter": self._counter}
         named["process_time"] = self._cpu
         self._all = (self._calendar, *dict.fromkeys(named.values()))
@@ -216,27 +242,27 @@ class Clocks:
 
     def _replace_calendar(self) -> None:
         localtime, strftime, asctime = time.localtime, time.strftime, time.asctime
-        read = self._calendar.reader(2)
+        read = self._calendar.reader(2, seconds=True)
 
         def from_seconds(convert: Callable[[float], Any]) -> Callable[..., Any]:
-            return lambda seconds=None, /: convert(read() / 1e9 if seconds is None else seconds)
+            return lambda seconds=None, /: convert(read() if seconds is None else seconds)
 
         for name in ("localtime", "gmtime", "ctime"):
             replace(time, name, from_seconds(getattr(time, name)))
-        replace(time, "strftime", lambda format, /, *when: strftime(format, *when or [localtime(read() / 1e9)]))
-        replace(time, "asctime", lambda *when: asctime(*when or [localtime(read() / 1e9)]))
+        replace(time, "strftime", lambda format, /, *when: strftime(format, *when or [localtime(read())]))
+        replace(time, "asctime", lambda *when: asctime(*when or [localtime(read())]))
 
     def _replace_now(self, module: Any) -> None:
         """The classes stay the same ones, so `isinstance`, pickles and C extensions see no change."""
         import gc
 
-        utcnow, read = vars(module.datetime)["utcnow"], self._calendar.reader(2)
+        utcnow, read = vars(module.datetime)["utcnow"], self._calendar.reader(2, seconds=True)
 
         def now(cls: Any, /, tz: Any = None) -> Any:
-            return cls.fromtimestamp(read() // 1000 / 1e6, tz)
+            return cls.fromtimestamp(read(), tz)
 
         def today(cls: Any, /) -> Any:
-            return cls.fromtimestamp(read() / 1e9)
+            return cls.fromtimestamp(read())
 
         def in_utc(cls: Any, /) -> Any:
             if sys.version_info >= (3, 12):
@@ -246,7 +272,7 @@ class Clocks:
                     utcnow(cls)
                 for deprecation in deprecations:
                     warnings.warn(deprecation.message, stacklevel=2)
-            return cls.fromtimestamp(read() / 1e9, module.UTC).replace(tzinfo=None)
+            return cls.fromtimestamp(read(), module.UTC).replace(tzinfo=None)
 
         for owner, name, function in (
             (module.datetime, "now", now),
@@ -258,15 +284,16 @@ class Clocks:
         getattr(sys, "_clear_internal_caches", sys._clear_type_cache)()
 
 
-def _caller(depth: int) -> FrameType:
-    """The frame `depth` above the one that asks. C code, such as an exit handler, has none."""
-    try:
-        return sys._getframe(depth + 1)
-    except ValueError:
-        return sys._getframe()
-
-
 def _replace_readings(name: str, clock: _Clock) -> None:
     for_waiters = name == "monotonic"
-    replace(time, name, clock.reader(1, for_waiters=for_waiters, seconds=True))
-    replace(time, f"{name}_ns", clock.reader(1, for_waiters=for_waiters))
+    stand_ins = [
+        replace(time, name + unit, clock.reader(1, for_waiters=for_waiters, seconds=not unit)) for unit in ("", "_ns")
+    ]
+
+    def pass_globals() -> None:
+        """Called from C, `globals` gives the caller's, for a quarter of what `sys._getframe` costs when audited."""
+        for stand_in in stand_ins:
+            stand_in.call_through(map(stand_in.__func__, starmap(globals, repeat(()))).__next__)
+
+    if for_waiters:
+        clock.on_first_run = pass_globals

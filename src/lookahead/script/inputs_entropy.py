@@ -1,6 +1,6 @@
 """Randomness from the run's secret seed, so that a replay repeats it and a shadow can foresee it.
 
-A draw is SHAKE-256 of the seed, the name of a stream and a counter. The script has one stream, and each library and
+A draw is a hash of the seed, the name of a stream and a counter. The script has one stream, and each library and
 each body that a replay may skip has its own, so none of them shifts another's draws.
 """
 
@@ -8,16 +8,12 @@ from __future__ import annotations
 
 import os
 import sys
+from _blake2 import blake2b
 from _thread import get_ident
 
 from lookahead.core import chance
-from lookahead.script.inputs_hooks import RUNTIME, package_of, replace
+from lookahead.script.inputs_hooks import RUNTIME, SCRIPT, package_of, replace
 from lookahead.transport.imports import when_imported
-
-try:
-    from _sha3 import shake_256  # hashlib loads OpenSSL, which takes milliseconds at the start of every run.
-except ImportError:
-    from hashlib import shake_256
 
 TYPE_CHECKING = False
 if TYPE_CHECKING:
@@ -37,6 +33,7 @@ class Entropy:
         self._recorder, self._seed, self._real = recorder, seed, os.urandom
         self._thread = get_ident()  # Each other thread draws from streams of its own.
         self.counts: dict[tuple[str, str], int] = {}
+        self._users: dict[str, Any] | None = None  # The globals of the user's module that drew last.
         self._random: Any = None
         self._for_child: Any = None
         replace(os, "urandom", self._urandom)
@@ -79,17 +76,27 @@ class Entropy:
         return self._expand(f"strand.{strand.name}.{call}", stream, strand.next(call, stream), size)
 
     def _expand(self, scope: str, stream: str, count: int, size: int) -> bytes:
-        return bytes(shake_256(self._seed + f"\0{scope}\0{stream}\0{count}".encode()).digest(size))
+        drawn = blake2b(self._seed + f"\0{scope}\0{stream}\0{count}".encode()).digest()
+        if size <= len(drawn):
+            return drawn[:size]
+        from hashlib import shake_256
+
+        return shake_256(drawn).digest(size)
 
     def _urandom(self, size: int, /) -> bytes:
         if type(size) is not int or size < 0 or chance.is_apart:
             return self._real(size)
-        frame = sys._getframe()
-        while frame.f_globals.get("__name__") in _GO_BETWEENS and frame.f_back:
+        try:
+            frame = sys._getframe(1)
+        except ValueError:  # C code, such as an exit handler, has no frame.
+            return self._real(size)
+        while (names := frame.f_globals) is not self._users and names.get("__name__") in _GO_BETWEENS and frame.f_back:
             frame = frame.f_back
-        package = package_of(frame)
+        package = SCRIPT if names is self._users else package_of(frame)
         if package == RUNTIME:
             return self._real(size)
+        if package == SCRIPT and "__file__" in names:
+            self._users = names
         if get_ident() != self._thread:
             return self._draw_elsewhere(package, size)
         # A runner imports some libraries in advance, so what they draw meanwhile must shift nothing.

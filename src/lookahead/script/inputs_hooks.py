@@ -38,12 +38,19 @@ class StandIn(staticmethod):  # type: ignore[type-arg]
     def __repr__(self) -> str:
         return f"<built-in function {self.__name__}>"
 
+    def call_through(self, function: Callable[..., Any]) -> None:
+        """From now on, call this instead. It has to keep the old function alive, which may be running."""
+        names = dict(vars(self))
+        super().__init__(function)
+        vars(self).update(names)
 
-def replace(module: Any, name: str, function: Callable[..., Any]) -> None:
+
+def replace(module: Any, name: str, function: Callable[..., Any]) -> StandIn:
     stand_in = StandIn(function)
     stand_in.__name__ = stand_in.__qualname__ = name
     stand_in.__module__, stand_in.__doc__ = module.__name__, getattr(module, name).__doc__
     setattr(module, name, stand_in)
+    return stand_in
 
 
 def package_of(frame: FrameType) -> str:
