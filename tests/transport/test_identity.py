@@ -25,6 +25,12 @@ def test_volatile_headers_do_not_count(name):
     assert digest_of(request(**{name: "1"})) == digest_of(request(**{name: "2"})) == digest_of(request())
 
 
+def test_a_guess_does_not_stand_in_for_a_far_less_patient_request():
+    short, similar, long, longer, endless = (request()._replace(read_timeout=t) for t in (1, 1.5, 60, 600, None))
+    assert digest_of(short) == digest_of(similar) != digest_of(long) == digest_of(longer) == digest_of(endless)
+    assert replay_digest_of(short) == replay_digest_of(endless)
+
+
 def test_the_user_can_name_more():
     named = request(X_Nonce_Test="1", Cookie="odd_test=1")
     digests.ignore(["x-nonce-TEST", "Cookie:odd_test"])

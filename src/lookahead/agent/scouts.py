@@ -14,10 +14,10 @@ from itertools import pairwise
 
 from lookahead.core.identity import digest, fences_of, follows_job, scout_of
 from lookahead.core.messages import Call, Part, Request
+from lookahead.transport.routes import asks_model
 
 _STRIKES = 3
 """Scouts of a tool that may be wrong in a row. Its answers then seem to differ by themselves, and it goes in order."""
-_PROMPTS = b'"messages"', b'"input"', b'"prompt"', b'"contents"'
 
 
 def _gist(parts: Sequence[Part]) -> str:
@@ -108,6 +108,5 @@ class Scouts:
         return first
 
     def _is_generation(self, key: str) -> bool:
-        """A request to a model waits for no job, and no two of its answers are alike."""
         recipe = self._recipes.get(fences_of(key)[0])
-        return isinstance(recipe, Request) and b'"model"' in recipe.body and any(f in recipe.body for f in _PROMPTS)
+        return isinstance(recipe, Request) and asks_model(recipe)

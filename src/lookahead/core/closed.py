@@ -120,7 +120,9 @@ class _Inputs:
             raise _Open("it draws random numbers, whose order the script has fixed with a seed")
         if self.connects:
             values += [os.getcwd(), sorted(os.environ.items())]  # Clients find their servers there.
-        data = marshal.dumps([self.parts, values, list(kwargs)], 2)  # Version 2 gives equal values equal bytes.
+        data = marshal.dumps(
+            [self.parts, values, list(kwargs), sys.get_int_max_str_digits()], 2
+        )  # Version 2 gives equal values equal bytes.
         if len(data) > _LARGEST:
             raise _Open("it reads too much data")
         return digest(data)
@@ -145,6 +147,8 @@ class _Inputs:
                     self.globals.append((function.__module__, name, namespace[name]))
             elif name in _BARRED:
                 raise _Open(f"it uses {name}")
+            else:
+                self.parts.append(_label(function.__builtins__.get(name)))  # type: ignore[attr-defined]
         cells = [cell.cell_contents for cell in function.__closure__ or ()]
         for value in (*(function.__defaults__ or ()), *(function.__kwdefaults__ or {}).values(), *cells):
             self._use(value, "a default or an outer variable", code)
@@ -176,7 +180,7 @@ class _Inputs:
         elif (package not in _PURE and package not in _NETWORK) or leads_out or name == "NormalDist":
             raise _Open(f"it uses {module}.{name}".rstrip("."))
         self.connects |= package in _NETWORK
-        self.parts.append((module, name))
+        self.parts.append((module, name, _label(value)))
 
     def _data(self, value: Any, name: str, depth: int = 0) -> Any:
         kind = type(value)
@@ -195,6 +199,11 @@ class _Inputs:
         items = [*value, *value.values()] if kind is dict else [*value]
         plain = _ATOMS.issuperset(map(type, items))
         return [kind.__name__, items if plain else [self._data(item, name, depth + 1) for item in items]]
+
+
+def _label(value: Any) -> Any:
+    """Tells what a library provides from what the script may have patched in."""
+    return value if type(value) in _ATOMS else (type(value).__name__, str(getattr(value, "__qualname__", "")))
 
 
 def _origin(value: Any) -> tuple[str, str] | None:

@@ -67,6 +67,9 @@ def _lineage(name: str) -> list[str]:
     return ["/".join(steps[:length]) for length in range(len(steps) + 1)]
 
 
+OUTSIDE = "\0"
+"""What a lookup reads besides its marks: the world that others change. No side effect of the script writes it."""
+
 Place = tuple[str, str, str]
 """Where a read is made: its tool, its line, and a name for the calls that led there."""
 NOWHERE: Place = "", "", ""
@@ -85,9 +88,15 @@ class Fences:
             self._exactly[lineage[-1]] = number
             self._inside.update(dict.fromkeys(lineage, number))
 
+    def add_outside(self, number: int) -> None:
+        self._exactly[OUTSIDE] = number
+
     def last(self, reads: Iterable[str]) -> int:
         last = 0
         for resource in reads:
+            if resource == OUTSIDE:
+                last = max(last, self._exactly.get(OUTSIDE, 0))
+                continue
             lineage = _lineage(resource)
             last = max(last, self._inside.get(lineage[-1], 0), *(self._exactly.get(name, 0) for name in lineage))
         return last
@@ -148,7 +157,7 @@ class Ledger:
     def __init__(self) -> None:
         self.writes = 0
         self._written, self._jobs = Fences(), Fences()
-        self._pauses = 0
+        self.pauses = 0
         self.is_paused = False  # Nothing has happened since the last sleep, so another adds nothing.
         self._reads = Rounds()
         self._last_asked = ""
@@ -175,9 +184,14 @@ class Ledger:
         self._jobs.add(self.write(resources), resources)
         return self.writes
 
+    def news(self) -> None:
+        """Note that the script has waited for others to change something, which counts as a write for lookups."""
+        self.writes += 1
+        self._written.add_outside(self.writes)
+
     def pause(self) -> None:
         """Note a sleep."""
-        self._pauses += not self.is_paused
+        self.pauses += not self.is_paused
         self.is_paused = True
         self.wait(True)
 
@@ -194,15 +208,15 @@ class Ledger:
 
     def is_poll(self, asked: str) -> bool:
         """Whether asking this now would repeat the last call, or repeat one after a sleep."""
-        return asked == self._last_asked or self._rounds.get(asked, (0, self._pauses))[1] != self._pauses
+        return asked == self._last_asked or self._rounds.get(asked, (0, self.pauses))[1] != self.pauses
 
     def series(self, asked: str, reads: tuple[str, ...], place: Place = NOWHERE) -> str:
         """Note that a call is reached, and return its key without K."""
-        round_, pauses = self._rounds.get(asked, (0, self._pauses))
-        round_ += pauses != self._pauses
+        round_, pauses = self._rounds.get(asked, (0, self.pauses))
+        round_ += pauses != self.pauses
         if write := self.last_write(reads):
             round_ = self._reads.read(write, self._jobs.last(reads), self.writes, place, asked == self._last_asked)
-        self._rounds[asked], self.is_paused, self._last_asked = (round_, self._pauses), False, asked
+        self._rounds[asked], self.is_paused, self._last_asked = (round_, self.pauses), False, asked
         return self.last_series(asked, reads)
 
     def last_series(self, asked: str, reads: tuple[str, ...]) -> str:

@@ -16,8 +16,10 @@ from lookahead.gateway.prefixes import prefix_of
 if TYPE_CHECKING:
     from lookahead.gateway.session import Session
 
-_PASSING_STATUSES = frozenset({401, 403, 408, 409, 429})  # With 5xx: the real call may well be answered otherwise.
-_STRAIN_STATUSES = frozenset({408, 429, 503})
+_PASSING_STATUSES = frozenset(
+    {401, 403, 408, 409, 423, 425, 429}
+)  # With 5xx: the real call may well be answered otherwise.
+_STRAIN_STATUSES = frozenset({408, 423, 429, 503})
 _STREAM_ERRORS = (b"event: error\n", b'data: {"error":')  # How model APIs refuse once they have said 200.
 _TIMEOUTS = frozenset({"read_timeout", "connect_timeout"})
 _BACK_OFF = (0.05, 0.4, 2.0, 8.0)  # A guess that fails once more than this waits for the script.
@@ -239,7 +241,7 @@ class Occurrence:
             return False
         host = flight.host
         crowded = bool(host and _shows_strain(part) and host.was_crowded(flight.stamp, flight.began_early))
-        too_many = part.head is not None and part.head.status == 429
+        too_many = part.head is not None and part.head.status in (423, 429)
         if host and crowded and _is_timeout(part):
             host.timed_out(flight.stamp)
         elif host and crowded:

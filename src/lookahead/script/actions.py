@@ -2,6 +2,8 @@
 
 from __future__ import annotations
 
+import os
+
 from lookahead.core.identity import digest
 from lookahead.script import audit, origin, trail
 from lookahead.script.scope import Diverged, Scope
@@ -24,6 +26,10 @@ class Actions:
         runtime = self._runtime
         scope = runtime.scope.get()
         outside = not (paths and all(map(runtime.folder.inside, paths)))
+        for path in paths:
+            runtime.writes.changing(path, is_counted=not scope.body or any(body.write for body in scope.bodies()))
+        if kind == audit.DATABASE and not scope.body and isinstance(subject, (str, bytes, os.PathLike)):
+            runtime.writes.connecting(os.path.abspath(os.fsdecode(subject).removeprefix("file:").partition("?")[0]))
         try:
             for body in runtime.employers(scope):
                 with runtime.audit:

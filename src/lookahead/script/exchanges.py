@@ -6,14 +6,14 @@ from _thread import get_ident
 from collections import deque
 
 from lookahead import transport
-from lookahead.core.identity import effect_key
+from lookahead.core.identity import OUTSIDE, effect_key
 from lookahead.core.marks import ANYTHING
 from lookahead.core.messages import Call, Granted, Head, Leave, Need, Part, Put, Request, Wrote
 from lookahead.script import origin, trail
 from lookahead.script.drivers import sit_out
 from lookahead.script.scope import Scope
 from lookahead.script.trail import Step
-from lookahead.transport.routes import has_side_effects
+from lookahead.transport.routes import has_side_effects, is_lookup
 
 TYPE_CHECKING = False
 if TYPE_CHECKING:
@@ -32,6 +32,8 @@ _LOOPBACK = ("localhost", "127.", "[::1]", "0.0.0.0")
 
 def begin(runtime: Runtime, request: Request, direct: Callable[[], Exchange]) -> Exchange:
     scope: Scope = runtime.scope.get()
+    if is_main := get_ident() == runtime.main_thread:
+        runtime.polls.entered()
     body, route = scope.body, runtime.routes.find(request)
     marked = bool(body and body.tool.prefetch)
     effect = not (marked or route) or has_side_effects(request)
@@ -49,12 +51,15 @@ def begin(runtime: Runtime, request: Request, direct: Callable[[], Exchange]) ->
 
     sit_out(scope.await_others(step))
     reads = (*(body.resources if body and marked else ()), *(route.reads if route else ()))
+    outside = (OUTSIDE,) * (not effect and is_lookup(request, quota))
+    if outside and not scope.replaying and _is_loopback(request):
+        runtime.writes.before_lookup(request)
     if earlier := runtime.reach_step(scope, step, reads):
         step = earlier.step
     elif not effect:
         identity = transport.digest_of(request)
         with runtime.journal.lock:
-            step = runtime.add_step(step, runtime.waits.next_key(identity, reads, call), 0)
+            step = runtime.add_step(step, runtime.waits.next_key(identity, reads + outside, call), 0)
     elif body and body.write:
         with runtime.journal.lock:
             step = runtime.add_step(step, effect_key(body.write, body.places), body.write)
@@ -63,8 +68,18 @@ def begin(runtime: Runtime, request: Request, direct: Callable[[], Exchange]) ->
         with runtime.journal.lock:
             write = runtime.writes.begin(ANYTHING)
             step = runtime.add_step(step, effect_key(write, 0), write)
+    exchange = _open(runtime, scope, step, call, request, direct)
+    return _Watched(runtime, scope, exchange, request if outside else None) if is_main else exchange
 
-    key = step.key
+
+def _is_loopback(request: Request) -> bool:
+    return request.url.partition("://")[2].partition("/")[0].rpartition("@")[2].startswith(_LOOPBACK)
+
+
+def _open(
+    runtime: Runtime, scope: Scope, step: Any, call: Call, request: Request, direct: Callable[[], Exchange]
+) -> Exchange:
+    body, key = scope.body, step.key
     if part := runtime.alone.fetched.pop(key, None):
         return _Whole(part)
     while settled := runtime.settled.get(key):
@@ -74,8 +89,7 @@ def begin(runtime: Runtime, request: Request, direct: Callable[[], Exchange]) ->
             return _Whole(_as_settled(key, settled))
         front, _, last = key.rpartition(".")
         key = f"{front}.{int(last) + _AGAIN}"
-    host = request.url.partition("://")[2].partition("/")[0].rpartition("@")[2]
-    relayed = request.portable and not (runtime.settings.loopback_is_remote and host.startswith(_LOOPBACK))
+    relayed = request.portable and not (runtime.settings.loopback_is_remote and _is_loopback(request))
     need = Need(key, call, request if relayed else None, bool(step.write), runtime.call_id())
     once = need.effect and bool(body or request.method not in _SAFE_METHODS)
     if fetch := runtime.alone.start(need):
@@ -89,6 +103,24 @@ def begin(runtime: Runtime, request: Request, direct: Callable[[], Exchange]) ->
             raise
         need = need._replace(sent=fetch.started)
     return _Needed(runtime, scope, step._replace(key=key), need, direct, once, fetch)
+
+
+class _Watched:
+    """An exchange of the main thread, which may be a poll if it is a `lookup`."""
+
+    def __init__(self, runtime: Runtime, scope: Scope, exchange: Exchange, lookup: Request | None) -> None:
+        self._runtime, self._scope, self._exchange, self._lookup = runtime, scope, exchange, lookup
+
+    def __next__(self) -> Part:
+        part, runtime = next(self._exchange), self._runtime
+        if self._lookup:
+            runtime.polls.answered(self._lookup, part, not (runtime.root.replaying or self._scope.replaying))
+            self._lookup = None
+        runtime.polls.left()
+        return part
+
+    def close(self) -> None:
+        self._exchange.close()
 
 
 class _Needed:

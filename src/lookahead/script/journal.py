@@ -72,6 +72,9 @@ class Journal:
         if not self.ledger.is_paused:
             self._tally("pause")
 
+    def news(self) -> None:
+        self._tally("news")
+
     def wait(self, blocked: bool, surprise: bool = False) -> None:
         self._tally("wait", blocked, surprise)
 

@@ -20,6 +20,7 @@ from lookahead.script.files.folder import Folder
 from lookahead.script.journal import Journal
 from lookahead.script.link import Link
 from lookahead.script.past import Earlier, Past
+from lookahead.script.polls import WAIT, Polls
 from lookahead.script.printed import Prefix
 from lookahead.script.scope import Diverged, Scope
 from lookahead.script.spool import Spool
@@ -71,7 +72,7 @@ class Runtime:
         self._id = digest(past.start.seed)[:20]
         self._steps = len(past.steps) - 1
         self.tools = Tools(settings)
-        self.waits = Waits(self.journal)
+        self.waits, self.polls = Waits(self.journal), Polls(self.journal)
         self.writes = Writes(self.journal, past.unfinished_writes())
         self.trifles = Trifles(self.journal, self.root, past.passed)
         self.trifler: int | None = None  # The main thread, while it is in one of those.
@@ -134,10 +135,13 @@ class Runtime:
         if scope.earlier and (values := scope.earlier.inputs.get((stretch, kind))):
             saved: T = values.popleft()
             return saved
+        asked = monotonic() if kind == "stdin" else 0.0
         value = produce()
         self.trifles.note()
         self.journal.add(Input(scope.number, stretch, kind, value))
         if kind == "stdin":
+            if monotonic() - asked >= WAIT:  # Somebody may have changed something before answering.
+                self.journal.news()
             self.journal.flush()
         return value
 

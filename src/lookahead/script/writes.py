@@ -5,8 +5,9 @@ from __future__ import annotations
 import os
 from _weakref import ref
 from contextlib import suppress
+from time import time_ns
 
-from lookahead.core.identity import Ledger
+from lookahead.core.identity import Fences, Ledger
 from lookahead.core.marks import ANYTHING
 
 TYPE_CHECKING = False
@@ -14,7 +15,12 @@ if TYPE_CHECKING:
     from collections.abc import Callable, Iterable
     from typing import Any
 
+    from lookahead.core.messages import Request
     from lookahead.script.journal import Journal
+
+_WORDS = bytes.maketrans(b"/?&=\"'\\,:", b" " * 9)
+_MOST_DATABASES = 16
+_TICK = 15_000_000  # Nanoseconds. A file's time comes from a coarse clock.
 
 
 class _File:
@@ -51,6 +57,18 @@ class _File:
         return seen != self._seen
 
 
+def _stamp(*paths: str) -> list[object]:
+    """It equals no other if a further change could still get the same time."""
+    stamps: list[object] = []
+    for path in paths:
+        with suppress(OSError, ValueError):
+            status = os.stat(path)
+            stamps.append(
+                object() if 0 <= time_ns() - status.st_mtime_ns < _TICK else (status.st_size, status.st_mtime_ns)
+            )
+    return stamps
+
+
 def has_children() -> bool:
     try:
         os.waitid(os.P_ALL, 0, os.WEXITED | os.WNOHANG | os.WNOWAIT)
@@ -74,6 +92,9 @@ class Writes:
         self._open = set(unfinished)
         self._lasting: dict[Callable[[], bool], int] = {}  # Tests for life, and the first write that each holds back.
         self._files: dict[str, _File] = {}
+        self._databases: dict[str, object] = {}  # By path: how its files were at the last read.
+        self._by_tools = Fences()  # Files that tools which count as no write have changed, since the last that did.
+        self._named: dict[bytes, dict[str, object]] = {}  # All changed files, by name and path: how each last was.
 
     def begin(self, resources: tuple[str, ...], is_file: bool = False) -> int:
         with self._journal.lock:
@@ -103,8 +124,43 @@ class Writes:
         if (path := os.path.abspath(path)) not in self._files:
             self._files[path] = _File(path)
 
+    def changing(self, path: str, is_counted: bool) -> None:
+        """A file is about to change. A tool that may start early does that with no write being counted."""
+        with self._journal.lock:
+            self._named.setdefault(os.fsencode(os.path.basename(path)), {})[path] = None
+            if not is_counted:
+                self._by_tools.add(1, (os.path.relpath(path), path))
+
+    def connecting(self, database: str) -> None:
+        """The script may commit to it at any time, with no event."""
+        with self._journal.lock:
+            self._databases[database] = _stamp(database, database + "-wal")
+            if len(self._databases) > _MOST_DATABASES:
+                del self._databases[next(iter(self._databases))]
+
+    def before_lookup(self, request: Request) -> None:
+        """A server on this machine may be asked about a file that the script has changed, whatever the marks say."""
+        if not self._named:
+            return
+        words = (request.url.encode(errors="replace").replace(b"%2F", b"/") + b" " + request.body).translate(_WORDS)
+        with self._journal.lock:
+            named = [self._named[word] for word in words.split() if word in self._named]
+            if any(seen != _stamp(path) for files in named for path, seen in files.items()):
+                self._journal.news()
+                for files in self._named.values():
+                    files.update({path: _stamp(path) for path, seen in files.items() if seen is None or files in named})
+
+    def _count_unseen(self, reads: tuple[str, ...]) -> None:
+        with self._journal.lock:
+            stamps: dict[str, object] = {path: _stamp(path, path + "-wal") for path in self._databases}
+            if stamps != self._databases or self._by_tools.last(reads):
+                self._databases, self._by_tools = stamps, Fences()
+                self._journal.write(ANYTHING, is_file=True)
+
     def before_step(self, reads: tuple[str, ...]) -> None:
         """Count what the script has written through open files, and notice which writes have ended."""
+        if reads and (self._databases or self._named):
+            self._count_unseen(reads)
         if not (self._files or self._lasting):
             return
         with self._journal.lock:

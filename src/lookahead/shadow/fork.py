@@ -9,6 +9,7 @@ import fcntl
 import os
 import stat
 import sys
+from _thread import get_ident
 
 from lookahead.core import wire
 from lookahead.core.identity import Ledger
@@ -48,6 +49,7 @@ def snapshot(address: str, scene: Scene) -> None:
     `address` is the agent's socket, then a space and the most megabytes of memory that are worth forking now.
     """
     address, _, most = address.partition(" ")
+    interrupts: list[BaseException] = []
     with contextlib.suppress(OSError):
         with open("/proc/self/statm") as sizes:
             _, resident, shared, *_ = map(int, sizes.read().split())
@@ -60,20 +62,44 @@ def snapshot(address: str, scene: Scene) -> None:
         mask = _signal.pthread_sigmask(_signal.SIG_BLOCK, ())
         try:
             _signal.pthread_sigmask(_signal.SIG_BLOCK, _signal.valid_signals())  # A fork handler would swallow Ctrl-C.
-            if not (child := _fork_quietly()):
+            if not (child := _fork_quietly(interrupts)):
                 _become_snapshot(address, scene, megabytes)
             os.waitpid(child, 0)
         finally:
             _signal.pthread_sigmask(_signal.SIG_SETMASK, mask)
+    if interrupts:
+        raise interrupts[0]
 
 
-def _fork_quietly() -> int:
+def _fork_quietly(interrupts: list[BaseException]) -> int:
+    """Another thread may still take a signal. If its handler raises inside a fork handler, that joins `interrupts`."""
+    plain_hook, thread = sys.unraisablehook, get_ident()
+
+    def hook(unraisable: Any) -> None:
+        if get_ident() != thread or not _is_from_signal(unraisable.exc_value):
+            plain_hook(unraisable)
+            return
+        interrupts.append(unraisable.exc_value)
+        first = unraisable.exc_traceback
+        if callable(unraisable.object) and first and first.tb_lineno == first.tb_frame.f_code.co_firstlineno:
+            unraisable.object()  # It had not begun, and may have a lock to release.
+
     filters = getattr(sys.modules.get("warnings"), "filters", [])
     filters.insert(0, _QUIET)
     try:
+        sys.unraisablehook = hook
         return os.fork()
     finally:
+        sys.unraisablehook = plain_hook
         filters.remove(_QUIET)
+
+
+def _is_from_signal(error: BaseException) -> bool:
+    handlers = [getattr(_signal.getsignal(number), "__code__", None) for number in _signal.valid_signals()]
+    traceback = error.__traceback__
+    while traceback and traceback.tb_frame.f_code not in handlers:
+        traceback = traceback.tb_next
+    return bool(traceback) or not isinstance(error, Exception)
 
 
 def connect(address: str, first: object) -> int:

@@ -9,6 +9,7 @@ from typing import TYPE_CHECKING, Any
 
 from lookahead import transport
 from lookahead.core import closed
+from lookahead.core.identity import OUTSIDE
 from lookahead.core.marks import ANYTHING, Tool
 from lookahead.core.messages import Call, Part, Request
 from lookahead.shadow import entries, memory
@@ -18,7 +19,7 @@ from lookahead.shadow.occurrences import reach
 from lookahead.shadow.state import Body, Dead, Entered, S
 from lookahead.shadow.values import ABSTRACT, ALL, NEVER, Blocked, Unknown
 from lookahead.shadow.worlds import Survey, is_known, spread
-from lookahead.transport.routes import Routes, has_side_effects
+from lookahead.transport.routes import Routes, has_side_effects, is_lookup
 
 if TYPE_CHECKING:
     from lookahead.core.marks import Exchange
@@ -166,6 +167,7 @@ class ShadowRuntime:
         if S.exchanges and S.exchanges[-1].key is None:
             raise Blocked(S.exchanges[-1].deps)  # A retry loop has swallowed the first one.
         call, reads = self._marks(request)
+        reads += (OUTSIDE,) * is_lookup(request, call.quota)
         reached = reach(transport.digest_of(request), call, reads, request)
         if S.exchanges is not None:
             S.exchanges.append(reached)

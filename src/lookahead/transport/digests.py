@@ -23,6 +23,7 @@ _INCIDENTAL_STARTS = ("user-agent", "accept-encoding", "x-stainless-", "x-goog-a
 _CREDENTIAL_WORDS = ("auth", "key", "token", "secret", "signature", "credential", "password", "cookie")
 _CREDENTIAL_PARAMETERS = {"key", "apikey", "token", "accesstoken", "authtoken", "sig", "signature", "clientsecret"}
 
+_PATIENT = 32.0  # Longer timeouts count as one.
 _IGNORED, _ASKED, _ASKER = range(3)
 _roles: dict[str, int] = {}
 _latest: tuple[Request | None, str, str] = None, "", ""
@@ -74,9 +75,14 @@ def _digests(request: Request) -> tuple[Request | None, str, str]:
             value, body = _without_boundary(value, body)
         lines[role].append((name, value))
     asked = digest(_text(request.method, _without_credentials(request.url), _in_order(lines[_ASKED])), body)
-    asker = _text(asked, request.url, _in_order(lines[_ASKER]), request.portable, request.trust)
+    asker = _text(asked, request.url, _in_order(lines[_ASKER]), request.portable, request.trust, _patience(request))
     _latest = latest = request, asked, digest(asker)
     return latest
+
+
+def _patience(request: Request) -> int:
+    """A guess that had far longer to answer must not stand in for a request that would have timed out."""
+    return int(min(request.read_timeout or _PATIENT, _PATIENT) * 8).bit_length()
 
 
 def _text(*values: object) -> bytes:

@@ -17,6 +17,7 @@ _MODEL_ROUTES = (
     "/completions", "/responses", "/v1/messages", "/embeddings", "/api/chat", "/api/generate",
     ":generateContent", ":streamGenerateContent", ":rawPredict", ":streamRawPredict",
 )  # fmt: skip
+_PROMPTS = b'"messages"', b'"input"', b'"prompt"', b'"contents"'
 
 # Fields that have the server run tools, or keep or use state, when they are set.
 _STATEFUL = (
@@ -105,6 +106,16 @@ class Routes:
 
 def is_model_route(url: str) -> bool:
     return url.partition("?")[0].endswith(_MODEL_ROUTES)
+
+
+def asks_model(request: Request) -> bool:
+    """Such a request waits for no job, and no two of its answers are alike."""
+    return is_model_route(request.url) or (b'"model"' in request.body and any(f in request.body for f in _PROMPTS))
+
+
+def is_lookup(request: Request, quota: str | None) -> bool:
+    """Whether its answer seems to tell how things stand, rather than to be made up for it."""
+    return request.method in ("GET", "HEAD") or not (quota or asks_model(request))
 
 
 def has_side_effects(request: Request) -> bool:

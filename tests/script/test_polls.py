@@ -1,0 +1,156 @@
+"""A lookup is fresh after the script has waited for others, or changed something that no mark tells of."""
+
+import contextlib
+import sqlite3
+import sys
+import threading
+import time
+from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
+from pathlib import Path
+
+import pytest
+from support.scripts import LOOKAHEAD
+
+TOOLS = """
+import asyncio, os, sqlite3, time, urllib.request
+from agent_tools import ask
+from lookahead import tool
+
+def get(path, **how):
+    return urllib.request.urlopen(os.environ["WORLD"] + path, **how).read().decode()
+
+look = tool(prefetch=True)(get)
+read = tool(prefetch=True, reads="rows")(get)
+
+def busy():
+    end = time.monotonic() + 0.15
+    while time.monotonic() < end:
+        pass
+
+ask("warm up"), ask("the shadow")
+"""
+POLL = """
+for n in range(8):
+    print(state := {poll}, flush=True)
+    if state == "done":
+        break
+    {wait}
+print(look("result"))
+"""
+SCRIPTS = {
+    **{
+        f"polls parted by {wait}": POLL.format(poll='look("status")', wait=wait)
+        for wait in ("time.sleep(0.01)", "asyncio.run(asyncio.sleep(0.15))", "os.system('sleep 0.15')", "busy()")
+    },
+    "polls with a counter": POLL.format(poll='look(f"status?try={n}")', wait="time.sleep(0.1)"),
+    "polls of a tool that sleeps first": "slowly = tool(prefetch=True)(lambda: time.sleep(0.15) or get('status'))"
+    + POLL.format(poll="slowly()", wait="pass"),
+    "a file that a request names": """
+for n in range(3):
+    with open("notes", "w") as file:
+        file.write(ask(f"note {n}"))
+    print(look("file/notes"))
+""",
+    "an open file that a request names": """
+file = open("notes", "a", buffering=1)
+for n in range(3):
+    print(ask(f"note {n}"), file=file)
+    print(look(f"file/notes?{n}"))
+""",
+    "a file that an early tool has written": """
+@tool(prefetch=True)
+def download(n):
+    text = ask(f"note {n}")
+    with open("notes", "w") as file:
+        file.write(text)
+
+for n in range(3):
+    download(n)
+    print(tool(prefetch=True, reads="notes")(get)(f"notes?{n}"))
+""",
+    "commits to a database": """
+db = sqlite3.connect("rows.db", isolation_level=None)
+db.execute("create table rows (text)")
+for n in range(3):
+    ask(f"row {n}")
+    db.execute("insert into rows values (?)", [n])
+    print(read(f"rows?{n}"))
+""",
+    "a patched library under a closed function": """
+import builtins, math
+
+@tool(prefetch=True)
+def work(n):
+    time.sleep(0.1)
+    return math.floor(n), math.pi, round(n)
+
+print(work(1.5))
+for n, (module, name, value) in enumerate([(math, "floor", math.ceil), (math, "pi", 3), (builtins, "round", str)]):
+    ask(f"wait {n}")
+    setattr(module, name, value)
+    print(work(n + 2.5))
+""",
+}
+
+
+class World(BaseHTTPRequestHandler):
+    """Its job is done once the script has printed three lines."""
+
+    def do_GET(self):
+        folder, path = self.server.folder, self.path[1:].partition("?")[0]
+        is_done = len((folder / "printed").read_text().splitlines()) >= 3
+        answer = {"status": ("running", "done"), "result": ("none", "42")}.get(path, ("", ""))[is_done]
+        with contextlib.suppress(OSError, sqlite3.Error):
+            if path == "rows":
+                with contextlib.closing(sqlite3.connect(folder / "rows.db")) as db:
+                    answer = str(db.execute("select count(*) from rows").fetchone())
+            elif path.endswith("notes"):
+                answer = (folder / "notes").read_text()
+        self.send_response(200)
+        self.send_header("Content-Length", str(len(answer.encode())))
+        self.end_headers()
+        self.wfile.write(answer.encode())
+
+    def log_message(self, *args):
+        pass
+
+
+@pytest.fixture
+def start(scripts, tmp_path_factory):
+    with contextlib.ExitStack() as stack:
+
+        def start(source, program):
+            server = stack.enter_context(ThreadingHTTPServer(("127.0.0.1", 0), World))
+            server.socket.listen(128)
+            server.folder = tmp_path_factory.mktemp("world")
+            threading.Thread(target=server.serve_forever, args=(0.02,), daemon=True).start()
+            stack.callback(server.shutdown)
+            printed = stack.enter_context(open(server.folder / "printed", "w"))
+            env = {"WORLD": f"http://127.0.0.1:{server.server_port}/"}
+            path = scripts.write(TOOLS + source)
+            return scripts.start(path, program=program, cwd=server.folder, env=env, stdout=printed)
+
+        yield start
+
+
+def output(process, stdin=""):
+    _, stderr = process.communicate(stdin, 120)
+    assert process.returncode == 0, stderr
+    return (process.cwd / "printed").read_text()
+
+
+@pytest.mark.parametrize("name", SCRIPTS)
+def test_the_same_as_python(start, name):
+    plain = output(start(SCRIPTS[name], [sys.executable]))
+    assert output(start(SCRIPTS[name], [*LOOKAHEAD, "run"])) == plain
+
+
+def test_a_lookup_after_a_prompt_sees_what_the_user_did_meanwhile(start):
+    process = start("input('edit, then press enter: ')\nprint(look('notes'))", [*LOOKAHEAD, "run"])
+    stat, sleeping = Path(f"/proc/{process.pid}/stat"), 0
+    while sleeping < 10 and process.poll() is None:
+        is_waiting = (process.cwd / "printed").read_text() and stat.read_text().rpartition(")")[2].split()[0] == "S"
+        sleeping = sleeping + 1 if is_waiting else 0
+        time.sleep(0.05)
+    (process.cwd / "notes").write_text("edited")
+    assert output(process, "\n").endswith("edited\n")

@@ -1,0 +1,31 @@
+"""A signal that another thread takes during a snapshot's fork still reaches the script."""
+
+import pytest
+
+SCRIPT = """
+import _thread, functools, os, signal, sys
+from lookahead.shadow import fork
+
+def time_out(*_):
+    raise TimeoutError
+
+def handler():
+    released.append(True)
+
+released, number = [], getattr(signal, sys.argv[1])
+signal.signal(signal.SIGINT, signal.default_int_handler)
+signal.signal(signal.SIGALRM, time_out)
+os.register_at_fork(after_in_parent=functools.partial(_thread.interrupt_main, number))
+os.register_at_fork(after_in_parent=handler)
+fork._become_snapshot = lambda *_: os._exit(0)
+try:
+    fork.snapshot("nowhere 1e9", None)
+except BaseException as error:
+    print(type(error).__name__, released or sys.version_info >= (3, 13) and [True])
+"""
+
+
+@pytest.mark.parametrize(("name", "error"), [("SIGINT", "KeyboardInterrupt"), ("SIGALRM", "TimeoutError")])
+def test_a_fork_handler_does_not_swallow_it(scripts, name, error):
+    outcome = scripts.plain(scripts.write(SCRIPT), name)
+    assert (outcome.stdout, outcome.stderr) == (f"{error} [True]\n", "")
