@@ -2,16 +2,13 @@
 
 from __future__ import annotations
 
-from collections.abc import Callable, Container
-from typing import Any
+from collections.abc import Container
 
 from lookahead.agent.guesses import Guesses
-from lookahead.agent.peers import Peer
+from lookahead.agent.peers import Peer, Send
 from lookahead.core.identity import fences_of
 from lookahead.core.messages import Leave, Offered, Part, Put
 from lookahead.shadow.protocol import RunClosed, StopClosed
-
-Send = Callable[[Any], None]
 
 
 class ClosedCalls:

@@ -5,7 +5,6 @@ from __future__ import annotations
 import asyncio
 import time
 from collections import Counter, defaultdict
-from collections.abc import Callable
 from pathlib import Path
 from typing import Any
 
@@ -14,13 +13,11 @@ from lookahead.agent.closed_calls import ClosedCalls
 from lookahead.agent.guesses import Guesses
 from lookahead.agent.knowledge import Knowledge
 from lookahead.agent.passes import LocalWork, Passes
-from lookahead.agent.peers import Door, Peer
+from lookahead.agent.peers import Door, Peer, Send
 from lookahead.agent.trials import Trials
 from lookahead.core.messages import Call, Notice, Part, Snapshot, Wrote
 from lookahead.shadow.filters import compile_filters
 from lookahead.shadow.protocol import Computed, Failed, Findings, Joined, Recipe, Sure
-
-Send = Callable[[Any], None]
 
 FIRST_WINDOW, WIDEST_WINDOW = 256, 512
 REFRESH_AFTER = 96

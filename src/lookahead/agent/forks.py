@@ -3,16 +3,16 @@
 from __future__ import annotations
 
 import asyncio
-from collections.abc import Callable
 from contextlib import closing, suppress
 from typing import Any
 
+from lookahead.agent.peers import Send
 from lookahead.core import wire
 from lookahead.core.messages import Forked, Granted, Leave, Need
 
 
 class Forks:
-    def __init__(self, to_gateway: Callable[[Any], None]) -> None:
+    def __init__(self, to_gateway: Send) -> None:
         self._to_gateway = to_gateway
         self._askers: dict[str, asyncio.StreamWriter] = {}
         self._tasks: set[asyncio.Task[None]] = set()

@@ -3,10 +3,11 @@
 from __future__ import annotations
 
 import time
-from collections.abc import Callable, Sequence
-from typing import Any, NamedTuple
+from collections.abc import Sequence
+from typing import NamedTuple
 
 from lookahead.agent.knowledge import size_of
+from lookahead.agent.peers import Send
 from lookahead.agent.policy import SURE, Policy
 from lookahead.agent.scouts import Scouts
 from lookahead.core.identity import fences_of, follows_job
@@ -32,7 +33,7 @@ def _pace(asked: str, write: int) -> str:
 
 
 class Guesses:
-    def __init__(self, to_gateway: Callable[[Any], None]) -> None:
+    def __init__(self, to_gateway: Send) -> None:
         self._to_gateway = to_gateway
         self.policy = Policy()
         self.recipes: dict[str, Request | bytes] = {}  # By digest: the request, or the packed call.

@@ -12,6 +12,9 @@ from typing import Any
 from lookahead.core import wire
 from lookahead.shadow.protocol import Joined
 
+Send = Callable[[Any], None]
+"""Passes a message to the script, the gateway or a shadow's process."""
+
 
 class Peer(asyncio.Protocol):
     """A snapshot, a pass with its workers, or a closed function. It ends when its connection does."""

@@ -10,11 +10,10 @@ from typing import Any
 
 from lookahead.agent.director import Director
 from lookahead.agent.forks import Forks
+from lookahead.agent.peers import Send
 from lookahead.core.identity import follows_job, may_be_early
 from lookahead.core.messages import Arrived, Began, Granted, Kept, Leave, Need, Part, Put, Rest, Revoked, Wrote
 from lookahead.shadow.fork import unsupported
-
-Send = Callable[[Any], None]
 
 _QUICK = 0.1  # Relaying a longer call adds under 3% to it.
 _STREAK = 16

@@ -17,7 +17,7 @@ from lookahead.transport.routes import has_side_effects, is_lookup
 
 TYPE_CHECKING = False
 if TYPE_CHECKING:
-    from collections.abc import Callable
+    from collections.abc import Callable, Generator
     from typing import Any
 
     from lookahead.core.marks import Exchange
@@ -81,12 +81,12 @@ def _open(
 ) -> Exchange:
     body, key = scope.body, step.key
     if part := runtime.alone.fetched.pop(key, None):
-        return _Whole(part)
+        return _whole(part)
     while settled := runtime.settled.get(key):
         if settled.done:
             if not (body and body.write):
                 runtime.writes.end(step.write)
-            return _Whole(_as_settled(key, settled))
+            return _whole(_as_settled(key, settled))
         front, _, last = key.rpartition(".")
         key = f"{front}.{int(last) + _AGAIN}"
     relayed = request.portable and not (runtime.settings.loopback_is_remote and _is_loopback(request))
@@ -95,7 +95,7 @@ def _open(
     if fetch := runtime.alone.start(need):
         try:
             if part := fetch.whole():
-                return _Whole(part)
+                return _whole(part)
         except BaseException:
             fetch.close()
             if body:
@@ -219,12 +219,5 @@ def _as_settled(key: str, settled: Any) -> Part:
     return Part(key, 0, body, True, Head(settled.status, "Settled", headers))
 
 
-class _Whole:
-    def __init__(self, part: Part) -> None:
-        self._parts = iter([part])
-
-    def __next__(self) -> Part:
-        return next(self._parts)
-
-    def close(self) -> None:
-        pass
+def _whole(part: Part) -> Generator[Part, None, None]:
+    yield part

@@ -15,6 +15,7 @@ from itertools import count
 from os import sysconf
 from time import monotonic
 
+from lookahead.core import proc
 from lookahead.core.marks import without_runtime_frames
 from lookahead.script.origin import is_users
 from lookahead.transport.imports import when_imported
@@ -66,12 +67,9 @@ class Strand:
 
 def _scheduling(thread: Any) -> tuple[bool, float]:
     """Whether a thread is on a core or in line for one, and its seconds of CPU."""
-    try:
-        with open(f"/proc/self/task/{thread.native_id}/stat", "rb", 0) as file:
-            state, *fields = file.read().rpartition(b")")[2].split()
-    except (OSError, ValueError):  # It has ended, or this is not Linux.
+    if not (fields := proc.status(f"self/task/{thread.native_id}")):
         return False, 0.0
-    return state == b"R", (int(fields[10]) + int(fields[11])) / sysconf("SC_CLK_TCK")
+    return fields[0] == b"R", (int(fields[11]) + int(fields[12])) / sysconf("SC_CLK_TCK")
 
 
 def wrap(owner: Any, name: str) -> Callable[[Callable[..., Any]], None]:
