@@ -45,7 +45,7 @@ class Store:
             self.deposed.append(order.boot)
             self.rows[order.boot] = row._replace(state="dead" if order.dead else "deposed", term=row.term + 1)
         elif isinstance(order, Reclaim):
-            self.rows[order.boot] = row._replace(held={})
+            self.rows[order.boot] = row._replace(held={POOL: min(order.keep, row.held[POOL])})
         else:
             del self.rows[order.boot]
 
@@ -268,6 +268,36 @@ def test_a_lost_gateways_share_waits_for_a_call_that_had_already_outlasted_the_s
     lost.paused_until, world.scripts = float("inf"), 1
     world.run(10 * LONGEST_CALL)
     assert world.peak == 1 and other.served
+
+
+@pytest.mark.parametrize("fault", ["kill", "vanish"])
+@pytest.mark.parametrize("slots", [2, 10, 200])
+def test_a_lost_gateway_keeps_slots_for_calls_far_longer_than_any_before(fault, slots):
+    world = World(0, slots=slots, gateways=2, scripts=0)
+    lost, other = world.gateways
+    other.watch = Watch(pools_of({"model": world.limit}), LONGEST_CALL, slowest_call=10 * LONGEST_CALL)
+    calls = [object() for _ in range(slots)]
+    for call in calls:
+        lost.quota.need(call, "script", lost.now())
+    while not world.calls:
+        world.run(STEP)
+    for call in list(world.calls)[: {2: 1, 10: 2, 200: 4}[slots]]:
+        world.calls[call] = lost, world.time + 10 * LONGEST_CALL
+    world.gateways.remove(lost)
+    world.known_dead |= {lost.boot} if fault == "kill" else set()
+    for _ in range(slots * 100):
+        other.quota.need(object(), "script", other.now())
+    world.run(4 * LONGEST_CALL)
+    assert other.share.held >= slots // 2
+    world.run(10 * LONGEST_CALL)
+    assert world.peak == other.share.held == slots
+
+
+def test_lost_gateways_together_keep_no_more_than_one_would():
+    watch = Watch(pools_of({"model": Limit(4)}), LONGEST_CALL, slowest_call=600)
+    lost = [Member(boot, "dead", 1, 1, {POOL: 2}, Report(boot, None, {})) for boot in "ab"]
+    assert watch.observe(lost, (), 0) == []
+    assert watch.observe(lost, (), 2 * LONGEST_CALL) == [Reclaim("b", 1, POOL, 0)]
 
 
 def test_a_lease_outlasts_a_failover_but_not_a_pause():

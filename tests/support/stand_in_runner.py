@@ -13,7 +13,7 @@ from lookahead.core import bundle, config, machine
 from lookahead.core.channel import connect
 from lookahead.core.job import Job
 from lookahead.core.messages import Arrived, Call, Exit, Guess, Kept, Need, Output, Park, Plan, Request
-from lookahead.core.nodes import BEAT_SECONDS, Assign, Beat, Envelope, Hello, Revoke
+from lookahead.core.nodes import BEAT_SECONDS, Assign, Beat, Envelope, GoAhead, Hello, Revoke
 from support.replicas import free_port
 
 _EMPTY = bundle.serialise([])
@@ -31,6 +31,7 @@ class StandInAttempt:
     def __init__(self, runner, gateway, channel, assign):
         self.runner, self.gateway, self.channel, self.assign = runner, gateway, channel, assign
         self.revoked = False
+        self.held_back = None  # A list, to keep each `GoAhead` in instead of answering it.
         self._parts, self._waits = {}, {}
 
     def send(self, message):
@@ -42,6 +43,8 @@ class StandInAttempt:
     def hear(self, message):
         if type(message) is Arrived:
             self._parts.setdefault(message.part.key, []).append(message.part)
+        elif type(message) is GoAhead:
+            self.send(message) if self.held_back is None else self.held_back.append(message)
         elif type(message) is Park:
             self._wait(message.key).set_result(message)
         elif type(message) is Kept:

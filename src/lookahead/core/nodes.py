@@ -43,7 +43,9 @@ class Beat(NamedTuple):
 
     running: int  # From all gateways together.
     draining: bool = False
-    finishing: tuple[str, ...] = ()  # Runs whose attempt was cut off, and for which an `Outcome` is still to come.
+    finishing: tuple[
+        str, ...
+    ] = ()  # Runs whose attempt was cut off, and for which an `Outcome` or `Unsent` is still to come.
 
 
 @record
@@ -70,6 +72,15 @@ class Outcome(NamedTuple):
 
     run: str
     parts: tuple[Part, ...]
+
+
+@record
+class Unsent(NamedTuple):
+    """This attempt was cut off before it let this side effect go, and never will. Any gateway takes it."""
+
+    run: str
+    key: str
+    epoch: int
 
 
 # From the gateway.
@@ -112,9 +123,21 @@ class Revoke(NamedTuple):
 class OutcomeKept(NamedTuple):
     run: str
     key: str
+    epoch: int = 0  # That of an `Unsent`.
+
+
+def receipt_for(news: Outcome | Unsent) -> OutcomeKept:
+    return OutcomeKept(*news) if isinstance(news, Unsent) else OutcomeKept(news.run, news.parts[0].key)
 
 
 # Both ways.
+
+
+@record
+class GoAhead(NamedTuple):
+    """In an `Envelope`. The gateway has saved a side effect's intent and connected, and sends it once this is back."""
+
+    key: str
 
 
 @record

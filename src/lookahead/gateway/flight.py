@@ -38,6 +38,7 @@ class Flight:
         self.started = self.ended_at = self._waited = 0.0
         self.stamp = Stamp(0.0, 0, 0)
         self._behind_guess = self._overdue = False
+        self._is_held = self.effect and self.by_gateway and session.asks_first  # Until its runner lets it go.
         self._fate = "dropped"
         self._parts = 0
         self._task: asyncio.Task[None] | None = None
@@ -120,6 +121,8 @@ class Flight:
             self._write_off()
         elif not self.started:
             self.end()
+        elif self._is_held:
+            self.hang_up()
         elif not self.by_gateway and fate == "preempted":
             self.session.revoked[self.key] = self
             self.session.send(Revoked(self.key))
@@ -181,9 +184,10 @@ class Flight:
     # From the server.
 
     async def _exchange(self, request: Request) -> None:
-        upstream = self.session.hub.upstream
+        hold = {"connected": self._connected} if self._is_held else {}
         try:
-            async with contextlib.aclosing(upstream.send(self.key, request, effect=self.effect)) as parts:
+            sending = self.session.hub.upstream.send(self.key, request, effect=self.effect, **hold)
+            async with contextlib.aclosing(sending) as parts:
                 async for part in parts:
                     self.receive(part)
                     if self.ended and not part.last:
@@ -192,6 +196,11 @@ class Flight:
             _log.exception("a call of run %r failed in the gateway", self.run)
             failure = Failure("disconnected", f"lookahead's gateway failed: {type(error).__name__}")
             self.receive(Part(self.key, self._parts, b"", True, failure=failure))
+
+    async def _connected(self) -> None:
+        assert self.owner
+        await self.owner.connected()
+        self._is_held = False
 
     def receive(self, part: Part) -> None:
         if self.ended:

@@ -9,6 +9,7 @@ from typing import TYPE_CHECKING
 
 from lookahead.core.identity import follows_job
 from lookahead.core.messages import Arrived, Call, Failure, Kept, Part, Request
+from lookahead.core.nodes import GoAhead
 from lookahead.gateway.flight import Flight
 from lookahead.gateway.hosts import Host
 from lookahead.gateway.prefixes import prefix_of
@@ -59,6 +60,7 @@ class Occurrence:
         self._saved = self._shown = 0  # Counts of parts.
         self._listening = True  # Whether the attempt wants its parts: not if it made them, or has not asked yet.
         self._intent: bool | None = None  # Whether an intent is saved yet, until the side effect is sent.
+        self._go_ahead: asyncio.Future[None] | None = None
         self._failures = self._resends = 0
         self._retry: asyncio.TimerHandle | asyncio.Future[None] | None = None
         self._paused: Host | None = None
@@ -69,7 +71,17 @@ class Occurrence:
         """Its agent may yet find it stale, so a resume must not find it saved."""
         return self.needed_at is None and follows_job(self.key)
 
+    @property
+    def is_unsent(self) -> bool:
+        """It is a side effect that has an intent, and has not left yet."""
+        return self._intent is not None and not self.done
+
     # From the session.
+
+    def go_ahead(self) -> None:
+        if self._go_ahead and not self._go_ahead.done():
+            self._intent = None
+            self._go_ahead.set_result(None)
 
     def launch(self) -> None:
         self._retry = None
@@ -138,7 +150,7 @@ class Occurrence:
             if failed_guess and self.needed_at is not None:
                 self.launch()
                 return None
-        elif self.effect and flight and flight.started and not self._parts:
+        elif self.effect and flight and flight.started and not (self._parts or self.is_unsent):
             return None  # Its outcome is not known yet, and a resumed script will want it.
         self.abort()
         if not self._parts:
@@ -153,7 +165,7 @@ class Occurrence:
 
     def abort(self) -> None:
         """Stop for good."""
-        if self._intent is not None:
+        if self.is_unsent:
             self.session.recorder.unsent(self.key)
         self._intent = None
         self.stop("dropped" if self.needed_at is None else "needed")
@@ -163,7 +175,8 @@ class Occurrence:
         """The attempt is over. Returns whether this is of use to the next."""
         self._listening = False
         flight = self.flight
-        if self.needed_at is not None and (self.done or (flight and flight.started and flight.by_gateway)):
+        is_sent = flight and flight.started and flight.by_gateway and not self.is_unsent
+        if self.needed_at is not None and (self.done or is_sent):
             return True
         if self.done and flight:
             self.session.recorder.span(flight.span("unused", None, self._saving))
@@ -185,11 +198,19 @@ class Occurrence:
 
     def admitted(self, flight: Flight) -> None:
         if not self.effect or self._intent:
-            self._intent = None
+            if not (flight.by_gateway and self.session.asks_first):
+                self._intent = None
             flight.send()
         else:
             self._intent = False
             self.session.recorder.intent(self.key, self._intent_saved)
+
+    async def connected(self) -> None:
+        """Returns once the request may be written."""
+        if self.is_unsent:
+            self._go_ahead = asyncio.get_running_loop().create_future()
+            self.session.send(GoAhead(self.key))
+            await self._go_ahead
 
     def _intent_saved(self) -> None:
         if self._intent is None or not self.flight:
@@ -232,7 +253,9 @@ class Occurrence:
             self._try_again(flight, failure)
         else:
             self.stop("needed")
-            self._accept([failure])
+            self._accept(
+                [failure._replace(failure=Failure("connect_timeout", "timed out")) if self.is_unsent else failure]
+            )
 
     # Failures that the script must not see.
 

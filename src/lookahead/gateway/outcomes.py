@@ -6,10 +6,10 @@ import asyncio
 import logging
 from collections.abc import Callable
 
-from lookahead.core.nodes import Outcome, OutcomeKept
+from lookahead.core.nodes import Outcome, OutcomeKept, Unsent, receipt_for
 from lookahead.gateway.fleet import Fleet, Runner
 from lookahead.gateway.peers import Peers
-from lookahead.store.base import UNFENCED, Batch, Kind
+from lookahead.store.base import UNFENCED, Batch, Kind, Row
 from lookahead.store.postgres import PostgresStore
 from lookahead.store.queue import Queue
 from lookahead.store.record import Record, part_row
@@ -27,7 +27,7 @@ class Outcomes:
         self, store: PostgresStore, queue: Queue, peers: Peers, fleet: Fleet, finishing: Callable[[str], bool]
     ) -> None:
         self._store, self._queue, self._peers, self._fleet, self._finishing = store, queue, peers, fleet, finishing
-        self._saving: set[tuple[str, str]] = set()
+        self._saving: set[OutcomeKept] = set()
 
     async def wait(self, run: str, key: str, epoch: int) -> None:
         """Return when the store says what became of this intent, or when nobody is left who could say."""
@@ -43,16 +43,20 @@ class Outcomes:
             waited += _POLL_SECONDS
             await asyncio.sleep(_POLL_SECONDS)
 
-    async def save(self, runner: Runner, outcome: Outcome) -> None:
-        which = outcome.run, outcome.parts[0].key
+    async def save(self, runner: Runner, news: Outcome | Unsent) -> None:
+        which = receipt_for(news)
         if which in self._saving:
             return
         self._saving.add(which)
+        if isinstance(news, Unsent):
+            rows = [Row(Kind.UNSENT, news.key, news.epoch, b"")]
+        else:
+            rows = [part_row(part, True) for part in news.parts]
         try:
-            await self._store.write([Batch(outcome.run, 0, [part_row(part, True) for part in outcome.parts])])
+            await self._store.write([Batch(news.run, 0, rows)])
         finally:
             self._saving.discard(which)
-        runner.channel.send(OutcomeKept(*which))
+        runner.channel.send(which)
 
     async def unpark(self) -> None:
         while True:

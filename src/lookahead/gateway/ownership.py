@@ -20,6 +20,7 @@ LEASE_SECONDS = 30.0  # Longer than a failover of the store, so that calls go on
 DRIFT = 1.05  # How much faster one clock may run than another.
 HANG_UP_SECONDS = 0.5  # For a server to notice that a dead gateway's connections are closed.
 FORGET_SECONDS = 86_400.0
+SLOWEST_SECONDS = 600.0  # After this long, the model SDKs give a call up.
 
 
 class Lease:
@@ -58,16 +59,22 @@ class Depose(NamedTuple):
 
 
 class Reclaim(NamedTuple):
-    """Free this gateway's share of a pool, unless it has beaten again."""
+    """Free this gateway's share of a pool, all but `keep`, unless it has beaten again."""
 
     boot: str
     beat: int
     pool: str
+    keep: int = 0
 
 
 class Forget(NamedTuple):
     boot: str
     beat: int
+
+
+def _for_stragglers(pool: Pool) -> int:
+    """How much of a pool all lost gateways together may keep for calls that take unusually long."""
+    return min(pool.total // 2, max(2, pool.total // 50)) if pool.kind == "slots" else 0
 
 
 class _Seen:
@@ -79,8 +86,9 @@ class _Seen:
 class Watch:
     """One gateway's view of the others. Readings go in, and instructions for the store come out."""
 
-    def __init__(self, pools: Mapping[str, Pool], longest_call: float) -> None:
-        self._pools, self._longest_call = pools, longest_call
+    def __init__(self, pools: Mapping[str, Pool], longest_call: float, slowest_call: float = 0.0) -> None:
+        """Most of a lost share is freed after `longest_call`. A few slots wait for stragglers, until `slowest_call`."""
+        self._pools, self._longest_call, self._slowest_call = pools, longest_call, slowest_call
         self._seen: dict[str, _Seen] = {}
         self._read = float("-inf")
         self._grace = 0.0
@@ -97,7 +105,8 @@ class Watch:
         self._grace -= excused
         before, self._seen = self._seen, {}
         orders: list[Depose | Reclaim | Forget] = []
-        for member in others:
+        members = list(others)
+        for member in members:
             seen = before.get(member.boot)
             if seen is None or seen.beat != member.beat:
                 seen = _Seen(member.beat, now, 0.0)
@@ -105,7 +114,9 @@ class Watch:
                 seen.silence += gap - excused
             self._seen[member.boot] = seen
             self.note_calls(member)
-            orders += self._judge(member, seen, member.boot in dead, now)
+        spare = {name: _for_stragglers(pool) for name, pool in self._pools.items()}
+        for member in sorted(members, key=lambda member: (-self._seen[member.boot].since, member.boot)):
+            orders += self._judge(member, member.boot in dead, spare, now)
         return orders
 
     def note_calls(self, member: Member) -> None:
@@ -113,7 +124,9 @@ class Watch:
         for pool, want in member.report.wants.items():
             self.longest[pool] = max(self.longest.get(pool, 0.0), want.longest)
 
-    def _judge(self, member: Member, seen: _Seen, dead: bool, now: float) -> list[Depose | Reclaim | Forget]:
+    def _judge(self, member: Member, dead: bool, spare: dict[str, int], now: float) -> list[Depose | Reclaim | Forget]:
+        """Takes the slots that it leaves to this gateway's stragglers out of `spare`."""
+        seen = self._seen[member.boot]
         if member.state == "dead":
             seen.dead_since = now if seen.dead_since is None else seen.dead_since
         elif dead:
@@ -123,11 +136,19 @@ class Watch:
         held = [pool for pool, share in member.held.items() if share and pool in self._pools]
         if not held and (member.state == "dead" or now - seen.since > FORGET_SECONDS):
             return [Forget(member.boot, member.beat)]
-        return [Reclaim(member.boot, member.beat, pool) for pool in held if now >= self._calls_end(seen, pool)]
+        orders: list[Depose | Reclaim | Forget] = []
+        for pool in held:
+            if now >= self._calls_end(seen, pool):
+                may_straggle = now < self._calls_end(seen, pool, self._slowest_call)
+                keep = min(member.held[pool], spare[pool]) if may_straggle else 0
+                spare[pool] -= keep
+                if keep < member.held[pool]:
+                    orders.append(Reclaim(member.boot, member.beat, pool, keep))
+        return orders
 
-    def _calls_end(self, seen: _Seen, name: str) -> float:
+    def _calls_end(self, seen: _Seen, name: str, at_least: float = 0.0) -> float:
         pool = self._pools[name]
-        call = max(self._longest_call, 1.5 * self.longest.get(name, 0.0))
+        call = max(at_least, self._longest_call, 1.5 * self.longest.get(name, 0.0))
         silent = seen.since + (LEASE_SECONDS + call + pool.window) * DRIFT
         if seen.dead_since is None:
             return silent

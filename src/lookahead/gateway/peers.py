@@ -10,7 +10,7 @@ from typing import Protocol
 
 from lookahead.core.machine import Process
 from lookahead.gateway.hub import Hub
-from lookahead.gateway.ownership import BEAT_SECONDS, Depose, Forget, Lease, Reclaim, Watch
+from lookahead.gateway.ownership import BEAT_SECONDS, SLOWEST_SECONDS, Depose, Forget, Lease, Reclaim, Watch
 from lookahead.gateway.shares import Share, pools_of, want_of
 from lookahead.quota.limit import Limit
 from lookahead.quota.machine import COOLING
@@ -44,7 +44,7 @@ class Peers:
         self._members = Members(store.primary, boot)
         self._process = Process.current()
         pools = pools_of(limits)
-        self._watch = Watch(pools, longest)
+        self._watch = Watch(pools, longest, SLOWEST_SECONDS)
         self._lease, self._longest_call = Lease(now()), longest
         self._stirred, self._hurried = asyncio.Event(), False
         self._term = 0
@@ -153,7 +153,7 @@ class Peers:
             log.warning("%s is %s: queueing its runs", order.boot, "dead" if order.dead else "silent")
             await self._members.depose(*order)
         elif isinstance(order, Reclaim):
-            log.info("freeing the share of %s that %s held", order.pool, order.boot)
+            log.info("freeing the share of %s that %s held, all but %d", order.pool, order.boot, order.keep)
             await self._members.reclaim(*order)
         else:
             await self._members.forget(*order)

@@ -26,6 +26,7 @@ from lookahead.core.messages import (
     Trail,
     TrailKept,
 )
+from lookahead.core.nodes import GoAhead
 from lookahead.gateway.flight import Flight
 from lookahead.gateway.hub import Hub
 from lookahead.gateway.occurrence import Occurrence
@@ -61,7 +62,8 @@ class Session:
         """`send` reaches the attempt's agent, and must not call back into the session.
 
         `orphan` is given the key and epoch of an earlier intent that has no outcome. It returns once the store
-        says what became of it, or never will.
+        says what became of it, or never will. With it, each side effect waits for its runner's `GoAhead`, so a runner
+        that has given none can vouch that it never left.
         """
         self.hub, self.run, self.epoch = hub, run, epoch
         self.recorder = Recorder(hub, run, epoch, self._fenced)
@@ -71,6 +73,7 @@ class Session:
         self.flights: set[Flight] = set()
         self.revoked: dict[str, Flight] = {}  # Guesses that the agent has been told to stop.
         self._send, self._orphan = send, orphan
+        self.asks_first = orphan is not None
         self._calls: dict[str, Occurrence] = {}
         self._spent: set[str] = set()  # Keys whose whole result the attempt has.
         self._foreseen: set[str] = set()  # Those that were replayed for a guess, and are not needed yet.
@@ -278,6 +281,10 @@ class Session:
                 self._spent.add(part.key)
             self.recorder.part(part, False, part.last, lambda: self.send(Kept(part.key, part.number)))
 
+    def _on_go_ahead(self, word: GoAhead) -> None:
+        if call := self._calls.get(word.key):
+            call.go_ahead()
+
     def _on_heard(self, heard: Heard) -> None:
         if (call := self._calls.get(heard.part.key)) and call.flight and call.flight.sent:
             call.flight.receive(heard.part)
@@ -403,6 +410,7 @@ _HANDLERS: dict[type, Callable[[Session, Any], None]] = {
     Need: Session._on_need,
     Plan: Session._on_plan,
     Put: Session._on_put,
+    GoAhead: Session._on_go_ahead,
     Heard: Session._on_heard,
     Made: Session._on_made,
     Leave: Session._on_leave,

@@ -21,11 +21,18 @@ class Upstream:
         self._idle: dict[Server, dict[_Connection, None]] = {}  # Oldest first.
         self._sweep: asyncio.TimerHandle | None = None
 
-    async def send(self, key: str, request: Request, *, effect: bool = False) -> AsyncGenerator[Part, None]:
+    async def send(
+        self,
+        key: str,
+        request: Request,
+        *,
+        effect: bool = False,
+        connected: Callable[[], Awaitable[None]] | None = None,
+    ) -> AsyncGenerator[Part, None]:
         """Every error ends the parts with a failure. Leaving early, or being cancelled, closes the connection.
 
         A side effect gets a new connection, since a server can close an idle one just as a request is sent on it,
-        and nobody could then tell whether it was carried out.
+        and nobody could then tell whether it was carried out. `connected` is awaited before anything is written.
         """
         try:
             server, message = http1.prepare(request)
@@ -46,6 +53,8 @@ class Upstream:
                     yield http1.unconnected(key, error)
                     return
             try:
+                if connected:
+                    await connected()
                 if self.ready and not reused:
                     await self.ready()
                 response = connection.start(key, request, message)

@@ -19,7 +19,7 @@ from lookahead.core.bundle import BadBundle
 from lookahead.core.job import MAX_OUTPUT, MIB
 from lookahead.core.limits import OUT_OF_ROOM, verdict
 from lookahead.core.messages import Arrived, Began, Exit, Granted, Kept, Leave, Need, Park, Part, Put, Snapshot
-from lookahead.core.nodes import Assign, Ended, Envelope, Outcome
+from lookahead.core.nodes import Assign, Ended, Envelope, GoAhead, Outcome, Unsent
 from lookahead.runner.dependencies import CannotInstall
 from lookahead.runner.launch import Finished
 from lookahead.runner.output import Stream
@@ -37,7 +37,9 @@ _PIPE_READ = MIB  # The most that a pipe can be made to hold.
 class Attempt:
     """`run` it as a task. It tells the gateway of its end once: by `Exit`, `Park` or `Ended`."""
 
-    def __init__(self, assign: Assign, send: Callable[[Any], None], deliver: Callable[[Outcome], None]) -> None:
+    def __init__(
+        self, assign: Assign, send: Callable[[Any], None], deliver: Callable[[Outcome | Unsent], None]
+    ) -> None:
         """`send` reaches the assigning gateway, and `deliver` any gateway."""
         self.assign, self._send, self._deliver = assign, send, deliver
         self._loop = asyncio.get_running_loop()
@@ -50,8 +52,8 @@ class Attempt:
         self._park: Park | None = None  # The script's own, held back until its output has been sent.
         self._snapshot: Snapshot | None = None  # Held back while other scripts wait to start.
         self._snapshot_awaited = False
-        self._asked: set[str] = set()  # Side effects that the script would send itself, not yet granted.
-        self._sending: dict[str, list[Part]] = {}  # Those that are granted, with their parts so far.
+        self._asked: set[str] = set()  # Side effects that cannot have begun, since this attempt has not let them.
+        self._sending: dict[str, list[Part]] = {}  # Those that the script sends itself, with their parts so far.
         self._unsaved: dict[str, list[Part]] = {}  # Side effects that the gateway sends, until it saves the outcome.
         self.runner_unfit = False  # It could not start for want of disk, memory or descriptors.
         self.over = False  # The gateway hears no more of this attempt.
@@ -100,7 +102,11 @@ class Attempt:
         if type(message) is Granted and message.key in self._asked:
             self._asked.remove(message.key)
             self._sending[message.key] = []
+        elif type(message) is GoAhead:
+            self._asked.discard(message.key)
+            return self._to_gateway(message)
         elif type(message) is Arrived and message.part.key in self._unsaved:
+            self._asked.discard(message.part.key)
             self._unsaved[message.part.key].append(message.part)
         elif type(message) is Kept:
             for effects in (self._sending, self._unsaved):
@@ -211,10 +217,10 @@ class Attempt:
 
     def _from_script(self, message: Any) -> None:
         kind = type(message)
-        if kind is Need and message.effect and message.request is None:
+        if kind is Need and message.effect:
             self._asked.add(message.key)
-        elif kind is Need and message.effect:
-            self._unsaved[message.key] = []
+            if message.request:
+                self._unsaved[message.key] = []
         elif kind is Put and message.part.key in self._sending:
             self._sending[message.part.key].append(message.part)
             if self.over:
@@ -223,6 +229,7 @@ class Attempt:
             self._snapshot_awaited = True
             self._pass_on_snapshot()
         elif kind is Leave:
+            self._asked.discard(message.key)
             self._sending.pop(message.key, None)
             self._unsaved.pop(message.key, None)
         if self.over:

@@ -29,6 +29,8 @@ from lookahead.core.nodes import (
     Outcome,
     OutcomeKept,
     Revoke,
+    Unsent,
+    receipt_for,
 )
 from lookahead.runner.attempt import Attempt
 from lookahead.runner.pulse import Pulse
@@ -78,7 +80,7 @@ class Runner:
         self._pulse = Pulse(config, self._boot)
         self._links: set[Link] = set()
         self._attempts: dict[Attempt, asyncio.Task[None]] = {}
-        self._outcomes: dict[tuple[str, str], tuple[Outcome, float]] = {}  # Not yet saved, and when to send each.
+        self._outcomes: dict[OutcomeKept, tuple[Outcome | Unsent, float]] = {}  # Not yet saved, and when to send each.
         self._draining = self._leaving = False
         self._resting_until = 0.0
 
@@ -149,7 +151,7 @@ class Runner:
         elif type(message) is Bundle:
             link.fetched(message)
         elif type(message) is OutcomeKept:
-            self._outcomes.pop((message.run, message.key), None)
+            self._outcomes.pop(message, None)
 
     def _revoke(self, run: str, epoch: int) -> None:
         for link in self._links:
@@ -173,8 +175,8 @@ class Runner:
         if link.attempts.get(attempt.assign.run) is attempt:
             del link.attempts[attempt.assign.run]
 
-    def _deliver(self, outcome: Outcome) -> None:
-        self._outcomes[outcome.run, outcome.parts[0].key] = outcome, 0.0
+    def _deliver(self, outcome: Outcome | Unsent) -> None:
+        self._outcomes[receipt_for(outcome)] = outcome, 0.0
         self._send_outcomes()
 
     def _send_outcomes(self) -> None:
@@ -192,7 +194,7 @@ class Runner:
 
     def _state(self) -> Beat:
         finishing = {attempt.assign.run for attempt in self._attempts if attempt.finishing}
-        return Beat(self._running(), self._draining, tuple(finishing.union(run for run, _ in self._outcomes)))
+        return Beat(self._running(), self._draining, tuple(finishing.union(news.run for news in self._outcomes)))
 
     def _beat(self) -> None:
         self._pulse.beaten()

@@ -56,7 +56,8 @@ class Actions:
         line = origin.line()
         key = f"{kind}.{digest(line.encode(errors='replace'))}"
         step = Step(0, 0, False, trail.OUTSIDE, kind, key, f"a {kind} opened outside any tool", line, key, 0)
-        if scope.earlier and scope.earlier.loose.get((kind, key)) and key not in self._repeats:
+        is_first = key not in self._repeats  # Replay parks at that one.
+        if scope.earlier and scope.earlier.loose.get((kind, key)) and is_first:
             settled = runtime.settled.get(key)
             if not settled or settled.done:
                 runtime.ends.park(
@@ -66,7 +67,7 @@ class Actions:
                     key,
                 )
             runtime.journal.add(Spent(key))
-        elif key not in self._repeats:
+        elif is_first:
             runtime.add_step(step, key, 0)
         self._repeats.add(key)
-        runtime.journal.save()
+        runtime.journal.save(sync=is_first)

@@ -83,9 +83,11 @@ class Members:
     async def depose(self, boot: str, beat: int, dead: bool) -> None:
         await self._lane.run("SELECT depose(%s, %s::bigint, %s)", [boot, beat, dead])
 
-    async def reclaim(self, boot: str, beat: int, pool: str) -> None:
+    async def reclaim(self, boot: str, beat: int, pool: str, keep: int = 0) -> None:
         await self._lane.run(
-            "UPDATE gateways SET held = held - %s::text WHERE boot = %s AND beat = %s", [pool, boot, beat]
+            "UPDATE gateways SET held = held - %s::text || %s "
+            "WHERE boot = %s AND beat = %s AND (held ->> %s::text)::bigint > %s",
+            [pool, Jsonb({pool: keep} if keep else {}), boot, beat, pool, keep],
         )
 
     async def forget(self, boot: str, beat: int) -> None:
