@@ -112,3 +112,25 @@ async def test_what_is_not_http_is_a_failure(upstream, server):
     server.answers["noise"] = lambda *_: b"SSH-2.0-OpenSSH\r\n"
     (part,) = await parts_of(upstream, get(server, "noise"))
     assert "not valid HTTP" in part.failure.message
+
+
+async def test_a_server_that_says_it_will_close_is_left_to_close_first(upstream, monkeypatch):
+    monkeypatch.setattr("lookahead.gateway.upstream._CLOSE_SECONDS", 600)
+    served = asyncio.Queue()
+
+    async def answer(reader, writer):
+        await reader.readuntil(b"\r\n\r\n")
+        writer.write(b"HTTP/1.1 200 OK\r\nConnection: close\r\nContent-Length: 0\r\n\r\n")
+        served.put_nowait((reader, writer))
+
+    async with await asyncio.start_server(answer, "127.0.0.1", 0) as listener:
+        request = Request("GET", f"http://127.0.0.1:{listener.sockets[0].getsockname()[1]}/", (), b"")
+        for _ in range(2):  # The second gives a hang-up of the first the time to arrive.
+            await parts_of(upstream, request)
+        ends = [served.get_nowait() for _ in range(2)]
+        hung_up = [reader.at_eof() for reader, _ in ends]
+        for reader, writer in ends:
+            writer.write_eof()
+            assert await reader.read() == b""
+            writer.close()
+    assert hung_up == [False, False]

@@ -12,6 +12,8 @@ from lookahead.core.messages import Failure, Part, Request
 from lookahead.transport import framing, http1
 from lookahead.transport.http1 import IDLE_SECONDS, Server
 
+_CLOSE_SECONDS = 1.0
+
 
 class Upstream:
     """A pool of connections. Use it from one event loop."""
@@ -65,8 +67,10 @@ class Upstream:
                 raise
             if response.reusable:
                 self._keep(server, connection)
-            else:
+            elif part.failure:
                 connection.close()
+            else:
+                connection.await_close()
             if not (reused and response.found_closed):
                 yield part
                 return
@@ -131,6 +135,7 @@ async def _connect(server: Server) -> _Connection:
 class _Connection(asyncio.Protocol):
     idle_since = 0.0
     _response: _Response | None = None
+    _closing: asyncio.TimerHandle | None = None
 
     def connection_made(self, transport: asyncio.BaseTransport) -> None:
         self._transport = cast(asyncio.Transport, transport)
@@ -154,6 +159,12 @@ class _Connection(asyncio.Protocol):
             self._response.end(None)
         self._transport.abort()
 
+    def await_close(self) -> None:
+        """Whoever closes first loses the port for a minute. A gateway that did so for each call would run out."""
+        self._response = None
+        if self.is_open():
+            self._closing = asyncio.get_running_loop().call_later(_CLOSE_SECONDS, self.close)
+
     def data_received(self, data: bytes) -> None:
         if self._response:
             self._response.receive(data)
@@ -161,6 +172,8 @@ class _Connection(asyncio.Protocol):
             self.close()
 
     def connection_lost(self, exc: Exception | None) -> None:
+        if self._closing:
+            self._closing.cancel()
         if self._response:
             self._response.disconnected(exc)
 
