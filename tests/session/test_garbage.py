@@ -8,7 +8,7 @@ import pytest
 from support.virtual import run_virtually
 from support.waiting import until
 
-from lookahead.gateway import garbage
+from lookahead.core import garbage
 
 
 class Cycle:
@@ -19,15 +19,13 @@ class Cycle:
 def test_young_and_old_cycles_are_freed_and_python_collects_again_afterwards():
     async def scenario():
         old = Cycle()
-        collecting = asyncio.create_task(garbage.collect())
-        await asyncio.sleep(0.15)
-        young, old = weakref.ref(Cycle()), weakref.ref(old)
-        await asyncio.sleep(0.1)
-        assert (young(), old() is None, gc.isenabled()) == (None, False, False)
-        await asyncio.sleep(10)
-        assert old() is None
-        collecting.cancel()
-        await asyncio.wait([collecting])
+        async with garbage.collected():
+            await asyncio.sleep(0.15)
+            young, old = weakref.ref(Cycle()), weakref.ref(old)
+            await asyncio.sleep(0.1)
+            assert (young(), old() is None, gc.isenabled()) == (None, False, False)
+            await asyncio.sleep(10)
+            assert old() is None
 
     run_virtually(scenario())
     assert gc.isenabled()

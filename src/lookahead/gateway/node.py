@@ -14,11 +14,10 @@ from typing import Any
 import uvloop
 from aiohttp import web
 
-from lookahead.core import channel, machine
+from lookahead.core import channel, garbage, machine
 from lookahead.core.config import Config
 from lookahead.core.errors import UsageError
 from lookahead.core.nodes import Fetch, Outcome
-from lookahead.gateway import garbage
 from lookahead.gateway.api import make_app
 from lookahead.gateway.bundles import Bundles
 from lookahead.gateway.desk import Desk
@@ -180,11 +179,8 @@ async def _serve(config: Config, name: str, mount: Mount | None) -> None:
 
     for number in (signal.SIGTERM, signal.SIGINT):
         asyncio.get_running_loop().add_signal_handler(number, on_signal, number)
-    collecting = asyncio.create_task(garbage.collect())
-    try:
+    async with garbage.collected():
         await Gateway(config, name).serve(stop, mount)
-    finally:
-        collecting.cancel()
 
 
 def main(config: Config, name: str, mount: Mount | None = None) -> None:

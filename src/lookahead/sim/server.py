@@ -10,7 +10,7 @@ import os
 import re
 import socket
 import time
-from collections.abc import Callable
+from collections.abc import AsyncIterator, Callable
 from functools import partial
 from random import Random
 from typing import Any, cast
@@ -19,6 +19,7 @@ import msgspec
 from aiohttp import web
 from aiohttp.typedefs import Handler
 
+from lookahead.core import garbage
 from lookahead.sim.call import FIRST_TOKEN, Call
 from lookahead.sim.dialects import Anthropic, Dialect, Json, OpenAI, Usage, texts_of
 from lookahead.sim.settings import Settings, Tool
@@ -156,6 +157,11 @@ class _Routes:
         return web.json_response(None)
 
 
+async def _collect_seldom(_: web.Application) -> AsyncIterator[None]:
+    async with garbage.collected(rest=300):  # A pause here would be timed as part of every call in flight.
+        yield
+
+
 def serve(settings: Settings, listener: socket.socket) -> None:
     """Answer on `listener` until this process is ended."""
     routes = _Routes(settings)
@@ -168,7 +174,7 @@ def serve(settings: Settings, listener: socket.socket) -> None:
     app.router.add_get("/stats", routes.stats)
     app.router.add_post("/script", routes.script)
     app.router.add_post("/release", routes.release)
+    app.cleanup_ctx.append(_collect_seldom)
     options: Json = {"handler_cancellation": True, "handle_signals": False, "access_log": None, "print": None}
     gc.freeze()
-    gc.set_threshold(100_000)  # Collecting while thousands of calls are held took half of the CPU.
     web.run_app(app, sock=listener, backlog=socket.SOMAXCONN, **options)
