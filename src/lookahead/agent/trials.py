@@ -8,9 +8,9 @@ call that quotes one is thus found only once. A call that several trials find is
 from __future__ import annotations
 
 from collections import Counter, defaultdict
-from collections.abc import Container
+from collections.abc import Container, Mapping
 
-from lookahead.core.messages import Call
+from lookahead.core.messages import Call, Part
 from lookahead.shadow.protocol import Findings, StandIns
 
 ODDS = (0.0, 0.0, 0.4, 0.65, 0.8)
@@ -20,6 +20,12 @@ REST = 2.0
 """Between two rounds, in rounds' worth of CPU."""
 _MOST_KEPT = 64
 """Calls of one place."""
+Results = Mapping[str, tuple[Part, ...]]
+
+
+def _is_answer(parts: tuple[Part, ...]) -> bool:
+    """Few calls fail, so a failure is no likely result."""
+    return not parts[-1].failure and not (parts[0].head and parts[0].head.status >= 400)
 
 
 def _share(keys: list[str], trial: int) -> tuple[tuple[str, ...], tuple[str, ...]]:
@@ -86,12 +92,15 @@ class Trials:
             return False
         return sum(key in results for key in self._calls[place]) >= min(TRIALS, max(2, waiting))
 
-    def next(self, results: Container[str]) -> StandIns:
+    def next(self, results: Results) -> StandIns:
         if not self._left:
             for place, waiting in self._waiting(results).items():
                 if self._is_ripe(place, waiting, results):
                     self._tried[place] = waiting, self._seen[place]
-            ended = {place: [k for k in calls if k in results][-_MOST_KEPT:] for place, calls in self._calls.items()}
+            ended = {
+                place: [key for key in calls if key in results and _is_answer(results[key])][-_MOST_KEPT:]
+                for place, calls in self._calls.items()
+            }
             self._left = [{place: _share(keys, n) for place, keys in ended.items()} for n in range(TRIALS)]
             self._round, self._open, self._causes = [], set(), set(self._awaited)
         self.count += 1
@@ -100,7 +109,10 @@ class Trials:
     def take(self, trial: Findings, now: float) -> bool:
         """Returns whether the round is over."""
         self._round.append(trial)
-        found = Counter(key for one in self._round for key in one.wanted if key not in self._known)
+        # Asking again what is awaited means that the script has rejected a stand-in, as it may in every trial.
+        awaited = {key.partition(".")[0] for key in self._causes}
+        new = (key for one in self._round for key in one.wanted if key not in self._known)
+        found = Counter(key for key in new if key.partition(".")[0] not in awaited)
         if len(self._round) <= 2 and not self._hunches and len(self._round) not in found.values():
             self._left = []
         if self._left:

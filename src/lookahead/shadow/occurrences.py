@@ -21,6 +21,8 @@ def reach(
     place: str = "",
 ) -> Reached:
     """Count an occurrence. `request` or `closed` tells the agent how to make it, unless it has been told before."""
+    if S.body and not closed:
+        S.body.asked = True
     recalled, S.recalled = S.recalled, None
     if recalled and recalled.asked == asked:
         S.trace.append(recalled)
