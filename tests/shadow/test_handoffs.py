@@ -68,3 +68,46 @@ def test_pairs_of_calls_after_a_plain_one_all_overlap(scripts, start_sim, name):
 def test_with_no_plain_call_all_overlap_from_the_second_pair(scripts, start_sim, name):
     sim = scripts.sim = start_sim()
     run(scripts, sim, name, FIRST_PAIR.format(PAIRS[name][1]), [2, 10])
+
+
+ONE_TASK = {
+    "await": "for i in range(4):\n        print(await chat(await chat(f'q{i}')))",
+    "async_for_over_prompts": "async for text in prompts():\n        print(await chat(await chat(text)))",
+    "async_for_over_replies": "async for text in replies():\n        print(await chat(text))",
+    "async_comprehension": "print([await chat(text) async for text in replies()])",
+    "marked": "for i in range(4):\n        print(await marked(await marked(f'q{i}')))",
+    "streams": "for i in range(4):\n        print(await streamed(await streamed(f'q{i}')))",
+}
+ASYNC_PARTS = """
+from lookahead.script import body
+body._AGENT_STARTS_IN *= 30
+marked, client = tool(prefetch=True)(chat), AsyncOpenAI()
+async def prompts():
+    for i in range(4):
+        yield f"q{i}"
+async def replies():
+    for i in range(4):
+        yield await chat(f"q{i}")
+@tool(prefetch=True)
+async def pieces(text):
+    messages = [{"role": "user", "content": text}]
+    async for chunk in await client.chat.completions.create(model="sim", messages=messages, stream=True):
+        yield chunk.choices[0].delta.content or ""
+async def streamed(text):
+    return "".join([piece async for piece in pieces(text)])
+"""
+
+
+@pytest.mark.parametrize("loop", ONE_TASK.values(), ids=ONE_TASK)
+def test_calls_that_one_task_awaits_in_turn_overlap_from_the_first(scripts, start_sim, loop):
+    pytest.importorskip("openai")
+    sim = scripts.sim = start_sim()
+    script = scripts.write(f"{SETUP}{OPENAI}{ASYNC_PARTS}async def main():\n    {loop}\nasyncio.run(main())\n")
+    plain = scripts.plain(script)
+    sim.script(["hold"] * 8)
+    process = scripts.start("run", "--prefetch", "POST */chat/completions", script)
+    for asked in (12, 16):
+        sim.wait_for(lambda log, asked=asked: len(log) == asked)
+        sim.release()
+    assert process.communicate(timeout=60)[0] == plain.stdout
+    assert len(sim.log()) == 16

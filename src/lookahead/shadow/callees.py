@@ -5,13 +5,13 @@ from __future__ import annotations
 import functools
 import gc
 from collections.abc import Callable
-from types import FrameType, FunctionType, GeneratorType, MethodType
+from types import FrameType, FunctionType, MethodType
 from typing import Any, NamedTuple
 
 from lookahead.shadow import entries
 from lookahead.shadow.calls import COROUTINE, tool_of
 from lookahead.shadow.heap import rest
-from lookahead.shadow.iteration import Generator, drain, emit, iterate, takeovers
+from lookahead.shadow.iteration import GENERATORS, Generator, drain, emit, iterate, takeovers
 from lookahead.shadow.models.takeovers import Unfinished
 from lookahead.shadow.state import Body, S
 from lookahead.shadow.values import ABSTRACT, NEVER, Unknown, identity
@@ -74,7 +74,7 @@ class Callee(NamedTuple):
 
     def feeding(self, iterator: Any) -> Any:
         """What is left of an iterator that is in the middle of getting an item from this callee."""
-        is_known = type(iterator) in takeovers and (type(iterator) is not GeneratorType or self.is_taken(iterator))
+        is_known = type(iterator) in takeovers and (type(iterator) not in GENERATORS or self.is_taken(iterator))
         if is_known and self.finish and not self.is_generator:
             S.unfinished.append(Unfinished(self.is_reached_by, self.finish, (None, *self.arguments)[-1]))
         if is_known and self.finish:

@@ -7,7 +7,7 @@ from types import CoroutineType
 from typing import Any
 
 from lookahead.core.messages import Head
-from lookahead.shadow.native import finishers
+from lookahead.shadow.iteration import finishers
 from lookahead.shadow.state import S
 from lookahead.shadow.values import NEVER, Blocked
 from lookahead.transport import bridge

@@ -22,7 +22,7 @@ _SEND_HAS_INDEX = "GET_YIELD_FROM_ITER" not in dis.opmap
 _ENDS = ("RETURN_VALUE", "RETURN_CONST", "RAISE_VARARGS", "RERAISE", "JUMP_FORWARD", "JUMP_BACKWARD")
 _PRODUCERS = ("CALL", "BINARY_", "BUILD_")
 _REPLACERS = ("LOAD_ATTR", "LOAD_METHOD", "UNARY", "COMPARE", "CONTAINS", "IS_OP", "CONVERT", "FORMAT", "GET_ITER")
-_ITERATOR, _MANAGER = "iterator", "manager"
+_ITERATOR, _ASYNC_ITERATOR, _MANAGER = "iterator", "async iterator", "manager"
 _EMPTY: Any = object()
 
 Label = Position | str | None
@@ -59,6 +59,8 @@ def _stack_before(code: CodeType, listing: list[dis.Instruction], goal: int) -> 
         op = listing[i]
         if op.opname == "FOR_ITER":
             stack = (*stack[:-2], _ITERATOR, None) if _INDEXED else (*stack[:-1], _ITERATOR)
+        elif op.opname == "GET_ANEXT":
+            stack = (*stack[:-1], _ASYNC_ITERATOR)
         if i == goal:
             return stack
         for handler in handlers:
@@ -101,12 +103,14 @@ class Live:
         if listing[at].opname == "CALL" and listing[at - 1].opname == "PRECALL":
             at -= 1
         self.operation = listing[at].opname
+        if self.operation == "SEND" and "GET_ANEXT" in [op.opname for op in listing[at - 3 : at]]:
+            self.operation = "FOR_ITER"
         self.started = "RETURN_GENERATOR" not in (self.operation, listing[at - 1].opname)
         self.position: Position = tuple(listing[at].positions or ())  # type: ignore[assignment]
         self._labels = _stack_before(code, listing, at)
         self._names = [*dict.fromkeys(code.co_varnames + code.co_cellvars), *code.co_freevars]
         self._address = _data_of(frame) + _find_slots(object(), object())
-        self.loops = [slot for slot, label in enumerate(self._labels) if label is _ITERATOR]
+        self.loops = [slot for slot, label in enumerate(self._labels) if label in (_ITERATOR, _ASYNC_ITERATOR)]
         self.managers = [slot for slot, label in enumerate(self._labels) if label is _MANAGER]
         if self.operation == "CALL" and listing[at - 1].opname == "LOAD_SPECIAL":
             self.operation, self.managers = "BEFORE_WITH", self.managers[:-1]
@@ -130,7 +134,7 @@ class Live:
 
     def iterator(self, slot: int) -> Any:
         source = self.slot(slot)
-        if _INDEXED and (index := self.slot(slot + 1)) is not _EMPTY:
+        if _INDEXED and self._labels[slot] is not _ASYNC_ITERATOR and (index := self.slot(slot + 1)) is not _EMPTY:
             source = iter(source)
             source.__setstate__(index)
         return source

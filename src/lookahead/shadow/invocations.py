@@ -61,6 +61,8 @@ class Invocations(Expressions):
             except Exception as error:
                 tracebacks.note(error, raised, routine, node)
                 return S.past(error, site)
+            if type(value) is Unknown:
+                S.risked |= value.deps
             if S.left_body:
                 S.left_body = False
                 if not routine.changes_things:  # Nothing in the rest of this function can matter.

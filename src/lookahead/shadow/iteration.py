@@ -4,7 +4,7 @@ from __future__ import annotations
 
 import itertools
 from collections.abc import Callable, Iterator
-from types import CodeType, GeneratorType
+from types import AsyncGeneratorType, CodeType, CoroutineType, GeneratorType
 from typing import Any
 
 from greenlet import getcurrent, greenlet
@@ -30,6 +30,7 @@ from lookahead.shadow.values import (
 from lookahead.shadow.worlds import deps_of, excuse
 
 LONGEST = 20_000
+GENERATORS = (GeneratorType, AsyncGeneratorType)
 _ORDERS = 4
 _PLAIN = frozenset({list, tuple, range, str, set, frozenset})
 _VIEWS = {type({}.keys()): 0, type({}.values()): 1, type({}.items()): slice(2)}
@@ -38,6 +39,8 @@ takeovers: dict[type, Callable[[Any], Any]] = {}
 """For native iterators that may lead to the script's calls: how to go on with one in the interpreter."""
 library_generators: dict[CodeType, Callable[[dict[str, Any]], Generator]] = {}
 """The same for generators of the standard library, given their variables."""
+finishers: dict[type, Callable[[Any], Any]] = {}
+"""For what a library returns before it has done its work, such as a coroutine: how to get the value."""
 
 
 class Generator:
@@ -119,6 +122,21 @@ def iterate(value: Any) -> Iterator[Any]:
     return value if type(value) is Generator else _guarded(value)
 
 
+def is_running(value: Any) -> bool:
+    """Whether this is a live generator that is in the middle of making an item."""
+    return type(value) in GENERATORS and bool(value.gi_running if type(value) is GeneratorType else value.ag_running)
+
+
+def _awaited_items(source: Any) -> Any:
+    """`async for` over a library's object, such as a stream."""
+
+    async def collect() -> list[Any]:
+        return [item async for item in source]
+
+    undo.before_change(source)
+    return finishers[CoroutineType](collect())
+
+
 def _each_case(value: Split) -> Iterator[Any]:
     """Items that hardly any world has are left to one `Rest` at the end."""
     S.gaps, guard, unlisted, deps = True, S.guard, 0, value.deps
@@ -158,9 +176,10 @@ def _guarded(value: Any) -> Iterator[Any]:
     """A library's iterator, which may come up against an unknown or a call."""
     leaks = len(S.leaks)
     try:
-        if type(value) is GeneratorType and value.gi_running:
+        if is_running(value):
             raise Blocked(NEVER)
-        for item in value:
+        is_async = hasattr(type(value), "__aiter__") and not hasattr(type(value), "__iter__")
+        for item in _awaited_items(value) if is_async else value:
             yield item
             leaks = len(S.leaks)
     except (Blocked, Exception) as error:

@@ -6,12 +6,12 @@ import errno
 import gc
 import io
 import sys
-from collections.abc import Callable
 from types import BuiltinMethodType, MethodType, ModuleType
 from typing import Any
 
 from lookahead.shadow import memory, undo
 from lookahead.shadow.heap import fresh, spoil
+from lookahead.shadow.iteration import finishers
 from lookahead.shadow.occurrences import reach
 from lookahead.shadow.source import CLIENTS
 from lookahead.shadow.state import Reached, S, Site, cpu_time
@@ -30,9 +30,6 @@ _MUTATORS = frozenset(
 )
 _CHANGE_FIRST_ARGUMENT = frozenset("heapify heappushpop heapreplace insort_left insort_right".split())
 _REFUSALS = (errno.EPERM, errno.EBADF, errno.EROFS)
-
-finishers: dict[type, Callable[[Any], Any]] = {}
-"""For what a library returns before it has done its work, such as a coroutine: how to get the value."""
 
 
 def _package(function: Any) -> str:

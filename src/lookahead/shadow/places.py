@@ -11,6 +11,7 @@ from lookahead.shadow.frames import Live
 from lookahead.shadow.source import COMPREHENSIONS, Emit, Position, covers, loops_of, span
 
 _WITH_METHODS = ("BEFORE_WITH", "WITH_EXCEPT_START")
+LOOPS = (ast.For, ast.AsyncFor)
 Path = list[Any]
 
 
@@ -24,9 +25,7 @@ def locate(root: Any, live: Live, called: Any) -> Path:
     elif operation == "FOR_ITER" and (inlined := [p for p in paths if _is_called_at(p[-1], position)]):
         fitting = inlined  # Since 3.14, a call such as `any(... for ...)` is compiled to a loop.
     elif operation == "FOR_ITER":
-        fitting = [
-            path for path in paths if isinstance(path[-1], ast.For) and loops_around(path) + 1 == len(live.loops)
-        ]
+        fitting = [path for path in paths if isinstance(path[-1], LOOPS) and loops_around(path) + 1 == len(live.loops)]
     elif operation in _WITH_METHODS:
         fitting = [path for path in paths if isinstance(path[-1], ast.With)]
     elif operation == "YIELD_VALUE" and isinstance(root, ast.GeneratorExp):
@@ -58,4 +57,4 @@ def _covers(node: Any, live: Live) -> bool:
 
 
 def loops_around(path: Path) -> int:
-    return sum(isinstance(outer, ast.For) and inner in outer.body for outer, inner in itertools.pairwise(path))
+    return sum(isinstance(outer, LOOPS) and inner in outer.body for outer, inner in itertools.pairwise(path))

@@ -5,7 +5,7 @@ from __future__ import annotations
 import ast
 import contextlib
 import copy
-from types import CellType, FrameType, GeneratorType
+from types import CellType, FrameType
 from typing import Any
 
 from lookahead.shadow import tracebacks
@@ -15,8 +15,8 @@ from lookahead.shadow.comprehensions import variable_of
 from lookahead.shadow.expressions import Given
 from lookahead.shadow.frames import Live
 from lookahead.shadow.in_progress import InProgress, constant, given
-from lookahead.shadow.iteration import received
-from lookahead.shadow.places import locate, loops_around
+from lookahead.shadow.iteration import GENERATORS, is_running, received
+from lookahead.shadow.places import LOOPS, locate, loops_around
 from lookahead.shadow.routines import Routine, routine_of
 from lookahead.shadow.source import COMPREHENSIONS, Emit, bound_by, loops_of, span
 from lookahead.shadow.state import Frame, S
@@ -90,7 +90,7 @@ class Residual:
 
     def statement(self, node: Any) -> list[Any]:
         child, twin = self._next(node), copy.copy(node)
-        if isinstance(node, ast.For | ast.While):
+        if isinstance(node, (*LOOPS, ast.While)):
             return self._loop(node, twin, child)
         if isinstance(node, ast.With):
             return self._with(node, child)
@@ -203,7 +203,7 @@ class Residual:
         return [first, _entered(constant(callee.arguments[0], node), body, node)] if is_own else [first, *body]
 
     def _items(self, iterator: Any) -> Any:
-        is_suspended = type(iterator) is GeneratorType and not iterator.gi_running
+        is_suspended = type(iterator) in GENERATORS and not is_running(iterator)
         is_asked = self.callee.finish or self.live.operation == "FOR_ITER"
         return self.callee.feeding(iterator) if is_asked and not is_suspended else iterator
 

@@ -4,7 +4,7 @@ from __future__ import annotations
 
 import functools
 import sys
-from types import FrameType, GeneratorType
+from types import AsyncGeneratorType, FrameType, GeneratorType
 from typing import Any
 
 from lookahead.core import closed
@@ -51,6 +51,9 @@ def remainder(innermost: FrameType, in_flight: str | None) -> Finish:
 
 
 def _tool_in(frame: FrameType) -> tuple[Tool, tuple[Any, ...], dict[str, Any]] | None:
+    if frame.f_globals.get("__name__") == "lookahead.script.drivers" and frame.f_code.co_name == "_await":
+        body = frame.f_locals["body"]
+        return body.tool, body._args, body._kwargs
     if frame.f_globals.get("__name__") != Tool.__module__ or frame.f_code.co_name != "wrapper":
         return None
     variables = frame.f_locals
@@ -87,8 +90,10 @@ def _arrival(value: Finish) -> Finish:
 
 def _take_over(generator: Any) -> Generator | None:
     """Go on with one of the script's generators in the interpreter."""
-    routine, frame = routine_of(generator.gi_code), generator.gi_frame
-    if frame and (go_on := library_generators.get(generator.gi_code)):
+    is_async = type(generator) is AsyncGeneratorType
+    code, frame = (generator.ag_code, generator.ag_frame) if is_async else (generator.gi_code, generator.gi_frame)
+    routine = routine_of(code)
+    if frame and (go_on := library_generators.get(code)):
         return go_on(frame.f_locals)
     if routine is None or frame is None:
         return None
@@ -97,4 +102,4 @@ def _take_over(generator: Any) -> Generator | None:
     return take(frame, _generators[frame])
 
 
-takeovers[GeneratorType] = _take_over
+takeovers[GeneratorType] = takeovers[AsyncGeneratorType] = _take_over

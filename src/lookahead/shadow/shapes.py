@@ -55,6 +55,16 @@ def leaf_prior(test: ast.expr, prior: float) -> float:
     return prior
 
 
+def may_try_again(node: ast.Try) -> bool:
+    """Whether a failure may lead to calls that success does not: a handler makes one, or only success leaves."""
+    success = [part for statement in (*node.body, *node.orelse) for part in ast.walk(statement)]
+    failure = [part for handler in node.handlers for part in ast.walk(handler)]
+    if any(isinstance(part, ast.Call) and _called(ast.Expr(part)) not in _HARMLESS for part in failure):
+        return True
+    leaves = any(isinstance(part, ast.Return | ast.Break) for part in success)
+    return leaves or any(isinstance(part, ast.Continue | ast.Raise) for part in failure)
+
+
 def changes_things(function: Any) -> bool:
     """Whether running this function may matter beyond the value that it returns."""
     for node in ast.walk(function):

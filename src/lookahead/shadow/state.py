@@ -120,6 +120,7 @@ class State:
         self.doubt = 0  # All of those.
         self.raised: list[tuple[int, BaseException]] = []
         self.catchers: list[Callable[[BaseException], bool]] = []  # Of each `try` or library call in progress.
+        self.risked = 0  # What the calls wait on that gave no value in the innermost `try`, and may yet fail.
         self.stack: list[Site] = []
         self.body: Body | None = None
         self.frames: list[Frame] = []  # Of the functions in progress that may turn out to be local work.

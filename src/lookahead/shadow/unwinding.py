@@ -15,6 +15,7 @@ from lookahead.shadow.bindings import Bindings
 from lookahead.shadow.calls import call_at
 from lookahead.shadow.heap import get_attribute
 from lookahead.shadow.loops import Block
+from lookahead.shadow.shapes import may_try_again
 from lookahead.shadow.source import has_own
 from lookahead.shadow.state import SCRIPT_ERRORS, Frame, S
 from lookahead.shadow.values import ABSTRACT
@@ -76,12 +77,17 @@ class Unwinding(Bindings):
         ]
         handle = _handle if type(node) is ast.Try else _handle_group
         recovers = any(not isinstance(h.body[-1], ast.Raise) or len(h.body) > 1 for h in node.handlers)
+        tries_again = recovers and may_try_again(node)
 
         def run(f: Frame) -> None:
-            entered, before, traced = S.guard, len(S.raised), len(S.trace)
+            entered, before, traced, risked = S.guard, len(S.raised), len(S.trace), S.risked
+            S.risked = 0
             _watched(body, f, functools.partial(_is_caught, f, handlers))
             if recovers and not S.body and len(S.trace) - traced <= _MOST_CALLS_RETRIED:
                 S.wakes.update(call.deps for call in S.trace[traced:])  # Its result may well lead to a handler.
+            if tries_again and not S.body:
+                S.wakes.add(S.risked)
+            S.risked |= risked
             caught = S.raised[before:]
             del S.raised[before:]
             if orelse and S.guard:
