@@ -16,7 +16,7 @@ from lookahead.shadow import entries, memory
 from lookahead.shadow.iteration import Generator
 from lookahead.shadow.native import WORTH_BUILDING, note_blocked_call
 from lookahead.shadow.occurrences import reach
-from lookahead.shadow.state import Body, Dead, Entered, S
+from lookahead.shadow.state import MADE_UP, Body, Dead, Entered, S
 from lookahead.shadow.values import ABSTRACT, ALL, NEVER, Blocked, Unknown
 from lookahead.shadow.worlds import Survey, is_known, spread
 from lookahead.transport.routes import Routes, has_side_effects, is_lookup
@@ -97,6 +97,8 @@ def _closed(tool: Tool, args: tuple[Any, ...], kwargs: dict[str, Any], invoke: I
         packed = closed.pack_call(tool, args, kwargs) if asked else None
     if asked is None or reads is None:
         return run_body(Body(tool, reads), lambda: invoke(tool.function, args, kwargs))
+    if packed and MADE_UP.encode() in packed:
+        return Unknown(NEVER)
     call = Call(tool.name, tool.quota, S.line())
     reached = reach(asked, call, reads, closed=packed)
     return Unknown(reached.deps) if reached.key is None else closed_value(reached.key)
@@ -167,6 +169,8 @@ class ShadowRuntime:
         if S.exchanges and S.exchanges[-1].key is None:
             raise Blocked(S.exchanges[-1].deps)  # A retry loop has swallowed the first one.
         call, reads = self._marks(request)
+        if MADE_UP in S.samples and MADE_UP in f"{request.url}{request.body!r}":
+            raise Blocked(NEVER)
         reads += (OUTSIDE,) * is_lookup(request, call.quota)
         reached = reach(transport.digest_of(request), call, reads, request)
         if S.exchanges is not None:
