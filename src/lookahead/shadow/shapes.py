@@ -55,6 +55,12 @@ def leaf_prior(test: ast.expr, prior: float) -> float:
     return prior
 
 
+def drains(loop: ast.While) -> bool:
+    """Whether it goes on until one container is used up: its test has no other variable, and it has no other exit."""
+    names = {part.id for part in ast.walk(loop.test) if isinstance(part, ast.Name) and not part.id.isupper()}
+    return len(names - {"len"}) == 1 and not any(isinstance(part, ast.Break | ast.Return) for part in ast.walk(loop))
+
+
 def may_try_again(node: ast.Try) -> bool:
     """Whether a failure may lead to calls that success does not: a handler makes one, or only success leaves."""
     success = [part for statement in (*node.body, *node.orelse) for part in ast.walk(statement)]

@@ -120,6 +120,7 @@ class State:
         self.doubt = 0  # All of those.
         self.raised: list[tuple[int, BaseException]] = []
         self.catchers: list[Callable[[BaseException], bool]] = []  # Of each `try` or library call in progress.
+        self.drains = False  # The innermost `while` loop will take every item of its work list, in whatever order.
         self.risked = 0  # What the calls wait on that gave no value in the innermost `try`, and may yet fail.
         self.stack: list[Site] = []
         self.body: Body | None = None

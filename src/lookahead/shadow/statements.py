@@ -19,7 +19,7 @@ from lookahead.shadow.heap import view
 from lookahead.shadow.hot_loops import HotLoop, is_movable
 from lookahead.shadow.iteration import iterate, iterate_for_calls
 from lookahead.shadow.loops import FOREVER, Block, run_loop
-from lookahead.shadow.shapes import prior_of
+from lookahead.shadow.shapes import drains, prior_of
 from lookahead.shadow.state import SCRIPT_ERRORS, Frame, S
 from lookahead.shadow.unwinding import Unwinding
 from lookahead.shadow.worlds import apply
@@ -117,19 +117,21 @@ class Compiler(Unwinding):
     def _While(self, node: ast.While) -> Block:
         test, body = self.test(node.test, 0.6), self.block(node.body)
         head, orelse = self._optional(getattr(node, "head", None)), self._optional(node.orelse)
+        takes_all = drains(node)
 
         def run(f: Frame, name: str) -> None:
-            ended = 0
+            ended, outer = 0, S.drains
 
             def turn(f: Frame, _: None) -> None:
                 nonlocal ended
                 true = test(f)
                 ended, S.guard = ended | (S.guard & ~true), true
                 if true:
+                    S.drains = takes_all
                     body(f)
 
             def end(f: Frame) -> None:
-                S.guard |= ended
+                S.guard, S.drains = S.guard | ended, outer
                 if orelse and S.guard:
                     orelse(f)
 

@@ -140,6 +140,22 @@ def _push(push: Any, heap: Any, item: Any) -> None:
     heap.append(item_for(scope_of(heap), item))
     if is_known(heap):
         push(heap, heap.pop())
+    else:
+        _arrange(heap)
+
+
+def _is_ranked(item: Any) -> bool:
+    return type(item) not in GAPS and is_known(_rank_of(item))
+
+
+def _arrange(heap: list[Any]) -> None:
+    """The items whose ranks are known go first, in order, so that the script can peek at the least."""
+    ranked_, others = [item for item in heap if _is_ranked(item)], [item for item in heap if not _is_ranked(item)]
+    heap[:] = sorted(ranked_, key=None if is_known(ranked_) else _rank_of) + sorted(others, key=_is_gap)
+
+
+def _is_gap(item: Any) -> bool:
+    return type(item) in GAPS
 
 
 def _rank_of(item: Any) -> Any:
@@ -153,14 +169,13 @@ def _pop(pop: Any, heap: Any) -> Any:
             return Unknown(heap.deps)
         undo.before_change(heap)
         return pop(heap)
-    places = [i for i, item in enumerate(heap) if type(item) not in GAPS and is_known(_rank_of(item))]
-    deps, is_sure = deps_of(heap), len(places) == len(heap)
-    if not places:
+    undo.before_change(heap)
+    _arrange(heap)
+    deps, is_sure = deps_of(heap), S.drains or all(map(_is_ranked, heap))
+    if not (is_sure or _is_ranked(heap[0])):
         spoil(heap, deps, done=False)
         return Unknown(deps)
-    undo.before_change(heap)
-    least = heap.pop(min(places, key=lambda place: _rank_of(heap[place])))
-    spoil(heap, 0, done=True)
+    least = call(heap.pop, (0,), {})
     worlds = ALL if is_sure else sample(STAYS_ON_TOP ** (1 + S.samples.get("heap", 0)), "heap")
     return least if is_sure else choice([(worlds, least), (ALL & ~worlds, Unknown(deps))], deps)
 
