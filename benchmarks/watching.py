@@ -19,7 +19,18 @@ CASES = {  # The data, what the tool does, and what is printed at the end.
     "nothing": ("", "pass", "0"),
     "counter": ("usage = {'calls': 0}", "usage['calls'] += 1", "usage"),
     "history": (ROWS.format(200), "rows.append({'n': k}); rows[-9]['seen'] = k", "rows[-40:]"),
+    "small": (ROWS.format(1000), "rows[hash(k) * 3]['tags'].append(k)", "sum(len(row['tags']) for row in rows)"),
     "medium": (ROWS.format(5000), "rows[hash(k) * 9]['tags'].append(k)", "sum(len(row['tags']) for row in rows)"),
+    "medium-found": (
+        ROWS.format(5000),
+        "row = next(row for row in rows if row['n'] == k); row['text'] = 'done'; return row",
+        "sum(row['text'] == 'done' for row in rows)",
+    ),
+    "medium-opaque": (
+        ROWS.format(5000),
+        "eval('rows')[k]['tags'].append(k)",
+        "sum(len(row['tags']) for row in rows)",
+    ),
     "large-read": (ROWS.format("ROWS"), "return rows[k * 99]['text']", "0"),
     "large-append": (ROWS.format("ROWS"), "rows.append({'n': k})", "len(rows)"),
     "large-row": (ROWS.format("ROWS"), "rows[k + 500]['tags'].append(k)", "sum(len(row['tags']) for row in rows)"),

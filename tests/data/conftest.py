@@ -15,10 +15,12 @@ class Twins:
     def __init__(self, folder, monkeypatch):
         self._folder, self._patch, self._numbers = folder, monkeypatch, itertools.count()
 
-    def load(self, source):
+    def load(self, source, age=60):
+        """`age` is how many seconds the run has lasted, which gives it credit."""
         path = self._folder / f"script{next(self._numbers)}.py"
         path.write_text(textwrap.dedent(source))
         self.budget = watch.Budget()
+        self.budget._began -= age
         self.ran, self.skipped = self._import(path), self._import(path)
 
     def _import(self, path):

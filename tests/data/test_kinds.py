@@ -8,6 +8,7 @@ import sys
 import pytest
 
 from lookahead.script import outcome
+from lookahead.script.data import watch
 from lookahead.script.state import Unsaveable
 
 IMPORTS = """
@@ -116,6 +117,16 @@ RESTORED = {  # What the script has, what its tool does, and what is then compar
     "a class pattern": (POINT + "data = Point([])", "match data:\n        case Point(n=m): m.append(k)", "data.n"),
     "an attribute handed on": (POINT + "data = Point([])", "return copy.copy(data)", "result.n is data.n"),
     "a linked list": (POINT + "data = last = Point(0)\nfor _ in range(9000): data = Point(data)", WALK, "last.n"),
+    "a change by str": (
+        POINT + "    def __str__(self): self.n += 1; return ''\ndata = [Point(n) for n in range(9000)]",
+        "str(data[k * 999])",
+        "[point.n for point in data]",
+    ),
+    "one of many models": (
+        MODEL + "\ndata = [Note() for _ in range(3000)]",
+        "data[k * 900].n = k; data[hash(k) * 800].n = k",
+        "[note.model_dump(exclude_unset=True) for note in data]",
+    ),
     "a default": ("def log(k, seen=[]): seen.append(k); return seen", "log(k)", "log(0)"),
 }
 REFUSED = {
@@ -217,6 +228,35 @@ def test_large_data_is_not_copied_for_a_tool_that(twins, load, name):
         twins.both("isinstance(result, dict) and result['tags'].append('seen')")
     ran, skipped = twins.both("rows, list(index.items()), log, agent.steps, table[[1, 2, -1, -2]].tolist(), result")
     assert ran == skipped
+
+
+UNKNOWN_ROW = {
+    "a key": "rows[hash(k) * 9]['text'] = k",
+    "a list in it": "rows[hash(k)]['tags'].append(k)",
+    "what a loop finds": "for at, row in enumerate(rows):\n        if at == k: row['n'] += 1; return row",
+    "what a search finds": "row = next(row for row in rows if row['n'] == k); row['new'] = k; return row['tags']",
+    "a dict's value": "for name, row in index.items():\n        if name == f'row {k}': row['n'] = -k",
+    "an attribute": "node = nodes[hash(k)]; node.n = -k; return node",
+}
+
+
+@pytest.mark.parametrize("name", UNKNOWN_ROW)
+def test_a_short_run_stays_resumable_if_its_tool_changes_in_an_unknown_row(twins, load, name):
+    nodes = f"{POINT}nodes = [Point(n) for n in range(5000)]"
+    load(LARGE.replace("40_000", "5000") + nodes, UNKNOWN_ROW[name])
+    twins.budget.spend(10**12)
+    for k in 1, 2, 3:
+        twins.call(f"act, {k}")
+    ran, skipped = twins.both("rows, [node.n for node in nodes], [result is one for one in (rows[3], nodes[3])]")
+    assert ran == skipped and twins.both("result is rows[3]['tags']") == [name == "what a search finds"] * 2
+
+
+def test_a_new_run_does_not_copy_what_would_take_a_second(twins, load, monkeypatch):
+    load(ROWS.replace("30_000", "200_000"), "eval('data')[k].clear()")
+    monkeypatch.setattr("lookahead.script.data.budget.monotonic", float)  # No time passes.
+    twins.budget = watch.Budget()
+    with pytest.raises(Unsaveable, match="more of the script's data"):
+        twins.record("act, 1")
 
 
 def test_a_new_object_is_not_taken_for_an_equal_one_in_large_data(twins, load):

@@ -5,6 +5,9 @@ from support import mutations
 
 MAIN = """
 import hashlib
+from lookahead.script.data import budget
+
+budget._FIRST_CREDIT = 2_000_000  # What a run of 40 s has earned. These tools change all the data in ways untold.
 
 def marked(function):
     @tool

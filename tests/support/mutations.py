@@ -80,7 +80,7 @@ def everything():
     data = rows, index, nodes, pairs, box, Box.made, groups, recent, seen, counts, grid, state, kept, total
     return shape((*data, list(copy.copy(stream)), chance.getstate()), dict())
 """
-PLACES = "k", "3", "-1", "-k", "k * 3 + 1", "SIZE // 5", "len(kept)"
+PLACES = "k", "3", "-1", "-k", "k * 3 + 1", "SIZE // 5", "len(kept)", "hash(k)"
 LISTS = (  # Each gives a list of the script's.
     "rows[{at}]['tags']",
     "rows[{at}]['more']['deep'][0]",
@@ -114,6 +114,12 @@ LISTS = (  # Each gives a list of the script's.
     "list(zip(rows, nodes))[{at}][1].kids",
     "list(map(lambda row: row['tags'], rows))[{at}]",
     "list(itertools.chain(rows, rows))[{at}]['tags']",
+    "next(row for row in rows if row['n'] > k)['more']['deep'][0]",
+    "[row for at, row in enumerate(rows) if at > k][{at}]['tags']",
+    "list(reversed(nodes))[{at}].kids",
+    "min(rows[{at}], rows[9], key=len)['tags']",
+    "[one for _, one in index.items()][{at}]",
+    "rows[{at}].setdefault('late', [k, 'late'])",
     "given",
 )
 WAYS = (  # Each gives the list that it is given.
@@ -180,6 +186,10 @@ CHANGES = (
     "index['key 9'] = index.pop('key 9')",
     "index[-k] = {list}",
     "index.pop(-1, None)",
+    "row = rows[{at}]; row['b'] = k; state['rows'][hash(3)]['a'] = k; row['c'] = k",
+    "row = rows[{at}]; row['tags'] = row.pop('tags')",
+    "row = rows[{at}]; old, row['tags'] = row['tags'], [k, {line}]; old.append(k); state['old'] = old",
+    "node = nodes[{at}]; node.z = k; node.y = k",
     "nodes[{at}].n -= SIZE",
     "nodes[{at}].extra = {list}",
     "setattr(nodes[{at}], 'n', -k)",

@@ -10,7 +10,6 @@ from types import BuiltinFunctionType, FunctionType, TracebackType
 from lookahead.core.marks import without_runtime_frames
 from lookahead.core.messages import MAX_RESULT
 from lookahead.script import private
-from lookahead.script.data import shapes
 from lookahead.script.data.paths import ATOMS, follow, is_a
 from lookahead.script.state import Unsaveable
 
@@ -36,6 +35,8 @@ class Pickler(_pickle.Pickler):
         if kind.__module__ in _CARRY_HEADERS or kind.__module__.partition(".")[0] in _CARRY_HEADERS:
             raise Unsaveable(f"kept a {kind.__module__}.{kind.__name__}, which may hold credentials")
         if not is_a(thing, BaseException):
+            from lookahead.script.data import shapes
+
             return shapes.parts_of(thing, self.known) if shapes.has_hooks(kind) else NotImplemented
         base: Any = next(base for base in kind.__mro__ if base.__module__ == "builtins")
         links = thing.__cause__, thing.__context__, thing.__suppress_context__
@@ -57,7 +58,7 @@ class _SharingPickler(Pickler):
             return (id(thing), self.twins[id(thing)]), _pickled(thing, self.watch, {})
         if is_a(thing, type | FunctionType | BuiltinFunctionType) and _has_name(thing):
             return None
-        path = self.watch.path_of(thing)
+        path = self.watch.path_of(thing) if self.watch.has_placed(thing) else None
         return None if path is None else (kind.__name__, path)
 
 
@@ -139,6 +140,8 @@ def with_changes(how: int, value: Any, holders: int, watch: Watch | None) -> tup
 def _pickled(
     value: Any, watch: Watch | None, twins: dict[int, bool], discreet: bool = False, limit: int = MAX_RESULT
 ) -> bytes:
+    from lookahead.script.data import shapes  # A run whose results are atoms starts sooner without it.
+
     known = watch.reach.holders if watch else ()
     if watch and not (twins or discreet) and shapes.is_plain(value, known):
         watch = None

@@ -10,7 +10,7 @@ if TYPE_CHECKING:
     from typing import Any
 
 ITEMS_A_SECOND = 1_500_000  # Copying and comparing one takes about 0.7 microseconds.
-_EVERY_CALL, _FIRST_CREDIT, _SHARE_OF_RUN = 5_000, 2_000_000, 0.03
+_EVERY_CALL, _FIRST_CREDIT, _SHARE_OF_RUN = 5_000, 150_000, 0.03
 _BYTES_AN_ITEM = 256  # So many bytes cost as much to copy and compare as one item of a list.
 _MOST_BYTES = 128 << 20  # A watch holds two copies, and must not be what exhausts the memory.
 
@@ -25,6 +25,7 @@ class Budget:
     def __init__(self) -> None:
         self.ignored: dict[int, Any] = {}  # Objects of libraries that keep caches or connections to themselves.
         self.too_large: dict[object, float] = {}  # Data, by its ids, and an allowance that did not cover it.
+        self.outgrown: set[int] = set()  # Tools, by their code's id, whose data a first look has not covered.
         self._began, self._spent = monotonic(), 0.0
 
     def ignore(self, thing: Any) -> None:

@@ -20,8 +20,10 @@ from lookahead.script.data.paths import (
     peek,
 )
 from lookahead.script.data.places import (
+    ANY,
     BOUND,
     CODE,
+    END,
     IN,
     IS,
     METHOD,
@@ -237,8 +239,9 @@ class Calls(Places):
             return {OUTSIDE}
         if name in habits.CHANGE_RECEIVER and is_builtin:
             put = given.all() | self.items(given.all())
-            keys = first if name in ("setdefault", "pop") and is_a(thing, dict) else None
-            self.change(receiver, put, keys, appends=name in ("append", "extend"))
+            is_keyed = name == "setdefault" if owner[0] == IN else name in ("setdefault", "pop") and is_a(thing, dict)
+            keys = first if is_keyed else None
+            self.change(receiver, put, keys, END if name in ("append", "extend") else ANY)
             self._call_back(given, receiver, site)
             return self.items(receiver, keys) | given.all() | self.new(site, self.items(receiver))
         if name == "get" and is_builtin:
@@ -246,7 +249,8 @@ class Calls(Places):
         if name in habits.COPY_RECEIVER and is_builtin and not is_table(thing):
             items = self.items(receiver | given.all())
             views = receiver if owner[0] == IN and name in ("values", "items") and "pandas" in sys.modules else set()
-            return self.new(site, items | (self.new((site, name), items) if name != "copy" else set()) | views)
+            pairs = self.new((site, name), items | views) if name in ("items", "most_common", "tolist") else set()
+            return self.new(site, pairs | views | (set() if name == "items" else items))
         if hasattr(str, name) and is_builtin and not is_table(thing) and not name.startswith("_"):
             return {OUTSIDE}
         is_scripts = owner[0] != IS and bool(self.members(owner, name))
@@ -262,9 +266,15 @@ class Calls(Places):
         if habit == habits.READS:
             return {OUTSIDE}
         results |= self.protocol(everything, "__iter__ __next__", set(), site)
+        if habit in (habits.LISTS, habits.PAIRS):
+            items = self.items(everything | results) | results
+            return self.new(site, items if habit == habits.LISTS else self.new((site, "pair"), items))
         if habit == habits.COPIES:
             items = self.items(everything | results) | results | set().union(*given.named.values())
             return self.new(site, items | self.items(items) | self.new((site, "pair"), items))
+        if habit == habits.CHOOSES:
+            is_only = len(given.listed) == 1 and not given.spread and "default" not in given.named
+            return self.items(everything | results) | results | (set() if is_only else everything)
         held = self.within(everything | results)
         return self.new(site, held) | {place for place in held if place[0] not in (CODE, BOUND)}
 

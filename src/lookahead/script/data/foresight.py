@@ -15,7 +15,7 @@ from types import ModuleType
 from lookahead.script.data import sources
 from lookahead.script.data.calls import Arguments, Calls
 from lookahead.script.data.paths import CELL, FIELD, ITEM, KEY, MODULE, is_a, is_array, is_users_module, peek
-from lookahead.script.data.places import CODE, IS, OUTSIDE, CannotTell, Place, Value
+from lookahead.script.data.places import ANY, CODE, END, IS, OUTSIDE, CannotTell, Place, Value
 from lookahead.script.data.reach import Reach, names_in
 from lookahead.script.data.roles import role_of
 
@@ -46,6 +46,8 @@ class Foresight(Calls):
     def read(self, names: list[str]) -> None:
         """`names` are those of the last of the roots, which were given as keywords."""
         reach = self.reach
+        if any(map(sources.changes_when_read, reach.classes | reach.sampled)):
+            raise CannotTell
         tool, *values = (self.exact(thing, reach.roots, (ITEM, place)) for place, thing in enumerate(reach.roots))
         listed = len(values) - len(names)
         given = Arguments(values[:listed], dict(zip(names, values[listed:], strict=True)))
@@ -60,7 +62,7 @@ class Foresight(Calls):
     @property
     def changes_anything(self) -> bool:
         deep = [thing for thing in self.deep.values() if not role_of(type(thing)).opaque]
-        return bool(deep or self.shallow or self.edges or self.slots)
+        return bool(deep or self.shallow or self.edges or self.routes or self.slots)
 
     def enter(self, place: Place, given: Arguments) -> Value:
         if place[0] == CODE:
@@ -189,7 +191,7 @@ class _Frame:
                     sight.add(place, value)
                 continue
             sight.setters(place, name, value)
-            sight.change({place}, value)
+            sight.change({place}, value, where=(FIELD, name))
             if place[0] == IS:
                 sight.add((IS, place[1], name), value)
 
@@ -311,7 +313,7 @@ class _Frame:
             for place in self.value(node.target.value)
         )
         if not is_row:  # Assigning the result covers a view of an array.
-            sight.change(was, sight.items(operand), appends=isinstance(node.op, ast.Add))
+            sight.change(was, sight.items(operand), where=END if isinstance(node.op, ast.Add) else ANY)
         self._assign(node.target, found | sight.new(node, sight.items(was | operand)))
 
     def _Delete(self, node: ast.Delete) -> None:

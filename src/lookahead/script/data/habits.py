@@ -6,8 +6,10 @@ import sys
 
 from lookahead.script.data.roles import DRIVERS, HTTP
 
-READS, COPIES, PICKS, CHANGES = range(4)
-"""A call only reads its arguments; or its result also holds their items; or may be one of them; or it changes them."""
+READS = 0  # A call only reads its arguments,
+LISTS, PAIRS, COPIES = 1, 2, 3  # or its result holds their items, or tuples of those, or either;
+CHOOSES, PICKS = 4, 5  # or it is one of their items, or any part of them;
+CHANGES = 6  # or it changes them.
 
 
 def _words(text: str) -> frozenset[str]:
@@ -31,8 +33,10 @@ _BUILT_INS = {
         """abs all any ascii bin bool bytearray bytes callable chr divmod float format hasattr hash hex id int
         isinstance issubclass len oct open ord pow print range repr round slice str"""
     ),
-    COPIES: _words("dict enumerate filter frozenset iter list map reversed set sorted sum tuple zip"),
-    PICKS: _words("max min next"),
+    LISTS: _words("filter frozenset iter list reversed set sorted tuple"),
+    PAIRS: _words("enumerate zip"),
+    COPIES: _words("dict map sum"),
+    CHOOSES: _words("max min next"),
 }
 CHANGE_ARGUMENTS = _words(
     """at copyto delitem fill_diagonal heapify heappop heappush heappushpop heapreplace iadd iconcat insort insort_left
@@ -55,6 +59,8 @@ def of_function(function: object) -> int:
     package = str(module).partition(".")[0].lstrip("_")
     if name in CHANGE_ARGUMENTS:
         return CHANGES
+    if (package, name) == ("random", "choice"):
+        return CHOOSES
     if name == "deepcopy" or (isinstance(function, type) and issubclass(function, BaseException)):
         return READS
     table, key = (_BUILT_INS, name) if package == "builtins" else (_PACKAGES, package)

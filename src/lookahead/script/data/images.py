@@ -4,7 +4,7 @@ from __future__ import annotations
 
 from collections import deque
 from itertools import accumulate, chain, compress, count, repeat
-from operator import is_, is_not, ne
+from operator import is_, is_not, ne, not_
 
 from lookahead.script.data import paths
 from lookahead.script.data.paths import ATOMS, GONE, Label
@@ -18,6 +18,7 @@ if TYPE_CHECKING:
     """The function that makes it, the object changed, details, and the objects that were put into it."""
 
 _flat = chain.from_iterable
+_PIECES = 16
 _ORDERED_SET = 2000  # Up to this size, the order of a changed set is saved.
 
 
@@ -38,6 +39,10 @@ def _places_of(thing: Any, *lists: list[Any]) -> Iterator[int]:
     return compress(count(), map(is_, chain(*lists), repeat(thing)))
 
 
+def holds(image: Any, thing: Any) -> bool:
+    return any(map(is_, chain(*image.contents()), repeat(thing)))
+
+
 def lengths_of(base: Any, things: list[Any]) -> list[int]:
     """They are of one class. `len` is the quicker, but would run the code of a subclass."""
     return list(_measures(base, things))
@@ -45,6 +50,24 @@ def lengths_of(base: Any, things: list[Any]) -> list[int]:
 
 def _measures(base: Any, things: list[Any]) -> Iterator[int]:
     return map(len if things and type(things[0]) is base else base.__len__, things)
+
+
+def by_class(things: list[Any]) -> dict[type, list[Any]]:
+    """Those that are not atoms."""
+    if len(distinct := set(map(type, things))) == 1 or ATOMS.issuperset(distinct):
+        return dict.fromkeys(distinct - ATOMS, things)
+    kinds = list(map(type, things))
+    ordered = [kind for kind in dict.fromkeys(kinds) if kind not in ATOMS]
+    return {kind: list(compress(things, map(is_, kinds, repeat(kind)))) for kind in ordered}
+
+
+def objects_among(things: list[Any]) -> list[Any]:
+    """Those that are not atoms."""
+    if ATOMS.issuperset(map(type, things)):
+        return []
+    if ATOMS.isdisjoint(map(type, things)):
+        return things.copy()
+    return list(compress(things, map(not_, map(ATOMS.__contains__, map(type, things)))))
 
 
 class _Search:
@@ -63,7 +86,7 @@ class Image:
     """What some containers of one built-in type held, laid end to end."""
 
     def __init__(self, base: Any, things: list[Any]) -> None:
-        self.base, self.things = base, things
+        self.base, self.things = base, things.copy()
         self.lengths, self.items, self.values = self._take()
         self._starts: list[int] = []
         self._search = _Search()
@@ -86,14 +109,16 @@ class Image:
         lengths, items, values = now
         old, new = [0, *accumulate(self.lengths)], [0, *accumulate(lengths)]
         spans = [(0, len(lengths))]
-        while spans:  # Halving finds the few that changed.
+        while spans:  # Splitting finds the few that changed.
             first, last = spans.pop()
             before = self.items[old[first] : old[last]], self.values[old[first] : old[last]]
             after = items[new[first] : new[last]], values[new[first] : new[last]]
-            if self.lengths[first:last] == lengths[first:last] and all(map(_same, before, after)):
+            is_whole = last - first == len(lengths)
+            if not is_whole and self.lengths[first:last] == lengths[first:last] and all(map(_same, before, after)):
                 continue
             if last - first > 1:
-                spans += [((first + last) // 2, last), (first, (first + last) // 2)]
+                size = -((first - last) // _PIECES)
+                spans += [(start, min(start + size, last)) for start in reversed(range(first, last, size))]
             elif issubclass(self.base, dict):
                 yield _mapping_change(self.things[first], before, after)
             else:
@@ -127,6 +152,8 @@ class Image:
 
     def _take(self) -> tuple[list[int], list[Any], list[Any]]:
         base, things = self.base, self.things
+        if base is list and len(things) == 1:
+            return [len(copy := list.copy(things[0]))], copy, []
         items = _flat(things if things and type(things[0]) is base else map(base.__iter__, things))
         values = _flat(map(base.values, things)) if issubclass(base, dict) else ()
         # One call into C, so that no other thread comes in between.
@@ -137,7 +164,7 @@ class _Columns:
     """Some places in each of many objects. `values` has one run for each place, in the order of `things`."""
 
     def __init__(self, things: list[Any], labels: list[Label]) -> None:
-        self.things, self._labels, self._search = things, labels, _Search()
+        self.things, self._labels, self._search = things.copy(), labels, _Search()
         self.values = self._take()
 
     def contents(self) -> tuple[list[Any], ...]:
@@ -159,6 +186,7 @@ class Fields(_Columns):
 
     def __init__(self, name: str, things: list[Any]) -> None:
         self.name = name
+        self.is_full = True  # Each of them has it.
         super().__init__(things, [(paths.FIELD, name)])
 
     def changes(self) -> Iterator[Change]:
@@ -170,16 +198,17 @@ class Fields(_Columns):
         try:
             return list(map(object.__getattribute__, self.things, repeat(self.name)))
         except (AttributeError, ValueError):
+            self.is_full = False
             return list(map(paths.peek, self.things, repeat(self.name)))
 
 
 class Edge(_Columns):
     """Lists or dicts of one type that can only grow at their ends, or change at known keys. Their size is no cost."""
 
-    def __init__(self, things: list[Any], keys: list[Any]) -> None:
+    def __init__(self, things: list[Any], keys: list[Any], is_way: bool = False) -> None:
         self._base, self._keys = paths.built_in(type(things[0])), keys
         super().__init__(things, [(paths.ITEM if self._base is list else paths.KEY, key) for key in keys])
-        self._lengths = self._measure()
+        self._lengths = [] if is_way else self._measure()
 
     def changes(self) -> Iterator[Change]:
         size = len(self.things)
@@ -215,7 +244,10 @@ class Edge(_Columns):
 
     def _take(self) -> list[Any]:
         at = self._at if self._base is list else dict.get
-        return list(_flat([map(at, self.things, repeat(key), repeat(GONE)) for key in self._keys]))
+        values: list[Any] = []
+        for key in self._keys:
+            values += map(at, self.things, repeat(key), repeat(GONE))
+        return values
 
     def _at(self, thing: Any, key: Any, missing: object = GONE) -> Any:
         if self._base is list:

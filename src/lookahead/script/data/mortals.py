@@ -38,7 +38,8 @@ class Mortals:
             self._references[id(thing)] = _Weak(thing, lambda _: on_death()) if has_references else _Address(thing)
         if not found:
             return
-        for held in reach.left_out, *(held for image in reach.images for held in (image.things, *image.contents())):
+        images = dict.fromkeys(reach.images + reach.ways)
+        for held in reach.left_out, *(held for image in images for held in (image.things, *image.contents())):
             self._weaken(held, list(compress(count(), map(self._references.__contains__, map(id, held)))))
         for table in reach.seen, reach.holders, reach.special:
             self._weaken(table, list(self._references.keys() & table.keys()))
@@ -46,7 +47,7 @@ class Mortals:
         self._weaken(looks, list(range(len(looks))))
         inner = [key for key, way in reach.holders.items() if type(way) is tuple and id(way[0]) in self._references]
         self._weaken(reach.holders, inner)
-        self._fixed = [image for image in reach.images if type(image) is Image and image.base in (tuple, frozenset)]
+        self._fixed = [image for image in images if type(image) is Image and image.base in (tuple, frozenset)]
 
     def hold(self) -> bool:
         """Undo all that. Returns whether they were all found.
@@ -157,5 +158,5 @@ def _with_holders(reach: Reach, things: list[Any]) -> tuple[list[Any], list[Any]
         found |= fresh
         things = [way[0] for way in map(reach.holders.get, fresh) if type(way) is tuple]
         things += [owner for owner, value in reach.slots.values() if id(value) in fresh]
-        things += [holder for image in reach.images if fresh for holder in image.holders_of(fresh)]
+        things += [holder for image in reach.images + reach.ways if fresh for holder in image.holders_of(fresh)]
     return list(found.values()), anchors

@@ -4,6 +4,7 @@ A value is a set of places, each of which it may be:
 
     IS, id            this object of the script's
     IN, id            this object, or anything inside it
+    IN, id, steps     whatever these steps lead to from that object. A step is a key, an attribute or `ANY` item.
     NEW, site         something that the body makes at this place in its code
     OUT, None         something that holds none of the script's data: text, a number, a response
     METHOD, place, name        an attribute of that place, which is not known until it is called or used
@@ -15,7 +16,7 @@ from __future__ import annotations
 from collections import defaultdict
 from itertools import islice, product
 
-from lookahead.script.data.paths import ATOMS, GONE, ITEM, KEY, VALUE, Label, defines, is_a, is_array
+from lookahead.script.data.paths import ATOMS, FIELD, GONE, ITEM, KEY, VALUE, Label, defines, is_a, is_array
 from lookahead.script.data.roles import role_of
 
 TYPE_CHECKING = False
@@ -31,7 +32,12 @@ Value = set[Place]
 IS, IN, NEW, OUT, METHOD, BOUND, CODE = range(7)
 OUTSIDE: Place = (OUT, None)
 
+Steps = tuple[Label, ...]
+ANY: Label = ITEM, None
+END: Label = ITEM, -1
+
 _FEW_KEYS = 3
+_MOST_STEPS, _MOST_ROUTES = 6, 60
 _FEW, _MOST_OBJECTS = 16, 2000  # A container with few items is told apart item by item, up to so many in all.
 
 
@@ -46,9 +52,11 @@ class Places:
         self.deep: dict[int, Any] = {}  # Anything inside these may change.
         self.shallow: dict[int, Any] = {}  # Their own items or attributes may.
         self.edges: dict[int, dict[Any, None]] = {}  # They may grow at the end, or change at these keys.
+        self.routes: dict[Place, set[Label]] = {}  # The same for what steps lead to, or `ANY` of their items may.
         self.writes = 0  # It rises whenever the script's data may be changed.
         self.growth = 0  # It rises for as long as something new is learnt.
         self._sets: dict[object, Value] = defaultdict(set)
+        self._routes: dict[int, set[Steps]] = defaultdict(set)
         self._results: dict[object, object] = {}
         self._surprising = any(defines(kind, "__missing__") and kind.__name__ != "Counter" for kind in reach.sampled)
         self._surprising |= any(defines(kind, "__next__") for kind in reach.sampled)
@@ -104,8 +112,17 @@ class Places:
     def _behind_method(self, place: Place) -> Value:
         if place[0] != METHOD:
             return set()
-        owner = (IN, place[1][1]) if place[1][0] == IS else place[1]
+        owner = (IN, place[1][1]) if place[1][0] == IS else self._further(place[1], (FIELD, place[2]))
         return {owner, *self.stored_in(owner)}
+
+    def _further(self, place: Place, step: Label) -> Place:
+        if place[0] != IN or len(place) == 2:
+            return place
+        steps, known = (*place[2], step), self._routes[place[1]]
+        if steps not in known and (len(steps) > _MOST_STEPS or len(known) >= _MOST_ROUTES):
+            return IN, place[1]
+        known.add(steps)
+        return IN, place[1], steps
 
     def items(self, value: Value, keys: Value | None = None) -> Value:
         """What subscripting it with `keys` gives, or iterating over it."""
@@ -116,7 +133,8 @@ class Places:
             elif place[0] == IS:
                 found |= self._exact_items(self.objects[place[1]], keys) | self.stored_in(place)
             elif place[0] == IN:
-                found |= {place} | self.stored_in(place)
+                steps = [ANY] if (known := self._known(keys)) is None else [(KEY, key) for key in known]
+                found |= {self._further(place, step) for step in steps} | self.stored_in(place)
                 if self._surprising:
                     self.deep[place[1]] = self.objects[place[1]]
             elif place[0] == NEW:
@@ -131,7 +149,7 @@ class Places:
         if place[0] == METHOD:
             return {place[1]}
         if place[0] in (NEW, IN):
-            return self.stored_in(place)
+            return self.stored_in(place) | ({place[:2]} if place[0] == IN else set())
         return {(IN, place[1])} if place[0] == IS and self.is_mutable(place) else set()
 
     def are_lists(self, value: Value) -> bool:
@@ -141,15 +159,19 @@ class Places:
         kind = type(self.objects[place[1]])
         return not (kind in ATOMS or role_of(kind).code)
 
-    def change(self, value: Value, put: Value, keys: Value | None = None, appends: bool = False) -> None:
-        """Its own items or attributes change: those at `keys`, or at its end, or else any."""
+    def change(self, value: Value, put: Value, keys: Value | None = None, where: Label = ANY) -> None:
+        """Its own items or attributes change: those at `keys`, or else `where` is one attribute, its end, or any."""
         for place in self.plain(value):
             if place[0] == NEW:
                 self.add(place, put)
             elif place[0] == IN:
                 self.writes += 1
                 self.add(IN, put)
-                self.deep[place[1]] = self.objects[place[1]]
+                if len(place) == 2:
+                    self.deep[place[1]] = self.objects[place[1]]
+                else:
+                    marks = [where] if (known := self._known(keys)) is None else [(KEY, key) for key in known]
+                    self.routes.setdefault(place, set()).update(marks)
             elif place[0] == IS and type(thing := self.objects[place[1]]) not in ATOMS:
                 self.add(place, put)
                 self.writes += 1
@@ -159,7 +181,7 @@ class Places:
                 is_row = is_array(thing) and known and all(type(key) is int for key in known)
                 if (
                     is_row
-                    or (appends and base is list)
+                    or (where == END and base is list)
                     or (base and issubclass(base, dict | list) and known is not None)
                 ):
                     self.edges.setdefault(place[1], {}).update(dict.fromkeys(known or ()))
@@ -181,6 +203,7 @@ class Places:
             return {OUTSIDE}
         if base is None or len(self.objects) > _MOST_OBJECTS:
             return {(IN, id(thing))}
+        some: Value = {(IN, id(thing), (ANY,))}
         is_mapping = issubclass(base, dict)
         made: Value = set()
         if keys is not None and getattr(thing, "default_factory", None):
@@ -198,9 +221,9 @@ class Places:
             pairs = [(item, (VALUE, place)) for place, item in enumerate(base.values(thing))]
             made |= {OUTSIDE}
         else:
-            return made | {(IN, id(thing))}
+            return made | some
         if id(thing) in self.shallow and base.__len__(thing) > _FEW:  # Its items may have moved.
-            made |= {(IN, id(thing))}
+            made |= some
         elif id(thing) in self.shallow and keys is not None:
             made |= self._exact_items(thing, None)
         return made.union(*(self.exact(item, thing, label) for item, label in pairs))

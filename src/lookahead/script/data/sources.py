@@ -5,11 +5,13 @@ from __future__ import annotations
 import ast
 import sys
 from functools import cache, lru_cache
-from types import CodeType
+from types import CodeType, FunctionType
 
-from lookahead.script.data.paths import is_users_module
+from lookahead.script.data.habits import CHANGE_RECEIVER
+from lookahead.script.data.paths import is_users_module, peek
 from lookahead.script.data.places import CannotTell
 from lookahead.script.data.quiet import Quiet
+from lookahead.script.origin import is_users
 
 TYPE_CHECKING = False
 if TYPE_CHECKING:
@@ -17,6 +19,7 @@ if TYPE_CHECKING:
     from typing import Any
 
 DEFINITIONS = ast.FunctionDef, ast.AsyncFunctionDef, ast.Lambda
+_UNSEEN = "__bool__ __contains__ __eq__ __format__ __gt__ __hash__ __len__ __lt__ __repr__ __str__".split()
 
 
 def _codes(code: CodeType) -> Iterator[CodeType]:
@@ -49,6 +52,23 @@ def definitions_of(code: CodeType) -> list[Any]:
     if code not in codes:
         raise CannotTell
     return definitions[code.co_name, code.co_firstlineno]
+
+
+@cache
+def changes_when_read(kind: type) -> bool:
+    """Whether the script gave it a method that changes something, and that runs where the source shows no call."""
+    bases = [base for base in kind.__mro__ if is_users_module(base.__module__)]
+    codes = [one.__code__ for base in bases for name in _UNSEEN if type(one := peek(base, name)) is FunctionType]
+    written = [code for code in codes if is_users(code.co_filename) and not code.co_filename.startswith("<")]
+    for code in written:
+        for node in (node for definition in definitions_of(code) for node in ast.walk(definition)):
+            if isinstance(node, ast.Global | ast.Nonlocal):
+                return True
+            if isinstance(node, ast.Attribute | ast.Subscript):
+                is_own = isinstance(node.value, ast.Name) and node.value.id in code.co_varnames[code.co_argcount :]
+                if not is_own and (not isinstance(node.ctx, ast.Load) or getattr(node, "attr", "") in CHANGE_RECEIVER):
+                    return True
+    return False
 
 
 @lru_cache(1)

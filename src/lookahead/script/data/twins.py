@@ -77,7 +77,11 @@ def unplaced(watch: Watch, value: Any, holders: int, changes: list[Change], is_f
 
     Until a generator `is_final`, what refers to a part may only be its own variables.
     """
-    twins, things = _shared(value, holders, [items for *_, items in changes if items], watch.reach.holders)
+    put = [items for *_, items in changes if items]
+    twins, things = _shared(value, holders, put, watch.reach.holders)
+    if watch.reach.ways and any([*map(watch.path_of, things)]):
+        del things  # Its references would be counted.
+        twins, things = _shared(value, holders, put, watch.reach.holders)
     if things and (not is_final or any(len(_content(thing)) < _PLAIN for thing in things)):
         missing = watch.place(things, changes)
         twins = {identity: twins[identity] for identity in _explore(missing, watch.reach.holders)[0]}

@@ -8,13 +8,12 @@ from __future__ import annotations
 
 from collections import deque
 from itertools import chain, compress, islice, repeat
-from operator import is_, not_
 
 from lookahead.script import state
 from lookahead.script.arguments import is_credential
 from lookahead.script.data import roles, streams
 from lookahead.script.data.budget import cost_of_bytes
-from lookahead.script.data.images import Fields, Image, lengths_of
+from lookahead.script.data.images import Fields, Image, by_class, holds, lengths_of, objects_among
 from lookahead.script.data.paths import (
     ATOMS,
     FIELD,
@@ -35,6 +34,8 @@ if TYPE_CHECKING:
     from typing import Any
 
 _CONTAINER, _OBJECT = 4, 40  # What one costs beside its items, and what one that takes a step in Python does.
+_SEARCHES = 6  # After so many, an index is the cheaper.
+_FLAT = 0.25  # The price of an item that leads nowhere.
 _SMALL, _RESERVE = 200, 5000  # Groups of up to the first cost go on until the allowance is overdrawn by the second.
 _SAMPLE = 8  # Items that are followed of a container that is too large, to learn what kind of thing it holds.
 _HOLDERS = frozenset({"csv", "_csv", "argparse"})  # Their objects hold the script's own files and data.
@@ -50,12 +51,15 @@ class Walk:
         self.connections = False  # It has something to hand through which it could act outside, unseen.
         self.holders: dict[int, Any] = {id(roots): None}  # For each object found, its image, or its holder and label.
         self.images: list[Any] = []
+        self.ways: list[Any] = []  # Images that lead to what may change, in the order of their steps.
+        self._noted = self._searches = 0
         self.slots: dict[tuple[int, str], tuple[Any, Any]] = {}  # Owners and values.
         self.special: dict[object, tuple[state.Kind, Any]] = {}
         self.left_out: list[Any] = []  # What the allowance did not cover.
         self.is_partial = False  # Some of what the body can reach has not been walked.
         self.classes: set[type] = set()
         self.sampled: set[type] = set()  # Classes that were seen inside what was left out.
+        self.is_narrowed = False  # The first look is over.
         self.must_cover = False  # Part of the walk is of no use, so it stops once it expects to run out.
         self.has_library_objects = False
         self._ignored = ignored
@@ -81,8 +85,7 @@ class Walk:
         self._take_settings()
         things = [*things, *self._later]
         self._later = []
-        for thing in things:
-            self.seen.pop(id(thing), None)
+        deque(map(self.seen.pop, map(id, things), repeat(None)), 0)
         self._level += things
         self._walk()
 
@@ -97,11 +100,40 @@ class Walk:
 
     def copy_alone(self, things: list[Any]) -> None:
         """Copy these, and nothing that is inside them."""
+        self.note_ways()
         owners, self._owners = self._owners, []
         self._named = False
-        for thing in things:
-            self._visit(type(thing), [thing])
+        for kind, alike in by_class(things).items():
+            self._visit(kind, alike)
+            if role_of(kind).users and role_of(kind).open:  # A library's base class keeps its books in its slots.
+                books = [value for name in role_of(kind).slots for value in Fields(name, alike).values]
+                for inner, group in by_class(books).items():
+                    self._visit(inner, group)
         self._level, self._owners = [], owners
+
+    def has_found(self, thing: Any) -> bool:
+        """The objects on `ways` are noted only when they are asked for, as few of them ever are."""
+        if id(thing) not in self.holders and len(self.ways) > self._noted:
+            self._searches += 1
+            if self._searches > _SEARCHES:
+                self.note_ways()
+            elif way := next((way for way in self.ways if holds(way, thing)), None):
+                self.holders[id(thing)] = way
+        return id(thing) in self.holders
+
+    def note_ways(self) -> None:
+        for way in self.ways[self._noted :]:
+            for held in way.contents():
+                self._take(held, way, visit=False)
+        self._noted = len(self.ways)
+
+    def pays(self, things: list[Any], cost: float) -> bool:
+        """Spend so much on these, or else leave them out."""
+        if cost > self.allowance:
+            self.left_out += things
+            return False
+        self.allowance -= cost
+        return True
 
     def visited(self) -> list[Any]:
         return list(self.seen.values())
@@ -139,10 +171,8 @@ class Walk:
             for identity in fresh.keys() & self.seen.keys():
                 del fresh[identity]
             self.seen.update(fresh)
-            things = list(fresh.values())
-            kinds = list(map(type, things))
-            for kind in dict.fromkeys(kinds):
-                self._visit(kind, list(compress(things, map(is_, kinds, repeat(kind)))))
+            for kind, things in by_class(list(fresh.values())).items():
+                self._visit(kind, things)
 
     def _visit(self, kind: type, things: list[Any]) -> None:
         role = role_of(kind)
@@ -176,7 +206,7 @@ class Walk:
             self._later += things
         return postpones
 
-    def _room(self, small: int, cost: int) -> float:
+    def _room(self, small: int, cost: float) -> float:
         """What may be spent on one group. Large data must not crowd out the few objects that say what a tool does."""
         return max(min(self.allowance, cost), small if self.allowance > -_RESERVE else 0)
 
@@ -189,7 +219,9 @@ class Walk:
     def _contents(self, base: Any, things: list[Any], is_fields: bool | None = None) -> None:
         """`is_fields` is for the dicts of objects: it says whether any of their attributes may be used."""
         lengths = lengths_of(base, things)
-        cost = sum(lengths) + _CONTAINER * len(things)
+        cost: float = sum(lengths) + _CONTAINER * len(things)
+        if self.is_narrowed and len(things) == 1 and not (self.must_cover and _inner_cost(base, things[0])):
+            cost *= _FLAT
         if self.must_cover and cost > _SMALL and cost * (1 + _inner_cost(base, things[0])) > self.allowance:
             self.left_out += things
             return
@@ -224,10 +256,9 @@ class Walk:
         return list(map(things.__getitem__, order[:count])), cost
 
     def _take(self, items: list[Any], image: Any, visit: bool = True) -> None:
-        if not ATOMS.issuperset(map(type, items)):
-            found = list(compress(items, map(not_, map(ATOMS.__contains__, map(type, items)))))
-            self._note(found, image)
-            self._level += found * visit
+        self._note(found := objects_among(items), image)
+        if visit:
+            self._level += found
 
     def _note(self, things: list[Any], image: Any) -> None:
         deque(map(self.holders.setdefault, map(id, things), repeat(image)), 0)
@@ -295,10 +326,8 @@ class Walk:
 
     def _watch(self, thing: Any, role: Role, watcher: state.Kind, cost: float) -> bool:
         """Returns whether the allowance covered it."""
-        if cost and cost > self.allowance:
-            self.left_out.append(thing)
+        if cost and not self.pays([thing], cost):
             return False
-        self.allowance -= cost
         self.special[id(thing)] = watcher, thing
         if role.users:
             self._fields([thing], role)

@@ -29,7 +29,7 @@ if TYPE_CHECKING:
 
     from lookahead.script.data.images import Change
 
-_FIRST_LOOK, _SHARE_OF_CALL = 5_000, 0.01
+_FIRST_LOOK, _GLANCE, _SHARE_OF_CALL = 5_000, 300, 0.01
 _TOO_MUCH = "may have changed more of the script's data than could be checked in time"
 
 
@@ -37,10 +37,11 @@ class Watch:
     def __init__(self, budget: Budget, roots: tuple[Any, ...], names: list[str], seconds: float) -> None:
         """`names` are those of the last of the roots, and `seconds` is how long the tool's last call took."""
         self._budget, self._names = budget, names
-        self._blind = ""
+        self._blind, self._code = "", id(peek(roots[0], "__code__"))
         self._mortals: Mortals | None = None
         try:
-            self.reach = Reach(roots, _FIRST_LOOK + seconds * _SHARE_OF_CALL * ITEMS_A_SECOND, budget.ignored)
+            usual = min(_FIRST_LOOK, _GLANCE if self._code in budget.outgrown else _FIRST_LOOK)
+            self.reach = Reach(roots, usual + seconds * _SHARE_OF_CALL * ITEMS_A_SECOND, budget.ignored)
         except Exception as error:  # A class of the user's objected, or another thread came in between.
             self._blind, self.reach = _unreadable(error), Reach((None,), 0)
             self.reach.connections = True
@@ -66,6 +67,7 @@ class Watch:
             elif reach.is_partial:
                 with _Foresight(reach, self._names) as sight:
                     self._narrow(sight)
+                    (self._budget.outgrown.add if sight else self._budget.outgrown.discard)(self._code)
             if self._blind:
                 self._give_up(self._blind)
                 return
@@ -116,7 +118,10 @@ class Watch:
             else:
                 found |= {(id(one[1]), one[2] if type(image) is Fields else None): one for one in image.changes()}
         partial = [change for change in partial if (id(change[1]), None) not in found]
-        return self._without_machinery([*found.values(), *partial], faults, check)
+        changes = [*found.values(), *partial]
+        for _, thing, _, _ in changes if self.reach.ways else ():
+            self.path_of(thing)  # It notes those that are on the way.
+        return self._without_machinery(changes, faults, check)
 
     def may_have_changed(self, changed: set[tuple[int, str]], line: int | None) -> bool:
         """Whether a body that has come as far as this line of its function may have changed any of these."""
@@ -134,11 +139,15 @@ class Watch:
                 self._first_change = sight.first_change if is_known else sys.maxsize * bool(sight)
         return (sys.maxsize - 1 if line is None else line) >= self._first_change
 
+    def has_placed(self, thing: Any) -> bool:
+        """Whether `path_of` would give a way without a search."""
+        return id(thing) in self._paths or id(thing) in self.reach.holders
+
     def path_of(self, thing: Any) -> Path | None:
         """The way to it as things stood before the call, if it was there."""
         chain: list[tuple[Any, Any]] = []
         while id(thing) not in self._paths:
-            if id(thing) not in self.reach.holders:
+            if not self.reach.has_found(thing):
                 return None
             holder, label = self._holder(thing)
             chain.append((thing, label))
@@ -196,6 +205,7 @@ class Watch:
             if sight is None:
                 return True
             owners = [*sight.slots.values(), *map(sight.objects.get, (*sight.deep, *sight.shallow, *sight.edges))]
+            owners += [sight.objects[place[1]] for place in sight.routes]
         return any(id(one) not in self.reach.holders and not role_of(type(one)).opaque for one in owners)
 
     def _holder(self, thing: Any) -> tuple[Any, Any]:
@@ -224,7 +234,8 @@ class Watch:
     def _narrow(self, sight: Any) -> None:
         reach = self.reach
         reach.allowance = allowance = self._budget.allowance()
-        data = frozenset(sight.deep if sight else map(id, reach.left_out))
+        reach.is_narrowed = True
+        data = frozenset((*sight.deep, *sight.routes) if sight else map(id, reach.left_out))
         if allowance < 2 * self._budget.too_large.get(data, 0):  # Failing again would only use up the credit.
             self._blind = _TOO_MUCH
             return
@@ -234,6 +245,8 @@ class Watch:
             reach.extend(left_out)
             reach.is_partial = bool(reach.left_out)
         else:
+            from lookahead.script.data.routes import Routes
+
             for (_, name), owner in sight.slots.items():
                 reach.slot(owner, name, visit=False)
             for identity, keys in sight.edges.items():
@@ -246,8 +259,14 @@ class Watch:
                 else:
                     reach.images.append(Edge([thing], list(keys)))
             reach.copy_alone([thing for identity, thing in sight.shallow.items() if identity not in sight.deep])
+            routes = Routes(reach)
+            for (_, identity, steps), marks in sight.routes.items():
+                if identity not in sight.deep:
+                    routes.watch(sight.objects[identity], steps, marks)
+            if routes.deep:
+                reach.note_ways()
             reach.must_cover = True
-            reach.extend(sight.deep.values(), again=True)
+            reach.extend([*sight.deep.values(), *routes.deep], again=True)
         self._budget.spend(allowance - reach.allowance)
         if reach.left_out:
             self._blind = _TOO_MUCH
