@@ -7,13 +7,13 @@ import sys
 
 import pytest
 
+from lookahead.core.errors import Unsaveable
 from lookahead.script import outcome
 from lookahead.script.data import watch
-from lookahead.script.state import Unsaveable
 
 IMPORTS = """
-import array, collections, copy, csv, dataclasses, hashlib, heapq, io, itertools, json, logging, mmap, pathlib
-import queue, random, re, subprocess, threading, types, zlib
+import array, collections, copy, csv, dataclasses, enum, functools, hashlib, heapq, io, itertools, json, logging
+import mmap, pathlib, queue, random, re, subprocess, threading, types, zlib
 import numpy as np, pandas as pd, pydantic
 import ledgers
 from ledgers import *
@@ -82,6 +82,30 @@ RESTORED = {  # What the script has, what its tool does, and what is then compar
     "a model": (MODEL, "data.words.append(k); data.n += 1", "data.model_dump(exclude_unset=True)"),
     "reflection": (POINT + "data = Point([])", "getattr(data, 'n').append(k); globals()['x'] = k", "data.n, x"),
     "a large array": ("data = np.zeros((2000, 1000))", "data[1500, k] = 7", "data.nonzero()[1].tolist()"),
+    "a view that is returned": (
+        "data = np.zeros((9, 9))",
+        "return data[k, ::-2]",
+        "result.fill(7), data.tolist()",
+    ),
+    "a view of a view": ("whole = np.zeros(9); data = whole[2:]", "return data[k:]", "result.fill(7), whole.tolist()"),
+    "a view of a large array": ("data = np.zeros((9000, 999))", "return data[k]", "result.fill(7), data[3, 5]"),
+    "a new array and its view": ("", "a = np.zeros(5); return a, a[k:]", "result[1].fill(7), result[0].tolist()"),
+    "a cache": (
+        "@functools.cache\ndef data(*k, **named): return []",
+        "data().append(k); data(k, 'a', by=k).append(k); return data(k)",
+        "data.cache_info(), data(), data(2, 'a', by=2), result is data(3)",
+    ),
+    "a cache that evicts": (
+        "@functools.lru_cache(3, typed=True)\ndef data(k, by=0): return [k]",
+        "data(0).append(k); data(k, by=1.0).append(k)",
+        "data.cache_info(), data(0), data(2, by=1.0), data(1, by=1.0), data(3, by=1.0), data.cache_info()",
+    ),
+    "a cache that is cleared": (
+        "@functools.cache\ndef data(k): return k",
+        "data(k); data(-k); k == 2 and data.cache_clear()",
+        "data.cache_info(), data(3), data(2), data.cache_info()",
+    ),
+    "a cached lock": ("@functools.cache\ndef data(): return threading.Lock()", "data()", "data().locked()"),
     "a resized array": ("data = [np.arange(3)]", "data[0].resize(3 + k); data[0][-1] = k", "data[0].tolist()"),
     "a list of open files": (
         "data = {'open': [(open(__file__), [])]}",
@@ -139,6 +163,11 @@ REFUSED = {
         "data.execute('insert into t values (1)'); data.commit()",
         "in memory or not committed",
     ),
+    "a cursor": (
+        "import sqlite3; data = sqlite3.connect(':memory:').execute('values (1), (2), (3)')",
+        "return data.fetchone()",
+        "part way through a query",
+    ),
     "too much": ("data = [[]] * 20_000_000", "data.reverse()", "more of the script's data"),
 }
 
@@ -170,7 +199,7 @@ def test_a_change_that_cannot_be_restored_is_never_lost_silently(twins, load, na
     load(setup, body)
     with pytest.raises(Unsaveable, match=re.escape(reason)):
         twins.record("act, 1")
-    twins.both("hasattr(data, 'commit') and data.close()")
+    twins.both("type(data).__module__ == 'sqlite3' and getattr(data, 'connection', data).close()")
 
 
 def test_a_packages_data_is_restored_where_the_tool_names_it(twins, load):
@@ -230,24 +259,34 @@ def test_large_data_is_not_copied_for_a_tool_that(twins, load, name):
     assert ran == skipped
 
 
+OBJECTS = f"""{POINT}
+State = enum.Enum("State", "NEW DONE", module=__name__)
+@dataclasses.dataclass
+class Ticket:
+    log: list
+    state: State = State.NEW
+nodes, tickets = [Point(n) for n in range(5000)], [Ticket([]) for _ in range(4000)]
+"""
 UNKNOWN_ROW = {
     "a key": "rows[hash(k) * 9]['text'] = k",
     "a list in it": "rows[hash(k)]['tags'].append(k)",
     "what a loop finds": "for at, row in enumerate(rows):\n        if at == k: row['n'] += 1; return row",
     "what a search finds": "row = next(row for row in rows if row['n'] == k); row['new'] = k; return row['tags']",
     "a dict's value": "for name, row in index.items():\n        if name == f'row {k}': row['n'] = -k",
+    "a field with a default": "ticket = tickets[hash(k)]; ticket.state = State.DONE; ticket.log.append(k)",
     "an attribute": "node = nodes[hash(k)]; node.n = -k; return node",
 }
 
 
 @pytest.mark.parametrize("name", UNKNOWN_ROW)
 def test_a_short_run_stays_resumable_if_its_tool_changes_in_an_unknown_row(twins, load, name):
-    nodes = f"{POINT}nodes = [Point(n) for n in range(5000)]"
-    load(LARGE.replace("40_000", "5000") + nodes, UNKNOWN_ROW[name])
+    load(LARGE.replace("40_000", "5000") + OBJECTS, UNKNOWN_ROW[name])
     twins.budget.spend(10**12)
     for k in 1, 2, 3:
         twins.call(f"act, {k}")
-    ran, skipped = twins.both("rows, [node.n for node in nodes], [result is one for one in (rows[3], nodes[3])]")
+    ran, skipped = twins.both(
+        "rows, [node.n for node in nodes], repr(tickets), [result is one for one in (rows[3], nodes[3])]"
+    )
     assert ran == skipped and twins.both("result is rows[3]['tags']") == [name == "what a search finds"] * 2
 
 

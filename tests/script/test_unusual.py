@@ -153,7 +153,7 @@ def test_a_cached_side_effect_is_not_made_again(attempts):
         """
     )
     attempts.crash()
-    assert "filled the cache of a side effect" in attempts.park()
+    attempts.finish()
     assert attempts.notes() == ["registered"]
 
 

@@ -189,6 +189,8 @@ CHANGES = (
     "row = rows[{at}]; row['b'] = k; state['rows'][hash(3)]['a'] = k; row['c'] = k",
     "row = rows[{at}]; row['tags'] = row.pop('tags')",
     "row = rows[{at}]; old, row['tags'] = row['tags'], [k, {line}]; old.append(k); state['old'] = old",
+    "nodes[{at}].kids = {list}; nodes[hash(k)].__dict__['kids'].append(k)",
+    "rows[{at}]['n'] += 1; nodes[{at}].n += 1",
     "node = nodes[{at}]; node.z = k; node.y = k",
     "nodes[{at}].n -= SIZE",
     "nodes[{at}].extra = {list}",

@@ -50,4 +50,4 @@ def recursion_counts() -> Any:
     get_state = function("PyThreadState_Get")
     get_state.restype = Word
     pair: Any = _Int * 2  # type: ignore[operator]
-    return pair.from_address(get_state().value + 32)
+    return pair.from_address(get_state() + 32)

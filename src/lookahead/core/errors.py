@@ -16,6 +16,10 @@ class UsageError(Exception):
     """A command line or a config file is wrong. Commands print the message alone, and exit with 2."""
 
 
+class Unsaveable(Exception):
+    """A body did something that skipping it would lose. The message completes "its tool ..."."""
+
+
 def missing_extra(error: ModuleNotFoundError) -> UsageError:
     return UsageError(
         f"this needs the package {error.name}, which comes with the cluster extra: "

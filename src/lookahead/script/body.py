@@ -10,6 +10,7 @@ from time import monotonic, time
 from types import AsyncGeneratorType, CoroutineType, GeneratorType
 
 from lookahead.core import chance, closed
+from lookahead.core.errors import Unsaveable
 from lookahead.core.marks import Tool
 from lookahead.core.messages import Began, Call, Made, Wrote
 from lookahead.script import alarms, audit, origin, outcome, trail
@@ -18,7 +19,6 @@ from lookahead.script.legs import Legs
 from lookahead.script.outcome import RAISED, RETURNED, YIELDED
 from lookahead.script.scope import Diverged, Scope
 from lookahead.script.slot import Slot
-from lookahead.script.state import Unsaveable
 from lookahead.script.tools import QUICK, STREAK
 from lookahead.script.trail import LOST, RERUN, SKIP, End, Leg, Spent, Step, Touch
 from lookahead.script.writes import has_children

@@ -2,12 +2,12 @@
 
 from __future__ import annotations
 
+from lookahead.core.errors import Unsaveable
 from lookahead.core.messages import MAX_RESULT
 from lookahead.script import outcome, private
 from lookahead.script.data.paths import ATOMS
 from lookahead.script.files.changes import Work
 from lookahead.script.origin import other_threads
-from lookahead.script.state import Unsaveable
 from lookahead.script.trail import Leg
 
 TYPE_CHECKING = False

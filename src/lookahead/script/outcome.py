@@ -7,11 +7,11 @@ import io
 import sys
 from types import BuiltinFunctionType, FunctionType, TracebackType
 
+from lookahead.core.errors import Unsaveable
 from lookahead.core.marks import without_runtime_frames
 from lookahead.core.messages import MAX_RESULT
 from lookahead.script import private
-from lookahead.script.data.paths import ATOMS, follow, is_a
-from lookahead.script.state import Unsaveable
+from lookahead.script.data.paths import ATOMS, follow, is_a, is_array
 
 TYPE_CHECKING = False
 if TYPE_CHECKING:
@@ -34,6 +34,10 @@ class Pickler(_pickle.Pickler):
         kind: Any = type(thing)
         if kind.__module__ in _CARRY_HEADERS or kind.__module__.partition(".")[0] in _CARRY_HEADERS:
             raise Unsaveable(f"kept a {kind.__module__}.{kind.__name__}, which may hold credentials")
+        if kind.__module__ == "logging" and kind.__name__.endswith("Handler"):
+            from lookahead.script.data.settings import recipe_for
+
+            return recipe_for(thing)
         if not is_a(thing, BaseException):
             from lookahead.script.data import shapes
 
@@ -49,6 +53,13 @@ class _SharingPickler(Pickler):
 
     watch: Watch
     twins: dict[int, bool]  # Parts of data that was not walked. Replay finds them by their content.
+
+    def reducer_override(self, thing: Any) -> Any:
+        if is_array(thing) and is_array(thing.base):
+            from lookahead.script.data.native import as_view
+
+            return as_view(thing, self.watch)
+        return super().reducer_override(thing)
 
     def persistent_id(self, thing: Any) -> Any:
         kind = type(thing)

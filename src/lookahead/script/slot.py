@@ -4,9 +4,9 @@ from __future__ import annotations
 
 from collections import deque
 
+from lookahead.core.errors import Unsaveable
 from lookahead.core.messages import Call, Leave, Need, Part, Put
 from lookahead.script import outcome
-from lookahead.script.state import Unsaveable
 
 TYPE_CHECKING = False
 if TYPE_CHECKING:

@@ -194,7 +194,11 @@ class Calls(Places):
         found = self.exact(own, thing, (FIELD, name)) | members
         if not found:
             found = {(METHOD, place, name)} | self.protocol({place}, "__getattr__", {OUTSIDE}, name)
-        return found | self.get((IS, place[1], name)) | (self.get(IN) if role.users and not members else set())
+        return (
+            found
+            | self.get((IS, place[1], name))
+            | (self.stored_in((IS, None), name) if role.users and not members else set())
+        )
 
     def _exact_call(self, place: Place, thing: Any, given: Arguments, site: object) -> Value:
         kind = type(thing)

@@ -13,10 +13,11 @@ import sys
 from types import ModuleType
 
 from lookahead.script.data import sources
+from lookahead.script.data.bytecode import names_in
 from lookahead.script.data.calls import Arguments, Calls
 from lookahead.script.data.paths import CELL, FIELD, ITEM, KEY, MODULE, is_a, is_array, is_users_module, peek
 from lookahead.script.data.places import ANY, CODE, END, IS, OUTSIDE, CannotTell, Place, Value
-from lookahead.script.data.reach import Reach, names_in
+from lookahead.script.data.reach import Reach
 from lookahead.script.data.roles import role_of
 
 TYPE_CHECKING = False

@@ -6,18 +6,34 @@ import _pickle
 import gc
 import io
 import sys
-from types import BuiltinFunctionType, CodeType, FunctionType, GeneratorType, ModuleType
+from types import BuiltinFunctionType, FunctionType, GeneratorType, ModuleType
 
+from lookahead.core.errors import Unsaveable
 from lookahead.script.data.budget import cost_of_bytes
-from lookahead.script.data.paths import ATOMS, built_in, defines, fields_of, is_a, peek, sources_of, words
+from lookahead.script.data.bytecode import names_in
+from lookahead.script.data.paths import (
+    ATOMS,
+    FIELD,
+    built_in,
+    defines,
+    fields_of,
+    is_a,
+    is_array,
+    peek,
+    sources_of,
+    words,
+)
 from lookahead.script.data.quiet import Quiet
-from lookahead.script.state import Kind, Unsaveable
+from lookahead.script.data.state import Kind
 
 TYPE_CHECKING = False
 if TYPE_CHECKING:
     from typing import Any
 
+    from lookahead.script.data.watch import Watch
+
 _BLOCK = 1 << 10
+_ALONE = 3  # The references to a base that has one view, as `as_view` counts them.
 _MOST_STEPS = 10_000_000
 _PURE = frozenset("builtins itertools json _json math operator _operator re string textwrap".split())
 _IMPURE = frozenset("breakpoint eval exec input open print".split())
@@ -67,6 +83,25 @@ def _buffer_apply(thing: Any, change: tuple[Any, int, list[tuple[int, bytes]]]) 
         if thing.shape != change[0]:
             thing.resize(change[0], refcheck=False)
         thing[...] = sys.modules["numpy"].frombuffer(data, thing.dtype).reshape(change[0])
+
+
+def as_view(view: Any, watch: Watch) -> Any:
+    """As from `__reduce__`, for an array that shares the memory of one which the script has, or may have."""
+    base, reach = view.base, watch.reach
+    for _, other in list(reach.special.values()):
+        if is_array(other) and other.base is base:
+            reach.link(base, other, (FIELD, "base"), visit=False)
+    is_worth_saving = sys.getrefcount(base) > _ALONE and base.nbytes <= max(4 * view.nbytes, 1 << 20)
+    if view.dtype.hasobject or not base.flags.forc or not (reach.has_found(base) or is_worth_saving):
+        return NotImplemented
+    start = view.__array_interface__["data"][0] - base.__array_interface__["data"][0]
+    return _view, (base, (view.shape, view.dtype), (start, view.strides), view.flags.writeable)
+
+
+def _view(base: Any, form: tuple[Any, ...], place: tuple[Any, ...], is_writeable: bool) -> Any:
+    view = sys.modules["numpy"].ndarray(*form, base, *place)
+    view.flags.writeable &= is_writeable
+    return view
 
 
 def _cells_change(array: Any, before: list[Any]) -> list[tuple[int, Any]] | None:
@@ -177,7 +212,7 @@ def _is_pure(thing: Any, depth: int = 0) -> bool:
         if kind is GeneratorType and frame is None:
             return False  # Its code's globals are out of reach, so it is judged before the call.
         code, names = (frame.f_code, frame.f_globals) if frame else (thing.__code__, thing.__globals__)
-        used = _names(code)
+        used = names_in(code)
         held = [*frame.f_locals.values(), *sources_of(thing)] if frame else [*(thing.__closure__ or ())]
         held += [names[name] for name in used if name in names and names[name] is not thing]
         return depth < 8 and _IMPURE.isdisjoint(used) and all(_is_pure(one, depth + 1) for one in held)
@@ -188,10 +223,6 @@ def _is_pure(thing: Any, depth: int = 0) -> bool:
     if kind.__module__ not in (*_PURE, "_csv", "_collections"):
         return False
     return depth < 8 and all(_is_pure(one, depth + 1) for one in gc.get_referents(thing) if one is not kind)
-
-
-def _names(code: CodeType) -> set[str]:
-    return set(code.co_names).union(*(_names(inner) for inner in code.co_consts if type(inner) is CodeType))
 
 
 def _iterator_change(iterator: Any, before: tuple[Any, bool]) -> tuple[Any] | None:

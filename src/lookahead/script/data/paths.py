@@ -20,7 +20,7 @@ if TYPE_CHECKING:
 Label = tuple[int, object]
 Path = tuple[Label, ...]
 
-FIELD, KEY, ITEM, VALUE, MEMBER, BASE, CELL, REFERENT, MODULE, RESULT, ROW = range(11)
+FIELD, KEY, ITEM, VALUE, MEMBER, BASE, CELL, REFERENT, MODULE, RESULT, ROW, CACHED = range(12)
 
 ATOMS = frozenset({type(None), bool, int, float, complex, str, bytes, range, object})
 GONE = object()  # An atom, which stands for an empty slot.
@@ -39,6 +39,12 @@ def defines(kind: type, name: str) -> bool:
 def module_name(module: Any) -> str:
     """It leaves a lazy module unloaded."""
     return str(peek(module, "__dict__").get("__name__"))
+
+
+def module_named(name: str) -> Any:
+    if name not in sys.modules:
+        __import__(name)
+    return sys.modules[name]
 
 
 def words(thing: Any) -> list[int]:
@@ -107,6 +113,14 @@ def held_by(thing: Any) -> list[Any]:
     return [*thing.gi_frame.f_locals.values(), *sources_of(thing)] if thing.gi_frame and not thing.gi_running else []
 
 
+def cache_entries(cached: Any) -> list[tuple[Any, Any]]:
+    """The keys and values of a `functools` cache, from the least recently used."""
+    held, info = gc.get_referents(cached), cached.cache_info()
+    if info.maxsize is None:
+        return list(held[1].items())
+    return list(zip(held[1 : 3 * info.currsize : 3], held[2 : 3 * info.currsize : 3], strict=True))
+
+
 def step(thing: Any, label: tuple[int, Any]) -> Any:
     how, operand = label
     if how == FIELD:
@@ -130,7 +144,9 @@ def step(thing: Any, label: tuple[int, Any]) -> Any:
     if how == REFERENT:
         return held_by(thing)[operand]
     if how == MODULE:
-        return sys.modules.get(operand) or __import__(operand)
+        return module_named(operand)
+    if how == CACHED:
+        return cache_entries(thing)[operand // 2][operand % 2]
     found = getattr(thing, operand)
     return found() if callable(found) else found
 

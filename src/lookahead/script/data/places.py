@@ -16,7 +16,7 @@ from __future__ import annotations
 from collections import defaultdict
 from itertools import islice, product
 
-from lookahead.script.data.paths import ATOMS, FIELD, GONE, ITEM, KEY, VALUE, Label, defines, is_a, is_array
+from lookahead.script.data.paths import ATOMS, FIELD, GONE, ITEM, KEY, REFERENT, VALUE, Label, defines, is_a, is_array
 from lookahead.script.data.roles import role_of
 
 TYPE_CHECKING = False
@@ -35,9 +35,10 @@ OUTSIDE: Place = (OUT, None)
 Steps = tuple[Label, ...]
 ANY: Label = ITEM, None
 END: Label = ITEM, -1
+ALL: Label = REFERENT, None  # As a last step: the object itself, or anything inside it.
 
 _FEW_KEYS = 3
-_MOST_STEPS, _MOST_ROUTES = 6, 60
+_MOST_STEPS, _MOST_ROUTES = 4, 30
 _FEW, _MOST_OBJECTS = 16, 2000  # A container with few items is told apart item by item, up to so many in all.
 
 
@@ -99,11 +100,16 @@ class Places:
         self.add((NEW, site), held)
         return {(NEW, site)}
 
-    def stored_in(self, place: Place) -> Value:
-        """What the body itself may have put there."""
+    def stored_in(self, place: Place, attribute: str | None = "") -> Value:
+        """What the body itself may have put there: as items, and as this attribute. By default that is any."""
         if place[0] == NEW:
             return self.get(place)
-        return self.get(place) | self.get(IN) if place[0] == IS else self.get(IN) | self.get(IS)
+        kinds = (IN,) if place[0] == IS else (IN, IS)
+        return self.get(place).union(*map(self.get, (*kinds, *((kind, FIELD, attribute) for kind in kinds))))
+
+    def _store(self, kind: int, where: Label, put: Value) -> None:
+        for name in [(kind, FIELD, where[1]), (kind, FIELD, "")] if where[0] == FIELD else [kind]:
+            self.add(name, put)
 
     def plain(self, value: Value) -> Value:
         """With each attribute that is used as data taken for something inside its owner."""
@@ -113,14 +119,15 @@ class Places:
         if place[0] != METHOD:
             return set()
         owner = (IN, place[1][1]) if place[1][0] == IS else self._further(place[1], (FIELD, place[2]))
-        return {owner, *self.stored_in(owner)}
+        return {owner, *self.stored_in(owner, place[2] if _is_route(owner) else "")}
 
     def _further(self, place: Place, step: Label) -> Place:
-        if place[0] != IN or len(place) == 2:
+        if not _is_route(place):
             return place
         steps, known = (*place[2], step), self._routes[place[1]]
-        if steps not in known and (len(steps) > _MOST_STEPS or len(known) >= _MOST_ROUTES):
-            return IN, place[1]
+        is_too_far = steps not in known and (len(steps) > _MOST_STEPS or len(known) >= _MOST_ROUTES)
+        if is_too_far or step == (FIELD, "__dict__"):
+            return IN, place[1], (*place[2], ALL)
         known.add(steps)
         return IN, place[1], steps
 
@@ -131,10 +138,12 @@ class Places:
             if place[0] == OUT or (place[0] == IS and type(self.objects[place[1]]) in ATOMS):
                 found.add(OUTSIDE)
             elif place[0] == IS:
-                found |= self._exact_items(self.objects[place[1]], keys) | self.stored_in(place)
+                found |= self._exact_items(thing := self.objects[place[1]], keys)
+                found |= self.stored_in(place, None if type(thing) in (list, tuple, dict) else "")
             elif place[0] == IN:
                 steps = [ANY] if (known := self._known(keys)) is None else [(KEY, key) for key in known]
-                found |= {self._further(place, step) for step in steps} | self.stored_in(place)
+                found |= {self._further(place, step) for step in steps}
+                found |= self.stored_in(place, None if _is_route(place) else "")
                 if self._surprising:
                     self.deep[place[1]] = self.objects[place[1]]
             elif place[0] == NEW:
@@ -149,7 +158,7 @@ class Places:
         if place[0] == METHOD:
             return {place[1]}
         if place[0] in (NEW, IN):
-            return self.stored_in(place) | ({place[:2]} if place[0] == IN else set())
+            return self.stored_in(place) | {self._further(place, ALL)}
         return {(IN, place[1])} if place[0] == IS and self.is_mutable(place) else set()
 
     def are_lists(self, value: Value) -> bool:
@@ -166,7 +175,7 @@ class Places:
                 self.add(place, put)
             elif place[0] == IN:
                 self.writes += 1
-                self.add(IN, put)
+                self._store(IN, where, put)
                 if len(place) == 2:
                     self.deep[place[1]] = self.objects[place[1]]
                 else:
@@ -175,8 +184,8 @@ class Places:
             elif place[0] == IS and type(thing := self.objects[place[1]]) not in ATOMS:
                 self.add(place, put)
                 self.writes += 1
-                self.add(IS, put)
-                known, base = self._known(keys), role_of(type(thing)).container
+                self._store(IS, where, put)
+                known, base = self._known(keys), (role := role_of(type(thing))).container
                 known = _positions(thing, known) if base is list else known
                 is_row = is_array(thing) and known and all(type(key) is int for key in known)
                 if (
@@ -185,6 +194,8 @@ class Places:
                     or (base and issubclass(base, dict | list) and known is not None)
                 ):
                     self.edges.setdefault(place[1], {}).update(dict.fromkeys(known or ()))
+                elif where[0] == FIELD and role.users and not (base or role.native or role.code):
+                    self.routes.setdefault((IN, place[1], ()), set()).add(where)
                 else:
                     self.shallow[place[1]] = thing
 
@@ -227,6 +238,10 @@ class Places:
         elif id(thing) in self.shallow and keys is not None:
             made |= self._exact_items(thing, None)
         return made.union(*(self.exact(item, thing, label) for item, label in pairs))
+
+
+def _is_route(place: Place) -> bool:
+    return place[0] == IN and len(place) > 2 and place[2][-1] != ALL
 
 
 def _positions(items: Any, keys: list[Any] | None) -> list[int] | None:

@@ -3,17 +3,19 @@
 from __future__ import annotations
 
 import sys
-from functools import cache
-from types import CellType, CodeType, FunctionType, ModuleType
+from types import BuiltinFunctionType, CellType, FunctionType, MemberDescriptorType, ModuleType
 
-from lookahead.script import state
-from lookahead.script.data import roles
+from lookahead.script.arguments import is_credential
+from lookahead.script.data import roles, state
+from lookahead.script.data.bytecode import names_in, stored_by, stored_on_globals, uses
 from lookahead.script.data.paths import (
+    ATOMS,
     BASE,
     CELL,
     FIELD,
     ITEM,
     MODULE,
+    is_a,
     is_users_module,
     module_name,
     peek,
@@ -25,25 +27,12 @@ from lookahead.script.origin import is_users
 
 TYPE_CHECKING = False
 if TYPE_CHECKING:
-    from collections.abc import Container
+    from collections.abc import Container, Iterator
     from typing import Any
 
 _THREADS = frozenset({"threading", "concurrent", "concurrent.futures"})
+_LISTS_OF_SYS = frozenset({"argv", "meta_path", "path", "path_hooks"})
 _PARTS = ("__self__", "__func__", "fget", "fset", "fdel", "func", "args", "keywords")
-
-
-@cache
-def names_in(code: CodeType) -> tuple[str, ...]:
-    inner = (name for constant in code.co_consts if type(constant) is CodeType for name in names_in(constant))
-    has_tuples = any(type(constant) is tuple for constant in code.co_consts)
-    return tuple(dict.fromkeys((*code.co_names, *inner, *["getattr"] * (has_tuples and _matches_class(code)))))
-
-
-def _matches_class(code: CodeType) -> bool:
-    """A class pattern reads attributes that are not among the code's names."""
-    from opcode import opmap
-
-    return opmap["MATCH_CLASS"] in code.co_code[::2]
 
 
 class Reach(Walk):
@@ -52,6 +41,12 @@ class Reach(Walk):
         super().__init__(roots, allowance, ignored)
         self.http = False  # It has an HTTP client to hand.
         self.libraries: set[str] = set()
+        self.settings: list[Any] = []  # Data of libraries that a function which it names may change.
+        self._modules: dict[str, Any] = {}  # The libraries that it names, and their functions.
+        self._functions: list[tuple[Any, str]] = []
+        self.stored: set[str] = set()  # The attributes that it sets, and those of them that may be new to a module.
+        self._added: set[str] = set()
+        self._has_settings = self._imports = False
         self._home = getattr(roots[0], "__globals__", None)
         for place, thing in enumerate(roots):
             self.link(thing, roots, (ITEM, place))
@@ -83,6 +78,8 @@ class Reach(Walk):
         elif issubclass(kind, type):
             self._class(thing, constructed=True)
         else:
+            if self._named and kind is BuiltinFunctionType and is_a(thing.__self__, ModuleType):
+                self._functions.append((thing, thing.__name__))
             for name in _PARTS:
                 self.link(peek(thing, name), thing, (FIELD, name))
 
@@ -91,10 +88,15 @@ class Reach(Walk):
         code, namespace = function.__code__, function.__globals__
         if namespace is not self._home and not is_users(code.co_filename):
             self._library(function.__module__)
+            if self._named and function.__name__ == function.__qualname__ and not is_users_module(function.__module__):
+                self._functions.append((function, function.__name__))
             self._attributes(function)
             return
         names = names_in(code)
         self._note_names(names)
+        self.stored |= stored_by(code)
+        self._added |= stored_on_globals(code)
+        self._imports |= uses(code, "IMPORT_NAME")
         self.link(namespace, function, (FIELD, "__globals__"), visit=False)
         self.seen[id(namespace)] = self._code_seen[id(namespace)] = namespace
         for name in names:
@@ -130,21 +132,97 @@ class Reach(Walk):
 
     def _module(self, module: ModuleType) -> None:
         name, names = module_name(module), peek(module, "__dict__")
-        if name in sys.builtin_module_names:
-            return
         self.link(names, module, (FIELD, "__dict__"), visit=False)
+        self.seen[id(names)] = self._code_seen[id(names)] = names
         if is_users_module(name):
-            self.seen[id(names)] = self._code_seen[id(names)] = names
             self._owners.append((names, False))
-        else:
+            return
+        if name not in sys.builtin_module_names:
             self._library(name)
-            if roles.may_hold_data(name):
-                self._packages.append(names)
+        if self._named or roles.may_hold_data(name):
+            self._modules[name] = module
+
+    def _take_settings(self) -> None:
+        """What libraries keep for themselves, as far as the script's code sets it or calls functions that do."""
+        if self._has_settings:
+            return
+        from lookahead.script.data import libraries, settings
+
+        self._has_settings = True
+        for name in sys.modules.keys() & self._names - self._modules.keys():  # The body may import it.
+            if self._imports and not is_users_module(name) and is_a(sys.modules[name], ModuleType):
+                self.link(sys.modules[name], self.roots, (MODULE, name), visit=False)
+                self._modules[name] = sys.modules[name]
+        modules = list(self._modules.values())
+        for module in modules:  # It grows meanwhile.
+            modules += [one for one in self._take_names(module) if one not in modules]
+        for function, name in self._functions:
+            self._take_state(name, libraries.state_of(function, name))
+        for handle in self._handles:
+            self._take_handle(handle)
+        named = self._names.union(name for _, name in self._functions)
+        homes = {str(getattr(function, "__module__", "")).lstrip("_") for function, _ in self._functions}
+        for key, kind in settings.named_by(named, {*self._modules, *self.libraries, *homes}):
+            self.special[key] = kind, None
+        self._handles = []
+
+    def _take_names(self, module: Any) -> Iterator[Any]:
+        """Yields the library's own modules that are among them."""
+        title, names = module_name(module), peek(module, "__dict__")
+        self.link(names, module, (FIELD, "__dict__"), visit=False)
+        self._code_seen[id(names)] = names
+        for name in sorted(names.keys() & self._names | self._added):
+            role = role_of(type(value := peek(names, name)))
+            is_data = type(value) in ATOMS or not (role.code or role.opaque)
+            if name in self.stored:
+                self._take_stored(names, name)
+            elif is_a(value, ModuleType):
+                if module_name(value).startswith(f"{title}."):
+                    self.link(value, names, (FIELD, name), visit=False)
+                    yield value
+            elif type(value) in (FunctionType, BuiltinFunctionType):
+                self._functions.append((value, name))
+            elif title == "sys" and name in _LISTS_OF_SYS:
+                self._take_state(name, [(title, name)])
+            elif roles.may_hold_data(title) and is_data and not is_credential(name):
+                self.slot(names, name)
+
+    def _take_stored(self, owner: Any, name: str) -> None:
+        if is_credential(name):
+            self.special[id(owner), name] = state.SECRET, (owner, name)
+        else:
+            self.slot(owner, name, visit=False)
+
+    def _take_state(self, function: str, found: list[tuple[str, str]] | None) -> None:
+        if found is None:
+            self.special[function] = state.UNSEEN, function
+        for title, name in found or ():
+            self.link(module := sys.modules[title], self.roots, (MODULE, title), visit=False)
+            self.link(names := peek(module, "__dict__"), module, (FIELD, "__dict__"), visit=False)
+            self._code_seen[id(names)] = names
+            self._take_stored(names, name)
+            if not is_credential(name) and type(value := peek(names, name)) not in ATOMS:
+                self._level.append(value)
+                self.settings.append(value)
+
+    def _take_handle(self, handle: Any) -> None:
+        kind, fields = type(handle), peek(handle, "__dict__")
+        for name in self.stored:
+            for field in name, f"_{name}":  # A property may keep it there.
+                is_member = any(type(vars(base).get(field)) is MemberDescriptorType for base in kind.__mro__)
+                if is_member or (type(fields) is dict and field in fields):
+                    self._take_stored(handle, field)
+        if role_of(kind).name == "sqlite3.Cursor":
+            if self._names.isdisjoint(("execute", "executemany", "executescript")):
+                self.special[id(handle)] = state.READ_CURSOR, handle
+            elif self._names.isdisjoint(("fetchall", "fetchmany", "fetchone")):
+                self.special[id(handle)] = state.FILLED_CURSOR, handle
 
     def _library(self, module: object) -> None:
-        """Any library may draw random numbers, and the script's own draws go on from there."""
+        """Any library may set a variable or draw random numbers, and the script's own draws go on from there."""
         if isinstance(module, str):
             self._draws()
+            self.special["environ"] = state.ENVIRONMENT, None
             package = module.partition(".")[0]
             if self._named:
                 self.libraries.add(package)

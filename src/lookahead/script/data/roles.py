@@ -8,8 +8,7 @@ from collections import deque
 from functools import cache, partial
 from types import BuiltinMethodType, CellType, FunctionType, MemberDescriptorType, MethodType, ModuleType
 
-from lookahead.script import state
-from lookahead.script.data import streams
+from lookahead.script.data import state, streams
 from lookahead.script.data.paths import built_in, defines, is_users_module
 from lookahead.script.origin import other_threads
 

@@ -6,13 +6,14 @@ All objects at one step are taken together, so a row costs a few steps in C, wha
 from __future__ import annotations
 
 from functools import cache, reduce
+from itertools import chain
 from operator import iadd
 from types import FunctionType
 
 from lookahead.script.data.calls import is_slot
 from lookahead.script.data.images import Edge, Fields, Image, by_class, lengths_of
-from lookahead.script.data.paths import ATOMS, FIELD, GONE, KEY, defines, is_users_module, peek
-from lookahead.script.data.places import ANY, END, Steps
+from lookahead.script.data.paths import FIELD, GONE, KEY, defines, is_users_module, peek
+from lookahead.script.data.places import ALL, ANY, END, Steps
 from lookahead.script.data.roles import role_of
 
 TYPE_CHECKING = False
@@ -34,8 +35,11 @@ class Routes:
     def watch(self, root: Any, steps: Steps, marks: set[Label]) -> None:
         """`marks` say what changes in the objects at the end: a key, an attribute, their end, or anything."""
         reach = self._reach
+        if steps[-1:] == (ALL,):
+            self.deep += chain.from_iterable(self._group(root, steps[:-1]).values())
+            return
         for kind, things in self._group(root, steps).items():
-            base = role_of(kind).container
+            base: Any = role_of(kind).container
             if _is_container(kind) and issubclass(base, dict) and all(how == KEY for how, _ in marks):
                 if self._affords(things, len(things) * (1 + len(marks))):
                     self._keep(Edge(things, [key for _, key in marks]))
@@ -49,11 +53,13 @@ class Routes:
             elif not (self._affords(things, len(things) * len(marks)) and self._watch_fields(kind, things, marks)):
                 reach.copy_alone(things)
 
-    def _watch_fields(self, kind: type, things: list[Any], marks: set[Label]) -> bool:
+    def _watch_fields(self, kind: type, things: list[Any], marks: set[Any]) -> bool:
         """Not if one may be new, as the order in which an object gets its attributes shows."""
-        if role_of(kind).open or any(_is_computed(kind, name) for _, name in marks):
+        given = peek(kind, "__dataclass_fields__")
+        members = [peek(base, name) for _, name in marks if given is GONE or name not in given for base in kind.__mro__]
+        if role_of(kind).open or not all(member is GONE or is_slot(member) for member in members):
             return False
-        columns = [Fields(str(name), things) for _, name in marks]
+        columns = [Fields(name, things) for _, name in marks]
         if not all(column.is_full for column in columns):
             return False
         for column in columns:
@@ -78,7 +84,7 @@ class Routes:
 
     def _step(self, kind: type, things: list[Any], step: Label) -> Any:
         how, name = step
-        base = role_of(kind).container
+        base: Any = role_of(kind).container
         if how == FIELD and _is_field(kind, name):
             if _is_computed(kind, name) or not self._affords(things, len(things)):
                 return None  # The source of a property has been read.
@@ -109,7 +115,7 @@ def _is_field(kind: type, name: Any) -> bool:
     role = role_of(kind)
     members = [(base, member) for base in kind.__mro__ if (member := peek(base, name)) is not GONE]
     return (role.users and not (role.native or role.container or role.code)) and all(
-        type(member) in ATOMS
+        not defines(type(member), "__get__")
         or (is_slot(member) and not name.startswith("__"))
         or (type(member) in (property, FunctionType) and is_users_module(base.__module__))
         for base, member in members

@@ -7,6 +7,7 @@ import sys
 from functools import cache, lru_cache
 from types import CodeType, FunctionType
 
+from lookahead.script.data.bytecode import codes_in
 from lookahead.script.data.habits import CHANGE_RECEIVER
 from lookahead.script.data.paths import is_users_module, peek
 from lookahead.script.data.places import CannotTell
@@ -22,20 +23,13 @@ DEFINITIONS = ast.FunctionDef, ast.AsyncFunctionDef, ast.Lambda
 _UNSEEN = "__bool__ __contains__ __eq__ __format__ __gt__ __hash__ __len__ __lt__ __repr__ __str__".split()
 
 
-def _codes(code: CodeType) -> Iterator[CodeType]:
-    yield code
-    for constant in code.co_consts:
-        if type(constant) is CodeType:
-            yield from _codes(constant)
-
-
 @cache
 def _parsed(filename: str) -> tuple[set[CodeType], dict[tuple[str, int], list[Any]]]:
     definitions: dict[tuple[str, int], list[Any]] = {}
     try:
         with open(filename, "rb") as file, Quiet():
             tree = ast.parse(file.read())
-            codes = set(_codes(compile(tree, filename, "exec", dont_inherit=True)))
+            codes = set(codes_in(compile(tree, filename, "exec", dont_inherit=True)))
     except (OSError, SyntaxError, ValueError):
         return set(), definitions
     for node in ast.walk(tree):

@@ -5,7 +5,8 @@ from __future__ import annotations
 import io
 import sys
 
-from lookahead.script import state
+from lookahead.core.errors import Unsaveable
+from lookahead.script.data import state
 from lookahead.script.data.paths import features, fields_of, is_a, is_users_module, peek, words
 
 TYPE_CHECKING = False
@@ -55,7 +56,7 @@ def _progress(stream: Any) -> object:
 
 def _encoder_change(stream: Any, before: object) -> None:
     if _progress(stream) != before:
-        raise state.Unsaveable(f"wrote to a {type(_layers(stream)[-1]).__name__}, whose state cannot be saved")
+        raise Unsaveable(f"wrote to a {type(_layers(stream)[-1]).__name__}, whose state cannot be saved")
 
 
 ENCODER = state.Kind(_progress, _encoder_change, None)

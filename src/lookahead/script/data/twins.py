@@ -13,12 +13,12 @@ from itertools import compress, repeat
 from operator import eq, is_
 from sys import getrefcount
 
+from lookahead.core.errors import Unsaveable
 from lookahead.script.data import shapes
 from lookahead.script.data.paths import ATOMS, features, fields_of, is_a
 from lookahead.script.data.reach import Reach
 from lookahead.script.data.roles import role_of
 from lookahead.script.outcome import Pickler
-from lookahead.script.state import Unsaveable
 
 TYPE_CHECKING = False
 if TYPE_CHECKING:

@@ -9,21 +9,22 @@ from __future__ import annotations
 from collections import deque
 from itertools import chain, compress, islice, repeat
 
-from lookahead.script import state
-from lookahead.script.arguments import is_credential
-from lookahead.script.data import roles, streams
+from lookahead.script.data import roles, state, streams
 from lookahead.script.data.budget import cost_of_bytes
 from lookahead.script.data.images import Fields, Image, by_class, holds, lengths_of, objects_among
 from lookahead.script.data.paths import (
     ATOMS,
+    CACHED,
     FIELD,
     ITEM,
     REFERENT,
     RESULT,
     VALUE,
     Label,
+    cache_entries,
     defines,
     held_by,
+    is_users_module,
     peek,
 )
 from lookahead.script.data.roles import Role, role_of
@@ -33,7 +34,7 @@ if TYPE_CHECKING:
     from collections.abc import Container, Iterable
     from typing import Any
 
-_CONTAINER, _OBJECT = 4, 40  # What one costs beside its items, and what one that takes a step in Python does.
+_ATTRIBUTE, _CONTAINER, _OBJECT = 1, 3, 40  # What each costs beside its items. The last takes a step in Python.
 _SEARCHES = 6  # After so many, an index is the cheaper.
 _FLAT = 0.25  # The price of an item that leads nowhere.
 _SMALL, _RESERVE = 200, 5000  # Groups of up to the first cost go on until the allowance is overdrawn by the second.
@@ -66,7 +67,7 @@ class Walk:
         self.seen: dict[int, Any] = {}  # Each object that has been visited.
         self._code_seen: dict[int, Any] = {}  # Those that are code or its namespaces.
         self._level: list[Any] = []
-        self._packages: list[dict[str, Any]] = []
+        self._handles: list[Any] = []  # Clients, connections and the like that the script's code names.
         self._later: list[Any] = []  # Objects of libraries, whose insides say nothing of what the script's code does.
         self._named = True  # So far, it has followed only what the script's own code names.
         self._names = set(_CALLED_BACK)
@@ -88,15 +89,6 @@ class Walk:
         deque(map(self.seen.pop, map(id, things), repeat(None)), 0)
         self._level += things
         self._walk()
-
-    def _take_settings(self) -> None:
-        """The data that installed packages keep under names which the script's code uses."""
-        while self._packages:
-            namespace = self._packages.pop()
-            for name in sorted(namespace.keys() & self._names):
-                role = role_of(type(value := namespace[name]))
-                if (type(value) in ATOMS or not (role.code or role.opaque)) and not is_credential(name):
-                    self.slot(namespace, name)
 
     def copy_alone(self, things: list[Any]) -> None:
         """Copy these, and nothing that is inside them."""
@@ -199,7 +191,7 @@ class Walk:
             if not (role.users or role.container):
                 things = [thing for thing in things if id(thing) not in self._ignored]
                 self.has_library_objects = True
-            self._fields(self._afford(things, _CONTAINER), role)
+            self._fields(self._afford(things, _ATTRIBUTE), role)
 
     def _postpones(self, kind: type, things: list[Any]) -> bool:
         if postpones := self._named and kind.__module__ not in _HOLDERS:
@@ -269,7 +261,7 @@ class Walk:
             self.images.append(fields := Fields(name, things))
             self._take(fields.values, fields, visit=False)
             self._owners.append((fields, is_open))
-            self.allowance -= _CONTAINER * len(things)
+            self.allowance -= _ATTRIBUTE * len(things)
         if role.has_dict:
             self.images.append(fields := Fields("__dict__", things))
             dicts = [one for one in fields.values if type(one) is dict]
@@ -307,20 +299,22 @@ class Walk:
         kind = type(thing)
         if watcher := roles.watcher_of(thing, role):
             cost = cost_of_bytes(4 * state.memory_size(thing)) if watcher is state.MEMORY_FILE else 0
+            self._handles += [thing] * (self._named and role.opaque)
             self.connections |= watcher in (state.FILE, streams.ENCODER) and self._named
             self._watch(thing, role, watcher, cost)
         elif role.stream and streams.is_object(thing):
             self.connections |= self._named
             self._fields([thing], role)
         elif defines(kind, "cache_info"):
-            self.link(peek(thing, "__wrapped__"), thing, (FIELD, "__wrapped__"))
-            if (tool := getattr(thing, "__lookahead_tool__", None)) and not tool.prefetch:
-                self.special[id(thing)] = state.CACHED_EFFECT, thing
+            self.link(function := peek(thing, "__wrapped__"), thing, (FIELD, "__wrapped__"))
+            if role.name == "functools._lru_cache_wrapper" and is_users_module(peek(function, "__module__")):
+                self._cache(thing, role)
         elif role.name == "_csv.writer" or role.name in _VIEWS:
             self._referents(thing)
         elif role.opaque or roles.is_special(role):
             for name in roles.watched_slots(role):
                 self.slot(thing, name)
+            self._handles += [thing] * self._named
         elif not (defines(kind, "getrandbits") or streams.is_standard(thing) or self._postpones(kind, [thing])):
             self._native(thing, role)
 
@@ -332,6 +326,15 @@ class Walk:
         if role.users:
             self._fields([thing], role)
         return True
+
+    def _cache(self, cached: Any, role: Role) -> None:
+        from lookahead.script.data import caches
+
+        cost, holds_data = caches.cost_of(cached)
+        if self._watch(cached, role, caches.CACHE, cost) and holds_data:
+            for place, part in enumerate(chain.from_iterable(cache_entries(cached))):
+                if type(part) is not tuple or not ATOMS.issuperset(map(type, part)):
+                    self.link(part, cached, (CACHED, place))
 
     def _native(self, thing: Any, role: Role) -> None:
         from lookahead.script.data import native
@@ -347,6 +350,9 @@ class Walk:
     def _referents(self, thing: Any) -> None:
         for place, held in enumerate(held_by(thing)):
             self.link(held, thing, (REFERENT, place))
+
+    def _take_settings(self) -> None:
+        raise NotImplementedError
 
     def _code(self, thing: Any, kind: type) -> None:
         raise NotImplementedError

@@ -10,9 +10,9 @@ from __future__ import annotations
 import sys
 from types import FunctionType
 
-from lookahead.script import state
+from lookahead.core.errors import Unsaveable
 from lookahead.script.arguments import is_credential
-from lookahead.script.data import paths
+from lookahead.script.data import paths, state
 from lookahead.script.data.budget import ITEMS_A_SECOND, Budget
 from lookahead.script.data.images import Edge, Fields, Image, moves, slot_change, update
 from lookahead.script.data.mortals import Mortals
@@ -20,7 +20,6 @@ from lookahead.script.data.paths import Path, is_array, peek
 from lookahead.script.data.reach import Reach
 from lookahead.script.data.roles import role_of
 from lookahead.script.origin import is_users
-from lookahead.script.state import Unsaveable
 
 TYPE_CHECKING = False
 if TYPE_CHECKING:
@@ -100,7 +99,7 @@ class Watch:
             raise Unsaveable(self._blind)
         if self._has_changed_new_module():
             raise Unsaveable("was the first to import a module of the script's, and may have changed its data")
-        found: dict[object, Change] = {}
+        found: dict[object, Change] = dict(enumerate(self._imports() if len(sys.modules) > self._modules else ()))
         faults: list[tuple[Any, str]] = []
         for name, kind, thing, before in self._before:
             try:
@@ -197,6 +196,17 @@ class Watch:
             earlier = self.path_of(thing) or (None if has_moved or earlier is None else (*earlier, label))
         return earlier
 
+    def _imports(self) -> list[Change]:
+        """`sys.modules` is in the order of their imports."""
+        new = [
+            name for name in list(sys.modules)[self._modules :] if self.reach.names(name) or paths.is_users_module(name)
+        ]
+        if not new:
+            return []
+        from lookahead.script.data import imports
+
+        return list(imports.to_repeat(new, self.reach))
+
     def _has_changed_new_module(self) -> bool:
         if len(sys.modules) == self._modules or not any(map(paths.is_users_module, self._unimported)):
             return False
@@ -266,7 +276,7 @@ class Watch:
             if routes.deep:
                 reach.note_ways()
             reach.must_cover = True
-            reach.extend([*sight.deep.values(), *routes.deep], again=True)
+            reach.extend([*sight.deep.values(), *routes.deep, *reach.settings], again=True)
         self._budget.spend(allowance - reach.allowance)
         if reach.left_out:
             self._blind = _TOO_MUCH
