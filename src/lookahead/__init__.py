@@ -1,5 +1,6 @@
 """Run plain, step-by-step agent scripts faster by starting their slow calls early."""
 
+from lookahead.core import marks as _marks
 from lookahead.core.marks import call_id, tool
 
 TYPE_CHECKING = False
@@ -7,6 +8,18 @@ if TYPE_CHECKING:
     from lookahead.client import Client
 
 __all__ = ["Client", "call_id", "tool"]
+
+
+def _find_run() -> None:
+    import sys
+
+    if sys.platform == "linux":
+        from lookahead.script.programs import join
+
+        join()
+
+
+_marks.find_run = _find_run
 
 
 def __getattr__(name: str) -> object:

@@ -1,4 +1,4 @@
-"""Tool calls in `multiprocessing` workers that are new Pythons."""
+"""Tool calls in workers that are new Pythons."""
 
 import pytest
 
@@ -74,3 +74,74 @@ if __name__ == "__main__":
     scripts.ahead(path, method, options=["--run-id", "workers"], run=f"workers-{method}")
     resumed = scripts.ahead(path, method, options=["--run-id", "workers"], run=f"workers-{method}")
     assert resumed.code == PARKED and len(scripts.calls(resumed, "notify")) == 1
+
+
+WORKER = """
+import os, sys
+from agent_tools import ask
+
+os.write(int(sys.argv[2]), b".")
+sys.stdin.read()
+print(ask(sys.argv[1]))
+"""
+PROGRAMS = """
+import os, subprocess, sys
+from lookahead import tool
+
+def ask_elsewhere(prompts):
+    ready, tell = os.pipe()
+    command = f"{sys.executable} {os.path.dirname(__file__)}/worker.py %s {tell}; true"
+    how = dict(shell=True, env=dict(os.environ), pass_fds=[tell], stdin=subprocess.PIPE, stdout=subprocess.PIPE)
+    workers = [subprocess.Popen(command % prompt, **how) for prompt in prompts]
+    for _ in workers:
+        os.read(ready, 1)
+    for worker in workers:
+        worker.stdin.close()
+    return [(worker.stdout.read(), worker.wait()) for worker in workers]
+"""
+
+
+@pytest.mark.parametrize("call", ["ask_elsewhere", "tool(quota='model')(ask_elsewhere)"])
+def test_other_programs_keep_to_the_quota_and_borrow_their_tools_slot(scripts, call):
+    scripts.write(WORKER, "worker.py")
+    path = scripts.write(PROGRAMS + f"print({call}('abc'))")
+    calls = scripts.calls(scripts.same(path, options=["--quota", "model=1"]))
+    assert (len(calls), most_at_once(calls)) == (3, 1)
+
+
+def test_a_program_that_outlives_the_run_goes_on(scripts):
+    scripts.write(WORKER, "worker.py")
+    path = scripts.write(
+        """
+        import os, subprocess, sys
+        (ready, tell), (ended, alive) = os.pipe(), os.pipe()
+        worker = [sys.executable, os.path.dirname(__file__) + "/worker.py", "late", str(tell)]
+        subprocess.Popen(worker, stdin=ended, pass_fds=[tell])
+        os.read(ready, 1)
+        """
+    )
+    assert scripts.same(path, options=["--quota", "model=1"]).stdout
+
+
+def test_joblib_takes_a_tool_of_the_scripts_own_file_to_its_workers(scripts):
+    pytest.importorskip("joblib")
+    path = scripts.write(
+        """
+        import os, random
+        from time import sleep, time
+        import httpx
+        from joblib import Parallel, delayed
+        from lookahead import tool
+
+        @tool(prefetch=True, quota="model")
+        def ask(prompt):
+            sleep(random.random() / time())
+            body = {"model": "sim", "messages": [{"role": "user", "content": prompt}]}
+            how = dict(headers={"Authorization": "Bearer " + os.environ["AGENT_RUN"]}, timeout=60, trust_env=False)
+            return httpx.post(os.environ["AGENT_URL"] + "/v1/chat/completions", json=body, **how).json()["choices"]
+
+        print(Parallel(2)(delayed(ask)(prompt) for prompt in "abcd"))
+        """
+    )
+    calls = scripts.calls(scripts.same(path, options=["--quota", "model=1"]))
+    assert (len(calls), most_at_once(calls)) == (4, 1)

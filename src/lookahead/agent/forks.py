@@ -1,58 +1,123 @@
-"""Quota slots for the processes that a script forks. Each has a socket of its own to the agent."""
+"""Quota slots for the processes that a script starts. Each has a socket of its own to the agent."""
 
 from __future__ import annotations
 
 import asyncio
+from collections.abc import Callable, Coroutine
 from contextlib import closing, suppress
-from typing import Any
+from typing import Any, NamedTuple
 
-from lookahead.agent.peers import Send
-from lookahead.core import wire
+from lookahead.core import proc, wire
 from lookahead.core.messages import Forked, Granted, Leave, Need
 
 
+class _Asker(NamedTuple):
+    writer: asyncio.StreamWriter | None  # None for the script itself.
+    quota: str | None
+    pid: int = 0  # 0 for the script itself.
+    lenders: tuple[int, ...] = ()  # Its ancestors, if it cannot know which slots they hold.
+
+
 class Forks:
-    def __init__(self, to_gateway: Send) -> None:
-        self._to_gateway = to_gateway
-        self._askers: dict[str, asyncio.StreamWriter] = {}
+    """A tool that holds a slot may be waiting for a program that it has started, so that program can borrow it."""
+
+    def __init__(self, to_script: Callable[[Any], None], to_gateway: Callable[[Any], None]) -> None:
+        self._to_script, self._to_gateway = to_script, to_gateway
+        self._askers: dict[str, _Asker] = {}
+        self._granted: set[str] = set()
+        self._loans: dict[str, str] = {}  # By borrower: the key of the slot.
         self._tasks: set[asyncio.Task[None]] = set()
 
     def take(self, message: Any) -> bool:
         """Handle a message from the script or the gateway if it concerns a child, and say whether it did."""
-        if type(message) is Forked:
-            task = asyncio.create_task(self._serve(message.address))
-            self._tasks.add(task)
-            task.add_done_callback(self._tasks.discard)
-        elif type(message) is Granted and message.key in self._askers:
-            self._askers[message.key].write(wire.pack(message))
-        else:
-            return False
-        return True
+        kind = type(message)
+        if kind is Forked:
+            self._spawn(self._listen(message.address) if message.listen else self._connect(message.address))
+            return True
+        if kind is Need and message.key.startswith("slot."):
+            self._askers[message.key] = _Asker(None, message.call.quota)
+        elif kind is Leave:
+            self._forget(message.key)
+        elif kind is Granted and message.key in self._askers:
+            return self._grant(message.key)
+        return False
 
     def close(self) -> None:
         self._askers.clear()
         for task in self._tasks:
             task.cancel()
 
-    async def _serve(self, address: str) -> None:
-        with suppress(OSError):
-            stream, writer = await asyncio.open_unix_connection(address)
-            with closing(writer):
-                try:
-                    await self._relay(stream, writer)
-                finally:
-                    for key in [key for key, asker in self._askers.items() if asker is writer]:
-                        del self._askers[key]
-                        self._to_gateway(Leave(key))
+    def _spawn(self, work: Coroutine[Any, Any, None]) -> None:
+        task = asyncio.create_task(work)
+        self._tasks.add(task)
+        task.add_done_callback(self._tasks.discard)
 
-    async def _relay(self, stream: asyncio.StreamReader, writer: asyncio.StreamWriter) -> None:
+    async def _connect(self, address: str) -> None:
+        with suppress(OSError):
+            await self._serve(*await asyncio.open_unix_connection(address))
+
+    async def _listen(self, address: str) -> None:
+        def accept(stream: asyncio.StreamReader, writer: asyncio.StreamWriter) -> None:
+            if pid := proc.own_peer(writer.get_extra_info("socket")):
+                self._spawn(self._serve(stream, writer, (0, *proc.ancestors(pid))))
+            else:
+                writer.close()
+
+        with suppress(OSError):
+            try:
+                server = await asyncio.start_unix_server(accept, address)
+            finally:
+                self._to_script(Granted(address))
+            with closing(server):
+                await asyncio.Event().wait()
+
+    async def _serve(
+        self, stream: asyncio.StreamReader, writer: asyncio.StreamWriter, lenders: tuple[int, ...] = ()
+    ) -> None:
         reader = wire.reader()
-        while data := await stream.read(1 << 16):
-            reader.feed(data)
-            for message in reader:
-                if type(message) is Need:
-                    self._askers[message.key] = writer
-                elif type(message) is not Leave or not self._askers.pop(message.key, None):
-                    self.take(message)
-                    continue
-                self._to_gateway(message)
+        try:
+            with closing(writer), suppress(OSError):
+                while data := await stream.read(1 << 16):
+                    reader.feed(data)
+                    for message in reader:
+                        if type(message) is Need:
+                            pid = int(message.key.rpartition("-")[2])
+                            self._askers[message.key] = _Asker(writer, message.call.quota, pid, lenders)
+                            self._to_gateway(message)
+                            self._lend()
+                        elif type(message) is Leave:
+                            self._leave(message.key)
+                        else:
+                            self.take(message)
+        finally:
+            for key in [key for key, asker in self._askers.items() if asker.writer is writer]:
+                self._leave(key)
+
+    def _grant(self, key: str) -> bool:
+        writer = self._askers[key].writer
+        if writer and key not in self._granted:
+            writer.write(wire.pack(Granted(key)))
+        self._granted.add(key)
+        return writer is not None
+
+    def _lend(self) -> None:
+        for key, asker in list(self._askers.items()):
+            if key in self._granted or not asker.lenders:
+                continue
+            for slot in self._granted.difference(self._loans.values()):
+                if self._askers[slot].quota == asker.quota and self._askers[slot].pid in asker.lenders:
+                    self._loans[key] = slot
+                    self._to_gateway(Leave(key))
+                    self._grant(key)
+                    break
+
+    def _leave(self, key: str) -> None:
+        if key in self._askers and key not in self._loans:
+            self._to_gateway(Leave(key))
+        self._forget(key)
+
+    def _forget(self, key: str) -> None:
+        if self._askers.pop(key, None):
+            self._granted.discard(key)
+            self._loans.pop(key, None)
+            self._lend()

@@ -42,7 +42,7 @@ class Agent:
         self._held: defaultdict[str, list[Part]] = defaultdict(list)
         self._kept: dict[str, int] = {}
         self._needed: set[str] = set()
-        self._forks = Forks(to_gateway)
+        self._forks = Forks(to_script, to_gateway)
         self._director = None if sequential or unsupported() else Director(to_script, to_gateway, cache)
 
     def from_script(self, message: Any) -> None:

@@ -39,6 +39,8 @@ ANYTHING = ("",)
 _COROUTINE = 0x80
 
 runtime: Runtime | None = None
+find_run: Callable[[], None] | None = None
+"""With no runtime, this is called for the first tool that has a quota. It may set one."""
 
 
 class Tool:
@@ -68,13 +70,23 @@ def _names(names: str | Iterable[str]) -> tuple[str, ...]:
     return (names,) if isinstance(names, str) else tuple(map(str, names))
 
 
+def _runtime_for(quota: str | None) -> Runtime | None:
+    """Apart from the wrapper, which cloudpickle copies to another process along with the globals that it uses."""
+    global find_run
+    if quota and find_run and runtime is None:
+        find, find_run = find_run, None
+        find()
+    return runtime
+
+
 def _wrap(marked: Tool) -> Callable[..., Any]:
     import functools
 
     @functools.wraps(marked.function)
     def wrapper(*args: Any, **kwargs: Any) -> Any:
         try:
-            return runtime.call(marked, args, kwargs) if runtime else marked.function(*args, **kwargs)
+            active = _runtime_for(marked.quota)
+            return active.call(marked, args, kwargs) if active else marked.function(*args, **kwargs)
         except BaseException as error:
             error.__traceback__ = without_runtime_frames(error.__traceback__)
             raise
@@ -146,7 +158,7 @@ def tool(
     def mark(function: Any) -> Any:
         if not callable(function):
             raise TypeError(f"@tool marks a function, not {function!r}; its options are keywords, as in prefetch=True")
-        return function if runtime is None else _wrap(Tool(function, prefetch, quota, reads, writes))
+        return _wrap(Tool(function, prefetch, quota, reads, writes)) if _runtime_for(quota) else function
 
     return mark if function is None else mark(function)
 

@@ -180,6 +180,7 @@ class Forked(NamedTuple):
     """For the agent alone: the script is forking a child, which will ask for quota slots at this address."""
 
     address: str
+    listen: bool = False  # Any number of other programs will connect to it instead. Answered by `Granted(address)`.
 
 
 @record

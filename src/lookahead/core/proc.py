@@ -2,8 +2,13 @@
 
 from __future__ import annotations
 
-from os import O_RDONLY, close, listdir, read, sysconf
+import _socket
+from os import O_RDONLY, close, getuid, listdir, read, sysconf
 from os import open as open_fd  # Bound now, as a script may replace these.
+
+TYPE_CHECKING = False
+if TYPE_CHECKING:
+    from typing import Any
 
 Task = int | str
 """A process id, or another folder of /proc: "self", "thread-self" or "self/task/ID"."""
@@ -16,6 +21,20 @@ def pids() -> list[int]:
 def status(task: Task) -> list[bytes]:
     """The fields of its `stat` file, from the state on."""
     return _read(task, "stat").rpartition(b")")[2].split()
+
+
+def ancestors(pid: int) -> list[int]:
+    """Its parent first."""
+    found = []
+    while (fields := status(pid)) and (pid := int(fields[1])):
+        found.append(pid)
+    return found
+
+
+def own_peer(socket: Any) -> int:
+    """The process at the other end of a Unix socket, or 0 if it is another user's."""
+    pid, user, _ = memoryview(socket.getsockopt(_socket.SOL_SOCKET, _socket.SO_PEERCRED, 12)).cast("I")
+    return (pid or -1) * (user in (0, getuid()))
 
 
 def cpu_seconds(task: Task) -> tuple[float, float]:

@@ -5,10 +5,11 @@ from __future__ import annotations
 import os
 
 from lookahead.core.identity import digest
-from lookahead.script import audit, origin, trail
+from lookahead.script import audit, origin, programs, trail
 from lookahead.script.scope import Diverged, Scope
 from lookahead.script.trail import Spent, Step
 from lookahead.script.writes import has_children, is_open
+from lookahead.transport.imports import when_imported
 
 TYPE_CHECKING = False
 if TYPE_CHECKING:
@@ -21,6 +22,9 @@ class Actions:
     def __init__(self, runtime: Runtime) -> None:
         self._runtime = runtime
         self._repeats: set[str] = set()
+        self._expects_programs = False
+        for name in programs.LOKY:
+            when_imported(name, programs.follow_loky)
 
     def notice(self, kind: str, paths: list[str], subject: Any) -> None:
         runtime = self._runtime
@@ -30,6 +34,9 @@ class Actions:
             runtime.writes.changing(path, is_counted=not scope.body or any(body.write for body in scope.bodies()))
         if kind == audit.DATABASE and not scope.body and isinstance(subject, (str, bytes, os.PathLike)):
             runtime.writes.connecting(os.path.abspath(os.fsdecode(subject).removeprefix("file:").partition("?")[0]))
+        if kind == audit.PROCESS and runtime.tools.limited and not self._expects_programs:
+            programs.expect(runtime.link)
+            self._expects_programs = True
         try:
             for body in runtime.employers(scope):
                 with runtime.audit:

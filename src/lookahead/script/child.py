@@ -10,10 +10,10 @@ from collections import deque
 from contextvars import ContextVar
 from time import sleep
 
-from lookahead.core import marks
+from lookahead.core import marks, proc
 from lookahead.core.errors import say
 from lookahead.core.messages import Call, Forked, Leave, Need
-from lookahead.script import origin
+from lookahead.script import origin, programs
 from lookahead.script.link import Link
 
 TYPE_CHECKING = False
@@ -50,12 +50,25 @@ def _orphaned(*_: object) -> NoReturn:
     os._exit(1)
 
 
+class _Ended(Exception):
+    pass
+
+
+def _ended(*_: object) -> NoReturn:
+    raise _Ended
+
+
 class ChildRuntime:
-    def __init__(self, listener: _socket.socket, limited: set[str], held: frozenset[str], routes: Routes) -> None:
-        """`held` names the quotas of which the forking tool call has a slot already."""
+    def __init__(
+        self, listener: _socket.socket, limited: set[str] | None, held: frozenset[str], routes: Routes
+    ) -> None:
+        """`held` names the quotas of which the forking tool call has a slot already.
+
+        Another program does not know which are `limited`, and its `listener` is connected already. It may outlive the run.
+        """
         self._listener, self._limited, self._routes = listener, limited, routes
         self.inherit(held)
-        self._link: Link | None = None
+        self._link = Link(listener.detach(), _ended, _ended) if limited is None else None
         self._connecting = allocate_lock()
         self._next: _socket.socket | None = None
         os.register_at_fork(before=self._before_fork, after_in_parent=self._in_parent, after_in_child=self._in_child)
@@ -90,13 +103,15 @@ class ChildRuntime:
         return None
 
     def _take(self, name: str, quota: str | None) -> str | None:
-        if quota not in self._limited or quota in self._held.get():
+        if not quota or quota in self._held.get() or (self._limited is not None and quota not in self._limited):
             return None
-        link, key = self._connect(), f"slot.{os.urandom(8).hex()}"
+        link, key = self._connect(), f"slot.{os.urandom(8).hex()}-{os.getpid()}"
         inbox = link.inboxes[key] = deque()
         link.send(Need(key, Call(name, quota, origin.line()), None))
         try:
             link.wait(inbox.__len__)
+        except _Ended:
+            marks.runtime = None
         except BaseException:
             self._give_back(key)
             raise
@@ -111,21 +126,24 @@ class ChildRuntime:
             while self._link is None:
                 self._listener.settimeout(None)
                 peer = _socket.socket(fileno=self._listener._accept()[0])  # type: ignore[attr-defined]
-                user = peer.getsockopt(_socket.SOL_SOCKET, _socket.SO_PEERCRED, 12)[4:8]
-                if int.from_bytes(user, sys.byteorder) in (0, os.getuid()):
+                if proc.own_peer(peer):
                     self._link = Link(peer.detach(), _orphaned, _orphaned)
                 peer.close()
             return self._link
 
     def _before_fork(self) -> None:
-        self._next = self.offer() if marks.runtime is self else None
+        self._next = self.offer() if marks.runtime is self and self._limited is not None else None
 
     def _in_parent(self) -> None:
         if self._next:
             self._next.close()
 
     def _in_child(self) -> None:
-        if self._next and self._link:
+        if self._limited is None and self._link and marks.runtime is self:
+            self._link.close()
+            marks.runtime = None
+            programs.join()
+        elif self._next and self._link:
             self._listener.close()
             self._link.close()
             self._listener, self._link, self._connecting = self._next, None, allocate_lock()
