@@ -13,7 +13,7 @@ from support.waiting import until
 
 from lookahead.core.api import Conflict, UnknownRun
 from lookahead.core.messages import Call, Head, Need, Output, Park, Part, Trail
-from lookahead.core.nodes import Ended, Outcome, OutcomeKept
+from lookahead.core.nodes import Ended, Outcome, OutcomeKept, Unsent
 
 IMPATIENT = "outcomes.PATIENCE_SECONDS = 0"
 
@@ -139,6 +139,24 @@ async def test_a_killed_gateways_side_effect_parks_until_it_is_settled(start_rig
     for _ in range(2):
         await rig.ask("resume", "run", run.epoch, b"settled", at="gateway2")
     assert (await rig.next_attempt()).assign.trail == (b"settled",)
+
+
+@pytest.mark.parametrize("lost", ["gateway", "runner"])
+async def test_a_side_effect_that_its_runner_had_not_let_go_is_sent_by_the_next_attempt(start_rig, start_sim, lost):
+    sim, rig = start_sim(), await start_rig(2, quotas={"outbox": {"slots": 10}})
+    first = await rig.begin("run")
+    first.held_back = []
+    first.notify(sim.url, quota="outbox")
+    await until(lambda: first.held_back)
+    if lost == "gateway":
+        first.runner.channels["gateway2"].send(Unsent("run", "effect.1.0", 1))
+        await until(lambda: OutcomeKept("run", "effect.1.0", 1) in first.runner.messages)
+        rig.processes["gateway1"].kill()
+    else:
+        await rig.add_runner()
+        first.runner.die()
+    assert type(await (await rig.next_attempt()).notify(sim.url, quota="outbox")) is bytes
+    assert len(sim.log()) == 1
 
 
 async def test_a_paused_gateways_side_effect_is_waited_for_and_its_late_writes_are_fenced(start_rig, start_sim):

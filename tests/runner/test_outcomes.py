@@ -1,7 +1,7 @@
 """What a runner can tell of a side effect whose gateway is lost."""
 
 from lookahead.core.messages import Arrived, Head, Kept, Need, Part
-from lookahead.core.nodes import Hello, Outcome
+from lookahead.core.nodes import GoAhead, Hello, Outcome, Unsent
 
 NOTIFY = """
     import httpx, os
@@ -25,3 +25,13 @@ async def test_an_outcome_that_the_lost_gateway_had_not_saved_goes_to_the_next(g
     await gateway.until(lambda: len(gateway.messages[Hello]) == 2 and len(gateway.messages[Outcome]) >= 2)
     assert set(gateway.messages[Outcome]) == {Outcome(unsaved.assign.run, parts)}
     assert not unsaved.text()
+
+
+async def test_it_vouches_that_a_side_effect_never_left_only_if_it_gave_no_go_ahead(gateway, sim):
+    held, let_go = attempts = [gateway.start(NOTIFY, env={"AGENT_URL": sim.url}) for _ in range(2)]
+    keys = [(await attempt.first(Need)).key for attempt in attempts]
+    let_go.send(GoAhead(keys[1]))
+    assert await let_go.first(GoAhead) == GoAhead(keys[1])
+    gateway.channel.abort()
+    await gateway.until(lambda: len(gateway.messages[Hello]) == 2 and len(gateway.messages[Unsent]) >= 2)
+    assert set(gateway.messages[Unsent]) == {Unsent(held.assign.run, keys[0], held.assign.epoch)}

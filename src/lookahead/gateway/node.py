@@ -17,7 +17,7 @@ from aiohttp import web
 from lookahead.core import channel, garbage, machine
 from lookahead.core.config import Config
 from lookahead.core.errors import UsageError
-from lookahead.core.nodes import Fetch, Outcome
+from lookahead.core.nodes import Fetch, Outcome, Unsent
 from lookahead.gateway.api import make_app
 from lookahead.gateway.bundles import Bundles
 from lookahead.gateway.desk import Desk
@@ -142,7 +142,7 @@ class Gateway:
     def _errand(self, runner: Runner, message: Any) -> None:
         if type(message) is Fetch:
             self._spawn(self._bundles.send(runner.channel, message.bundle))
-        elif type(message) is Outcome and message.parts:
+        elif type(message) is Unsent or (type(message) is Outcome and message.parts):
             self._spawn(self._outcomes.save(runner, message))
 
     def _hear_notice(self, subject: str) -> None:

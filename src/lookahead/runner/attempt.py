@@ -122,6 +122,8 @@ class Attempt:
             return
         self.over = True
         self._close_agent()
+        for key in self._asked:
+            self._deliver(Unsent(self.assign.run, key, self.assign.epoch))
         for parts in self._unsaved.values():
             if parts and parts[-1].last:  # The gateway may have died with the only other copy.
                 self._deliver(Outcome(self.assign.run, tuple(parts)))
