@@ -64,7 +64,7 @@ class ChildRuntime:
     ) -> None:
         """`held` names the quotas of which the forking tool call has a slot already.
 
-        Another program does not know which are `limited`, and its `listener` is connected already. It may outlive the run.
+        Another program does not know which are `limited`, has a connected `listener`, and may outlive the run.
         """
         self._listener, self._limited, self._routes = listener, limited, routes
         self.inherit(held)
