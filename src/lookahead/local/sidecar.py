@@ -83,6 +83,7 @@ def serve(
     """
     allow_most_files()
     sock = socket.socket(fileno=fd)
+    sock.setsockopt(socket.SOL_SOCKET, socket.SO_SNDBUF, 1 << 20)
     try:
         store = sqlite.SqliteStore(settings.run_id)
         epoch = store.begin(script, args)

@@ -8,6 +8,7 @@ import os
 import sqlite3
 import time
 from collections.abc import Collection, Iterator, Sequence
+from typing import TYPE_CHECKING
 
 from lookahead.core import unrecorded
 from lookahead.core.errors import UsageError
@@ -17,6 +18,9 @@ from lookahead.core.wire import pack, unpack
 from lookahead.store.base import UNFENCED, Batch, Ending, Kind, Row, Run
 from lookahead.store.record import Record, span_of, timeline_row
 
+if TYPE_CHECKING:
+    from asyncio import TimerHandle
+
 KEEP_SECONDS = 14 * 24 * 3600
 """For how long a finished run is kept."""
 
@@ -24,6 +28,9 @@ KEEP_SECONDS = 14 * 24 * 3600
 _CLOSING_SECONDS, _BUSY_SECONDS = 30.0, 2.0
 _VERSION = 1
 _FILE = "record.db"
+# SQLite would move its log into the database in the middle of a commit, for which the script is waiting. So once
+# results are large, that waits for a lull, unless the log grows to this many pages.
+_LARGE_BYTES, _LULL_SECONDS, _LONGEST_LOG = 2 << 20, 0.05, 8192
 _DONE = "done"  # An empty file in the folder of a run that has exited, which spares opening its record.
 _SCHEMA = f"""
 BEGIN;
@@ -63,6 +70,8 @@ class SqliteStore:
         os.close(os.open(path, os.O_CREAT | os.O_WRONLY, 0o600))  # SQLite gives its other files the same mode.
         self._db = db = sqlite3.connect(path, timeout=10, isolation_level=None)
         self._trail: int | None = None
+        self._unmoved = 0
+        self._move: TimerHandle | None = None
         is_new = not _version(db, self._folder)
         db.execute("PRAGMA synchronous = OFF")  # There is nothing to lose yet, and the script is waiting.
         db.execute("PRAGMA journal_mode = WAL")
@@ -82,6 +91,12 @@ class SqliteStore:
 
     async def write(self, batches: Sequence[Batch]) -> Collection[tuple[str, int]]:
         """A commit takes less time than handing it to a thread would, so it is made on the event loop."""
+        self._unmoved += sum(len(row.data) for batch in batches for row in batch.rows)
+        if self._unmoved > _LARGE_BYTES:
+            from asyncio import get_running_loop  # Readers of a record need not import it.
+
+            self._move.cancel() if self._move else self._db.execute(f"PRAGMA wal_autocheckpoint = {_LONGEST_LOG}")
+            self._move = get_running_loop().call_later(_LULL_SECONDS, self._move_log)
         return self.commit(batches, time.time())
 
     def commit(self, batches: Sequence[Batch], now: float) -> Collection[tuple[str, int]]:
@@ -115,6 +130,8 @@ class SqliteStore:
         return _rows(self._db, kinds)
 
     def close(self) -> None:
+        if self._move:
+            self._move.cancel()
         self._db.close()
         if self._trail is not None:
             os.close(self._trail)
@@ -122,6 +139,11 @@ class SqliteStore:
 
     def _describe(self, run: Run) -> None:
         self._db.execute("INSERT OR REPLACE INTO run (rowid, info) VALUES (1, ?)", (pack(run),))
+
+    def _move_log(self) -> None:
+        self._unmoved = 0
+        with contextlib.suppress(sqlite3.Error):  # The next commit will tell what is wrong.
+            self._db.execute("PRAGMA wal_checkpoint")
 
     def _sync_folder(self) -> None:
         """Put on the disk what the first intent follows: the record so far, and the names of the run's files."""

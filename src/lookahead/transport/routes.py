@@ -24,7 +24,7 @@ _STATEFUL = (
     "background", "cachedContent", "container", "conversation", "conversation_id", "mcp_servers", "plugins",
     "previous_response_id", "store", "thread", "thread_id", "web_search_options",
 )  # fmt: skip
-_NEEDLES = tuple(f'"{word}"'.encode() for word in ("tools", "tool_addition", "mcp_approval_response", *_STATEFUL))
+_TELLING = f'"(?:tools|tool_addition|mcp_approval_response|{"|".join(_STATEFUL)})"'.encode()
 # Tools that the model only asks for, and the script runs. Any other kind is taken to be hosted.
 _CLIENT_TOOLS = ("function", "custom", "namespace", "apply_patch", "local_shell", "computer", "computer_use_preview")
 _DATED_CLIENT_TOOLS = ("bash_2", "computer_2", "text_editor_2", "memory_2")
@@ -120,7 +120,9 @@ def is_lookup(request: Request, quota: str | None) -> bool:
 
 def has_side_effects(request: Request) -> bool:
     """Whether this is a model request with hosted tools, or with conversation state on the server."""
-    if not any(needle in request.body for needle in _NEEDLES):
+    import re
+
+    if not re.search(_TELLING, request.body):  # One pass, which goes from quote to quote.
         return False
     import json
 
