@@ -42,6 +42,26 @@ SCRIPTS = {
         f"polls parted by {wait}": POLL.format(poll='look("status")', wait=wait)
         for wait in ("time.sleep(0.01)", "asyncio.run(asyncio.sleep(0.15))", "os.system('sleep 0.15')", "busy()")
     },
+    "polls by a side effect": POLL.format(poll='tool(get)("status")', wait="time.sleep(0.1)"),
+    "polls with no mark": POLL.format(poll='get("status")', wait="time.sleep(0.01)"),
+    "a wait that makes no call": POLL.format(poll='"done" if n == 3 else "not yet"', wait="time.sleep(0.1)"),
+    "a mark around other decorators": """
+import functools
+
+class Client:
+    @tool(prefetch=True)
+    @staticmethod
+    def static(prompt):
+        return ask(prompt)
+
+    @tool(prefetch=True)
+    @classmethod
+    def of_class(cls, prompt):
+        return ask(cls.__name__ + prompt)
+
+cached = tool(prefetch=True)(functools.lru_cache(ask))
+print(Client().static("a"), Client().of_class("b"), [cached(prompt) for prompt in "cdc"], cached.cache_info())
+""",
     "polls with a counter": POLL.format(poll='look(f"status?try={n}")', wait="time.sleep(0.1)"),
     "polls of a tool that sleeps first": "slowly = tool(prefetch=True)(lambda: time.sleep(0.15) or get('status'))"
     + POLL.format(poll="slowly()", wait="pass"),

@@ -199,6 +199,11 @@ class Ledger:
         """Note that time has passed, in which earlier writes may have taken effect."""
         self._reads.wait(self.writes, blocked, surprise)
 
+    @property
+    def questions(self) -> int:
+        """How many different calls that may be prefetched have been reached."""
+        return len(self._rounds)
+
     def last_write(self, reads: Iterable[str]) -> int:
         return self._written.last(reads)
 

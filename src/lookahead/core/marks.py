@@ -99,6 +99,9 @@ def _wrap(marked: Tool) -> Callable[..., Any]:
             error.__traceback__ = without_runtime_frames(error.__traceback__)
             raise
 
+    for name, member in vars(type(marked.function)).items():  # Such as `cache_clear`.
+        if callable(member) and not name.startswith("_") and not isinstance(marked.function, type):
+            setattr(wrapper, name, getattr(marked.function, name))
     is_async = getattr(getattr(marked.function, "__code__", None), "co_flags", 0) & _COROUTINE  # Frameworks check.
     wrapper.__lookahead_tool__ = marked  # type: ignore[attr-defined]
     return awaiting if is_async else wrapper
@@ -156,6 +159,8 @@ def tool(
     reads, writes = (mark if mark is None or callable(mark) else _names(mark) for mark in (reads, writes))
 
     def mark(function: Any) -> Any:
+        if isinstance(function, (staticmethod, classmethod)):
+            return type(function)(mark(function.__func__))
         if not callable(function):
             raise TypeError(f"@tool marks a function, not {function!r}; its options are keywords, as in prefetch=True")
         return _wrap(Tool(function, prefetch, quota, reads, writes)) if _runtime_for(quota) else function

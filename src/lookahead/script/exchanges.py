@@ -69,7 +69,11 @@ def begin(runtime: Runtime, request: Request, direct: Callable[[], Exchange]) ->
             write = runtime.writes.begin(ANYTHING)
             step = runtime.add_step(step, effect_key(write, 0), write)
     exchange = _open(runtime, scope, step, call, request, direct)
-    return _Watched(runtime, scope, exchange, request if outside else None) if is_main else exchange
+    return (
+        _Watched(runtime, scope, exchange, request if outside or request.method == "GET" else None)
+        if is_main
+        else exchange
+    )
 
 
 def _is_loopback(request: Request) -> bool:

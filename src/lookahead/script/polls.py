@@ -5,6 +5,7 @@ from __future__ import annotations
 from time import monotonic, thread_time
 
 from lookahead.core.tuples import NamedTuple
+from lookahead.script import origin
 
 TYPE_CHECKING = False
 if TYPE_CHECKING:
@@ -34,7 +35,17 @@ class Polls:
         self._journal = journal
         self._recent: dict[bytes, _Seen] = {}  # By request, without its counters.
         self._left: tuple[float, float] | None = None
-        self._idle = self._blocked = 0.0
+        self._idle = self._blocked = self._slept = 0.0
+        self._slept_at = "", 0
+
+    def sleeps(self, seconds: float) -> None:
+        """Sleeping again at one line, with no new question since, is waiting for something, by whatever it looks."""
+        ledger = self._journal.ledger
+        place = origin.line(), ledger.questions
+        slept = self._slept + seconds if place == self._slept_at else 0.0
+        if slept >= WAIT and not (ledger.is_paused and self._slept >= WAIT):
+            self._journal.news()
+        self._slept_at, self._slept = place, slept
 
     def left(self) -> None:
         """The script has had part of an answer. It is no wait of its own that it spent time on that."""

@@ -50,6 +50,8 @@ def _live(runtime: Runtime, scope: Scope, seconds: float) -> None:
     if get_ident() != runtime.main_thread:
         return sleep(seconds)
     if pauses := not (body and body.tool.prefetch and not body.exchanged):
+        if not body:
+            runtime.polls.sleeps(seconds)
         runtime.journal.pause()
     elif body and body.resources and not body.key:
         runtime.journal.wait(blocked=True)

@@ -115,7 +115,7 @@ def asks_model(request: Request) -> bool:
 
 def is_lookup(request: Request, quota: str | None) -> bool:
     """Whether its answer seems to tell how things stand, rather than to be made up for it."""
-    return request.method in ("GET", "HEAD") or not (quota or asks_model(request))
+    return request.method in ("GET", "HEAD") or not (quota == "model" or asks_model(request))
 
 
 def has_side_effects(request: Request) -> bool:
