@@ -11,10 +11,10 @@ from functools import partial
 from typing import Any
 
 from lookahead.core.job import Job
-from lookahead.gateway import strain
 from lookahead.gateway.attempt import HANDED_OVER, Attempt, Cut
 from lookahead.gateway.fleet import Fleet, Runner
 from lookahead.gateway.hub import Hub
+from lookahead.gateway.strain import Strain
 from lookahead.store.queue import Claim, Crashes, Queue
 from lookahead.store.record import Record
 
@@ -54,7 +54,7 @@ class Host:
         self._lingering = 0  # Stopped attempts with any call in flight.
         self._arriving: Counter[str] = Counter()  # Submits that may turn out to be claims.
         self._unplaced = 0
-        self._strain = strain.Strain(strain.read())
+        self._strain = Strain()
         self._queued, self._gateways = 0, 1
         self._advancing: list[tuple[Claim, asyncio.Future[bool]]] = []
         self._work = asyncio.Event()
@@ -72,7 +72,6 @@ class Host:
 
     def hear_queue(self, queued: int, gateways: int) -> None:
         self._queued, self._gateways = queued, max(1, gateways)
-        self._strain.observe(strain.read(), len(self.owned))
         self._work.set()
 
     def check_soon(self) -> None:
@@ -94,6 +93,7 @@ class Host:
 
     async def run(self) -> None:
         loop = asyncio.get_running_loop()
+        self._spawn(self._strain.watch(self.owned.__len__))
         while True:
             await self._work.wait()
             self._work.clear()

@@ -1,46 +1,43 @@
-"""How many runs a gateway's one thread can carry, from how busy its present ones keep it.
+"""How many runs a gateway's one thread can carry, from how late its present ones make it.
 
-Runs beyond that wait in the queue, where any gateway with time to spare claims them.
+Runs beyond that wait in the queue, where any gateway with time to spare claims them. The share of a core that it
+uses would be a poor guide: work batches by itself as the load rises, so twice the calls cost far less than double.
 """
 
 from __future__ import annotations
 
+import asyncio
 import math
+import statistics
 import time
-from typing import NamedTuple
-
-from lookahead.core import proc
+from collections.abc import Callable, Sequence
 
 ALWAYS = 50  # So that a few heavy runs, or a flood of requests, cannot shut out all others.
-_FULL = 0.85
-_TELLING = 0.5  # Below this, the load says more about fixed costs than about runs.
-_SECONDS = 1.0
-
-
-class Reading(NamedTuple):
-    """A thread's clocks, in seconds."""
-
-    now: float
-    running: float
-    waiting: float  # For a core.
-
-
-def read() -> Reading:
-    _, waiting = proc.cpu_seconds("thread-self")
-    return Reading(time.monotonic(), time.thread_time(), waiting)
+_FULL_SECONDS = 0.01  # When timers are this late, the gateway adds about 0.1 s to a call.
+_TELLING = 0.25  # A thread that uses less of a core is late because of other programs, not because of its runs.
+_SHRINKING = 0.1  # The most from one observation to the next. With no lateness, its runs may double.
+_FADING = 0.85  # Lateness is forgotten slowly, or each lull would let in runs that then stay.
+_TICK_SECONDS, _TICKS = 0.05, 7
 
 
 class Strain:
-    def __init__(self, first: Reading) -> None:
-        self._last = first
-        self._most = math.inf
+    def __init__(self) -> None:
+        self._most, self._late = math.inf, 0.0
 
-    def observe(self, reading: Reading, runs: int) -> None:
-        seconds, running, waiting = (now - before for now, before in zip(reading, self._last, strict=True))
-        if seconds >= _SECONDS:
-            # A gateway that shares its core is full sooner. One that has little to do is not, however long it waits.
-            busy = (running + min(waiting, running)) / seconds
-            self._last, self._most = reading, max(ALWAYS, runs * _FULL / busy) if busy > _TELLING else math.inf
+    async def watch(self, runs: Callable[[], int]) -> None:
+        while True:
+            began, ran, late = time.monotonic(), time.thread_time(), []
+            for _ in range(_TICKS):
+                due = time.monotonic() + _TICK_SECONDS
+                await asyncio.sleep(_TICK_SECONDS)
+                late.append(time.monotonic() - due)
+            self.observe(late, (time.thread_time() - ran) / (time.monotonic() - began), runs())
+
+    def observe(self, late: Sequence[float], busy: float, runs: int) -> None:
+        """`late` has the seconds by which some timers were, and `busy` the share of a core in use meanwhile."""
+        self._late = min(max(statistics.median(late), _FADING * self._late), 2 * _FULL_SECONDS)
+        most = runs * (1 + max(-_SHRINKING, 1 - self._late / _FULL_SECONDS))
+        self._most = max(ALWAYS, most) if busy > _TELLING else math.inf
 
     def room(self, runs: int, enough: int) -> int:
         """For this many more, counted no further than `enough`."""
