@@ -90,7 +90,7 @@ class Occurrence:
         prefix = prefix_of(self.request)
         if prefix is not None and self.needed_at is None and (turn := self.session.hub.prefixes.follow(prefix)):
             self._retry = turn
-            turn.add_done_callback(lambda _: self.session.propose(self) if self._retry is turn else None)
+            turn.add_done_callback(lambda _: self.session.proposals.add(self) if self._retry is turn else None)
         else:
             self.flight = Flight(self, prefix)
 
@@ -224,7 +224,7 @@ class Occurrence:
 
     def preempted(self) -> None:
         self.stop("preempted")
-        self.session.propose(self)
+        self.session.proposals.add(self)
 
     def called_off(self) -> None:
         """The gateway is losing its share. A stream whose start the script has seen cannot be asked for again."""
@@ -285,7 +285,7 @@ class Occurrence:
         if self.needed_at is None:
             if self._failures <= len(_BACK_OFF) and not (part.failure and part.failure.kind == "too_large"):
                 loop = asyncio.get_running_loop()
-                self._retry = loop.call_later(_BACK_OFF[self._failures - 1], session.propose, self)
+                self._retry = loop.call_later(_BACK_OFF[self._failures - 1], session.proposals.add, self)
         elif session.detached:
             self._unpause()
             session.forget(self)

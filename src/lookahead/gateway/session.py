@@ -3,7 +3,6 @@
 from __future__ import annotations
 
 import asyncio
-from collections import defaultdict
 from collections.abc import Awaitable, Callable
 from typing import Any
 
@@ -30,9 +29,9 @@ from lookahead.core.nodes import GoAhead
 from lookahead.gateway.flight import Flight
 from lookahead.gateway.hub import Hub
 from lookahead.gateway.occurrence import Occurrence
+from lookahead.gateway.proposals import Proposals
 from lookahead.gateway.recorder import Recorder
 from lookahead.gateway.waste import Waste
-from lookahead.quota.ranking import Ranking
 from lookahead.store.base import Ending, Kind
 from lookahead.store.record import Record, span_of
 
@@ -70,6 +69,7 @@ class Session:
         self.ended: asyncio.Future[Ending | None] = asyncio.get_running_loop().create_future()
         """Set once the script's exit or parking is saved, or to None if another attempt has taken the run."""
         self.detached = False
+        self.proposals = Proposals(max_waste)
         self.flights: set[Flight] = set()
         self.revoked: dict[str, Flight] = {}  # Guesses that the agent has been told to stop.
         self._send, self._orphan = send, orphan
@@ -79,12 +79,9 @@ class Session:
         self._foreseen: set[str] = set()  # Those that were replayed for a guess, and are not needed yet.
         self._record = Record()  # What is left to replay.
         self._resumed_at = self.recorder.mark
-        self._wastes: defaultdict[str | None, Waste] = defaultdict(lambda: Waste(max_waste))
-        self._proposed: defaultdict[str | None, Ranking[Occurrence]] = defaultdict(Ranking)
         self._closings: dict[Occurrence, Part] = {}
         self._lookups: set[asyncio.Task[None]] = set()
         self._landed = asyncio.Event()
-        self._muted = self._pumping = False
         self._earlier = hub.sessions.get(run)
         if self._earlier:
             self._inherit(self._earlier)
@@ -113,17 +110,17 @@ class Session:
 
     def mute(self, muted: bool) -> None:
         """Drop the guesses of a runner that has gone silent, or bring them back."""
-        if muted == self._muted or self.detached:
+        if muted == self.proposals.muted or self.detached:
             return
-        self._muted = muted
+        self.proposals.muted = muted
         for call in list(self._calls.values()) if muted else ():
             if call.needed_at is None and not call.done and call.flight:
                 if call.flight.by_gateway:
                     call.stop("dropped")
-                    self.propose(call)
+                    self.proposals.add(call)
                 else:
                     call.preempted()
-        self._pump_soon()
+        self.proposals.launch_soon()
 
     def detach(self) -> None:
         """The script is gone. Needed calls and side effects that the gateway has sent are finished and saved."""
@@ -131,7 +128,7 @@ class Session:
             return
         self.detached = True
         self._close_left_calls()
-        self._proposed.clear()
+        self.proposals.clear()
         self._calls = {key: call for key, call in list(self._calls.items()) if call.detach()}
         for flight in self.revoked.values():
             flight.hang_up()
@@ -199,9 +196,9 @@ class Session:
     def _on_need(self, need: Need) -> None:
         key = need.key
         if call := self._calls.get(key):
-            self._proposed[call.call.quota].discard(call)
+            self.proposals.discard(call)
             call.need(need.call, _sendable(need.request), need.effect)
-            self._pump_soon()
+            self.proposals.launch_soon()
         elif key in self._foreseen:
             self._foreseen.remove(key)
         elif self._replay(key):
@@ -219,7 +216,7 @@ class Session:
         if self.detached:
             return
         if not need.effect:
-            self._wastes[need.call.quota].missed()
+            self.waste(need.call.quota).missed()
         self._calls[need.key] = call = Occurrence(self, need.key, need.call, None)
         call.sent = need.sent
         call.need(need.call, _sendable(need.request), need.effect)
@@ -265,7 +262,7 @@ class Session:
         self._finish(Ending(PARKED, park, {}))
 
     def _on_exit(self, exit: Exit) -> None:
-        limited = tuple(quota for quota, waste in self._wastes.items() if waste.was_reached)
+        limited = tuple(quota for quota, waste in self.proposals.wastes.items() if waste.was_reached)
         self._finish(Ending(exit.code, None, {**exit.notes, "waste_limited": limited} if limited else exit.notes))
 
     def _on_put(self, put: Put) -> None:
@@ -291,7 +288,7 @@ class Session:
 
     def _on_made(self, made: Made) -> None:
         if made.key:
-            self._wastes[made.call.quota].finished(made.key, made.ended - made.started, needed=True)
+            self.waste(made.call.quota).finished(made.key, made.ended - made.started, needed=True)
         self.recorder.span(span_of(made))
 
     def _on_leave(self, leave: Leave) -> None:
@@ -301,7 +298,7 @@ class Session:
             if call and call.needed_at is not None:
                 call.launch()
             elif call:
-                self.propose(call)
+                self.proposals.add(call)
         elif call and call not in self._closings and (last := call.leave()):
             self._closings[call] = last
             asyncio.get_running_loop().call_later(_INTERRUPT_SECONDS, self._close_left_calls)
@@ -328,7 +325,7 @@ class Session:
             self._guess(guess)
         for key, odds in plan.odds.items():
             self._rank(key, odds)
-        self._pump()
+        self.proposals.launch()
 
     # Guesses.
 
@@ -341,39 +338,26 @@ class Session:
         elif key not in self._spent and key not in self._record.parts:
             self._calls[key] = call = Occurrence(self, key, guess.call, _sendable(guess.request))
             call.odds = guess.odds
-            self.propose(call)
+            self.proposals.add(call)
 
     def _rank(self, key: str, odds: float) -> None:
         if call := self._calls.get(key):
             call.odds = odds
             if call.flight:
                 call.flight.rank(odds)
-            elif call in self._proposed[call.call.quota]:
-                self._proposed[call.call.quota].put(call, odds)
+            else:
+                self.proposals.rank(call)
 
     def _drop(self, call: Occurrence) -> None:
         if call.done:
-            self._wastes[call.call.quota].write_off(call)
+            self.waste(call.call.quota).write_off(call)
             if call.is_provisional:
                 call.detach()
                 self.forget(call)
         else:
-            self._proposed[call.call.quota].discard(call)
+            self.proposals.discard(call)
             call.abort()
             self.forget(call)
-
-    def _pump_soon(self) -> None:
-        if not self._pumping and any(self._proposed.values()):
-            self._pumping = True
-            asyncio.get_running_loop().call_soon(self._pump)
-
-    def _pump(self) -> None:
-        """Pass on to the quotas as many guesses as the run's waste allows."""
-        self._pumping = False
-        for quota, proposed in self._proposed.items():
-            while proposed and not self._muted and self._wastes[quota].allows((call := proposed.best()).odds):
-                proposed.discard(call)
-                call.launch()
 
     # For this session's calls and flights.
 
@@ -382,17 +366,12 @@ class Session:
             self._send(message)
 
     def waste(self, quota: str | None) -> Waste:
-        return self._wastes[quota]
-
-    def propose(self, call: Occurrence) -> None:
-        """Queue a guess that has no try under way."""
-        self._proposed[call.call.quota].put(call, call.odds)
-        self._pump_soon()
+        return self.proposals.wastes[quota]
 
     def landed(self, flight: Flight) -> None:
         self.flights.discard(flight)
         self._landed.set()
-        self._pump_soon()
+        self.proposals.launch_soon()
 
     def forget(self, call: Occurrence) -> None:
         self._calls.pop(call.key, None)
