@@ -87,7 +87,7 @@ class Expressions(Variables):
         star = next((i for i, part in enumerate(node.elts) if isinstance(part, ast.Starred)), None)
 
         def store_each(f: Frame, value: Any) -> None:
-            for store, item in zip(stores, unpack(value, len(stores), star), strict=True):
+            for store, item in zip(stores, unpack(S.risk(value), len(stores), star), strict=True):
                 store(f, item)
 
         return store_each
@@ -126,7 +126,7 @@ class Expressions(Variables):
 
         def run(f: Frame) -> Any:
             try:
-                return get_item(container(f), key(f))
+                return S.risk(get_item(container(f), key(f)))
             except LookupError as error:
                 return S.past(error, site)
 

@@ -6,15 +6,15 @@ behind. A change that cannot be written down in that way spoils the object, whic
 
 from __future__ import annotations
 
+import itertools
 import operator
 from collections import defaultdict, deque
 from collections.abc import Callable
-from types import FunctionType, MethodType
 from typing import Any
 
 from lookahead.shadow import undo
 from lookahead.shadow.chance import MOST_OPTIONS, one_of, sample
-from lookahead.shadow.source import has_own
+from lookahead.shadow.source import has_own, is_users_class
 from lookahead.shadow.state import S
 from lookahead.shadow.values import (
     ABSTRACT,
@@ -238,15 +238,25 @@ def get_item(target: Any, key: Any) -> Any:
     if kind is not dict and has_gaps(target) and not issubclass(kind, dict) and not _before_gaps(target, key):
         return spread(lambda known: known[key], target, Survey(target))
     try:
-        if kind is defaultdict and key not in target:
-            undo.before_store(target, key)
-            return target[key]
+        if kind is defaultdict and (key not in target or type(target[key]) is Maybe):
+            return view(_by_default(target, key))
         value = target[key]
     except Blocked as blocked:
         return Unknown(blocked.deps | deps_of(key))
     if type(value) is Maybe:
         value = value.value
     return view(value) if type(value) is Split or S.spoilt else value
+
+
+def _by_default(target: defaultdict[Any, Any], key: Any) -> Any:
+    """A group exists only in the worlds that have looked it up."""
+    undo.before_store(target, key)
+    entry = target[key]
+    value, present = (entry.value, entry.mask | S.guard) if type(entry) is Maybe else (entry, S.guard)
+    is_doubtful = type(value) is list and scope_of(target) & ~present
+    target[key] = Maybe(present, value, getattr(entry, "deps", 0) | S.doubt) if is_doubtful else value
+    S.gaps |= bool(is_doubtful)
+    return value
 
 
 def _from_menu(items: Any, index: Unknown) -> Any:
@@ -275,10 +285,14 @@ def _leaders(order: Shuffled, part: slice, deps: int) -> Unknown:
 def option_in(target: Any, key: Unknown, assume: bool = True) -> Any:
     """An unknown key of a small table is taken to be each of its keys in some worlds."""
     if type(target) is not dict or len(target) > MOST_OPTIONS or has_gaps(target):
-        if type(target) is dict and type(next(iter(target.values()), None)) in (FunctionType, MethodType):
+        if type(target) is dict and any(map(_may_act, itertools.islice(target.values(), 50))):
             S.wakes.add(key.deps)  # A table of handlers, which may make calls.
         return key
     return one_of(key, tuple(target), assume)
+
+
+def _may_act(value: Any) -> bool:
+    return type(value) not in ABSTRACT and (callable(value) or is_users_class(type(value)))
 
 
 def _unknown(*values: Any) -> Unknown:

@@ -57,12 +57,10 @@ class Invocations(Expressions):
                 return call_with_gaps(site, function, args, kwargs)
             raised = len(S.raised)
             try:
-                value = call_at(site, function, tuple(args), kwargs)
+                value = S.risk(call_at(site, function, tuple(args), kwargs))
             except Exception as error:
                 tracebacks.note(error, raised, routine, node)
                 return S.past(error, site)
-            if type(value) is Unknown:
-                S.risked |= value.deps
             if S.left_body:
                 S.left_body = False
                 if not routine.changes_things:  # Nothing in the rest of this function can matter.

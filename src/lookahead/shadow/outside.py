@@ -22,7 +22,7 @@ from lookahead.shadow.models.registry import model, natively, tolerate
 from lookahead.shadow.models.scratch import model_tempfile
 from lookahead.shadow.models.shelves import model_shelve
 from lookahead.shadow.models.tables import model_pandas
-from lookahead.shadow.models.wrappers import patch_cached_property
+from lookahead.shadow.models.wrappers import model_tenacity, patch_cached_property
 from lookahead.shadow.source import has_own
 from lookahead.shadow.state import S
 from lookahead.shadow.tools import unmarked_effect
@@ -185,6 +185,8 @@ def model_loaded_libraries() -> None:
         model(test)(functools.partial(_exists, test))
     if tempfile := sys.modules.get("tempfile"):
         model_tempfile(tempfile, _open)
+    if tenacity := sys.modules.get("tenacity"):
+        model_tenacity(tenacity)
     if shelve := sys.modules.get("shelve"):
         model_shelve(shelve)
     if processor := getattr(sys.modules.get("platform"), "_Processor", None):

@@ -121,7 +121,7 @@ class State:
         self.raised: list[tuple[int, BaseException]] = []
         self.catchers: list[Callable[[BaseException], bool]] = []  # Of each `try` or library call in progress.
         self.drains = False  # The innermost `while` loop will take every item of its work list, in whatever order.
-        self.risked = 0  # What the calls wait on that gave no value in the innermost `try`, and may yet fail.
+        self.risked = 0  # What the steps of the innermost `try` wait on that may yet fail.
         self.stack: list[Site] = []
         self.body: Body | None = None
         self.frames: list[Frame] = []  # Of the functions in progress that may turn out to be local work.
@@ -203,6 +203,13 @@ class State:
         self.doubts += 1
         self.open.append(deps)
         self.doubt |= deps
+        self.risked |= deps
+
+    def risk(self, value: Any) -> Any:
+        """`value`, from a step that can raise an error."""
+        if type(value) is Unknown:
+            self.risked |= value.deps
+        return value
 
     def note_call(self) -> None:
         """A call is reached, so the branches that led here are worth waking for."""

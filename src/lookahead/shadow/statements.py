@@ -8,6 +8,7 @@ from __future__ import annotations
 import ast
 import functools
 import operator
+import sys
 from collections.abc import Callable
 from types import CodeType, FunctionType
 from typing import Any
@@ -43,7 +44,13 @@ class Compiler(Unwinding):
     def _Pass(self, node: ast.stmt) -> Block:
         return nothing
 
-    _Global = _Nonlocal = _Assert = _Pass
+    _Global = _Nonlocal = _Pass
+
+    def _Assert(self, node: ast.Assert) -> Block:
+        kind = ast.copy_location(ast.Constant(AssertionError), node)  # type: ignore[arg-type]
+        error = ast.copy_location(ast.Call(kind, [node.msg] if node.msg else [], []), node)
+        failure = ast.copy_location(ast.Raise(error), node)
+        return nothing if sys.flags.optimize else self._If(ast.If(node.test, [ast.Pass()], [failure]))
 
     def _Expr(self, node: ast.Expr) -> Block:
         return self.expression(node.value)

@@ -11,12 +11,14 @@ from collections.abc import Callable
 from typing import Any, NamedTuple
 
 from lookahead.shadow.chance import sample
-from lookahead.shadow.values import ALL, Unknown
+from lookahead.shadow.state import S
+from lookahead.shadow.values import ABSTRACT, ALL, Maybe, Split, Unknown
 
 _CROSSED = ((3.0, 0.0), (1.5, 0.03), (1.1, 0.15), (0.9, 0.5), (0.6, 0.85), (0.0, 0.97))
 """The odds that a total has passed a limit, by how many times its likely growth that would take."""
 _UNMEASURED = 0.03
-"""The least such odds while no step has been seen."""
+"""Those odds if the limit seems far, but no step has been seen."""
+_USUAL_LENGTH = 100
 _ARITHMETIC = (operator.add, operator.sub, operator.mul, operator.truediv, operator.floordiv)
 _ORDERINGS = (operator.lt, operator.le, operator.gt, operator.ge)
 _NUMBERS = (int, float, bool)
@@ -32,39 +34,71 @@ class Total(NamedTuple):
 
 
 def _total_of(value: Any) -> Total | None:
+    if type(value) is Split:
+        value = max(value.cases, key=lambda case: (case[0] & S.guard).bit_count())[1]
     if type(value) in _NUMBERS:
         return Total(value, value, True)
     return value.about if type(value) is Unknown and type(value.about) is Total else None
 
 
+def _open(value: Any) -> Unknown | None:
+    """The value, or the part of it, that is not known."""
+    cases = [one for _, one in value.cases] if type(value) is Split else [value]
+    return next((one for one in cases if type(one) is Unknown and one.valid is None), None)
+
+
 def stepped(place: str, operation: Callable[[Any, Any], Any], old: Any, step: Any, new: Any) -> Any:
     """`new`, which is `old += step` or the like, with its estimate."""
+    if type(step) is Unknown and step.about is bool:
+        return new  # A count of rare events cannot be told from its first few steps.
     if type(step) in _NUMBERS:
         _steps[place] = 0.75 * _steps.get(place, step) + 0.25 * step
-    elif type(step) is Unknown and not _total_of(step) and operation in _ARITHMETIC[:2] and (total := _total_of(old)):
-        usual = 0.5 if step.about is bool else 1 if type(total.known) is int else 0.001
+    elif type(step) is Unknown and operation in _ARITHMETIC[:2] and (total := _total_of(old)):
+        usual = step.about.likely if type(step.about) is Total else 1 if type(total.known) is int else 0.001
         step = Unknown(step.deps)
         step.about = Total(0, _steps.get(place, usual), place in _steps)
     return worked_out(operation, old, step, new)
 
 
-def worked_out(operation: Callable[[Any, Any], Any], left: Any, right: Any, value: Any) -> Any:
-    """`value`, which is `operation(left, right)`, with its estimate."""
-    if type(value) is Unknown and operation in _ARITHMETIC and (a := _total_of(left)) and (b := _total_of(right)):
-        with contextlib.suppress(ArithmeticError):
-            known, likely = operation(a.known, b.known), operation(a.likely, b.likely)
-            value.about = Total(known, likely, a.is_measured and b.is_measured)
+def length(value: Unknown) -> Unknown:
+    size = value.part(len)
+    if size.about is None:
+        size.about = Total(0, _USUAL_LENGTH * value.deps.bit_count(), False)
+    return size
+
+
+def summed(items: list[Any], value: Any) -> Any:
+    """`value`, which is the sum of `items`, with its estimate."""
+    if (total := _open(value)) is not None:
+        items = [item.value if type(item) is Maybe else item for item in items]
+        known = [item for item in items if type(item) in _NUMBERS]
+        usual = sum(known) / len(known) if known else 1
+        total.about = Total(sum(known), usual * len(items), bool(known))
     return value
 
 
-def judged(compare: Callable[[Any, Any], Any], left: Any, right: Any, verdict: Any) -> Any:
-    """`verdict`, which is `compare(left, right)`, with the worlds in which it is true."""
-    if type(verdict) is not Unknown or verdict.truth is not None or compare not in _ORDERINGS:
-        return verdict
-    if (a := _total_of(left)) and (b := _total_of(right)):
+def worked_out(operation: Callable[[Any, Any], Any], left: Any, right: Any, value: Any) -> Any:
+    """`value`, which is `operation(left, right)`, with its estimate."""
+    total = _open(value) if type(value) in ABSTRACT and operation in _ARITHMETIC else None
+    if total is not None and (a := _total_of(left)) and (b := _total_of(right)):
+        with contextlib.suppress(ArithmeticError):
+            known, likely = operation(a.known, b.known), operation(a.likely, b.likely)
+            total.about = Total(known, likely, a.is_measured and b.is_measured)
+    return value
+
+
+def judged(compare: Callable[[Any, Any], Any], left: Any, right: Any, value: Any) -> Any:
+    """`value`, which is `compare(left, right)`, with its odds."""
+    verdict = _open(value) if compare in _ORDERINGS else None
+    if verdict is not None and verdict.truth is None and (a := _total_of(left)) and (b := _total_of(right)):
         gap, growth = b.known - a.known, (a.likely - a.known) - (b.likely - b.known)
-        times = gap / growth if growth and gap / growth >= 0 else _CROSSED[0][0]
+        if not growth:
+            return value
+        times = gap / growth if gap / growth >= 0 else _CROSSED[0][0]
         odds = next(odds for least, odds in _CROSSED if times >= least)
-        crossed = sample(odds if a.is_measured and b.is_measured else max(odds, _UNMEASURED), "total")
-        verdict.truth = ALL & ~crossed if compare(a.known, b.known) else crossed
-    return verdict
+        was_true = compare(a.known, b.known)
+        if a.is_measured and b.is_measured:
+            verdict.truth = ALL & ~sample(odds, "total") if was_true else sample(odds, "total")
+        elif not odds:
+            verdict.odds = 1 - _UNMEASURED if was_true else _UNMEASURED
+    return value

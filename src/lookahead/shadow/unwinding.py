@@ -80,14 +80,10 @@ class Unwinding(Bindings):
         tries_again = recovers and may_try_again(node)
 
         def run(f: Frame) -> None:
-            entered, before, traced, risked = S.guard, len(S.raised), len(S.trace), S.risked
-            S.risked = 0
-            _watched(body, f, functools.partial(_is_caught, f, handlers))
+            entered, before, traced = S.guard, len(S.raised), len(S.trace)
+            _watched(body, f, functools.partial(_is_caught, f, handlers), tries_again)
             if recovers and not S.body and len(S.trace) - traced <= _MOST_CALLS_RETRIED:
                 S.wakes.update(call.deps for call in S.trace[traced:])  # Its result may well lead to a handler.
-            if tries_again and not S.body:
-                S.wakes.add(S.risked)
-            S.risked |= risked
             caught = S.raised[before:]
             del S.raised[before:]
             if orelse and S.guard:
@@ -121,7 +117,7 @@ class Unwinding(Bindings):
                 store(f, value)
             entered, before = S.guard, len(S.raised)
             try:
-                _watched(body, f, functools.partial(_may_swallow, manager))
+                _watched(body, f, functools.partial(_may_swallow, manager), type(manager) is contextlib.suppress)
             except SCRIPT_ERRORS as failure:
                 S.throw(failure)
             going_on, S.guard = S.guard, entered
@@ -140,13 +136,17 @@ class Unwinding(Bindings):
     _AsyncWith = _With
 
 
-def _watched(body: Block, f: Frame, catches: Callable[[BaseException], bool]) -> None:
-    catchers = S.catchers
+def _watched(body: Block, f: Frame, catches: Callable[[BaseException], bool], tries_again: bool) -> None:
+    """If a failure may lead to more calls, another pass is due once the steps that can fail have their values."""
+    catchers, risked, S.risked = S.catchers, S.risked, 0
     catchers.append(catches)
     try:
         body(f)
     finally:
         catchers.remove(catches)
+        if tries_again and not S.body:
+            S.wakes.add(S.risked)
+        S.risked |= risked
 
 
 def _may_swallow(manager: Any, error: BaseException) -> bool:

@@ -15,13 +15,13 @@ import threading
 from types import GeneratorType
 from typing import Any
 
-from lookahead.shadow import heap, members
+from lookahead.shadow import heap, members, totals
 from lookahead.shadow.branches import truth
-from lookahead.shadow.calls import try_call
+from lookahead.shadow.calls import drained, try_call
 from lookahead.shadow.expressions import as_bool
 from lookahead.shadow.heap import get_attribute, get_item, has_gaps, view
 from lookahead.shadow.iteration import Generator, iterate
-from lookahead.shadow.models.registry import here, model, tolerate
+from lookahead.shadow.models.registry import here, model, natively, tolerate
 from lookahead.shadow.source import is_users_class
 from lookahead.shadow.state import Dead, S
 from lookahead.shadow.values import ATOMS, Split, Unknown
@@ -114,8 +114,15 @@ def _len(container: Any) -> Any:
     if type(container) is Split:
         return by_case(container.cases, container.deps, lambda one: _len(view(one)))
     if type(container) is Unknown:
-        return order.kept if (order := heap.shuffled(container)) else container.part(len)
+        return order.kept if (order := heap.shuffled(container)) else totals.length(container)
     return members.length(container) if has_gaps(container) else apply(len, container)
+
+
+@model(sum)
+def _sum(items: Any, /, *args: Any, **kwargs: Any) -> Any:
+    items = drained(items)
+    value = natively(sum, items, *args, **kwargs)
+    return totals.summed(items, value) if type(items) is list else value
 
 
 def _resume(name: str, generator: Any, *args: Any) -> Any:

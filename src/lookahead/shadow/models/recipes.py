@@ -1,7 +1,8 @@
-"""Plain Python for parts of `itertools`. The shadow interprets this file, so each world gets its own items."""
+"""Plain Python for parts of `itertools` and tenacity. The shadow interprets it, so each world goes its own way."""
 
 from __future__ import annotations
 
+import time
 from collections.abc import Iterator
 from typing import Any
 
@@ -71,6 +72,18 @@ def takewhile(predicate: Any, items: Any) -> Iterator[Any]:
         if not predicate(item):
             return
         yield item
+
+
+def retrying(function: Any, args: Any, kwargs: Any, attempts: int, is_retried: Any, waits: bool) -> Any:
+    for _ in range(attempts - 1):
+        try:
+            return function(*args, **kwargs)
+        except Exception as error:
+            if not is_retried(error):
+                raise
+        if waits:
+            time.sleep(1)
+    return function(*args, **kwargs)
 
 
 def until(function: Any, sentinel: Any) -> Iterator[Any]:

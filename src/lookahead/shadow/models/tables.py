@@ -56,7 +56,9 @@ def _store(target: Any, key: Any, value: Any) -> None:
     rows, column = (None, key) if table is target else key if type(key) is tuple and len(key) == 2 else (key, None)
     everywhere = not scope_of(table) & ~S.guard and S.murky is None
     undo.before_change(table)
-    if everywhere and is_known(key) and (is_known(value) or hasattr(type(value), "iloc")):
+    if type(column) is list and rows is None and is_known(column) and not is_known(value):
+        table[column] = Hole(deps_of(value))
+    elif everywhere and is_known(key) and (is_known(value) or hasattr(type(value), "iloc")):
         target[key] = value
     elif type(column) is str and hasattr(type(table), "columns"):
         hole = Hole(deps_of((key, value)) | (0 if everywhere else S.doubt))

@@ -11,11 +11,14 @@ from lookahead.shadow import memory, undo
 from lookahead.shadow.calls import call, call_back, is_followed
 from lookahead.shadow.heap import view
 from lookahead.shadow.iteration import iterate
+from lookahead.shadow.models import recipes
 from lookahead.shadow.models.registry import model, natively
+from lookahead.shadow.source import nested_code
 from lookahead.shadow.state import Entered, S
 from lookahead.shadow.values import ABSTRACT, Split, choice
 from lookahead.shadow.worlds import Survey, by_case, is_known, spread
 
+_MOST_ATTEMPTS = 5
 CACHE = type(functools.cache(len))
 _get_cached_property = functools.cached_property.__get__
 
@@ -72,6 +75,18 @@ def _dispatch(generic: Any, first: Any, /, *args: Any, **kwargs: Any) -> Any:
 @model(type(typing.List[int]).__call__)  # noqa: UP006  (The class of `Box[int]`, too.)
 def _construct_generic(alias: Any, /, *args: Any, **kwargs: Any) -> Any:
     return call(alias.__origin__, args, kwargs)
+
+
+def _retry(function: Any, /, *args: Any, **kwargs: Any) -> Any:
+    rules = function.retry
+    attempts = min(getattr(rules.stop, "max_attempt_number", _MOST_ATTEMPTS), _MOST_ATTEMPTS)
+    is_retried = rules.retry.predicate if hasattr(rules.retry, "exception_types") else bool
+    waits = type(rules.wait).__name__ != "wait_none"
+    return call(recipes.retrying, (function.__wrapped__, args, kwargs, attempts, is_retried, waits), {})
+
+
+def model_tenacity(tenacity: Any) -> None:
+    model(*[code for code in nested_code(tenacity.BaseRetrying.wraps.__code__) if code.co_name == "wrapped_f"])(_retry)
 
 
 @model(contextlib._GeneratorContextManager.__exit__)
