@@ -130,6 +130,36 @@ for n in range(4):
         file.write(chr(ord(first) + 1))
     print(count, call(n))
 """,
+    "files opened from a folder's descriptor": """
+folder = os.open(AWAY, os.O_RDONLY)
+for n in range(4):
+    with open(os.open("old.txt", os.O_WRONLY | os.O_APPEND, dir_fd=folder), "a") as file:
+        print(call(n), file=file)
+    os.close(os.open(f"new{n}", os.O_CREAT | os.O_EXCL, dir_fd=folder))
+""",
+    "appends through a file's descriptor": """
+import numpy
+for n in range(4):
+    with open("old.txt", "ab") as array, open("raw.txt", "a") as raw:
+        numpy.arange(n + 1).tofile(array), os.write(raw.fileno(), b"raw\\n")
+    call(n)
+""",
+    "attached databases": """
+db = sqlite3.connect("main.db", isolation_level=None)
+db.execute("attach ? as old", ["old.db"])
+db.executescript("attach '../away/new.db' as new; create table new.more (n); insert into more values (7)")
+for n in range(4):
+    db.execute("insert into rows values (?)", [n])
+    tool(lambda: db.execute("insert into more values (?)", [n]).rowcount)()
+    call(n)
+""",
+    "a temporary file that a subprocess replaces": """
+with tempfile.NamedTemporaryFile("w") as file:
+    for n in range(4):
+        print("draft", file=file, flush=True)
+        tool(lambda: subprocess.call(["sed", "-i", "s/draft/final/", file.name]))()
+        print(Path(file.name).read_text(), call(n))
+""",
     "a prefetch tool that runs again, and logs": """
 @tool(prefetch=True)
 def logged(n):
@@ -335,6 +365,71 @@ def test_lines_that_something_has_taken_from_a_side_effect_are_not_given_again(a
     assert queue.read_text() == lines(2)
 
 
+@pytest.mark.parametrize("how", ["mv old.txt old.txt.1", "cp old.txt old.txt-20270105; gzip old.txt-*; : > old.txt"])
+def test_a_log_that_was_rotated_after_the_crash_gets_only_new_lines(attempts, how):
+    crashed(attempts, APPENDS)
+    subprocess.run(how, shell=True, cwd=attempts.cwd, check=True)
+    for _ in range(2):
+        attempts.finish()
+        assert (attempts.cwd / "old.txt").read_text() == lines(2)
+
+
+def test_a_large_file_that_is_read_through_a_link_is_changed_once(attempts):
+    (attempts.cwd / "large").write_bytes(bytes(9 << 20))
+    (attempts.cwd / "latest").symlink_to("large")
+    crashed(attempts, 'Path("large").write_bytes(Path("latest").read_bytes() + b"x")\ncall(1)')
+    attempts.finish()
+    assert (attempts.cwd / "large").stat().st_size == (9 << 20) + 1
+
+
+def test_files_that_came_into_a_folder_in_a_files_place_outlive_the_resume(attempts):
+    crashed(attempts, 'print(Path("counter").read_text()), os.remove("counter"), os.mkdir("counter"), call(1), call(2)')
+    (attempts.cwd / "counter/mine").mkdir()
+    edit(attempts, "counter/mine/notes", "mine")
+    for _ in range(2):
+        assert (attempts.finish(), (attempts.cwd / "counter/mine/notes").read_text()) == ("5\n", "mine")
+
+
+@pytest.mark.parametrize("behind", ["record", "files"])
+def test_a_power_cut_may_leave_either_the_record_or_the_files_behind(attempts, behind):
+    """The two are kept from different crashes, and made older than this machine's start."""
+    source = APPENDS.replace(
+        "    call(n)", """    Path("counter").write_text(Path("counter").read_text() + "+"), call(n)"""
+    )
+    crashed(attempts, source, 0)
+    home = attempts.scripts.state / "runs/r"
+    paths = [home / "undo", home / "appended", attempts.cwd / "counter", attempts.cwd / "old.txt"]
+    saved = {path: path.read_bytes() for path in (paths[:2] if behind == "record" else paths[2:])}
+    attempts.crash(1)
+    await_end(attempts)
+    (home / "ended").unlink()
+    for path in paths:
+        path.write_bytes(saved.get(path) or path.read_bytes())
+        os.utime(path, (1, 1))
+    attempts.finish()
+    assert [path.read_text() for path in paths[2:]] == ["5+++", "old\n" + lines(0, 1, 2)]
+
+
+def test_a_side_effect_that_is_cut_short_beside_a_temporary_file_needs_no_park(attempts):
+    source = """
+import httpx
+
+HEADERS = {"Authorization": "Bearer " + os.environ["AGENT_RUN"]}
+
+@tool
+def upload():
+    with tempfile.NamedTemporaryFile("w+") as file:
+        file.write("text"), file.seek(0)
+        httpx.post(os.environ["AGENT_URL"] + "/tools/notify", json={"text": file.read()}, headers=HEADERS)
+        crash(1)
+
+upload()
+"""
+    crashed(attempts, source)
+    attempts.finish()
+    assert len(attempts.calls("notify")) == 1
+
+
 COUNTER = """
 count = int(Path("counter").read_text()) + 1
 Path("counter").write_text(str(count))
@@ -523,6 +618,19 @@ print(call(1))
     attempts.write(PRELUDE + DIE_WHEN_ASLEEP + source)
     assert attempts.run().code == DEATHS[death]
     assert (attempts.finish(), (attempts.cwd / "old.txt").read_text()) == ("1\n", "old\n0\n")
+
+
+def test_a_small_file_is_no_marker_if_work_follows_the_sleep(attempts):
+    source = """
+if not os.path.exists("begun"):
+    Path("begun").touch()
+    "CRASH" in os.environ and die_when_asleep()
+    time.sleep(600 if "CRASH" in os.environ else 0)
+    print("work")
+"""
+    attempts.write(PRELUDE + DIE_WHEN_ASLEEP + source)
+    assert attempts.run(env={"CRASH": ""}).code == -14
+    assert attempts.finish() == "work\n"
 
 
 def test_a_small_file_is_no_marker_once_the_script_has_slept_and_lived(attempts):

@@ -144,3 +144,37 @@ def test_a_private_folder_that_a_subprocess_filled_is_private_on_replay(attempts
         print(oct(mode))
     """)
     assert attempts.finish() == attempts.finish() == "0o700\n"
+
+
+HIDING = """
+import sqlite3, threading
+
+class Cache:
+    def __init__(self):
+        self._local = threading.local()
+        self._run("create table if not exists rows (n)")
+        self.put("opened")
+
+    def _run(self, *args):
+        if not hasattr(self._local, "database"):
+            self._local.database = sqlite3.connect("cache.db", isolation_level=None)
+        return self._local.database.execute(*args).fetchall()
+
+    def put(self, n):
+        self._run("insert into rows values (?)", [n])
+        return self._run("select count(*) from rows")[0][0]
+"""
+
+
+def test_a_tool_may_write_through_a_connection_that_a_library_hides(attempts):
+    attempts.scripts.write(HIDING, "site-packages/hiding.py")
+    attempts.write("""
+        sys.path.append(os.path.dirname(__file__) + "/site-packages")
+        import hiding
+        cache = hiding.Cache()
+        for n in range(3):
+            print(tool(lambda: cache.put(n))(), cache.put(n))
+            crash(n)
+    """)
+    attempts.crash(1)
+    assert attempts.finish() == "2 3\n4 5\n6 7\n"

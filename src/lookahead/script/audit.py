@@ -82,7 +82,7 @@ class Audit:
         runtime = self._runtime
         if event in _KILLS:
             if args[0] in (0, os.getpid(), -os.getpid()) and args[1]:
-                runtime.folder.may_die()
+                runtime.folder.may_die(is_sure=True)
         elif event not in _THREAD_STARTS:
             runtime.prefix.ask()  # A prompt goes to stdout only where that is no terminal.
         elif not self.overlooks():
@@ -99,10 +99,12 @@ class Audit:
         if self.overlooks() or (kind == DATABASE and args[0] == ":memory:"):
             return
         frame = sys._getframe(2)
-        paths = events.paths_of(event, args, places)
+        paths = events.paths_of(event, args, places, frame)
         if not frame.f_globals.get("__name__", "").startswith("importlib._bootstrap"):
             events.report(self._runtime.folder, event, args, paths)
         if places and (not paths or paths == [os.devnull]):
+            return
+        if self._runtime.scope.get().body and events.is_scratch(paths):
             return
         if (event == "os.posix_spawn" and frame.f_globals.get("__name__") == "subprocess") or is_chore(frame):
             return

@@ -35,7 +35,7 @@ def preload() -> None:
     """Import now what would be imported on demand, for an interpreter that will be forked for each script."""
     for name in "ast", "json", "shutil", "lookahead.script.options", "lookahead.shadow.fork":
         __import__(name)
-    for name in "data.watch", "exchanges", "races":
+    for name in "data.watch", "exchanges", "races", "files.elsewhere.outside":
         __import__(f"lookahead.script.{name}")
 
 

@@ -47,12 +47,26 @@ def other_threads() -> int:
     return count
 
 
-def code() -> CodeType | None:
-    """The innermost of the user's functions that are in progress."""
+def users_frame() -> FrameType | None:
+    """That of the innermost of the user's functions that are in progress."""
     frame: FrameType | None = sys._getframe(1)
     while frame and not is_users(frame.f_code.co_filename):
         frame = frame.f_back
-    return frame.f_code if frame else None
+    return frame
+
+
+def code() -> CodeType | None:
+    return frame.f_code if (frame := users_frame()) else None
+
+
+def modules() -> set[str]:
+    """The top-level modules and packages through which the user's code has come here."""
+    frame: FrameType | None = sys._getframe(1)
+    packages = set()
+    while frame and not is_users(frame.f_code.co_filename):
+        packages.add(str(frame.f_globals.get("__name__")).partition(".")[0])
+        frame = frame.f_back
+    return packages - {"lookahead"}
 
 
 def line() -> str:

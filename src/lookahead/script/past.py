@@ -63,6 +63,7 @@ class Past:
         self.passed: dict[int, int] = {}
         self.fetched: dict[str, Any] = {}
         self.contents: dict[str, Any] = {}
+        self.elsewhere: list[trail.Elsewhere] = []
         self.steps = {0: self.root}
         for rank, data in enumerate(entries):
             self._take(trail.decode(data), rank)
@@ -75,6 +76,11 @@ class Past:
     def unfinished_writes(self) -> list[int]:
         steps = [earlier.step for earlier in self.root.left() if not earlier.end]
         return [step.write for step in steps if step.kind == trail.TOOL and step.write]
+
+    def never_run(self) -> set[int]:
+        """The steps whose work replay does not repeat. One that is settled as not done does it anew."""
+        steps = {number: earlier.step for number, earlier in self.steps.items() if number}
+        return {number for number in steps if self._never_runs(number) or trail.name_of(steps[number]) in self.settled}
 
     def _take(self, entry: Any, rank: int) -> None:
         kind = type(entry)
@@ -94,6 +100,8 @@ class Past:
             self.steps[entry.step].inputs.setdefault((entry.stretch, entry.kind), deque()).append(entry.value)
         elif kind is trail.Fetched:
             self.fetched[entry.key] = entry.part()
+        elif kind is trail.Elsewhere:
+            self.elsewhere.append(entry)
         elif kind is Passed:
             self.passed[entry.stretch] = entry.calls
         elif kind is Printed:

@@ -80,6 +80,16 @@ class Content(NamedTuple):
     tail: bytes
 
 
+class Elsewhere(NamedTuple):
+    """What a cluster run has done to a file outside its folder, since the last such entry."""
+
+    kind: str
+    path: str
+    is_open: bool  # It may go on to change the file without saying so first.
+    state: tuple[int, ...]
+    news: Sequence[Any]
+
+
 class Fetched(NamedTuple):
     """The whole result of a read that a local script sent by itself, with the fields of a `Part`."""
 
@@ -143,6 +153,7 @@ class Spent(NamedTuple):
 
 
 _KINDS: tuple[Any, ...] = (Start, Step, Touch, End, Content, Input, Tally, Settled, Spent, Passed, Printed, Fetched)
+_KINDS += (Elsewhere,)
 _TAGS = {kind: tag for tag, kind in enumerate(_KINDS)}
 _pack = msgpack.Packer(unicode_errors="surrogatepass").pack
 

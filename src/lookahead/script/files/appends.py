@@ -8,6 +8,7 @@ from __future__ import annotations
 
 import os
 from _struct import Struct
+from contextlib import suppress
 
 from lookahead.core.tuples import NamedTuple
 from lookahead.script.files import images
@@ -34,11 +35,15 @@ class Tally(NamedTuple):
     head_size: int
     head: bytes
 
+    @property
+    def next_mark(self) -> Mark:
+        return self.next_lines, self.next_rest
+
     def reached(self, path: str, base: int) -> Mark:
         head, seen = self.head[: self.head_size], b""
         for chunk in images.chunks(path, base + self.size):
             if head in (seen := seen[-_HEAD:] + chunk):
-                return self.next_lines, self.next_rest
+                return self.next_mark
         return self.lines, self.rest
 
 
@@ -110,6 +115,12 @@ class Appender:
         self._tallies.write(self._index, _LAYOUT.pack(size + known, *start, self.size, *mark, len(head), head))
         return known
 
+    def count_file(self, path: str, start: int) -> None:
+        """Take all that it has from there on for the run's own."""
+        with suppress(FileNotFoundError):
+            for chunk in images.chunks(path, start):
+                self.count(chunk)
+
     def retract(self, data: bytes, written: int) -> None:
         """Only the start of what was admitted could be written."""
         self._mark, self.size = self._before, self.size - len(data)
@@ -118,7 +129,7 @@ class Appender:
     def _count_on_from_earlier(self) -> None:
         if self.earlier and self.lines and self.lines.cursor is None:
             tally = Tally(*_LAYOUT.unpack(self.earlier))
-            if self._mark < (there := (tally.next_lines, tally.next_rest)):
+            if self._mark < (there := tally.next_mark):
                 self._tallies.write(self._index, self.earlier)
                 self._there = there
             self.earlier = b""

@@ -13,19 +13,19 @@ from contextlib import closing, contextmanager, suppress
 from urllib.parse import parse_qs, quote, unquote, urlsplit
 
 from lookahead.script.files import connections, images
+from lookahead.script.files.handles import path_of
 from lookahead.script.files.images import Blobs, Image, Stamp
-from lookahead.script.inputs_hooks import replace
 
 TYPE_CHECKING = False
 if TYPE_CHECKING:
     from collections.abc import Callable, Iterator
-    from typing import Any
 
 COMPANIONS = ("-wal", "-shm", "-journal")
 LARGEST = 64 << 20
 
 _CHANGES = (sqlite3.SQLITE_INSERT, sqlite3.SQLITE_UPDATE, sqlite3.SQLITE_DELETE)
 _LOCKED = (sqlite3.SQLITE_BUSY, sqlite3.SQLITE_LOCKED)
+_MAGIC = b"SQLite format 3\0"
 _FORMAT = slice(18, 20)  # In the header: 1 for a rollback journal, and 2 for a write-ahead log.
 
 
@@ -109,24 +109,40 @@ def has_revived_rows(original: str, before: str, now: str) -> bool:
     return False
 
 
-def guard(is_guarded: Callable[[str], bool], before_change: Callable[[str], None]) -> None:
-    """Report each statement that would change a guarded file's rows."""
+def watch(connection: sqlite3.Connection, before_change: Callable[[str], None]) -> None:
+    """Report each statement that would change a file: by its path if it is attached, and else by none.
 
-    def guarded(*args: Any, **kwargs: Any) -> Any:
-        connection = connect(*args, **kwargs)
-        name = file_of(os.fsdecode(args[0] if args else kwargs["database"]))
-        if name and is_guarded(path := os.path.realpath(name)):
+    SQLite may not be asked for the path meanwhile, so that is the file which was opened after the ATTACH.
+    """
+    before: set[str] | None = None
+    attached: set[str] = set()
 
-            def authorize(action: int, table: str | None, _: object, schema: str | None, __: object) -> int:
-                if action in _CHANGES and schema == "main" and not (table or "").startswith("sqlite_"):
-                    before_change(path)
-                return sqlite3.SQLITE_OK
+    def authorize(action: int, table: str | None, other: object, schema: str | None, _: object) -> int:
+        nonlocal before
+        if before is not None:
+            attached.update(name.partition(":")[2] for name in _open_databases() - before)
+            before = None
+        if action == sqlite3.SQLITE_ATTACH and table != "":  # VACUUM attaches one that has no name.
+            before = _open_databases()
+        elif action in _CHANGES and schema == "main":
+            if not (table or "").startswith("sqlite_"):
+                before_change("")
+        elif (action in _CHANGES and schema != "temp") or action == sqlite3.SQLITE_ALTER_TABLE:
+            for path in attached:
+                before_change(path)
+        return sqlite3.SQLITE_OK
 
-            connection.set_authorizer(authorize)
-        return connection
+    sqlite3.Connection.set_authorizer(connection, authorize)
 
-    replace(sqlite3, "connect", guarded)
-    sqlite3.dbapi2.connect = sqlite3.connect
+
+def _open_databases() -> set[str]:
+    """Their descriptors and paths. An empty file may be one."""
+    found = set()
+    for fd in map(int, os.listdir("/dev/fd")):
+        with suppress(OSError):
+            if stat.S_ISREG(os.fstat(fd).st_mode) and _MAGIC.startswith(os.pread(fd, len(_MAGIC), 0)):
+                found.add(f"{fd}:{path_of(fd)}")
+    return found
 
 
 def _rows(path: str) -> dict[str, int]:

@@ -1,7 +1,7 @@
 """Follows what the script and its tools do to files.
 
-A cluster gives each attempt a fresh folder. A local run makes its own as good as fresh, with an undo log that also
-covers files elsewhere.
+A cluster gives each attempt a fresh folder, and notes changes elsewhere in the trail. A local run makes its folder as
+good as fresh, with an undo log that also covers files elsewhere.
 """
 
 from __future__ import annotations
@@ -10,15 +10,15 @@ import os
 import stat
 import sys
 from _thread import RLock, get_ident
-from functools import cached_property, partial
+from functools import cached_property
 
 from lookahead.core.identity import digest
 from lookahead.core.settings import run_folder
 from lookahead.script import origin
+from lookahead.script.files import stand_ins
 from lookahead.script.files.changes import APPEND, AT_END, CONNECT, CREATE, EDIT, MOVE, OVERWRITE, UNLINK, Work
-from lookahead.script.files.handles import Handle, Handles
-from lookahead.script.files.paths import Paths, working_folder
-from lookahead.script.inputs_hooks import replace
+from lookahead.script.files.handles import Handle, Handles, path_of
+from lookahead.script.files.paths import Paths, is_file, working_folder
 from lookahead.script.trail import Spent
 
 TYPE_CHECKING = False
@@ -26,6 +26,7 @@ if TYPE_CHECKING:
     from collections.abc import Callable, Iterable
     from typing import Any
 
+    from lookahead.script.files.elsewhere.outside import Outside
     from lookahead.script.files.outcomes import Change, Outcomes
     from lookahead.script.files.undo import Undo
     from lookahead.script.past import Earlier, Past
@@ -40,7 +41,9 @@ class Folder:
     def __init__(self, runtime: Runtime, fresh: bool, past: Past) -> None:
         self.fresh, self.root = fresh, os.path.join(os.getcwd(), "")
         self.undo: Undo | None = None
-        self.databases: set[str] = set()
+        self._outside: Outside | None = None
+        self.temporary: dict[str, None] = {}  # A cluster run's files from `tempfile`.
+        self.databases: dict[str, set[str]] = {}  # With the libraries that have connected to each.
         self.handles = Handles(self._is_followed, self.write)
         self._runtime, self._contents = runtime, past.contents
         self._home = "" if fresh else os.path.abspath(run_folder(runtime.settings.run_id))
@@ -58,7 +61,11 @@ class Folder:
         return Outcomes(self, self._runtime.journal, self._contents)
 
     def inside(self, path: str) -> bool:
-        return os.path.abspath(path).startswith(self.root)
+        return (path := os.path.abspath(path)).startswith(self.root) or path in self.temporary
+
+    def covers(self, path: str) -> bool:
+        """Whether each attempt finds this file as the first did, so that a skipped tool's changes are made again."""
+        return not self.fresh or path.startswith(self.root) or path in self.temporary
 
     def place(self) -> int:
         """As the undo log counts them."""
@@ -74,22 +81,38 @@ class Folder:
             self.undo = Undo(self._home, self._read, self._refuse_repeat)
         return self.undo
 
+    def outside(self, path: str) -> Outside | None:
+        """What follows this file, if it is a cluster run's and lies outside its folder."""
+        return None if self.covers(path) or not is_file(path) or self._runtime.detached else self._outside
+
+    def refuse(self, path: str, why: str, may_settle: bool = True) -> None:
+        """Park, unless the run has been settled to repeat this change."""
+        runtime, key = self._runtime, f"file.{digest(os.fsencode(path))}"
+        if may_settle and (settled := runtime.settled.get(key)) and not settled.done:
+            return runtime.journal.add(Spent(key))
+        runtime.ends.park(f"replay would repeat a change to {path}, {why}", origin.line(), key)
+
     # The course of an attempt.
 
     def begin(self, past: Past) -> None:
         if not self.fresh and os.path.exists(os.path.join(self._home, "undo")):
             self._rewind(past)
         self.handles.install()
-        for name in ("_exit", "abort") if not self.fresh else ():
-            replace(os, name, partial(_end, self, getattr(os, name)))
+        stand_ins.install(self, len(past.steps) > 1)
+        if self.fresh:
+            from lookahead.script.files.elsewhere.outside import Outside
+
+            self._outside, self.handles.on_read = Outside(self._runtime, self._lock, past), self._on_read
 
     def reach(self, at_top: bool, earlier: Earlier | None) -> None:
         """A step begins: one of the script's own in order, if `at_top`. It is new if it has no record."""
         self._noted.clear()
+        if self._outside:
+            self._outside.reach(at_top and not earlier)
         if self.undo:
             runtime = self._runtime
             settled = earlier and not earlier.end and earlier.step.key in runtime.settled
-            with self._guard():
+            with self.unheard():
                 if at_top:
                     self.undo.leave(self.handles.is_open_test())
                 self.undo.advance(2 * runtime.root.stretch - 1, earlier.step.number if earlier else 0)
@@ -99,8 +122,9 @@ class Folder:
     def finish(self, code: int) -> None:
         self.handles.flush()
         self._noted.clear()
+        self._pause()
         if self.undo:
-            with self._guard():
+            with self.unheard():
                 if code < 0 and self._runtime.root.replaying:
                     return self.put_back()
                 self.undo.advance(sys.maxsize)
@@ -113,13 +137,15 @@ class Folder:
         """Replay has stopped part way, so files go forward again to how it found them."""
         self.handles.is_on = False
         if self.undo:
-            with self._guard():
+            with self.unheard():
                 self.undo.put_back()
 
     def detach(self) -> None:
         self.handles.is_on = False
         if self.undo:
             self.undo.history.close()
+        if cursors := sys.modules.get("lookahead.script.files.elsewhere.cursors"):
+            cursors.become_plain()
 
     # Bodies.
 
@@ -128,12 +154,13 @@ class Folder:
         work = Work(on_main, scope.number if scope.body and scope.body.write else 0)
         if work.in_order:
             for handle in self.handles.flush():
-                if not self.fresh or not handle.appends or handle.path.startswith(self.root):
+                if not handle.appends or self.covers(handle.path):
                     work.sizes[handle.path] = sum(self.stamp(handle.path)[1:2])
         else:
             self.handles.write_through()
+        self._pause()
         for path in list(self.databases):
-            if not self.fresh or path.startswith(self.root):
+            if self.covers(path):
                 work.suspects[path] = self.stamp(path)
         return work
 
@@ -141,10 +168,11 @@ class Folder:
         self.handles.flush() if work.in_order else self.handles.buffer_again()
         if self.undo and self.databases and work.in_order and not (work.is_opaque or origin.other_threads()):
             changed = [path for path in self.databases if self.stamp(path) != work.suspects.get(path)]
-            if changed and (body := self._runtime.scope.get().body) and not body.legs.survey().connections:
-                with self._guard():
+            if changed and (body := self._runtime.scope.get().body) and not (reach := body.legs.survey()).connections:
+                with self.unheard():
                     for path in changed:
-                        self.undo.share(path)
+                        if self.databases[path].isdisjoint(reach.libraries):  # One may keep its connection hidden.
+                            self.undo.share(path)
 
     def list_into(self, work: Work) -> None:
         """What follows may change files unseen. Only a fresh folder is small enough, and the run's own, to list."""
@@ -171,11 +199,11 @@ class Folder:
     # What the script is about to do.
 
     def reading(self, path: str) -> None:
-        if self._runtime.audit.overlooks():
+        if self.fresh or self._runtime.audit.overlooks():
             return
-        self._read.add(name := path.rpartition("/")[2])
+        self._read.add(name := self.paths.last_name(path))
         if self.undo and name in self.undo.names:
-            with self._guard():
+            with self.unheard():
                 if (real := self.paths.resolve(path, follow=True)) in self.undo.files:
                     self.undo.look(real, None, self.place())
 
@@ -186,7 +214,7 @@ class Folder:
         if appending in self._noted:
             self._made = None
             return
-        with self._guard():
+        with self.unheard():
             if how == CONNECT:
                 from lookahead.script.files.databases import file_of
 
@@ -197,7 +225,7 @@ class Folder:
             mode = self.stamp(real)[:1]
             if mode and (exclusive or how == CREATE or (how not in (UNLINK, EDIT) and not stat.S_ISREG(mode[0]))):
                 return
-            self.track(real, how, *self.workers())
+            self.track(real, how, *self.workers(), bool(reads))
             if reads and self.undo:
                 self.undo.note_read(real)
             if by_descriptor and how == APPEND:
@@ -208,7 +236,7 @@ class Folder:
                 self._made = real, how, self.place(), origin.code()
 
     def renaming(self, source: str, target: str) -> None:
-        with self._guard():
+        with self.unheard():
             old, new = self.paths.resolve(source, follow=False), self.paths.resolve(target, follow=False)
             if not (old and new and self.stamp(old)):
                 return
@@ -229,39 +257,51 @@ class Folder:
         if works := self.workers()[0]:
             for work in works:
                 work.is_opaque = True
-            with self._guard():
+            with self.unheard():
                 self.outcomes.suspect(works, command, cwd)
 
-    def may_die(self) -> bool:
-        """The script is about to kill itself, or to sleep. Returns whether it has just left itself a marker.
+    def make_again(self, path: str, mode: int) -> None:
+        """In place of `os.mkdir`, for a folder that is there still."""
+        with self.unheard():
+            os.chmod(path, stat.S_IMODE(os.stat(path).st_mode) & (mode | ~0o777))
+            self.track(path, CREATE, *self.workers())
+
+    def may_die(self, is_sure: bool = False) -> bool:
+        """The script is about to kill itself, or else to sleep. Returns whether it has just left itself a marker.
 
         If it dies here, it would do so again on every attempt, were the marker undone.
         """
+        self._pause()
+        if self._outside and is_sure:
+            self._outside.dies()
         if not (self.undo and self._made and self.handles.is_on):
             return False
         path, how, place, code = self._made
         small = sum(self.stamp(path)[1:2]) <= (0 if how == APPEND else _LARGEST_MARKER)
         if not (small and (place, code) == (self.place(), origin.code())) or self.handles.is_open_test()(path):
             return False
-        with self._guard():
-            self.undo.history.log("marker", path, place)
+        with self.unheard():
+            frame = None if is_sure else origin.users_frame()
+            self.undo.history.log("marker", path, place, frame and (frame.f_code.co_filename, frame.f_lineno))
         return True
 
     def has_lived(self) -> None:
-        with self._guard():
-            self.open_undo().history.log("marker", "", 0)
+        with self.unheard():
+            self.open_undo().history.log("marker", "", 0, None)
 
-    def track(self, path: str, how: str, works: list[Work], actors: tuple[int, ...]) -> None:
+    def track(self, path: str, how: str, works: list[Work], actors: tuple[int, ...], reads: bool = False) -> None:
         self._made = None
         if how != APPEND:
             self._noted.clear()
             self.paths.forget(path, how == CREATE)
         if not self.fresh:
             self.open_undo().change(path, how, self.place(), actors)
+        elif not actors and (outside := self.outside(path)):
+            outside.change(path, how, reads)
         self._followed.add(path)
         if how == CONNECT:
-            self.databases.add(path)
-        for work in works if not self.fresh or path.startswith(self.root) else ():
+            self.databases.setdefault(path, set()).update(origin.modules() - sys.stdlib_module_names)
+        for work in works if self.covers(path) else ():
             if how == CONNECT:
                 work.suspects.setdefault(path, self.stamp(path))
                 work.is_opaque = True
@@ -274,6 +314,8 @@ class Folder:
     def write(self, handle: Handle, plain: Callable[[Any], int], data: Any) -> int:
         path, undo, appender, written = handle.path, self.undo, None, data
         with self._lock:
+            if self.fresh and handle.appends and (outside := self.outside(path)):
+                return outside.append(handle, plain, data)
             try:
                 is_plain = self._is_plain_script()
                 works, actors = ([], ()) if is_plain else self.workers()
@@ -297,9 +339,8 @@ class Folder:
             finally:
                 if appender and count < len(data):
                     appender.retract(data, count)
-            if works and not (self.fresh and handle.appends and not path.startswith(self.root)):
-                for work in works:
-                    work.add(path, offset, bytes(data)[:count])
+            for work in works:
+                work.add(path, offset, bytes(data)[:count])
         return count
 
     def stamp(self, path: str) -> tuple[int, ...]:
@@ -314,61 +355,41 @@ class Folder:
         works = [body.legs.work for body in (*runtime.employers(scope), *scope.bodies())]
         return works, tuple(work.effect for work in works if work.effect)
 
+    def _pause(self) -> None:
+        if self._outside and self.handles.is_on:
+            self._outside.notes.pause()
+
     def _is_plain_script(self) -> bool:
         return self._runtime.scope.get() is self._runtime.root and get_ident() == self._runtime.main_thread
 
     def _is_followed(self, path: str) -> bool:
         return path in self._followed and not self._runtime.audit.overlooks()
 
-    def _guard(self) -> _Guard:
+    def unheard(self) -> _Guard:
         return _Guard(self._runtime, self._lock)
 
     def _rewind(self, past: Past) -> None:
-        with self._guard():
+        with self.unheard():
             undo = self.open_undo()
             undo.rewind(past, self.root, not self._runtime.local)
         if any(map(undo.is_leftover, undo.files)):
-            replace(os, "mkdir", self._tolerant_mkdir(undo))
-        if any(file.is_database for file in undo.files.values()):
-            from lookahead.script.files import databases
-
-            databases.guard(undo.is_stuck, lambda path: undo.guard(path, self.place()))
-
-    def _tolerant_mkdir(self, undo: Undo) -> Callable[..., None]:
-        plain = os.mkdir
-
-        def mkdir(path: Any, mode: int = 0o777, *, dir_fd: int | None = None) -> None:
-            real = dir_fd is None and self.handles.is_on and self.paths.resolve(os.fsdecode(path), follow=False)
-            if not (real and undo.is_leftover(real)):
-                return plain(path, mode, dir_fd=dir_fd)
-            with self._guard():
-                os.chmod(real, stat.S_IMODE(os.stat(real).st_mode) & (mode | ~0o777))
-                return self.track(real, CREATE, *self.workers())
-
-        return mkdir
+            stand_ins.tolerate_leftovers(self, undo)
 
     def _catch_up(self, wholly: bool) -> None:
         if self.undo and self._runtime.local and (path := self.undo.catch_up(wholly)):
             self._refuse_repeat(path)
 
     def _refuse_repeat(self, path: str) -> None:
-        runtime, key = self._runtime, f"file.{digest(os.fsencode(path))}"
-        if (settled := runtime.settled.get(key)) and not settled.done and self.undo and self.undo.is_stuck(path):
-            runtime.journal.add(Spent(key))
-            return
-        runtime.ends.park(
-            f"replay would repeat a change to {path}, which cannot be taken back first: something else has changed "
-            "it too, or it is too large to have been copied. Move it away to have it made anew, or settle this as "
-            "not done to change it again as it is.",
-            origin.line(),
-            key,
+        why = (
+            "which cannot be taken back first: something else has changed it too, or it is too large to have been "
+            "copied. Move it away to have it made anew, or settle this as not done to change it again as it is."
         )
+        self.refuse(path, why, bool(self.undo and self.undo.is_stuck(path)))
 
-
-def _end(folder: Folder, plain: Callable[..., None], /, *args: Any, **kwargs: Any) -> None:
-    if folder.handles.is_on and origin.is_users(sys._getframe(1).f_code.co_filename):
-        folder.may_die()
-    plain(*args, **kwargs)
+    def _on_read(self, file: Any) -> None:
+        if not self._runtime.audit.overlooks() and (outside := self.outside(path := path_of(file.fileno()))):
+            with self.unheard():
+                outside.opened(path, file.fileno())
 
 
 class _Guard:

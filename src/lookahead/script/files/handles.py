@@ -56,6 +56,13 @@ class Handle:
         """A standard stream may remember the pipe that it began as."""
         self.file().seek(offset, whence) if self.file().seekable() else os.lseek(self.fd, offset, whence)
 
+    def has_lost(self, path: str) -> bool:
+        """Whether it was opened by this path, at which there is another file now."""
+        try:
+            return path == self.path and not os.path.samestat(os.fstat(self.fd), os.stat(path))
+        except OSError:
+            return False
+
     def is_open(self) -> bool:
         try:
             return not self.file().closed
@@ -66,6 +73,7 @@ class Handle:
 class Handles:
     def __init__(self, is_followed: Callable[[str], bool], write: Callable[[Handle, Write, Any], int]) -> None:
         """`write` makes each write to a followed file, with the function that it is given."""
+        self.on_read: Callable[[Any], None] | None = None  # Hears of each file that is opened only to be read.
         self.is_on = True
         self.descriptors: set[str] = set()  # Files that `os.open` has opened to append to.
         self._is_followed, self._write = is_followed, write
@@ -82,6 +90,8 @@ class Handles:
                 raise
             if self.is_on and file.writable():
                 self._follow(file)
+            elif self.is_on and self.on_read:
+                self.on_read(file)
             return file
 
         replace(io, "open", open)
@@ -89,6 +99,8 @@ class Handles:
 
     def write_descriptor(self, plain: Callable[[int, Any], int], fd: int, data: Any) -> int:
         """For `os.write`."""
+        if self._handles and self.is_on and (handle := self.at(fd)):
+            return self._write(handle, lambda data: plain(fd, data), data)
         if self.descriptors and self.is_on and (path := path_of(fd)) in self.descriptors:
             return self._write(Handle(path, fd, True), lambda data: plain(fd, data), data)
         return plain(fd, data)
@@ -101,6 +113,10 @@ class Handles:
         if self.is_on and stream and self._is_followed(path := path_of(fd)):
             self._handles[fd] = Handle(path, fd, bool(fcntl.fcntl(fd, fcntl.F_GETFL) & os.O_APPEND), ref(stream))
         return self._handles.get(fd)
+
+    def at(self, fd: int) -> Handle | None:
+        handle = self._handles.get(fd)
+        return handle if handle and handle.is_open() else None
 
     def all(self) -> list[Handle]:
         for fd, handle in list(self._handles.items()):

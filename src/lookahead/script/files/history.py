@@ -6,19 +6,24 @@ A *place* is a point in the script: 2n - 1 inside its nth call, and 2n between t
 from __future__ import annotations
 
 import os
+from time import monotonic
 
 import msgpack
 
 from lookahead.core.errors import UsageError
 from lookahead.script.files.appends import Tallies
-from lookahead.script.files.images import Blobs, Image, Stamp, clear, fill
+from lookahead.script.files.images import Blobs, Image, Stamp, clear, fill, stamp
 from lookahead.script.spool import Spool
 
 TYPE_CHECKING = False
 if TYPE_CHECKING:
     from typing import Any
 
+Line = tuple[str, int]
+
 _VERSION = 1
+_SYNC_SHARE = 0.02  # Of the run's time.
+_SYNC_CREDIT = 1.0  # Seconds of the run whose share may be spent at once.
 
 
 class File:
@@ -54,11 +59,13 @@ class History:
         self.foreign: list[tuple[int, str, Image]] = []  # What others did, by place or by a step's negated number.
         self.kept: dict[tuple[str, str], Image] = {}  # What skipped tools left, by path and stamp.
         self.asides: dict[str, Aside] = {}  # Until replay has caught up.
-        self.marker: tuple[str, int] | None = None
+        self.marker: tuple[str, int, Line | None] | None = None  # With the line of the sleep that followed, if one did.
         self.is_putting_back = False
         self._foreign_before = self._tallies = 0
         self.blobs, self.tallies = Blobs(os.path.join(home, "blobs")), Tallies(os.path.join(home, "appended"))
-        self._spool = Spool(os.path.join(home, "undo"))
+        self.last_written = sum(stamp(log := os.path.join(home, "undo"))[2:])
+        self._spool = Spool(log)
+        self._may_sync_at = 0.0
         for data in self._spool.saved:
             kind, *fields = msgpack.unpackb(data, use_list=False, unicode_errors="surrogatepass")
             getattr(self, f"_on_{kind}")(*fields)
@@ -81,6 +88,13 @@ class History:
         self._spool.write(entries)
         if sync:
             self._spool.sync()
+
+    def secure(self, image: Image) -> None:
+        """Have the log and an image outlast a power cut, unless so many files are changed that it would show."""
+        if (began := monotonic()) >= self._may_sync_at:
+            self.blobs.sync(image)
+            self.flush(sync=True)
+            self._may_sync_at = max(self._may_sync_at, began - _SYNC_CREDIT) + (monotonic() - began) / _SYNC_SHARE
 
     def flag_behind(self, is_behind: bool) -> None:
         """So that whoever tidies up after the script need not read the log to know."""
@@ -129,8 +143,8 @@ class History:
     def _on_read(self, path: str) -> None:
         self.files[path].is_read = True
 
-    def _on_marker(self, path: str, place: int) -> None:
-        self.marker = (path, place) if path else None
+    def _on_marker(self, path: str, place: int, sleep: Line | None) -> None:
+        self.marker = (path, place, sleep) if path else None
 
     def _on_aside(self, path: str, image: Any, tally: bytes) -> None:
         if not self.asides:

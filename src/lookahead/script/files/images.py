@@ -174,6 +174,11 @@ class Blobs:
             fill(copy, chunks(self.path(name)))
             os.replace(copy, self.path(name))
 
+    def sync(self, image: Image) -> None:
+        if image.kind in (BLOB, DATABASE) and os.lstat(blob := self.path(image.data)).st_nlink == 1:
+            with opened(blob, os.O_RDONLY) as fd:
+                os.fsync(fd)
+
     def drop(self, image: Image) -> None:
         if image.kind in (BLOB, TAIL, DATABASE) and (status := status_of(self.path(image.data))):
             with suppress(KeyError, ValueError):

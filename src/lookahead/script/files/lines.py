@@ -5,9 +5,36 @@ A replayed line that is there already is not written again. One that differs, as
 
 from __future__ import annotations
 
+import io
+import os
 from collections import Counter
+from contextlib import suppress
+
+TYPE_CHECKING = False
+if TYPE_CHECKING:
+    from collections.abc import Container
 
 LARGEST = 64 << 20
+
+
+def rotated(path: str, since: int = 0, but: Container[str] = ()) -> dict[str, bytes]:
+    """The contents of a log's older parts, such as `app.log.1` and `app.log-20270105.gz`, by path and newest first."""
+    import gzip
+    import re
+    import zlib
+
+    folder, name = os.path.split(path)
+    is_part = re.compile(re.escape(name) + r"[.-]\d[\d_.-]*(gz)?").fullmatch
+    parts, room = {}, LARGEST
+    with suppress(OSError):
+        times = {entry.path: entry.stat().st_mtime_ns for entry in os.scandir(folder) if is_part(entry.name)}
+        for part in sorted(times, key=times.__getitem__, reverse=True):
+            if room > 0 and times[part] >= since and part not in but:
+                with suppress(OSError, EOFError, zlib.error):
+                    with gzip.open(part) if part.endswith("gz") else io.FileIO(part) as file:
+                        parts[part] = file.read(room)
+                    room -= len(parts[part])
+    return parts
 
 
 class Lines:
@@ -35,6 +62,10 @@ class Lines:
         self._count -= old.count(b"\n", 0, start)
         self._old = b"\n" + old[start:]
         return old[cursor:]
+
+    def expect_no_more(self) -> None:
+        """Replay has caught up, so no line from here on is a repeat."""
+        self._count = min(self._count, int(bool(self._held)))
 
     def filter(self, data: bytes) -> bytes:
         """What to write in place of `data`."""

@@ -50,6 +50,7 @@ class Outcomes:
         folder = self._folder
         named = [] if folder.fresh else [folder.paths.resolve(path, follow=False) for path in _named(command, cwd)]
         paths = [handle.path for handle in folder.handles.all()]
+        paths += islice(reversed(folder.temporary), _MOST_SUSPECTS)
         if undo := folder.undo:
             paths += islice(reversed(undo.files), _MOST_SUSPECTS)
             for path in paths:
@@ -98,10 +99,14 @@ class Outcomes:
         folder, paths, self._room = self._folder, self._changed(work, actors), MAX_RESULT
         changes: list[Change] = []
         for path in sorted(paths):
-            is_ours = path.startswith(folder.root) or (folder.undo and not _may_hold_secrets(path, folder))
+            is_ours = folder.inside(path) or (folder.undo and not _may_hold_secrets(path, folder))
             change = self._whole(path, work.in_order) if is_ours else None
             if change is None and folder.undo:
                 change = TOKEN, path, 0, folder.undo.owe(path, folder.place(), actors)
+            elif change is None and is_ours:
+                change = TOKEN, path, 0, str(images.stamp(path))
+            if change and any(handle.has_lost(path) for handle in folder.handles.all()):
+                changes.append((WHOLE, path, 0, self._content("", b"")))  # So the script's stays the old file.
             changes += filter(None, [change])
         for path, pieces in work.pieces.items():
             if path not in paths and (status := images.status_of(path)):
@@ -123,6 +128,8 @@ class Outcomes:
                     undo.repay(path, name, folder.place(), ())
                     for work in folder.workers()[0]:
                         work.paths.add(path)
+                elif name != str(images.stamp(path)):
+                    raise FileNotFoundError(path)
             elif not (undo and undo.is_stuck(path)):
                 self._write_whole(path, kind, number, self._data(name))
             for handle in folder.handles.all():
@@ -162,6 +169,8 @@ class Outcomes:
             largest = min(self._room, (_LARGEST_LOCAL_DATABASE if in_order else 0) if is_database else _LARGEST_LOCAL)
             if size > largest or undo.files[path].original.kind == images.TREE:
                 return None
+        elif path in self._folder.temporary and size > _LARGEST_LOCAL:
+            return None
         name = path.removeprefix(self._folder.root)
         if size > MAX_RESULT:
             raise Unsaveable(f"wrote {name}, which has more than {MAX_RESULT >> 20} MiB")
@@ -206,6 +215,8 @@ class Outcomes:
 
     def _write_whole(self, path: str, kind: int, mode: int, data: bytes) -> None:
         how = CONNECT if kind == DATABASE else OVERWRITE if stat.S_ISREG(mode) else CREATE if mode else UNLINK
+        if self._folder.fresh and not self._folder.inside(path):
+            self._folder.temporary[path] = None
         self._folder.track(path, how, *self._folder.workers())
         if kind == DATABASE:
             from lookahead.script.files import databases

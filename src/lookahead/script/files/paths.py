@@ -5,6 +5,12 @@ from __future__ import annotations
 import os
 
 _NOT_FILES = ("/dev/", "/proc/", "/sys/")
+_MOST_KNOWN = 10_000
+
+
+def is_file(path: str) -> bool:
+    """Rather than a pipe, a device or a view of the kernel."""
+    return path.startswith("/") and (not path.startswith(_NOT_FILES) or path.startswith("/dev/shm/"))
 
 
 def working_folder() -> str:
@@ -19,10 +25,11 @@ class Paths:
         """`home` is a local run's folder among the state, where nothing is followed."""
         self._home, self._runs = home, ""
         self._folders: set[str] = set()  # Those whose paths have no symbolic link in them.
+        self._no_links: set[str] = set()
 
     def resolve(self, path: str, follow: bool) -> str:
         """Nothing for what is no file of the user's. `follow` is for a symbolic link at the path's end."""
-        if path.startswith(_NOT_FILES) and not path.startswith("/dev/shm/"):
+        if path.startswith("/") and not is_file(path):
             return ""
         try:
             folder, name = os.path.split(path if path.startswith("/") else os.path.join(os.getcwd(), path))
@@ -37,10 +44,20 @@ class Paths:
             self._runs = os.path.join(os.path.dirname(os.path.realpath(self._home)), "")
         return "" if self._runs and real.startswith(self._runs) else real
 
+    def last_name(self, path: str) -> str:
+        """Of the file that would be opened."""
+        if path not in self._no_links:
+            if os.path.islink(path):
+                path = self.resolve(path, follow=True)
+            elif len(self._no_links) < _MOST_KNOWN:
+                self._no_links.add(path)
+        return path.rpartition("/")[2]
+
     def forget(self, path: str, may_be_link: bool) -> None:
         """Something else is about to be at this path."""
         if may_be_link or path in self._folders:
             self._folders.clear()
+            self._no_links.clear()
 
     def _real_folder(self, folder: str) -> str:
         if folder not in self._folders and (real := os.path.realpath(folder)) != folder:

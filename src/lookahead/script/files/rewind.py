@@ -9,11 +9,12 @@ import errno
 import fcntl
 import os
 import stat
+import time
 from contextlib import closing, suppress
 
 from lookahead.script import trail
-from lookahead.script.files import images
-from lookahead.script.files.appends import Mark
+from lookahead.script.files import images, lines
+from lookahead.script.files.appends import Appender, Mark
 from lookahead.script.files.history import File, History
 from lookahead.script.files.images import ABSENT, LOST, PREFIX, TREE, Image
 
@@ -72,7 +73,13 @@ class Rewind:
         self._later: list[tuple[int, str]] = []
         ended = os.path.join(history.home, "ended")
         self._ended = None if history.asides else (images.stamp(ended)[2:] or (None,))[0]
+        self._is_cut = self._ended is None and 0 < history.last_written < (booted := _boot_time())
+        if self._is_cut:  # By a loss of power, after which the log and the files may each be ahead of the other.
+            self._ended = booted
         put_back(history)
+        for path, file in list(history.files.items()):
+            if file.original.mode and not stat.S_ISDIR(file.original.mode):
+                self._adopt_contents(path)
         taken = [path for path, file in history.files.items() if self._can_go_back(path, file)]
         history.flush()
         images.clear(ended)
@@ -84,6 +91,15 @@ class Rewind:
                 history.note("foreign", when, path, history.asides[path].image)
         history.flush(sync=bool(history.asides))
         self._take_back()
+
+    def _adopt_contents(self, path: str) -> None:
+        """If a folder has taken a file's place, what others have put in it must make way too, and return later."""
+        for name in os.listdir(path) if os.path.isdir(path) and not os.path.islink(path) else ():
+            if (inner := os.path.join(path, name)) not in self._history.files:
+                self._history.note("found", inner, Image(ABSENT), False, False)
+                self._history.note("left", inner, ())
+            if self._history.files[inner].original.kind != TREE:
+                self._adopt_contents(inner)
 
     def _take_back(self) -> None:
         history = self._history
@@ -122,8 +138,11 @@ class Rewind:
         shared = bool(status and stat.S_ISREG(status.st_mode) and _is_open_for_writing(path))
         if status and shared and not status.st_size and file.tally is None:  # A lock file.
             return False
+        if self._is_cut and status and file.tally is not None:
+            self._recount(path, file, file.tally, status)
+        is_rotated = file.tally is not None and self._is_rotated(path, file, file.tally)
         if file.tally is not None:
-            stuck = shared or self._is_shared_log(path, file, file.tally, status)
+            stuck = shared or is_rotated or self._is_shared_log(path, file, file.tally, status)
         elif status is None:
             stuck = file.original.kind == LOST
         else:
@@ -133,14 +152,37 @@ class Rewind:
             history.note("stuck", path, stuck)
         if stuck and file.tally is not None:
             tally = history.tallies.read(file.tally)
-            self.there[path] = (
-                tally.reached(path, file.original.size) if status else (tally.next_lines, tally.next_rest)
-            )
+            is_whole = status and not is_rotated
+            self.there[path] = tally.reached(path, file.original.size) if is_whole else tally.next_mark
         if settled := [number for number in file.actors if self._is_settled(number)]:
             self._later.append((-max(settled), path))  # Whoever settled it went by the files as they are.
         elif history.marker and history.marker[0] == path and status:
-            self._later.append((history.marker[1], path))
+            from lookahead.script.files.markers import only_waits
+
+            _, place, sleep = history.marker
+            if sleep is None or only_waits(*sleep):
+                self._later.append((place, path))
         return not stuck
+
+    def _recount(self, path: str, file: File, index: int, status: os.stat_result) -> None:
+        """What it has beyond the count may be the run's own. Only the lines of a log can be told by their text."""
+        start, tallies = file.original.size, self._history.tallies
+        if status.st_size - start > tallies.read(index).next_size:
+            Appender(tallies, index).count_file(path, start)
+            is_text = status.st_size - start <= lines.LARGEST and not any(
+                b"\0" in c for c in images.chunks(path, start)
+            )
+            self._history.note("stuck", path, True)
+            if file.is_read or not is_text or tallies.read(index).next_rest:
+                self._history.note("original", path, Image(LOST), False, False)
+
+    def _is_rotated(self, path: str, file: File, index: int) -> bool:
+        """Whether some of what the run appended has been moved to an older part of the log."""
+        tally = self._history.tallies.read(index)
+        if file.is_read or not tally.head_size or images.stamp(path)[1:2] == (file.original.size + tally.next_size,):
+            return False
+        parts = lines.rotated(path, file.original.mtime, self._history.files)
+        return any(file.stuck or tally.head[: tally.head_size] in part for part in parts.values())
 
     def _is_shared_log(self, path: str, file: File, index: int, status: os.stat_result | None) -> bool:
         if status is None:
@@ -164,7 +206,7 @@ class Rewind:
             return stat.S_ISREG(status.st_mode) and self._is_newer(status.st_mtime_ns)
         if file.left == images.stamp(path):
             self.certain.add(path)
-        elif file.original.kind != TREE:
+        elif file.original.kind != TREE and (not self._is_cut or self._is_newer(status.st_mtime_ns)):
             self._later.append((max(file.last + 1, 2 * len(self._past.root.ordered)), path))
         return False
 
@@ -178,6 +220,10 @@ class Rewind:
     def _is_settled(self, number: int) -> bool:
         earlier = self._past.steps.get(number)
         return bool(earlier and not earlier.end and earlier.step.key in self._past.settled)
+
+
+def _boot_time() -> int:
+    return time.time_ns() - time.clock_gettime_ns(time.CLOCK_BOOTTIME) if hasattr(time, "CLOCK_BOOTTIME") else 0
 
 
 def _has_moved_on(history: History, path: str) -> bool:

@@ -74,7 +74,9 @@ class Undo:
             self._spare(path)
         elif file is None:
             self.names.add(os.path.basename(path))
-            self.history.note("found", path, self._image(path, how), how == APPEND, how == CONNECT)
+            self.history.note("found", path, image := self._image(path, how), how == APPEND, how == CONNECT)
+            if image.kind != ABSENT or how in (APPEND, CONNECT):  # To write a new file twice does no harm.
+                self.history.secure(image)
         elif path in self._guarded:
             if how not in (CONNECT, CREATE) and not (how == APPEND and file.tally is not None):
                 self.guard(path, place)
@@ -267,15 +269,17 @@ class Undo:
         from lookahead.script.files import lines
 
         found = self._found.get(path)
+        parts = lines.rotated(path, file.original.mtime, self.files) if there else {}
         if found is None or found.kind == ABSENT:
-            source, start = path, file.original.size
-            if not there or there[1] or not os.path.exists(path):
+            source, start = path if os.path.exists(path) else os.devnull, 0 if parts else file.original.size
+            if not there or there[1]:
                 return
         else:
             source, start = ("" if found.kind == images.DATA else self.blobs.path(found.data)), 0
         if source and os.path.getsize(source) - start > lines.LARGEST:
             return
         old = b"".join(images.chunks(source, start)) if source else found.data  # type: ignore[union-attr]
+        old = b"".join([*reversed(parts.values()), old])
         if old and b"\0" not in old and (appender := self.appender(path)):
             appender.lines = lines.Lines(old, there[0] if there else old.count(b"\n"), there is None)
             if there is None:
@@ -297,9 +301,7 @@ class Undo:
     def _count_as_ours(self, path: str, index: int) -> None:
         before = self.appenders.get(path)
         appender = self.appenders[path] = Appender(self.history.tallies, index)
-        with suppress(FileNotFoundError):
-            for chunk in images.chunks(path, self.files[path].original.size):
-                appender.count(chunk)
+        appender.count_file(path, self.files[path].original.size)
         if before and before.lines:
             appender.lines, appender.earlier, before.lines.cursor = before.lines, before.earlier, appender.size
 

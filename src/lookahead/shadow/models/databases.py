@@ -76,9 +76,14 @@ def _end(name: str, connection: Any, *args: Any) -> Any:
 
 
 def model_sqlite(sqlite3: Any) -> None:
-    for kind in (sqlite3.Connection, sqlite3.Cursor):
+    connections, cursors = (
+        [kind, *(runtimes for runtimes in kind.__subclasses__() if runtimes.__module__ == "sqlite3")]
+        for kind in (sqlite3.Connection, sqlite3.Cursor)
+    )
+    for kind in connections + cursors:
         for name in ("execute", "executemany", "executescript"):
             model((kind, name))(functools.partial(_execute, name))
-    for name in ("commit", "rollback", "__exit__"):
-        model((sqlite3.Connection, name))(functools.partial(_end, name))
-    heap.despite_spoiling.add((sqlite3.Connection, "execute"))
+    for kind in connections:
+        for name in ("commit", "rollback", "__exit__"):
+            model((kind, name))(functools.partial(_end, name))
+        heap.despite_spoiling.add((kind, "execute"))

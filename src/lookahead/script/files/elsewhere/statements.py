@@ -1,0 +1,138 @@
+"""What a cluster run did with a SQLite database: the statements that it committed, and the rows that it read.
+
+Replay leaves those statements out, and is given those rows, if this runner has the same file.
+"""
+
+from __future__ import annotations
+
+import marshal
+import os
+from contextlib import suppress
+from zlib import crc32
+
+from lookahead.core.identity import digest
+from lookahead.core.tuples import NamedTuple
+from lookahead.script.files import databases
+from lookahead.script.files.elsewhere.notes import Noted
+from lookahead.script.files.elsewhere.outside import file_system
+
+TYPE_CHECKING = False
+if TYPE_CHECKING:
+    from collections.abc import Sequence
+    from typing import Any
+
+    from lookahead.script.files.elsewhere.outside import Outside
+
+    Key = tuple[Any, ...]  # A digest of a statement's text, and its turn.
+
+_MOST_BYTES = 4 << 20  # Of the rows that an attempt reads.
+_MOST_LEFT_OUT = 64
+_FORMAT = 2  # Of `marshal`. Equal values have equal bytes in it.
+
+
+class Change(NamedTuple):
+    key: Key
+    values: int  # A checksum.
+    last_row: int
+    row_count: int
+    in_transaction: bool
+    gives_rows: bool
+
+
+class Reading:
+    """The rows of one statement, as far as they have been fetched."""
+
+    def __init__(self, key: Key, columns: Sequence[str]) -> None:
+        self.key, self.columns = key, columns
+        self.rows: list[Any] = []
+        self.is_whole = False
+
+
+class Statements(Noted):
+    kind = "database"
+
+    def __init__(self, path: str, outside: Outside) -> None:
+        """Make it before the first connection, which may create the file or roll it back."""
+        super().__init__(path)
+        self.outside = outside
+        self._changes: dict[Key, Change] = {}
+        self._readings: dict[Key, Reading] = {}
+        self._committed: list[Change] = []
+        self._fetched: list[Any] = []
+        self._room = _MOST_BYTES
+        self._shifts: dict[Key, int] = {}
+        now, earlier = self.state(), outside.earlier.get((self.kind, path), [])
+        self.is_changed = bool(earlier)  # Until it is, replay would read the same anyway.
+        self._is_anew = bool(earlier) and not databases.size(path)  # A new file may get an old one's inode.
+        earlier = [entry for entry in earlier if entry.state[:2] == now[:2] and not self._is_anew]
+        self._is_in_doubt = bool(outside.is_behind and earlier and earlier[-1].is_open and earlier[-1].state != now)
+        for entry in earlier:
+            self._take(*entry.news)
+
+    def state(self) -> tuple[int, ...]:
+        inode = 0
+        with suppress(OSError):
+            inode = os.stat(self.path).st_ino
+        return file_system(self.path), inode, *databases.stamp(self.path)
+
+    def take_news(self) -> Sequence[Any]:
+        news = self._is_anew, self._committed, self._fetched
+        self._is_anew, self._committed, self._fetched = False, [], []
+        return news
+
+    def catch_up(self) -> None:
+        self._is_in_doubt = False
+
+    def look_up(self, sql: str, values: object) -> tuple[Key, int, Change | None, Reading | None]:
+        """The key and checksum of the statement that is next, and what is known of it from an earlier attempt."""
+        text, checksum = digest(sql.encode(errors="replace"))[:16], 0
+        *where, count = self.outside.turn((self.path, text))
+        with suppress(ValueError):
+            checksum = crc32(marshal.dumps(values, _FORMAT))  # type: ignore[arg-type]
+        series = text, *where
+        count += self._shifts.get(series, 0)
+        if (change := self._changes.get((*series, count))) and change.values != checksum:
+            for more in range(1, _MOST_LEFT_OUT):  # Replay may have left some out, as when the file exists now.
+                if (later := self._changes.get((*series, count + more))) and later.values == checksum:
+                    self._shifts[series], count = self._shifts.get(series, 0) + more, count + more
+                    break
+        key = *series, count
+        return key, checksum, self._changes.get(key), self._readings.get(key)
+
+    def before_change(self) -> None:
+        if self._is_in_doubt:
+            self._is_in_doubt = False
+            self.outside.refuse(self.path, "to which an earlier attempt was committing when it was cut short")
+
+    def begin_commit(self) -> None:
+        self.is_changed = True
+        self.outside.notes.begin(self)
+
+    def end_commit(self, changes: list[Change]) -> None:
+        with self.outside.notes.lock:
+            self._committed += changes
+            self.outside.notes.end(self)
+
+    def fetched(self, reading: Reading, rows: list[Any], always: bool) -> bool:
+        """These follow the rows that it has. Returns whether they could be noted."""
+        try:
+            data = marshal.dumps(rows, _FORMAT) if always or self._room > 0 else b""
+        except ValueError:  # A converter has made objects of them.
+            return False
+        self._room -= len(data) + 64
+        if self._room < 0 and not always:
+            return False
+        with self.outside.notes.lock:
+            self._fetched.append((reading.key, reading.columns, len(reading.rows), data, reading.is_whole))
+            if self.is_changed and not self._is_in_doubt:
+                self.outside.notes.unsent[self] = None
+        return True
+
+    def _take(self, is_anew: bool, committed: Sequence[Any], fetched: Sequence[Any]) -> None:
+        if is_anew:
+            self._changes.clear()
+            self._readings.clear()
+        self._changes |= {fields[0]: Change(*fields) for fields in committed}
+        for key, columns, start, data, is_whole in fetched:
+            reading = self._readings.setdefault(key, Reading(key, columns))
+            reading.rows[start:], reading.is_whole = marshal.loads(data), is_whole

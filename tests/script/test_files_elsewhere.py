@@ -1,0 +1,265 @@
+"""A cluster run's lines and rows outside its folder come once, however often it is resumed."""
+
+import gzip
+import pickle
+import sqlite3
+import sys
+import uuid
+from contextlib import closing
+
+import pytest
+
+PRELUDE = """
+import csv, json, logging, os, pickle, signal, sqlite3, sys, time
+from pathlib import Path
+from lookahead import tool
+from agent_tools import ask
+AWAY, MARKS = Path(os.environ["AWAY"]), Path(os.environ["MARKS"])
+
+@tool(prefetch=True)
+def think(n):
+    return n * n if os.getpid() else None
+
+def crash(place):
+    '''Once, and unheard by the runtime. $THEN is what happens before the resume.'''
+    if str(place) in os.environ["CRASHES"].split() and not os.path.lexists(MARKS / str(place)):
+        os.symlink("crashed", MARKS / str(place))
+        import ctypes
+        ctypes.CDLL(None).system(os.environ.get("THEN", "").format(AWAY).encode())
+        ctypes.CDLL(None).kill(os.getpid(), signal.SIGKILL)
+
+def call(n):
+    value = think(n)
+    crash(n)
+    return value
+
+def put(name, text, mode="a"):
+    with open(AWAY / name, mode) as file:
+        file.write(text)
+"""
+
+SCRIPTS = {
+    "lines": """
+for n in range(3):
+    put("new", f"{call(n)}\\n"), put("old", "same\\n"), put("old", "same\\n"), put("dots", ".")
+    fd = os.open(AWAY / "raw", os.O_WRONLY | os.O_APPEND | os.O_CREAT)
+    os.write(fd, b"%d\\n" % n)
+    os.close(fd)
+    crash(f"after{n}")
+""",
+    "bursts, and files that stay open": """
+held, packed = open(AWAY / "held", "a"), open(AWAY / "packed", "ab", buffering=0)
+for n in range(3):
+    for line in range(300):
+        put("old", f"{n} {line % 7}\\n"), held.write(f"{line:99}\\n"), pickle.dump([n, line, None], packed)
+    crash(f"after{n}")
+    call(n)
+""",
+    "a header, and work that is skipped if it is done": """
+path = AWAY / "new"
+done = [row[0] for row in csv.reader(open(path))] if path.exists() else []
+for n in range(3):
+    if str(n) not in done:
+        value, is_new = call(n), not path.exists()
+        with open(path, "a", newline="") as file:
+            csv.writer(file).writerows([["n", "square"]] * is_new + [[n, value]])
+        print(path.read_text().split())
+        crash(f"after{n}")
+""",
+    "a log that tools write too": """
+logging.basicConfig(filename=AWAY / "old", level=logging.INFO, format="%(message)s")
+skipped = tool(lambda: put("old", "same\\n"))
+
+@tool(prefetch=True)
+def run_again(n):
+    logging.info("asking")
+    return ask(str(n))
+
+for n in range(3):
+    skipped(), run_again(n), call(n), logging.info("same"), crash(f"after{n}")
+""",
+    "a file that is begun anew": """
+put("old", "", "w")
+for n in range(3):
+    put("old", f"{call(n)}\\n"), crash(f"after{n}")
+""",
+    "temporary files": """
+import subprocess, tempfile
+shell = tool(lambda command: subprocess.call(command, shell=True))
+
+@tool
+def fetch(n):
+    with tempfile.NamedTemporaryFile("w", delete=False) as file:
+        file.write(f"fetched {n}")
+    return Path(file.name)
+
+for n in range(3):
+    with tempfile.NamedTemporaryFile() as file, tempfile.TemporaryDirectory() as folder:
+        shell(f"echo {n} > {file.name}; cd {folder}")
+        print(file.read(), (path := fetch(n)).read_text(), call(n)), path.unlink(), crash(f"after{n}")
+""",
+    "lines and rows from threads": """
+from concurrent.futures import ThreadPoolExecutor
+
+def work(n):
+    value = think(n)
+    with sqlite3.connect(AWAY / "old.db", timeout=600) as db:
+        db.execute("update jobs set result = coalesce(result, 1) + ? where n = ?", (value, n % 3))
+    put("new", "done\\n")
+
+for n in range(3):
+    with ThreadPoolExecutor(3) as pool:
+        list(pool.map(work, range(n * 4, n * 4 + 4)))
+    crash(f"after{n}"), call(n)
+""",
+    **{
+        f"rows in {mode} mode, with {isolation} for isolation": f"""
+is_new = not (AWAY / "new.db").exists()
+db = sqlite3.connect(AWAY / "new.db", isolation_level={isolation!r})
+db.row_factory = sqlite3.Row
+db.execute("pragma journal_mode = {mode}")
+if is_new:
+    db.executescript("create table jobs (id integer primary key, n unique); create table parts (job, text)")
+db.execute("create temp table seen (n)")
+done = {{row["n"] for row in db.execute("select n from jobs")}}
+for n in sorted({{0, 1, 2}} - done):
+    value = call(n)
+    with db:
+        job = db.execute("insert into jobs values (null, :n)", {{"n": n}}).lastrowid
+        db.executemany("insert into parts values (?, ?)", ((job, text) for text in "aa"))
+        db.execute("insert into seen values (?)", [n])
+    print(job, [tuple(row) for row in db.execute("update parts set text = text || 'x' returning text")])
+    print(db.cursor().execute("delete from parts where job < ?", [n]).rowcount)
+    db.commit()
+    try:
+        db.execute("insert into jobs values (null, 0)")
+    except sqlite3.IntegrityError as error:
+        print(error, db.rollback())
+    print(dict(db.execute("select count(*) as parts, (select count(*) from seen) as seen from parts").fetchone()))
+    crash(f"after{{n}}")
+"""
+        for mode, isolation in (("delete", ""), ("wal", None))
+    },
+    "rows that are saved inside a query": """
+class Cursor(sqlite3.Cursor):
+    def execute(self, *args):
+        return super().execute(*args)
+
+db = sqlite3.connect(AWAY / "old.db")
+for (n,) in db.execute("select n from jobs where result is null"):
+    db.cursor(Cursor).execute("update jobs set result = coalesce(result, 1) + ? where n = ?", (call(n), n))
+    db.execute("commit")
+    print(n), crash(f"after{n}")
+""",
+}
+
+
+def contents(folder):
+    def content(path):
+        if path.suffix != ".db":
+            return path.read_bytes()
+        with closing(sqlite3.connect(path)) as database:
+            return list(database.iterdump())
+
+    return {path.name: content(path) for path in sorted(folder.iterdir()) if not path.name.endswith(("-wal", "-shm"))}
+
+
+@pytest.fixture
+def run(scripts, cluster, tmp_path):
+    """Gives the outcome, and what the files elsewhere hold. With no crashes, it uses plain Python."""
+
+    def run(source, crashes="", then="", code=0):
+        root = tmp_path / (name := uuid.uuid4().hex)
+        for folder in (away := root / "away"), (marks := root / "marks"):
+            folder.mkdir(parents=True)
+        (away / "old").write_text("same\n")
+        with closing(sqlite3.connect(away / "old.db")) as database:
+            database.executescript("create table jobs (n, result); insert into jobs (n) values (0), (1), (2)")
+        path, env = scripts.write(PRELUDE + source), {"AWAY": away, "MARKS": marks, "CRASHES": crashes, "THEN": then}
+        env = {name: str(value) for name, value in env.items()}
+        if crashes:
+            outcome = scripts.submit(cluster, path, env=env, options=["--run-id", name], run=name)
+        else:
+            outcome = scripts.plain(path, env=env)
+        assert outcome.code == code, outcome.stderr
+        assert sorted(mark.name for mark in marks.iterdir()) == sorted(crashes.split())
+        return outcome, contents(away)
+
+    return run
+
+
+@pytest.mark.parametrize("crashes", ["after0 2", "1 after1"])
+@pytest.mark.parametrize("name", SCRIPTS)
+def test_output_and_files_are_those_of_one_plain_run(run, name, crashes):
+    (plain, expected), (resumed, found) = run(SCRIPTS[name]), run(SCRIPTS[name], crashes)
+    assert (resumed.stdout, found) == (plain.stdout, expected)
+
+
+EACH = """
+db = sqlite3.connect(AWAY / "new.db", isolation_level=None)
+db.execute("create table if not exists rows (n, pid)")
+for n in range(3):
+    put("new", "done\\n")
+    db.execute("insert into rows values (?, ?)", (n, os.getpid()))
+    crash(n)
+    think(n)
+print([n for n, in db.execute("select n from rows")])
+"""
+
+
+def test_equal_lines_and_rows_from_others_stand_beside_the_runs_own(run):
+    insert = (
+        "import sqlite3; sqlite3.connect('{0}/new.db', isolation_level=None).execute('insert into rows values (2, 0)')"
+    )
+    outcome, found = run(EACH, "1", f'echo done >> {{0}}/new; {sys.executable} -c "{insert}"')
+    assert (outcome.stdout, found["new"]) == ("[0, 1, 2, 2]\n", b"done\n" * 4)
+
+
+def test_a_runner_that_has_other_files_gets_every_line_and_row(run):
+    outcome, found = run(EACH, "1", "rm {0}/new.db; echo another >{0}/new")
+    assert (outcome.stdout, found["new"]) == ("[0, 1, 2]\n", b"another\n" + b"done\n" * 3)
+
+
+def test_a_log_that_was_rotated_after_the_crash_gets_only_new_lines(run):
+    _, found = run(EACH, "1", "mv {0}/new {0}/new.1; gzip {0}/new.1")
+    assert (gzip.decompress(found["new.1.gz"]), found["new"]) == (b"done\n" * 2, b"done\n")
+
+
+def test_a_line_with_the_time_in_it_comes_once(run):
+    _, found = run('think(0), put("new", f"{time.time()}\\n"), crash(0)', "0")
+    assert len(found["new"].splitlines()) == 1
+
+
+def test_a_pickle_that_differs_on_replay_parks_the_run(run):
+    _, found = run('put("new", pickle.dumps(os.getpid()), "ab"), call(0)', "0", code=75)
+    assert pickle.dumps(pickle.loads(found["new"])) == found["new"]
+
+
+def test_a_commit_that_was_cut_short_parks_the_run_only_if_it_may_have_been_made(run):
+    source = """
+db = sqlite3.connect(AWAY / "old.db", isolation_level=None)
+db.create_function("crash", 1, crash)
+db.execute("insert into jobs values (7, crash('before'))")
+db.executemany("insert into jobs values (?, crash(?))", [(8, ""), (9, "between")])
+"""
+    assert run(source, "before")[1] == run(source)[1]
+    outcome, found = run(source, "between", code=75)
+    assert "old.db" in outcome.stderr and len([line for line in found["old.db"] if "INSERT" in line]) == 5
+
+
+def test_a_file_is_not_read_and_rewritten_twice(run, scripts, cluster):
+    outcome, found = run('put("old", (AWAY / "old").read_text() + "more\\n", "w"), call(0)', "0", code=75)
+    assert "away/old" in outcome.stderr and found["old"] == b"same\nmore\n"
+    assert scripts.cli("settle", "--cluster", cluster.config, outcome.run, "--not-done", "--wait").code == 0
+
+
+def test_a_script_may_count_its_attempts_in_a_file_before_it_kills_itself(run):
+    source = """
+count = len((AWAY / "old").read_text().split())
+(AWAY / "old").write_text("attempt " * (count + 1))
+if count == 1:
+    os.symlink("crashed", MARKS / "0")
+    os.kill(os.getpid(), signal.SIGKILL)
+print(count)
+"""
+    assert run(source, "0")[0].stdout == "2\n"
