@@ -93,8 +93,48 @@ The generated programs had missed these, since they never held a query, a lock o
 
 ## A cluster's files elsewhere
 
-They are left alone. The next runner may have another disk, so it cannot know whether the first attempt's lines are
-there. Parking would break the rule that a runner's death alone parks no run whose side effects are HTTP.
+At first they were left alone, so each attempt appended its lines and inserted its rows again. A results file given by
+an absolute path is common, and the fault was silent.
+
+| Option | Verdict |
+|---|---|
+| Park | It breaks the rule that a runner's death alone parks no run whose side effects are HTTP. |
+| The local undo log, on the runner's disk | Another machine does not have it, and a database that many runs share would always park. |
+| Count lines in the trail | A runner with another disk would get only the later lines, and a header that replay skips shifts the count. |
+| Match lines by their text alone | Another run's equal line swallows one of ours. |
+| Save the text in the trail | Logs can hold credentials. |
+| **Save each append's place and checksum, and read the text back from the file** | Chosen. The same check tells whether this runner has the same file. |
+
+Only the last was built. For SQLite, an authorizer could turn an insert into nothing, but `lastrowid` and later queries
+would be wrong. So statements and their rows are recorded through subclasses, and `EXPLAIN` tells which ones write to the
+main database. SQLAlchemy's ORM, pandas' `to_sql` and diskcache each gave plain Python's rows and output over two crashes.
+
+A file that is read and then rewritten parks the run. Putting it back would need its content in the trail, and would
+destroy what other runs had added.
+
+Waiting for the store at every change costs about 5 ms each, so an intent may stay open. Added time in a loop of 20,000
+to 50,000, as medians of three runs in turn:
+
+| | Every outcome sent, 50,000 fetches recorded | Sent in batches after 64, and 10,000 recorded |
+|---|---|---|
+| A committed row | 91 µs | 22 µs |
+| A query | 23 µs | 7 µs |
+
+A first rule allowed one wait for each call or sleep. It was dropped before it was measured, since a loop that logs and
+sleeps for 1 ms would wait in every round. The rule is now a share of the run's time.
+
+## A power cut
+
+The undo log was never synced. A sync before a file's first change costs about 1.3 ms (the median gap of five pairs, on
+ext4), against 0.2 ms for the rest of the bookkeeping, so it is kept to 2% of the run's time. 2,000 new logs in a loop
+took 286 µs each, against 218 µs. The counts of appends and the stamps are not synced at all. Instead a resume notices
+that the log is older than the machine's start, and stops trusting them.
+
+## Logs that vanish during a resume
+
+A program that reads a log sees it short or missing while a local replay runs. Leaving it in place needs `stat`,
+`access`, `listdir`, `scandir` and `tell` to lie, or else `if exists: skip` parks a run that resumes today. That was not
+built: the gap loses no data, and ends when replay catches up.
 
 ## Subprocess output
 

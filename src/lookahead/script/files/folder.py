@@ -18,7 +18,7 @@ from lookahead.script import origin
 from lookahead.script.files import stand_ins
 from lookahead.script.files.changes import APPEND, AT_END, CONNECT, CREATE, EDIT, MOVE, OVERWRITE, UNLINK, Work
 from lookahead.script.files.handles import Handle, Handles, path_of
-from lookahead.script.files.paths import Paths, is_file, working_folder
+from lookahead.script.files.paths import Paths, is_file, names_below, working_folder
 from lookahead.script.trail import Spent
 
 TYPE_CHECKING = False
@@ -240,11 +240,7 @@ class Folder:
             old, new = self.paths.resolve(source, follow=False), self.paths.resolve(target, follow=False)
             if not (old and new and self.stamp(old)):
                 return
-            names = [""]
-            for folder, folders, files in () if os.path.islink(old) else os.walk(old):
-                names += [f"{folder[len(old) :]}/{name}" for name in folders + files]
-                if len(names) > _LARGEST_TREE and not self.fresh:
-                    break
+            names = names_below(old, sys.maxsize if self.fresh else _LARGEST_TREE)
             too_many = len(names) > _LARGEST_TREE and not self.fresh
             works, actors = self.workers()
             for name in names[:1] if too_many else names:

@@ -13,6 +13,16 @@ def is_file(path: str) -> bool:
     return path.startswith("/") and (not path.startswith(_NOT_FILES) or path.startswith("/dev/shm/"))
 
 
+def names_below(path: str, most: int) -> list[str]:
+    """What to add to a path for itself, and for all that is in it. It stops once it has more than `most`."""
+    names = [""]
+    for folder, folders, files in () if os.path.islink(path) else os.walk(path):
+        names += [f"{folder[len(path) :]}/{name}" for name in folders + files]
+        if len(names) > most:
+            break
+    return names
+
+
 def working_folder() -> str:
     try:
         return os.getcwd()

@@ -5,7 +5,7 @@ from __future__ import annotations
 import re
 import sqlite3
 from contextlib import closing, contextmanager, nullcontext, suppress
-from functools import cache, wraps
+from functools import cache, lru_cache, wraps
 from itertools import chain, islice
 from sqlite3 import Connection as _PlainConnection
 from sqlite3 import Cursor as _PlainCursor
@@ -100,6 +100,8 @@ class Cursor(_PlainCursor):
         if not isinstance(sql, str):
             return plain(self, sql, *rest)
         connection, statements, verb = self.connection, self.connection._statements, _verb(sql)
+        if rest and verb == "select" and not statements.follows_queries:
+            return plain(self, sql, *rest)
         is_ours = not statements.outside.runtime.folder.workers()[1]  # Replay skips a side effect whole.
         key, checksum, change, reading = statements.look_up(sql, values) if is_ours else ((), 0, None, None)
         self._served = 0
@@ -301,6 +303,7 @@ def _mixed(factory: type, ours: type) -> type:
     return type(factory.__name__, (factory, ours), {"__module__": factory.__module__})
 
 
+@lru_cache(256)
 def _verb(sql: str) -> str:
     return _VERB.match(sql)[1].lower()  # type: ignore[index]
 

@@ -21,8 +21,6 @@ if TYPE_CHECKING:
     from lookahead.script.files.elsewhere.outside import Outside, Turn
     from lookahead.script.trail import Elsewhere
 
-_TOLD_SINGLY, _BATCH = 32, 256  # Of a burst's appends.
-
 
 class Extent(NamedTuple):
     step: int
@@ -43,7 +41,6 @@ class Log(Noted):
         self._binary: memoryview | None = None  # What replay has yet to repeat, if the file is not made of lines.
         self._size = 0
         self._first: Extent | None = None  # Of those that this very file has.
-        self._burst = 0, 0
         self._is_loaded = self._has_written = False
         self._sizes = {turn: size for entry in earlier for turn, size in entry.news[1]}
 
@@ -61,14 +58,13 @@ class Log(Noted):
         if not data:
             return
         self._outside.notes.begin(self)
-        self._burst = place, (count := self._burst[1] + 1 if self._burst[0] == place else 1)
         try:
             while data:
                 size = plain(data)
                 self._note(step, place, os.lseek(fd, 0, os.SEEK_CUR) - size, data[:size])
                 data = data[size:]
         finally:
-            self._outside.notes.end(self, count <= _TOLD_SINGLY or not count % _BATCH)
+            self._outside.notes.end(self)
 
     def length_at(self, turn: Turn, place: int) -> int | None:
         """How long it was when an earlier attempt read it here. None if it is to be read as it is."""

@@ -2,6 +2,7 @@
 
 from __future__ import annotations
 
+import io
 import os
 import stat
 from _thread import get_ident
@@ -9,9 +10,10 @@ from contextlib import suppress
 
 from lookahead.script import origin
 from lookahead.script.files import images
-from lookahead.script.files.changes import APPEND, CONNECT, CREATE, MOVE
+from lookahead.script.files.changes import APPEND, CONNECT, CREATE, MOVE, OVERWRITE
 from lookahead.script.files.elsewhere.logs import Log
 from lookahead.script.files.elsewhere.notes import Noted, Notes
+from lookahead.script.files.lines import LARGEST
 from lookahead.script.trail import Elsewhere
 
 TYPE_CHECKING = False
@@ -67,7 +69,7 @@ class Outside:
             for file in (*self._logs.values(), *self.databases.values()):
                 file.catch_up()
             self.is_behind = False
-        self.notes.pause(earned=1)
+        self.notes.pause()
 
     def refuse(self, path: str, why: str) -> None:
         """Returns only if the run has been settled to go on."""
@@ -99,7 +101,7 @@ class Outside:
         self._note_read(path)
         turn, log = self.turn(path), self._logs.get(path)
         size = log.length_at(turn, self.runtime.folder.place()) if log else None
-        if size is not None and size < status.st_size:
+        if size is not None and size < min(status.st_size, LARGEST) and hasattr(os, "memfd_create"):
             _cut_short(fd, path, size)
         elif len(reads := self._reads.setdefault(path, [])) < _MOST_READS:
             reads.append((turn, status.st_size))
@@ -108,7 +110,7 @@ class Outside:
         """Call before a change that no side effect makes. A rewrite cannot be left out, as an append can."""
         if how in (APPEND, CREATE, MOVE) or (how == CONNECT and path in self.databases):
             return
-        runtime, reads = self.runtime, reads or how == CONNECT
+        runtime, reads = self.runtime, (reads and how != OVERWRITE) or how == CONNECT
         self._last = path, runtime.folder.place(), origin.code()
         if reads:
             self._note_read(path)
@@ -148,9 +150,7 @@ def _state(path: str) -> tuple[int, ...]:
 
 def _cut_short(fd: int, path: str, size: int) -> None:
     """Put a copy of the file's start behind the descriptor."""
-    import tempfile
-
-    with tempfile.TemporaryFile(buffering=0) as copy:
+    with io.FileIO(os.memfd_create("log"), "r+") as copy:
         for data in images.chunks(path, 0, size):
             copy.write(data)
         copy.seek(0)

@@ -26,6 +26,7 @@ if TYPE_CHECKING:
     Key = tuple[Any, ...]  # A digest of a statement's text, and its turn.
 
 _MOST_BYTES = 4 << 20  # Of the rows that an attempt reads.
+_BYTES_A_FETCH = 400  # So that there are at most about 10,000.
 _MOST_LEFT_OUT = 64
 _FORMAT = 2  # Of `marshal`. Equal values have equal bytes in it.
 
@@ -80,6 +81,10 @@ class Statements(Noted):
         self._is_anew, self._committed, self._fetched = False, [], []
         return news
 
+    @property
+    def follows_queries(self) -> bool:
+        return self._room > 0 or bool(self._readings)
+
     def catch_up(self) -> None:
         self._is_in_doubt = False
 
@@ -119,7 +124,7 @@ class Statements(Noted):
             data = marshal.dumps(rows, _FORMAT) if always or self._room > 0 else b""
         except ValueError:  # A converter has made objects of them.
             return False
-        self._room -= len(data) + 64
+        self._room -= len(data) + _BYTES_A_FETCH
         if self._room < 0 and not always:
             return False
         with self.outside.notes.lock:
