@@ -3,6 +3,7 @@
 import asyncio
 import os
 import signal
+from types import SimpleNamespace
 
 import psutil
 import pytest
@@ -12,6 +13,7 @@ from support.waiting import until
 from lookahead.core.job import MAX_OUTPUT
 from lookahead.core.messages import Exit, Granted, Need, Output, Park, Plan, Put, Trail
 from lookahead.core.nodes import Beat, Ended, Fetch, Hello, Outcome, OutcomeKept, Revoke
+from lookahead.runner.node import Link
 
 FAMILY = """
     import os, subprocess, time
@@ -258,3 +260,14 @@ async def test_a_shadow_dies_with_its_runner(gateway, sim, kill):
     assert len(processes) > 3  # The zygote, the keeper, the script and its shadow.
     kill(gateway.runner.pid, signal.SIGKILL)
     await all_gone(processes)
+
+
+def test_an_idle_link_carries_all_news_and_every_other_repeat():
+    sent = []
+    link = Link(SimpleNamespace(heard=0.0, send=sent.append))
+    for running in 1, 1, 1, 1, 2, 3, 3:
+        link.beat(Beat(running))
+    link.attempts["run"] = object()
+    for _ in range(3):
+        link.beat(Beat(4))
+    assert [beat.running for beat in sent] == [1, 1, 2, 3, 4, 4, 4]

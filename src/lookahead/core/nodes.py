@@ -39,7 +39,7 @@ class Behind(NamedTuple):
 
 @record
 class Beat(NamedTuple):
-    """Sent after `Hello`, every `BEAT_SECONDS`, and at once when draining begins."""
+    """Sent after `Hello`, every `BEAT_SECONDS` or on an idle link every other, and at once when draining begins."""
 
     running: int  # From all gateways together.
     draining: bool = False

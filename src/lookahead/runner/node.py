@@ -52,6 +52,15 @@ class Link:
         self.attempts: dict[str, Attempt] = {}  # The latest for each run.
         self._bundles: dict[str, asyncio.Future[bytes | None]] = {}
         self._heard, self._silence = channel.heard, 0.0
+        self._just_sent: Beat | None = None
+
+    def beat(self, state: Beat) -> None:
+        """A gateway with nothing here hears only every other beat that brings no news. It may have 1,000 runners."""
+        if self.attempts or state != self._just_sent:
+            self.channel.send(state)
+            self._just_sent = state
+        else:
+            self._just_sent = None
 
     def check(self) -> None:
         """Silence is counted in beats, so the time that this runner is itself held up is not blamed on the gateway."""
@@ -200,7 +209,7 @@ class Runner:
         self._pulse.beaten()
         state = self._state()
         for link in self._links:
-            link.channel.send(state)
+            link.beat(state)
         self._send_outcomes()
         self._workshop.interpreters.expire()
 
