@@ -1,10 +1,13 @@
 """Which guesses start, and the fences that hold whatever a shadow proposes."""
 
+from types import SimpleNamespace
+
 from lookahead.agent import policy
+from lookahead.agent.budget import STARVED_REST, Budget
 from lookahead.agent.guesses import Guesses
 from lookahead.agent.knowledge import Knowledge
 from lookahead.agent.odds import BranchCounts
-from lookahead.core.messages import Call, Request
+from lookahead.core.messages import Call, Head, Part, Request
 from lookahead.shadow.protocol import Facts, Findings
 
 MODEL, SEARCH = Call("ask", "model", "a.py:1"), Call("search", None, "a.py:2")
@@ -77,3 +80,25 @@ def test_a_pass_whose_outcomes_overturn_its_odds_is_run_again():
     knowledge.fall_asleep()
     assert not knowledge.take_report(report(())) and not knowledge.is_awake
     assert knowledge.take_report(report([("0a:1", "a", False), ("0a:1", "b", False)])) and knowledge.is_awake
+
+
+def test_passes_rest_while_sure_calls_cannot_start_and_wake_when_one_has(monkeypatch):
+    clock = SimpleNamespace(now=0.0)
+    monkeypatch.setattr("lookahead.agent.guesses.time", SimpleNamespace(monotonic=lambda: clock.now))
+    guesses = Guesses(lambda plan: None)
+    budget, keys = Budget(guesses), [f"d.0.0.{k}" for k in range(4)]
+    guesses.recipes["d"] = Request("GET", "http://127.0.0.1/", (), b"")
+    for key in keys:
+        guesses.sure(key, MODEL)
+
+    def end(key, ahead):
+        clock.now += 1.0
+        guesses.arrived(key, [Part(key, 0, b"", True, Head(200, "OK", ()))], ahead)
+
+    clock.now = 10.0
+    guesses.needed(keys[0], MODEL)
+    end(keys[0], ahead=0.0)
+    assert (guesses.gain(), guesses.policy.typical, budget.allows_trial()) == (0, 1, False)
+    assert budget.rest_after_pass(is_waiting=True) == STARVED_REST
+    end(keys[1], ahead=1.0)
+    assert (guesses.gain(), budget.rest_after_pass(is_waiting=True), budget.allows_trial()) == (1, 0, True)

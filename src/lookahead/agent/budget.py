@@ -23,6 +23,8 @@ FIRST_WORK_SECONDS = 0.05
 LONGEST_REST = 5.0
 BUSY_REST, BROKE_REST = 4, 150
 """In passes' worth of CPU: the rest between two while the script has work of its own, and with no credit."""
+STARVED_REST, BLIND_REST = 64, 4
+"""In typical call times: the rest while the quota has no room for sure calls, with one left waiting and with none."""
 CROWD = 80
 """Calls under way beyond which passes slow down."""
 
@@ -47,7 +49,8 @@ class Budget:
         return self.cpu < self._lent() + PASS_SHARE * self._guesses.gain()
 
     def allows_trial(self) -> bool:
-        return self.trial_cpu < self._lent() + TRIAL_SHARE * (self._guesses.gain() + time.monotonic() - self._born)
+        earned = TRIAL_SHARE * (self._guesses.gain() + time.monotonic() - self._born)
+        return not self._guesses.starved and self.trial_cpu < self._lent() + earned
 
     def _lent(self) -> float:
         return FIRST_SECONDS + min(MOST_FOR_GUESSES, PER_GUESS * self._guesses.count)
@@ -63,7 +66,16 @@ class Budget:
     def rest_after_pass(self, is_waiting: bool) -> float:
         """A little delay costs nothing while the script is busy, or with far more calls under way than can end soon."""
         unhurried = (1 if is_waiting else BUSY_REST) * max(1, (self._guesses.under_way() / CROWD) ** 2)
-        return min(LONGEST_REST, self._pass_cpu * (unhurried if self.has_credit() else BROKE_REST))
+        rest = min(LONGEST_REST, self._pass_cpu * (unhurried if self.has_credit() else BROKE_REST))
+        return max(rest, self._starved_rest())
+
+    def _starved_rest(self) -> float:
+        """Finding calls is of no use while none can start. One that is left waiting will show when they can."""
+        guesses = self._guesses
+        if not guesses.starved:
+            return 0.0
+        calls = STARVED_REST if guesses.has_sure_call_waiting() else min(BLIND_REST, guesses.starved - 1)
+        return calls * guesses.policy.typical
 
     def least_share(self, job_seconds: float) -> float:
         """Of a call, that a piece of local work has to bring forward."""
@@ -72,4 +84,4 @@ class Budget:
 
     def allows_work(self, spent: float) -> bool:
         """Local work that only the very next call needs is done as soon by the real thread, and so gains nothing."""
-        return spent < FIRST_WORK_SECONDS + self._guesses.gain()
+        return not self._guesses.starved and spent < FIRST_WORK_SECONDS + self._guesses.gain()

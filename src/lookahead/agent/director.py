@@ -111,12 +111,12 @@ class Director:
         self._guesses.written = max(self._guesses.written, wrote.settled)
         self._consider()
 
-    def arrived(self, part: Part) -> None:
+    def arrived(self, part: Part, ahead: float) -> None:
         self._incoming[part.key][part.number :] = [part]  # Those of a stale read may have come first.
         if part.last:
             parts = tuple(self._incoming.pop(part.key))
             self._knowledge.add_result(part.key, parts)
-            self._guesses.arrived(part.key, parts)
+            self._guesses.arrived(part.key, parts, ahead)
             if self._guesses.awaits_scouts:
                 self._guesses.reconsider()
             if part.key == self._waiting_for:

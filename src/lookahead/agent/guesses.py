@@ -18,6 +18,8 @@ _MOST_CLOSED = 64
 """Closed functions at once. Each is a process."""
 _MOST_BYTES = 64 << 20
 """Of results that wait for the script."""
+_NOTABLE = 0.25
+"""Of a call's time: more than a message between the agent and the gateway takes."""
 
 
 class Started(NamedTuple):
@@ -47,6 +49,8 @@ class Guesses:
         self.saved = 0.0  # Seconds that the script did not have to wait.
         self._flying: dict[str, tuple[Call, float]] = {}  # Calls with no result yet, needed ones too, and since when.
         self._took: dict[str, float] = {}
+        self._claimed: dict[str, tuple[float, float]] = {}  # Guesses reached with no result: odds, and age by then.
+        self.starved = 0  # Sure calls in a row for which the quota had no room until the script reached them.
         self._taken: set[str] = set()  # Keys that the script has reached, or whose result is here.
         self._rounds: dict[str, int] = {}  # The latest that the script has reached, by `_pace`.
         self._report: Findings | None = None
@@ -59,8 +63,11 @@ class Guesses:
             self._rounds[_pace(asked, write)] = round_
             self.is_held_back |= bool(write)  # The other reads of this round may now start.
         self.policy.needed(call)
-        if guess := self.started.pop(key, None):
-            self.saved += self._took.pop(key, time.monotonic() - guess.at)
+        guess = self.started.pop(key, None)
+        if guess and key in self._flying:
+            self._claimed[key] = guess.odds, time.monotonic() - guess.at
+        elif guess:
+            self.saved += self._took.pop(key, 0.0)
         elif key not in self._taken:
             self._flying[key] = call, time.monotonic()
         self._taken.add(key)
@@ -76,15 +83,30 @@ class Guesses:
             self._send({}, {}, {}, stale)
         return stale
 
-    def arrived(self, key: str, parts: Sequence[Part]) -> None:
+    def arrived(self, key: str, parts: Sequence[Part], ahead: float) -> None:
+        """It ran for `ahead` seconds before the script reached it. For the rest of that time, a guess was queued."""
         self.scouts.arrived(key, parts, time.monotonic())
         self._typical_size += (size_of(parts) - self._typical_size) / 8
         self._taken.add(key)
-        if key in self._flying:
-            call, since = self._flying.pop(key)
-            self.policy.took(call, seconds := time.monotonic() - since)
-            if key in self.started:
-                self._took[key] = seconds
+        if key not in self._flying:
+            return
+        call, since = self._flying.pop(key)
+        seconds = time.monotonic() - since
+        odds, age = self._claimed.pop(key, (0.0, seconds if key in self.started else 0.0))
+        ahead = min(ahead, age)
+        self.policy.took(call, seconds := seconds - (age - ahead))
+        if key in self.started:
+            self._took[key] = seconds
+        else:
+            self.saved += ahead
+        if self.policy.is_costly(call) and (key in self.started or ahead > _NOTABLE * seconds):
+            self.starved = 0
+        elif self.policy.is_costly(call) and odds >= SURE and age - ahead > _NOTABLE * seconds:
+            self.starved += 1
+
+    def has_sure_call_waiting(self) -> bool:
+        guesses = (self.started[key] for key in self._flying if key in self.started)
+        return any(guess.odds >= SURE and self.policy.is_costly(guess.call) for guess in guesses)
 
     @property
     def round(self) -> int:

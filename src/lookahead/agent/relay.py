@@ -76,7 +76,7 @@ class Agent:
             director.left(message.key)
         elif kind is Put and may_be_early(message.part.key):
             director.closed.stop(message.part.key)
-            director.arrived(message.part)
+            director.arrived(message.part, ahead=0.0)
 
     def from_gateway(self, message: Any) -> None:
         if self._forks.take(message):
@@ -87,7 +87,7 @@ class Agent:
                 self._held.pop(message.part.key, None)
             self._held[message.part.key].append(message.part)
             if director and may_be_early(message.part.key):
-                director.arrived(message.part)
+                director.arrived(message.part, message.ahead)
         elif kind is Kept and message.key in self._held:
             self._kept[message.key] = message.number
             self._release(message.key)

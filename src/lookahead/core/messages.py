@@ -272,6 +272,7 @@ class Arrived(NamedTuple):
     """
 
     part: Part
+    ahead: float = 0.0  # With the last part: the seconds for which the call ran before it was needed.
 
 
 @record

@@ -64,7 +64,7 @@ class Occurrence:
         self._failures = self._resends = 0
         self._retry: asyncio.TimerHandle | asyncio.Future[None] | None = None
         self._paused: Host | None = None
-        self._done_at = self._saving = 0.0
+        self._done_at = self._saving = self._ahead = 0.0
 
     @property
     def is_provisional(self) -> bool:
@@ -331,6 +331,7 @@ class Occurrence:
             self.done, self._done_at, self.request = True, time.monotonic(), None
             if self.flight and not self.effect:
                 seconds = self.flight.ended_at - self.flight.started
+                self._ahead = max(0.0, (self.needed_at or self.flight.ended_at) - self.flight.started)
                 waste = self.session.waste(self.call.quota)
                 if waste.is_strict or not self.key.endswith(".early"):  # By default, a read may cost one more copy.
                     waste.finished(self, seconds, self.needed_at is not None)
@@ -346,7 +347,7 @@ class Occurrence:
     def _show(self, saved: int = 0) -> None:
         if self._listening:
             for part in self._parts[self._shown :]:
-                self.session.send(Arrived(part))
+                self.session.send(Arrived(part, self._ahead))
             self._shown = len(self._parts)
             if saved:
                 self.session.send(Kept(self.key, saved - 1))
