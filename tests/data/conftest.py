@@ -14,6 +14,13 @@ class Twins:
 
     def __init__(self, folder, monkeypatch):
         self._folder, self._patch, self._numbers = folder, monkeypatch, itertools.count()
+        self._is_crowded = False
+
+    def crowd(self):
+        """As if other threads were at work, so that only what the source may change is watched."""
+        self._is_crowded = True
+        self._patch.setattr("lookahead.script.data.crowd.Crowd.is_at_work", staticmethod(lambda: True))
+        self._patch.setattr("lookahead.script.data.crowd._frames", tuple)
 
     def load(self, source, age=60):
         """`age` is how many seconds the run has lasted, which gives it credit."""
@@ -38,7 +45,7 @@ class Twins:
         """`call` is an expression for the function and its arguments. Returns the value and the saved outcome."""
         roots = eval(call, vars(self.use(self.ran)))
         self.watch = watch.Watch(self.budget, roots, [], 0)
-        self.watch.look()
+        self.watch.look(is_crowded=self._is_crowded)
         self.items = sum(len(getattr(image, "items", ())) for image in self.watch.reach.images)
         value = roots[0](*roots[1:])
         holders = sys.getrefcount(value) - drivers.ALONE

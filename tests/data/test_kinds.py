@@ -151,6 +151,11 @@ RESTORED = {  # What the script has, what its tool does, and what is then compar
         "data[k * 900].n = k; data[hash(k) * 800].n = k",
         "[note.model_dump(exclude_unset=True) for note in data]",
     ),
+    "an object that is written to": (
+        POINT + "    def write(self, text): self.n += text\ndata = Point('')",
+        "print(k, file=data); json.dump([k], data)",
+        "data.n",
+    ),
     "a default": ("def log(k, seen=[]): seen.append(k); return seen", "log(k)", "log(0)"),
 }
 REFUSED = {
@@ -183,8 +188,11 @@ def load(twins, tmp_path, monkeypatch):
 
 
 @pytest.mark.filterwarnings("ignore:The inplace keyword in DataFrame.drop")  # No other call drops rows in place.
+@pytest.mark.parametrize("is_crowded", [False, True], ids=["alone", "among threads"])
 @pytest.mark.parametrize("name", RESTORED)
-def test_a_change_is_restored(twins, load, name):
+def test_a_change_is_restored(twins, load, name, is_crowded):
+    if is_crowded:
+        twins.crowd()
     setup, body, shown = RESTORED[name]
     load(setup, body)
     for k in 1, 2, 3:

@@ -217,8 +217,107 @@ def test_a_call_that_was_cut_short_changes_shared_data_after_those_that_had_ende
 
 
 def test_changes_that_may_hold_those_of_a_call_cut_short_are_not_restored(attempts):
-    attempts.write(PRELUDE + SHARED.format(early="count[0] += 1"))
+    attempts.write(PRELUDE + SHARED.format(early="count[0] = count[0] + 1"))
     attempts.crash()
     assert "an unfinished call of another thread" in attempts.park()
     settled = attempts.settle("--not-done")
     assert settled.stdout == "[None, None] [4]\n", settled.stderr
+
+
+EARLY = """
+lock, usage, calls, status = threading.Lock(), {{"calls": 0, "size": 0}}, 0, {{}}
+class Meter: n = 0
+meter = Meter()
+
+@tool(prefetch=True)
+def work(n):
+    global calls
+    {early}
+    FIRST and (gates[n].set(), gates[n + 2].wait())
+    usage["size"] += len(str(n))
+
+pool = ThreadPoolExecutor(2)
+futures = [pool.submit(work, 0)]
+gates[0].wait() if FIRST else futures[0].result()
+futures.append(pool.submit(work, 1))
+if FIRST:
+    gates[1].wait(), gates[2].set(), futures[0].result()
+    crash()
+print(futures[1].result(), usage["calls"], usage["size"], calls, meter.n, status)
+"""
+
+
+@pytest.mark.parametrize(
+    ("early", "shown"),
+    [
+        ("with lock: usage['calls'] += 1", "2 2 0 0 {}"),
+        ("calls -= 3; meter.n += n + 1", "0 2 -6 3 {}"),
+    ],
+)
+def test_what_a_call_cut_short_had_counted_is_counted_once(attempts, early, shown):
+    attempts.write(PRELUDE + EARLY.format(early=early))
+    attempts.crash()
+    assert attempts.finish() == f"None {shown}\n"
+
+
+def test_a_counter_that_the_tool_also_reads_is_not_counted_apart(attempts):
+    attempts.write(PRELUDE + EARLY.format(early="calls += 1; note(calls)"))
+    attempts.crash()
+    assert "an unfinished call of another thread" in attempts.park()
+
+
+OUTSIDE = """
+import random
+stats, log = {{"inside": 0, "outside": 0}}, []
+pause = [threading.Lock(), threading.Lock()]
+pause[0].acquire(), pause[1].acquire()
+
+@tool
+def work(mine):
+    note("work")
+    FIRST and (pause[0].release(), pause[1].acquire())
+    {inside}
+
+def other(mine):
+    pause[0].acquire()
+    {outside}
+    pause[1].release()
+    gates[0].wait()
+
+thread = threading.Thread(target=other, args=[{given}], daemon=True)
+thread.start()
+work(log), crash()
+pause[0].locked() and pause[0].release(), gates[0].set(), thread.join()
+print(stats, sorted(log))
+"""
+
+
+@pytest.mark.parametrize(
+    ("inside", "outside", "shown"),
+    [
+        ("stats['inside'] += 1", "stats['outside'] += 1", "{'inside': 1, 'outside': 1} []"),
+        ("return len(log)", "log.append(1)", "{'inside': 0, 'outside': 0} [1]"),
+        ("mine.append(1)", "mine.append(2)", "{'inside': 0, 'outside': 0} [1]"),
+    ],
+    ids=["another key", "data that the tool only reads", "another list of the same name"],
+)
+def test_what_a_thread_changes_outside_any_tool_is_changed_once(attempts, inside, outside, shown):
+    attempts.write(PRELUDE + OUTSIDE.format(inside=inside, outside=outside, given="[]"))
+    attempts.crash()
+    assert attempts.finish() == shown + "\n" and attempts.notes() == ["work"]
+
+
+@pytest.mark.parametrize(
+    ("inside", "outside"),
+    [
+        ("log.append(1)", "log.append(2)"),
+        ("mine.append(1)", "mine.append(2)"),
+        ("log.append(1)", "theirs = mine; theirs.append(2)"),
+        ("stats['inside'] += 1", "stats['inside'] += 1"),
+        ("return random.random()", "random.random()"),
+    ],
+)
+def test_a_call_is_not_skipped_if_a_thread_changes_the_same_data(attempts, inside, outside):
+    attempts.write(PRELUDE + OUTSIDE.format(inside=inside, outside=outside, given="log"))
+    attempts.crash()
+    assert "another thread or task" in attempts.park() and attempts.notes() == ["work"]

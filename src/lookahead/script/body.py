@@ -28,6 +28,7 @@ if TYPE_CHECKING:
     from collections.abc import Iterator
     from typing import Any, NoReturn
 
+    from lookahead.script.rivals import Rivals
     from lookahead.script.runtime import Runtime
     from lookahead.script.strands import Strand
 
@@ -158,7 +159,7 @@ class Body:
             with runtime.strands.ending:  # Calls are recorded in the order in which they looked at shared data.
                 reruns = self._reruns(assume=self._may_assume or type(value) in LAZY)
                 if not reruns:
-                    self.legs.save(how, value, holders, bool(self._closed_key))
+                    self.legs.save(how, value, holders, bool(self._closed_key), self._rivals())
                 self._unsaved |= reruns and how == YIELDED
                 if how != YIELDED:
                     self._end(reruns, value if how == RETURNED else None, value if how == RAISED else None)
@@ -353,18 +354,18 @@ class Body:
         if self.legs.lost:
             journal.add(End(number, LOST, (), self.legs.lost, "" if self.write else fingerprint(value), interrupted))
         else:
-            journal.add(End(number, SKIP, self.legs.saved, "", "", interrupted, self._rivals()))
+            journal.add(End(number, SKIP, self.legs.saved, "", "", interrupted, tuple(self.legs.mixed)))
 
     def _is_interrupt(self, error: object) -> bool:
         return isinstance(error, KeyboardInterrupt) or (self.broken and isinstance(error, SystemExit))
 
-    def _rivals(self) -> tuple[int, ...]:
+    def _rivals(self) -> Rivals | None:
         running = self._runtime.strands.running
-        if not self.legs.changed or len(running) < 2:
-            return ()
-        from lookahead.script import rivals
+        if len(running) < 2 or not self.legs.is_watched:
+            return None
+        from lookahead.script.rivals import Rivals
 
-        return rivals.among(list(running), self, self._runtime.employers(self.scope))
+        return Rivals(running, self, self._runtime.employers(self.scope))
 
     def _check_rerun(self, end: Any, value: object) -> None:
         self.scope.check_end()

@@ -12,11 +12,15 @@ from lookahead.script.trail import Leg
 
 TYPE_CHECKING = False
 if TYPE_CHECKING:
+    from collections import Counter
     from typing import Any
 
     from lookahead.core.marks import Tool
+    from lookahead.script.data.images import Spot
     from lookahead.script.data.reach import Reach
+    from lookahead.script.data.timeline import Timeline
     from lookahead.script.data.watch import Watch
+    from lookahead.script.rivals import Rivals
     from lookahead.script.runtime import Runtime
     from lookahead.script.streams import Print
     from lookahead.script.tools import Habits
@@ -31,12 +35,13 @@ class Legs:
             private.note(runtime.settings.private)
         self._roots, self._names = (tool.function, *args, *kwargs.values()), list(kwargs)
         self.saved: list[Leg] = []
-        self.changed: set[tuple[int, str]] = set()  # As in `Watch`.
+        self.mixed: set[int] = set()  # As in `Rivals`.
         self.lost = ""  # What could not be saved.
         self.prints: list[Print] = []
         self.work = Work(True)
         self._watch: Watch | None = None
-        self._as_rival: Watch | None = None
+        self._timeline: Timeline | None = None
+        self._is_crowded = False
 
     @property
     def is_watched(self) -> bool:
@@ -44,7 +49,8 @@ class Legs:
 
     def open(self, is_async: bool) -> None:
         self.prints = []
-        if is_async or other_threads():  # Others may have changed the data since a survey.
+        self._is_crowded = is_async or other_threads() > 0
+        if self._is_crowded:  # Others may have changed the data since a survey.
             self._watch = None
 
     def close(self) -> None:
@@ -54,7 +60,7 @@ class Legs:
 
     def let_go(self) -> None:
         """The script's objects are freed when they would have been."""
-        self._roots, self._watch, self._as_rival = (), None, None
+        self._roots, self._watch = (), None
 
     def survey(self) -> Reach:
         habits = self._habits
@@ -73,12 +79,12 @@ class Legs:
             if self.survey().connections and not late:
                 self.list_folder()
             with self._runtime.audit:
-                self._watch.look(late)  # type: ignore[union-attr]
+                self._watch.look(late, self._is_crowded)  # type: ignore[union-attr]
 
     def list_folder(self) -> None:
         self._runtime.folder.list_into(self.work)
 
-    def save(self, how: int, value: Any, holders: int, is_closed: bool) -> None:
+    def save(self, how: int, value: Any, holders: int, is_closed: bool, rivals: Rivals | None = None) -> None:
         runtime = self._runtime
         try:
             if not is_closed:
@@ -86,8 +92,8 @@ class Legs:
             elif type(value) not in ATOMS:  # It may be one of its inputs.
                 self.survey()
             with runtime.audit:
-                data = outcome.with_changes(how, value, holders, self._watch)
-                self.changed |= self._watch.changed if self._watch and data[0] else set()
+                data = outcome.with_changes(how, value, holders, self._watch, rivals)
+                self.mixed |= rivals.mixed if rivals else set()
                 files = runtime.folder.save(self.work)
                 if sum(len(printed or "") for _, printed in self.prints) > MAX_RESULT:
                     raise Unsaveable(f"printed more than {MAX_RESULT >> 20} MiB")
@@ -97,16 +103,15 @@ class Legs:
         except Exception as error:  # Another thread changed the data meanwhile, or a class of the user's objected.
             self.lost = f"left changes that could not be read ({type(error).__name__})"
 
-    def may_have_changed(self, changed: set[tuple[int, str]], line: int | None) -> bool:
-        """Called from another thread or task, while this body is at `line`."""
-        if not (roots := self._roots):
-            return False
-        with self._runtime.audit:
-            try:
-                rival = self._as_rival = self._as_rival or self._start_watch(roots, 0)
-                return rival.may_have_changed(changed, line)
-            except Exception:  # Its data changed while it was read.
-                return True
+    def share_in(self, changed: set[Spot], lines: tuple[int | None, int | None]) -> Counter[Spot] | None:
+        """Called from another thread or task. See `Timeline.share_in`."""
+        from lookahead.script.data.timeline import Timeline
+
+        try:
+            self._timeline = self._timeline or Timeline(self._roots, self._names)
+            return self._timeline.share_in(changed, lines)
+        except Exception:  # It has returned, or its data changed while it was read.
+            return None
 
     def restore(self, leg: Leg, in_order: bool) -> tuple[int, Any]:
         """Raises `Unsaveable` if it does not fit."""

@@ -19,6 +19,7 @@ if TYPE_CHECKING:
     from typing import Any
 
     from lookahead.script.data.watch import Watch
+    from lookahead.script.rivals import Rivals
 
 RETURNED, YIELDED, RAISED = range(3)
 
@@ -131,11 +132,12 @@ def _atom(value: Any, whole: Any, limit: int = MAX_RESULT) -> bytes:
     return data
 
 
-def with_changes(how: int, value: Any, holders: int, watch: Watch | None) -> tuple[bool, bytes]:
+def with_changes(
+    how: int, value: Any, holders: int, watch: Watch | None, rivals: Rivals | None = None
+) -> tuple[bool, bytes]:
     """Whether data changed, and the pickle of `(how, value, changes)`. `holders` is as for `Body.leave`."""
     changes = watch.changes(lambda change: _pickled(change, watch, {})) if watch else []
-    if watch:
-        watch.changed = {(id(it), name if type(name) is str else "") for _, it, name, _ in changes if it is not None}
+    changes = rivals.sift(changes) if rivals else changes
     if type(value) in ATOMS and not changes and not private.is_in(data := _atom(value, (how, value, ()))):
         return False, data
     twins: dict[int, bool] = {}

@@ -267,9 +267,10 @@ class Calls(Places):
         if habit == habits.CHANGES or not {"out", "inplace"}.isdisjoint(given.named):
             self.change_all(everything)
         results = self._call_back(given, everything, site)
+        results |= self.protocol(everything, "__iter__ __next__", set(), site)
+        self.protocol({place for place in everything if place[0] == IS}, "flush read readline write", {OUTSIDE}, site)
         if habit == habits.READS:
             return {OUTSIDE}
-        results |= self.protocol(everything, "__iter__ __next__", set(), site)
         if habit in (habits.LISTS, habits.PAIRS):
             items = self.items(everything | results) | results
             return self.new(site, items if habit == habits.LISTS else self.new((site, "pair"), items))

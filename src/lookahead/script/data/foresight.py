@@ -40,7 +40,6 @@ class Foresight(Calls):
     def __init__(self, reach: Reach) -> None:
         super().__init__(reach)
         self.slots: dict[tuple[int, str], Any] = {}  # The variables and attributes that it may set, with their owners.
-        self.first_change = 0  # The line of the first statement of the tool that may change anything, if known.
         self._frames: dict[object, _Frame] = {}
         self._read: set[object] = set()
 
@@ -53,10 +52,10 @@ class Foresight(Calls):
         listed = len(values) - len(names)
         given = Arguments(values[:listed], dict(zip(names, values[listed:], strict=True)))
         for _ in range(_MOST_ROUNDS):
-            known = self._known_so_far()
+            known = self.growth
             self._read.clear()
             self._call_back(Arguments([self.call(tool, given, "tool")]), set(), "result")
-            if self._known_so_far() == known:
+            if self.growth == known:
                 return
         raise CannotTell
 
@@ -83,19 +82,28 @@ class Foresight(Calls):
 
     def set_slot(self, owner: Any, name: str, value: Value) -> None:
         self.slots[id(owner), name] = owner
-        self.writes += 1
         self.add((IS, id(owner), name), value)
         self.add(IS, value)
 
-    def _known_so_far(self) -> tuple[int, int]:
-        return self.growth, len(self.shallow)
+    def tool(self) -> tuple[_Frame, list[ast.stmt]] | None:
+        """The tool's own statements, if it is a function of the script's."""
+        frame = self._frames.get((IS, id(self.reach.roots[0])))
+        return (frame, frame.nodes[0].body) if frame and not isinstance(frame.nodes[0], ast.Lambda) else None
+
+    def sources(self) -> list[ast.AST]:
+        return [node for frame in self._frames.values() for node in frame.nodes]
+
+    def forget_changes(self) -> None:
+        """So that reading a statement again shows what it alone may change."""
+        for table in self.deep, self.shallow, self.edges, self.routes, self.slots, self._read:
+            table.clear()
 
 
 class _Frame:
     """A function of the script's, with those defined inside it. They share one set of variables."""
 
     def __init__(self, sight: Foresight, function: Any, nodes: list[Any]) -> None:
-        self._sight, self._function, self._current = sight, function, None
+        self._sight, self._function, self._current, self.nodes = sight, function, None, nodes
         inner = [one for node in nodes for one in ast.walk(node)]
         self._globals = {name for node in inner if isinstance(node, ast.Global) for name in node.names}
         code = function.__code__
@@ -127,12 +135,7 @@ class _Frame:
         if isinstance(node, ast.Lambda):
             self._sight.add((self, node), self.value(node.body))
         else:
-            sight = self._sight
-            for statement in node.body:
-                writes = sight.writes
-                self.value(statement)
-                if sight.writes > writes and self._function is sight.reach.roots[0] and outer is None:
-                    sight.first_change = min(sight.first_change or statement.lineno, statement.lineno)
+            self._all(node.body)
         self._current = outer
 
     def value(self, node: Any) -> Value:

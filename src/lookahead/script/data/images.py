@@ -3,7 +3,7 @@
 from __future__ import annotations
 
 from collections import deque
-from itertools import accumulate, chain, compress, count, repeat
+from itertools import accumulate, chain, compress, count, islice, repeat
 from operator import is_, is_not, ne, not_
 
 from lookahead.script.data import paths
@@ -11,11 +11,16 @@ from lookahead.script.data.paths import ATOMS, GONE, Label
 
 TYPE_CHECKING = False
 if TYPE_CHECKING:
-    from collections.abc import Callable, Container, Iterable, Iterator
+    from collections.abc import Callable, Container, Iterable, Iterator, Mapping
     from typing import Any
 
     Change = tuple[Callable[..., object], Any, Any, list[Any]]
     """The function that makes it, the object changed, details, and the objects that were put into it."""
+
+    Spot = tuple[int, object]
+    """An object's id, and a key or an attribute of it."""
+
+ANY_KEY = object()
 
 _flat = chain.from_iterable
 _PIECES = 16
@@ -209,6 +214,7 @@ class Edge(_Columns):
         self._base, self._keys = paths.built_in(type(things[0])), keys
         super().__init__(things, [(paths.ITEM if self._base is list else paths.KEY, key) for key in keys])
         self._lengths = [] if is_way else self._measure()
+        self.is_shared = False  # Any other new key is another thread's.
 
     def changes(self) -> Iterator[Change]:
         size = len(self.things)
@@ -234,7 +240,13 @@ class Edge(_Columns):
             if key not in now and (added := added - 1) < 0:
                 break
             last.append(key)
-        if changed or last:
+        if self.is_shared and paths.peek(thing, "default_factory") in (GONE, None):
+            gone = [key for key in changed if now[key] is GONE]
+            pairs = _flat((key, now[key]) for key in changed if key not in gone)
+            yield from [(update, thing, len(gone), [*gone, *pairs])] * bool(changed)
+            order = [key for key in reversed(last) if type(key) in ATOMS]
+            yield from [(arrange, thing, 0, order)] * any(key in now for key in order)
+        elif changed or last:
             gone = [key for key in changed if now[key] is GONE] + last
             keys = [*dict.fromkeys(key for key in changed if key not in gone), *reversed(last)]
             yield update, thing, len(gone), [*gone, *_flat((key, self._at(thing, key)) for key in keys)]
@@ -257,6 +269,39 @@ class Edge(_Columns):
 
 def slot_change(owner: Any, name: str, value: Any) -> Change:
     return fill, owner, name, [] if value is GONE else [value]
+
+
+def spot_of(owner: Any, name: str) -> Spot:
+    """An attribute is a key of the object's dict, if it has one."""
+    fields = None if type(owner) is dict else paths.peek(owner, "__dict__")
+    return id(fields if type(fields) is dict else owner), name
+
+
+def keys_of(change: Change) -> list[Any]:
+    make, _, details, items = change
+    keys = [*items[:details], *items[details::2]] if make is update else details if make is assign else [details]
+    return [key if make in (update, assign, fill) and type(key) in (str, int) else ANY_KEY for key in keys]
+
+
+def spots_of(change: Change) -> set[Spot]:
+    if change[1] is None or change[0] is arrange:
+        return set()
+    return {spot_of(change[1], key) if change[0] is fill else (id(change[1]), key) for key in keys_of(change)}
+
+
+def less(change: Change, amounts: Mapping[Spot, int]) -> Change:
+    """The change, with these amounts taken off the numbers that it puts there. Raises TypeError if one is no int."""
+    make, thing, details, items = change
+    if amounts.keys().isdisjoint(spots_of(change)):
+        return change
+    places = range(details + 1, len(items), 2) if make is update else range(len(items))
+    items, keys = items.copy(), keys_of(change)
+    for key, place in zip(keys[len(keys) - len(places) :], places, strict=True):
+        if amount := amounts.get(spot_of(thing, key) if make is fill else (id(thing), key)):
+            if type(items[place]) is not int:
+                raise TypeError
+            items[place] -= amount
+    return make, thing, details, items
 
 
 def moves(change: Change, label: tuple[int, Any]) -> bool:
@@ -336,6 +381,14 @@ def update(thing: Any, gone: int, items: list[Any]) -> None:
             base.__delitem__(thing, key)
     for key, value in zip(items[gone::2], items[gone + 1 :: 2], strict=True):
         base.__setitem__(thing, key, value)
+
+
+def arrange(thing: Any, _: int, keys: list[Any]) -> None:
+    """Move these keys to the end, as far as it has them yet."""
+    base = paths.built_in(type(thing))
+    keys = [key for key in keys if base.__contains__(thing, key)]
+    if list(islice(base.__reversed__(thing), len(keys)))[::-1] != keys:
+        update(thing, len(keys), [*keys, *_flat((key, dict.__getitem__(thing, key)) for key in keys)])
 
 
 def exchange(thing: Any, details: tuple[int, list[int] | None], items: list[Any]) -> None:

@@ -37,6 +37,7 @@ ANY: Label = ITEM, None
 END: Label = ITEM, -1
 ALL: Label = REFERENT, None  # As a last step: the object itself, or anything inside it.
 
+_MOVED = "moved"  # The name of the set of containers whose items may have moved.
 _FEW_KEYS = 3
 _MOST_STEPS, _MOST_ROUTES = 4, 30
 _FEW, _MOST_OBJECTS = 16, 2000  # A container with few items is told apart item by item, up to so many in all.
@@ -54,7 +55,6 @@ class Places:
         self.shallow: dict[int, Any] = {}  # Their own items or attributes may.
         self.edges: dict[int, dict[Any, None]] = {}  # They may grow at the end, or change at these keys.
         self.routes: dict[Place, set[Label]] = {}  # The same for what steps lead to, or `ANY` of their items may.
-        self.writes = 0  # It rises whenever the script's data may be changed.
         self.growth = 0  # It rises for as long as something new is learnt.
         self._sets: dict[object, Value] = defaultdict(set)
         self._routes: dict[int, set[Steps]] = defaultdict(set)
@@ -80,7 +80,6 @@ class Places:
         is_data = role.users or role.container or role.code or is_table(thing)
         if not (type(thing) in ATOMS or is_data) and id(thing) in self.reach.holders:
             self.deep[id(thing)] = thing  # Merely using it may change it, as with an iterator.
-            self.writes += not role.opaque
         return {(IS, id(thing))}
 
     def computed(self, function: Callable[..., Any], *operands: Value) -> Value | None:
@@ -174,7 +173,6 @@ class Places:
             if place[0] == NEW:
                 self.add(place, put)
             elif place[0] == IN:
-                self.writes += 1
                 self._store(IN, where, put)
                 if len(place) == 2:
                     self.deep[place[1]] = self.objects[place[1]]
@@ -183,7 +181,6 @@ class Places:
                     self.routes.setdefault(place, set()).update(marks)
             elif place[0] == IS and type(thing := self.objects[place[1]]) not in ATOMS:
                 self.add(place, put)
-                self.writes += 1
                 self._store(IS, where, put)
                 known, base = self._known(keys), (role := role_of(type(thing))).container
                 known = _positions(thing, known) if base is list else known
@@ -196,8 +193,13 @@ class Places:
                     self.edges.setdefault(place[1], {}).update(dict.fromkeys(known or ()))
                 elif where[0] == FIELD and role.users and not (base or role.native or role.code):
                     self.routes.setdefault((IN, place[1], ()), set()).add(where)
+                elif role.open and not (
+                    base or role.code or is_array(thing)
+                ):  # A library keeps its items, as in a `UserDict`.
+                    self.deep[place[1]] = thing
                 else:
                     self.shallow[place[1]] = thing
+                    self.add(_MOVED, {place})
 
     def change_all(self, value: Value) -> None:
         everything = self.within(value)
@@ -233,9 +235,10 @@ class Places:
             made |= {OUTSIDE}
         else:
             return made | some
-        if id(thing) in self.shallow and base.__len__(thing) > _FEW:  # Its items may have moved.
+        has_moved = (IS, id(thing)) in self._sets[_MOVED]
+        if has_moved and base.__len__(thing) > _FEW:
             made |= some
-        elif id(thing) in self.shallow and keys is not None:
+        elif has_moved and keys is not None:
             made |= self._exact_items(thing, None)
         return made.union(*(self.exact(item, thing, label) for item, label in pairs))
 

@@ -42,6 +42,7 @@ class Reach(Walk):
         self.http = False  # It has an HTTP client to hand.
         self.libraries: set[str] = set()
         self.settings: list[Any] = []  # Data of libraries that a function which it names may change.
+        self._package_data: list[Any] = []
         self._modules: dict[str, Any] = {}  # The libraries that it names, and their functions.
         self._functions: list[tuple[Any, str]] = []
         self.stored: set[str] = set()  # The attributes that it sets, and those of them that may be new to a module.
@@ -63,6 +64,11 @@ class Reach(Walk):
         empty.http, empty.connections, empty.libraries = self.http, self.connections, self.libraries
         empty._names = self._names
         return empty
+
+    def stop_watching(self) -> None:
+        """The source does not tell what the body does to a package's data."""
+        super().stop_watching()
+        self.settings += self._package_data
 
     def unimported(self) -> set[str]:
         """Names that may be of modules which the body is yet to import."""
@@ -186,6 +192,7 @@ class Reach(Walk):
                 self._take_state(name, [(title, name)])
             elif roles.may_hold_data(title) and is_data and not is_credential(name):
                 self.slot(names, name)
+                self._package_data.append(value)
 
     def _take_stored(self, owner: Any, name: str) -> None:
         if is_credential(name):

@@ -32,6 +32,7 @@ def _parsed(filename: str) -> tuple[set[CodeType], dict[tuple[str, int], list[An
             codes = set(codes_in(compile(tree, filename, "exec", dont_inherit=True)))
     except (OSError, SyntaxError, ValueError):
         return set(), definitions
+    definitions["<module>", 1] = [tree]
     for node in ast.walk(tree):
         if isinstance(node, DEFINITIONS):
             line = min(one.lineno for one in (node, *getattr(node, "decorator_list", ())))
@@ -46,6 +47,10 @@ def definitions_of(code: CodeType) -> list[Any]:
     if code not in codes:
         raise CannotTell
     return definitions[code.co_name, code.co_firstlineno]
+
+
+def functions_in(filename: str, names: set[str]) -> list[Any]:
+    return [node for (name, _), nodes in _parsed(filename)[1].items() if name in names for node in nodes]
 
 
 @cache

@@ -254,6 +254,7 @@ def _simple_queue_apply(queue: Any, items: list[Any]) -> None:
 RANDOM = _whole(lambda generator: _random_base(generator).getstate(generator), _generator_apply)
 SHARED_RANDOM = _whole(_shared_random, _random_apply)
 NUMPY_RANDOM = _whole(_numpy_random, _numpy_random_apply)
+DRAWING = _generator_apply, _random_apply, _numpy_random_apply
 DRAWS = Kind(lambda _: dict(inputs.draws()), _draws_change, _draws_apply)
 ENVIRONMENT = Kind(_environment, _environment_change, _environment_apply)
 WORKING_FOLDER = Kind(lambda _: os.getcwd(), _folder_change, _folder_apply)

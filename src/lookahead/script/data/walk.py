@@ -80,6 +80,7 @@ class Walk:
 
         `again` is for things that hold some of what was left out.
         """
+        earlier = self.seen
         if again:
             self.seen = dict(self._code_seen)
         self._named = False
@@ -89,6 +90,8 @@ class Walk:
         deque(map(self.seen.pop, map(id, things), repeat(None)), 0)
         self._level += things
         self._walk()
+        if again:
+            self.seen |= earlier
 
     def copy_alone(self, things: list[Any]) -> None:
         """Copy these, and nothing that is inside them."""
@@ -113,6 +116,11 @@ class Walk:
                 self.holders[id(thing)] = way
         return id(thing) in self.holders
 
+    def stop_watching(self) -> None:
+        """What has been copied so far only shows the way to each object."""
+        self.ways, self.images = self.ways + self.images, []
+        self._noted = len(self.ways)
+
     def note_ways(self) -> None:
         for way in self.ways[self._noted :]:
             for held in way.contents():
@@ -128,7 +136,7 @@ class Walk:
         return True
 
     def visited(self) -> list[Any]:
-        return list(self.seen.values())
+        return [*self.seen.values(), *(thing for _, thing in self.special.values())]
 
     def has_walked(self, thing: Any) -> bool:
         return id(thing) in self.seen and not self.is_partial
@@ -152,9 +160,8 @@ class Walk:
                 self._level.append(thing)
 
     def slot(self, owner: Any, name: str, visit: bool = True) -> None:
-        if (key := (id(owner), name)) not in self.slots:
-            self.slots[key] = owner, (value := peek(owner, name))
-            self.link(value, owner, (FIELD, name), visit)
+        if (key := (id(owner), name)) not in self.slots or self.is_narrowed:
+            self.link(self.slots.setdefault(key, (owner, peek(owner, name)))[1], owner, (FIELD, name), visit)
 
     def _walk(self) -> None:
         while not (self.must_cover and self.left_out) and (self._level or self._follow_names()):

@@ -8,27 +8,28 @@
 from __future__ import annotations
 
 import sys
-from types import FunctionType
+from types import CellType
 
 from lookahead.core.errors import Unsaveable
-from lookahead.script.arguments import is_credential
 from lookahead.script.data import paths, state
 from lookahead.script.data.budget import ITEMS_A_SECOND, Budget
-from lookahead.script.data.images import Edge, Fields, Image, moves, slot_change, update
+from lookahead.script.data.images import Edge, Fields, Image, moves, slot_change
+from lookahead.script.data.machinery import without_machinery
 from lookahead.script.data.mortals import Mortals
-from lookahead.script.data.paths import Path, is_array, peek
+from lookahead.script.data.paths import Label, Path, is_array, peek
 from lookahead.script.data.reach import Reach
 from lookahead.script.data.roles import role_of
-from lookahead.script.origin import is_users
 
 TYPE_CHECKING = False
 if TYPE_CHECKING:
     from collections.abc import Callable, Iterator
     from typing import Any
 
+    from lookahead.script.data.crowd import Crowd
     from lookahead.script.data.images import Change
 
 _FIRST_LOOK, _GLANCE, _SHARE_OF_CALL = 5_000, 300, 0.01
+_GO_BETWEENS = "Queue", "Condition", "Event"  # Through these, a thread that is already running may work for a body.
 _TOO_MUCH = "may have changed more of the script's data than could be checked in time"
 
 
@@ -45,15 +46,17 @@ class Watch:
             self._blind, self.reach = _unreadable(error), Reach((None,), 0)
             self.reach.connections = True
         self.has_looked = False
-        self.changed: set[tuple[int, str]] = set()  # The objects found changed, each with its slot's name if any.
         self.reach.is_partial = bool(self.reach.left_out)
-        self._first_change: int | None = None
+        self._crowd: Crowd | None = None
         self._modules, self._unimported = len(sys.modules), self.reach.unimported()
         self._before: list[tuple[object, state.Kind, Any, Any]] = []
         self._paths: dict[int, Path] = {id(roots): ()}
 
-    def look(self, late: bool = False) -> None:
-        """`late`: the body has been running unwatched, which is safe only if it can change nothing."""
+    def look(self, late: bool = False, is_crowded: bool = False) -> None:
+        """`late`: the body has been running unwatched, which is safe only if it can change nothing.
+
+        If other threads or tasks are about, only what the body may change is watched, since the rest is their doing.
+        """
         reach, self.has_looked = self.reach, True
         if self._blind:
             return
@@ -67,6 +70,8 @@ class Watch:
                 with _Foresight(reach, self._names) as sight:
                     self._narrow(sight)
                     (self._budget.outgrown.add if sight else self._budget.outgrown.discard)(self._code)
+            if is_crowded and not (late or self._blind):
+                self._share()
             if self._blind:
                 self._give_up(self._blind)
                 return
@@ -120,23 +125,17 @@ class Watch:
         changes = [*found.values(), *partial]
         for _, thing, _, _ in changes if self.reach.ways else ():
             self.path_of(thing)  # It notes those that are on the way.
-        return self._without_machinery(changes, faults, check)
+        changes = without_machinery(self, self._budget, changes, faults, check)
+        return self._crowd.sift(changes, self) if self._crowd else changes
 
-    def may_have_changed(self, changed: set[tuple[int, str]], line: int | None) -> bool:
-        """Whether a body that has come as far as this line of its function may have changed any of these."""
-        if self._blind:
-            return True
-        reach = self.reach
-        reach.extend()
-        if not (
-            reach.left_out or any(one in reach.slots or (not one[1] and one[0] in reach.holders) for one in changed)
-        ):
-            return False
-        if self._first_change is None:
-            with _Foresight(reach, self._names) as sight:
-                is_known = sight and sight.changes_anything
-                self._first_change = sight.first_change if is_known else sys.maxsize * bool(sight)
-        return (sys.maxsize - 1 if line is None else line) >= self._first_change
+    def way_to(self, thing: Any) -> tuple[list[Any], list[Label]]:
+        """The objects from the roots to it, and the steps between them."""
+        way, labels = [thing], list[Label]()
+        while way[0] is not self.reach.roots and self.reach.has_found(way[0]):
+            holder, label = self.holder(way[0])
+            way.insert(0, holder)
+            labels.insert(0, label)
+        return way, labels
 
     def has_placed(self, thing: Any) -> bool:
         """Whether `path_of` would give a way without a search."""
@@ -148,7 +147,7 @@ class Watch:
         while id(thing) not in self._paths:
             if not self.reach.has_found(thing):
                 return None
-            holder, label = self._holder(thing)
+            holder, label = self.holder(thing)
             chain.append((thing, label))
             thing = holder
         path = self._paths[id(thing)]
@@ -218,7 +217,7 @@ class Watch:
             owners += [sight.objects[place[1]] for place in sight.routes]
         return any(id(one) not in self.reach.holders and not role_of(type(one)).opaque for one in owners)
 
-    def _holder(self, thing: Any) -> tuple[Any, Any]:
+    def holder(self, thing: Any) -> tuple[Any, Any]:
         source = self.reach.holders[id(thing)]
         holder, label = source[:2] if type(source) is tuple else source.holder(thing)
         return holder, (paths.MEMBER, self._features(thing)) if label[0] == paths.MEMBER else label
@@ -226,7 +225,7 @@ class Watch:
     def _features(self, member: Any) -> list[Any]:
         """A set member's plain fields before the call."""
         fields = peek(member, "__dict__")
-        for image in self.reach.images if type(fields) is dict else ():
+        for image in self.reach.images + self.reach.ways if type(fields) is dict else ():
             if type(image) is Image and (values := image.values_of(fields)) is not None:
                 return paths.features(values)
         return paths.features(paths.fields_of(member))
@@ -240,6 +239,30 @@ class Watch:
             if kind is not native.WHOLE or paths.defines(type(thing), "_constructor"):
                 raise
             return native.SEALED, thing, native.SEALED.look(thing)
+
+    def _share(self) -> None:
+        from lookahead.script.data.crowd import Crowd
+
+        reach, self._crowd = self.reach, Crowd()
+        hands_over = any(kind.__name__.endswith(_GO_BETWEENS) and not role_of(kind).users for kind in reach.classes)
+        if not (reach.is_narrowed or hands_over) and Crowd.is_at_work():
+            with _Foresight(reach, self._names) as sight:
+                if sight:
+                    self._keep_to(sight)
+        for image in reach.images:
+            if type(image) is Edge:
+                image.is_shared = True
+
+    def _keep_to(self, sight: Any) -> None:
+        reach = self.reach
+        reach.stop_watching()
+        for key, (owner, _) in list(reach.slots.items()):
+            is_variable = type(owner) is CellType or (
+                type(owner) is dict and paths.is_users_module(owner.get("__name__"))
+            )
+            if is_variable and key not in sight.slots:
+                del reach.slots[key]
+        self._narrow(sight)
 
     def _narrow(self, sight: Any) -> None:
         reach = self.reach
@@ -283,69 +306,6 @@ class Watch:
             if data and not (sight and sight.shallow) and allowance - reach.allowance > _FIRST_LOOK:
                 self._budget.too_large[data] = allowance
 
-    def _without_machinery(
-        self, changes: list[Change], faults: list[tuple[Any, str]], check: Callable[[Any], object]
-    ) -> list[Change]:
-        """A library's object that keeps a lock, a connection or a secret to itself is left to manage its own state."""
-        if not self.reach.has_library_objects:
-            if faults:
-                raise Unsaveable(faults[0][1])
-            return changes
-        owners = [self._library_owner(change[1]) for change in changes]
-        changes = [
-            _less_cached_methods(one) if owner is not None else one
-            for one, (owner, _) in zip(changes, owners, strict=True)
-        ]
-        for change, (owner, labels) in zip(changes, owners, strict=True):
-            if owner is not None:
-                names = [name for name in (change[2], *(change[3] or ()), *labels) if type(name) is str]
-                try:
-                    if any(is_credential(name) for name in names if name.isidentifier()):
-                        raise Unsaveable("changed a library's credentials, which are never stored")
-                    check(change)
-                except Unsaveable:
-                    if not _are_private(self._unsaveable_names(change, check) + labels):
-                        raise
-                    self._budget.ignore(owner)
-        for thing, fault in faults:
-            owner, labels = self._library_owner(thing)
-            if owner is None or not _are_private(labels):
-                raise Unsaveable(fault)
-            self._budget.ignore(owner)
-        ignored = self._budget.ignored
-        return [change for change, (owner, _) in zip(changes, owners, strict=True) if id(owner) not in ignored]
-
-    def _unsaveable_names(self, change: Change, check: Callable[[Any], object]) -> list[Any]:
-        """For a change to an object's attributes, the first whose value cannot be saved, publicly named if any is."""
-        _, _, details, items = change
-        if type(details) is str or items is None:
-            return [details]
-        names = []
-        for name, value in (
-            zip(items[details::2], items[details + 1 :: 2], strict=False) if type(details) is int else ()
-        ):
-            try:
-                check(value)
-            except Unsaveable:
-                names.append(name)
-            names += [name] * (type(name) is str and is_credential(name))
-        return sorted(names, key=lambda name: _are_private([name]))[:1]
-
-    def _library_owner(self, thing: Any) -> tuple[Any, list[Any]]:
-        """The outermost object of a library that it is part of, and the names on the way from there."""
-        owner = None
-        labels: list[Any] = []
-        inside: list[Any] = []
-        while self.reach.holders.get(id(thing)) is not None:
-            role = role_of(type(thing))
-            if not (role.users or role.code or role.container or role.native or role.opaque):
-                owner, inside = thing, list(labels)
-            thing, label = self._holder(thing)
-            labels.append(label[1])
-            if role_of(type(thing)).users:
-                break  # The script's own object, wherever it is kept.
-        return owner, inside
-
 
 def _unreadable(error: Exception) -> str:
     return f"reaches data that could not be read ({type(error).__name__})"
@@ -370,17 +330,3 @@ class _Foresight:
 
     def __exit__(self, *_: object) -> None:
         vars(self._sight).clear()
-
-
-def _less_cached_methods(change: Change) -> Change:
-    """A library's wrapper may keep the methods that it makes on demand, and it will make them again."""
-    make, thing, gone, items = change
-    if make is not update:
-        return change
-    pairs = zip(items[gone::2], items[gone + 1 :: 2], strict=True)
-    kept = [pair for pair in pairs if type(pair[1]) is not FunctionType or is_users(pair[1].__code__.co_filename)]
-    return make, thing, gone, [*items[:gone], *(part for pair in kept for part in pair)]
-
-
-def _are_private(names: list[Any]) -> bool:
-    return any(type(name) is str and name.startswith("_") and name != "__dict__" for name in names)
