@@ -7,9 +7,14 @@ import threading
 import time
 from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
 from pathlib import Path
+from types import SimpleNamespace
 
 import pytest
 from support.scripts import LOOKAHEAD
+
+from lookahead.core.identity import Ledger
+from lookahead.core.messages import Head, Part, Request
+from lookahead.script.polls import Polls
 
 TOOLS = """
 import asyncio, os, sqlite3, time, urllib.request
@@ -174,3 +179,16 @@ def test_a_lookup_after_a_prompt_sees_what_the_user_did_meanwhile(start):
         time.sleep(0.05)
     (process.cwd / "notes").write_text("edited")
     assert output(process, "\n").endswith("edited\n")
+
+
+@pytest.mark.parametrize(("between", "is_poll"), [((), True), (("log",), False)])
+def test_asking_again_after_a_write_of_ones_own_is_no_poll(between, is_poll):
+    news = []
+    ledger = Ledger()
+    polls = Polls(SimpleNamespace(ledger=ledger, news=lambda: news.append(True)))
+    for text in b"one", b"two":
+        ledger.act(between)
+        ledger.pause()
+        answer = Part("", 0, text, True, Head(200, "OK", ()))
+        polls.answered(Request("GET", "http://a.test/log", (), b""), ("log",), answer, is_live=True)
+    assert bool(news) == is_poll

@@ -69,11 +69,8 @@ def begin(runtime: Runtime, request: Request, direct: Callable[[], Exchange]) ->
             write = runtime.writes.begin(ANYTHING)
             step = runtime.add_step(step, effect_key(write, 0), write)
     exchange = _open(runtime, scope, step, call, request, direct)
-    return (
-        _Watched(runtime, scope, exchange, request if outside or request.method == "GET" else None)
-        if is_main
-        else exchange
-    )
+    lookup = (request, reads) if outside or request.method == "GET" else None
+    return _Watched(runtime, scope, exchange, lookup) if is_main else exchange
 
 
 def _is_loopback(request: Request) -> bool:
@@ -110,15 +107,17 @@ def _open(
 
 
 class _Watched:
-    """An exchange of the main thread, which may be a poll if it is a `lookup`."""
+    """An exchange of the main thread, which may be a poll if it is a `lookup`: a request, and what it reads."""
 
-    def __init__(self, runtime: Runtime, scope: Scope, exchange: Exchange, lookup: Request | None) -> None:
+    def __init__(
+        self, runtime: Runtime, scope: Scope, exchange: Exchange, lookup: tuple[Request, tuple[str, ...]] | None
+    ) -> None:
         self._runtime, self._scope, self._exchange, self._lookup = runtime, scope, exchange, lookup
 
     def __next__(self) -> Part:
         part, runtime = next(self._exchange), self._runtime
         if self._lookup:
-            runtime.polls.answered(self._lookup, part, not (runtime.root.replaying or self._scope.replaying))
+            runtime.polls.answered(*self._lookup, part, not (runtime.root.replaying or self._scope.replaying))
             self._lookup = None
         runtime.polls.left()
         return part

@@ -22,6 +22,8 @@ _COUNTERS = b"0123456789abcdef.-"
 class _Seen(NamedTuple):
     request: bytes
     answer: object
+    write: int  # The script's last that it read.
+    questions: int
     pauses: int
     idle: float  # The time, and the time without the script's own work, spent between lookups so far.
     blocked: float
@@ -57,20 +59,22 @@ class Polls:
             self._blocked += max(0.0, gap - (thread_time() - self._left[1]))
         self._left = None
 
-    def answered(self, request: Request, first: Part, is_live: bool) -> None:
+    def answered(self, request: Request, reads: tuple[str, ...], first: Part, is_live: bool) -> None:
         """Take the first part of a lookup's answer."""
         if len(request.body) > _SMALL or not first.head or first.head.status in (408, 429) or first.head.status >= 500:
             return
         text = request.url.encode(errors="replace") + request.body
         shape, answer = text.translate(None, _COUNTERS), (first.head.status, hash(first.data[:_SMALL]), len(first.data))
-        last, pauses, is_polling = self._recent.pop(shape, None), self._journal.ledger.pauses, False
-        if last:
+        ledger, last, is_polling = self._journal.ledger, self._recent.pop(shape, None), False
+        write, questions, pauses = ledger.last_write(reads), ledger.questions, ledger.pauses
+        if last and last.write == write:  # Otherwise the script has made a change of its own, and asks about that.
             slept, is_same = pauses != last.pauses, text == last.request
-            if slept or (self._idle - last.idle if is_same else self._blocked - last.blocked) >= WAIT:
+            spun = self._idle - last.idle if questions == last.questions else 0.0
+            if slept or max(spun, self._blocked - last.blocked) >= WAIT:
                 is_polling = is_same or answer == last.answer
                 is_parted = slept and last.is_polling and answer == last.answer  # Rounds keep the next one back.
                 if (is_polling or last.is_polling) and not is_parted and is_live:
                     self._journal.news()
-        elif len(self._recent) == _RECENT:
+        if len(self._recent) == _RECENT:
             del self._recent[next(iter(self._recent))]
-        self._recent[shape] = _Seen(text, answer, pauses, self._idle, self._blocked, is_polling)
+        self._recent[shape] = _Seen(text, answer, write, questions, pauses, self._idle, self._blocked, is_polling)
