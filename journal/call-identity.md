@@ -52,3 +52,40 @@ keeps the old rule, widened from sleeps to any blocking.
 
 A busy machine makes gaps up. Asking for a voluntary context switch in the gap was not enough, since a log line can cause
 one: at a load average near 300, screening started 244 calls early. Time spent queued for a core is now left out.
+
+## A long poll and the fetch from one place
+`for name in "wait", "data": read(name)` still read stale data, as nothing in the script tells it from a loop over files.
+
+| Rule | Why not |
+|---|---|
+| Run all such reads in order | Sound. A loop of 30 reads would lose all of its 2.7x. |
+| Resend a read that ended well before the one before it | A quick long poll, or a slow fetch that reads first, gets through. Not built. |
+| **Send each twice, and use a copy only if it began after every earlier answer had been given** | Chosen: `agent/scouts.py`. |
+
+This is the double collect of snapshot algorithms. A long poll's first copy holds up the second copies after it, and a
+short poll whose answer changes makes them stale. The agent checks each copy when the script reaches it, so the shadow's
+order only affects speed. The gateway saves such a copy only then, since a resume could not check it.
+
+Long polls that differ by a counter and all time out passed that check, and the script gave up eight times too soon.
+So equal neighbours vouch for nothing. With `benchmarks/speedup.py` on three shared cores, two runs each, in turn:
+
+| After a sandbox command | Before | After |
+|---|---|---|
+| 30 reads of 75 ms | 2.75x, 2.63x | 2.30x, 2.07x |
+| 30 reads, each with a model call on it | 6.73x, 6.98x | 6.87x, 6.95x |
+| `code_repair` | 2.00x, 2.02x | 2.03x, 2.01x |
+
+## Waits for what others do
+We then ran about 90 small scripts against plain Python. The commonest wrong answer needed no write at all: poll a job
+until it is done, then fetch it. The polls were parted, but the fetch was certain, and went first.
+
+| Rule | Why not |
+|---|---|
+| Any sleep parts all lookups | A polite pause between searches would put them all in order. Not built. |
+| The agent drops the guesses from before a poll | They are saved already. It needs a delete in the store, and a resume could still find them. Not built. |
+| **The real thread counts a poll as a write that every lookup reads** | Chosen: `script/polls.py`. It is in the trail, so it holds on resume, and the gateway needs no change. |
+
+The shadow cannot foresee it, so each costs a new snapshot and the lookups that were out. The first version took
+`code_repair`'s rereading of its test log for a poll. A read after the script's own write no longer counts.
+
+Equal lookups with no wait between them stay independent, since they cannot be told from votes.

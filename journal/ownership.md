@@ -55,8 +55,12 @@ A gateway's death leaves a side effect in doubt from its intent's commit to its 
 
 | Part | Lasts | What was done |
 |---|---|---|
-| Intent saved, request not yet sent | The commit's answer, and connecting | Nothing. Proof that it never left needs a second record, or the runner's go-ahead, before each send. That adds a round trip to every side effect, and opens a window of its own about as long. |
+| Intent saved, request not yet sent | The commit's answer, and connecting | Closed, but for one hop. The gateway asks the runner for a go-ahead once it has connected, so a runner that gave none can vouch that nothing left. A second record would have cost a commit, and opened a window as long. |
 | At the server | The call | Nothing can be. If the runner held the connection instead, a runner's death would park the run, and those are far commoner. |
 | Answered, not yet saved | A commit, or a whole stall of the store | Closed. The gateway already passes on unsaved parts for the shadow's sake, and a runner already delivers outcomes to any gateway, so it keeps them until they are saved. |
 
 The third matters more than its usual 10 ms suggests: a machine that fails often loses the store first.
+
+We left the first open for a time, reckoning that the go-ahead's round trip only moved the window. But that trip has no
+disk and no handshake in it, while the window that it replaces lasts for a whole stall of the store. Asking only after a slow
+commit would spare the trip, and was not built: what parks would then depend on timing.

@@ -73,11 +73,16 @@ All 20 pass.
 
 Nothing can tell the others that a lost gateway's call has ended, so every rule is a bet. We narrowed it where there was
 knowledge going unused: calls in flight report their age, a gateway counts its own calls (it had counted only the
-others'), and one that is merely cut off hangs up before its share is reused. Two rules were reasoned about and not built:
+others'), and one that is merely cut off hangs up before its share is reused. These rules were reasoned about and not built:
 
 | Rule | Why not |
 |---|---|
 | Wait for the requests' own timeouts | The SDKs' is 600 s. With a quota of 1, a gateway's death would stop all runs for ten minutes. |
 | Keep guesses out of the share for that long | At 80% load, one gateway in six is all the room that guesses have. |
+| Let the runner keep its call's slot | It knows that the call was sent, but not when it ends. Only the lost connection would tell. |
+| Enforce a deadline | A frozen gateway enforces nothing, and a server that ignores hang-ups ignores this one too. |
 
-What is left is a frozen or vanished gateway, or a quota that is not cancellable, with a call half as long again as any before.
+Unusually long calls are few, by definition, so we keep a few slots for the SDKs' whole 600 s, and free the rest as before.
+In the schedules, a gateway dies or vanishes with 1, 2 and 4 calls that last ten times the stated longest, under quotas
+of 2, 10 and 200. The peak stays at the quota. The price is 2% of a large quota for ten minutes, or up to half of a tiny one.
+What is left is a quota of 1, or many such calls at once.
