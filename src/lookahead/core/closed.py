@@ -148,7 +148,7 @@ class _Inputs:
             elif name in _BARRED:
                 raise _Open(f"it uses {name}")
             else:
-                self.parts.append(_label(function.__builtins__.get(name)))  # type: ignore[attr-defined]
+                self.parts.append(_label(function.__builtins__.get(name)))  # type: ignore[attr-defined, unused-ignore]
         cells = [cell.cell_contents for cell in function.__closure__ or ()]
         for value in (*(function.__defaults__ or ()), *(function.__kwdefaults__ or {}).values(), *cells):
             self._use(value, "a default or an outer variable", code)
