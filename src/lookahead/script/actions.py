@@ -77,4 +77,4 @@ class Actions:
         elif is_first:
             runtime.add_step(step, key, 0)
         self._repeats.add(key)
-        runtime.journal.save(sync=is_first)
+        runtime.journal.save() if is_first else runtime.journal.flush()
