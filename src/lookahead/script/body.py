@@ -204,11 +204,9 @@ class Body:
             if self.write and outside and earlier.end.plan == RERUN:
                 raise Diverged(self._step, self._step._replace(shown=f"the same, but it now opens a {kind}"))
             return
-        if outside not in self._touched:
-            self._touched.add(outside)
-            if self.write:
-                runtime.journal.add(Touch(self._step.number, outside))
-                runtime.journal.save()
+        self._habits.spawned |= kind == audit.PROCESS
+        if self._touch(outside):
+            runtime.journal.save()
         if kind in (audit.PROCESS, audit.SOCKET):
             self.waits()
         self._expect_skip()
@@ -232,6 +230,14 @@ class Body:
             elif asked:
                 key = self._closed_key = runtime.waits.next_key(asked, self.resources, self.call)
             return runtime.add_step(step, key, write)
+
+    def _touch(self, outside: bool) -> bool:
+        """Whether that has added to the trail. Once it may have acted outside, nothing more makes a difference."""
+        is_new = self._touched.isdisjoint((outside, True))
+        self._touched.add(outside)
+        if is_new and self.write:
+            self._runtime.journal.add(Touch(self._step.number, outside))
+        return is_new and bool(self.write)
 
     def _choose_replay(self, end: Any) -> None:
         runtime, step = self._runtime, self._step
@@ -266,7 +272,10 @@ class Body:
             return
         if not (habits.reruns or self._closed_key):
             self.legs.survey()
+        spawned, habits.spawned = habits.spawned, False
         if self.write and (habits.connections or not habits.http):
+            if spawned:  # Cut short, it would park either way, and this spares it a second save.
+                self._touch(outside=True)
             runtime.journal.save()
         if self._main:
             # A wait on a socket cannot be used for forking, as a sleep can.

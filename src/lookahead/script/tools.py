@@ -26,6 +26,7 @@ class Habits:
         "quick",
         "reruns",
         "seconds",
+        "spawned",
         "streak",
         "threads",
         "varies",
@@ -36,6 +37,7 @@ class Habits:
         self.reruns = False  # Its last call needed nothing saved but its exchanges.
         self.varies = False  # A call has needed more than that after one that did not.
         self.leaves_threads = False  # A thread has outlasted one of its calls, so later calls do not wait for theirs.
+        self.spawned = False  # Its last call started a process.
         self.quick = False
         self.seconds = 0.0  # How long its last call took.
         self.streak = 0
