@@ -12,7 +12,7 @@ from lookahead.core.wire import pack, record, unpack
 from lookahead.store.base import Kind, Row
 
 _PLAIN, _DEFLATED = b"\x01", b"\x02"  # A row's first byte names its format.
-_WORTH_DEFLATING = range(1 << 10, 1 << 20)  # A larger row would hold up every other run of the gateway.
+_WORTH_DEFLATING = range(1 << 10, 1 << 17)  # At 16 ms a megabyte, more would hold up its run and the others.
 
 
 @record
