@@ -199,6 +199,21 @@ def test_a_hot_monotonic_loop_replays_however_often_waiters_read_that_clock(scri
     assert scripts.ahead(path, options=AGAIN, env={"WAITS": "11"}).stdout == first.stdout
 
 
+def test_a_hot_loop_replays_though_another_thread_prints_meanwhile(scripts):
+    path = scripts.write("""
+        import sys, threading, time
+        total = 0
+        for number in range(20_000):
+            total = hash((total, time.time()))
+            if number % 100 == 0:
+                thread = threading.Thread(target=sys.stderr.write, args=[".\\n"])
+                thread.start(), thread.join()
+        print(total)
+    """)
+    first = scripts.ahead(path, options=AGAIN)
+    assert first.code == 0 and scripts.ahead(path, options=AGAIN).stdout == first.stdout
+
+
 def test_the_fastest_loop_does_not_run_ahead_of_the_machines_clock(scripts):
     path = scripts.write("""
         import datetime, time

@@ -8,7 +8,7 @@ from __future__ import annotations
 
 import sys
 import time
-from _thread import RLock, get_ident
+from _thread import get_ident
 from itertools import repeat, starmap
 
 from lookahead.script.inputs_hooks import RUNTIME, SCRIPT, package_of, replace
@@ -18,7 +18,7 @@ TYPE_CHECKING = False
 if TYPE_CHECKING:
     from collections.abc import Callable
     from types import CodeType, FrameType
-    from typing import Any
+    from typing import Any, ClassVar
 
     from lookahead.script.inputs_hooks import Recorder
 
@@ -50,6 +50,8 @@ class _Series:
 
 
 class _Clock:
+    live: ClassVar[dict[_Series, _Clock]] = {}  # The series of all clocks that are in a live run.
+
     def __init__(self, name: str, source: str, recorder: Recorder, *, tick: int, steady: bool, grain: int = 1) -> None:
         """`source` is its function in `time`. Readings are multiples of `grain`, in nanoseconds like `tick`."""
         self._name, self._recorder, self._tick, self._steady = name, recorder, tick, steady
@@ -63,7 +65,6 @@ class _Clock:
         self._script = _Series(f"clock.{name}")
         self._users: dict[str, Any] | None = None  # The globals of the user's module that read it last.
         self.used: list[_Series] = []
-        self._lock = RLock()
 
     def reader(self, depth: int, *, for_waiters: bool = False, seconds: bool = False) -> Callable[..., Any]:
         """A function that gives nanoseconds, or `seconds`, to the code `depth` frames above it.
@@ -147,14 +148,9 @@ class _Clock:
         """Save the time, so that a resumed run goes on from here though it has skipped the wait."""
         self._saved(f"clock.{self._name}.stamp", self._real())
 
-    def flush(self) -> None:
-        for series in self.used:
-            if series.until:
-                self._end_run(series)
-
     def step(self) -> None:
-        self.flush()
         for series in self.used:
+            self.end_run(series)
             series.runs = series.left = 0
         self.used.clear()
 
@@ -167,7 +163,7 @@ class _Clock:
         return _Series(f"clock.{self._name}.{package}.{function}")
 
     def _begin_run(self, series: _Series) -> None:
-        self._end_run(series)
+        self.end_run(series)
         if not series.runs:
             self.used.append(series)
         series.runs += 1
@@ -183,12 +179,12 @@ class _Clock:
         if series is self._script and self.on_first_run:
             self.on_first_run()
             self.on_first_run = None
+        self.live[series] = self
         series.began, series.until = began, began + _WINDOW
 
-    def _end_run(self, series: _Series) -> None:
-        with self._lock:
-            until, series.until = series.until, 0.0
-        if until:
+    def end_run(self, series: _Series) -> None:
+        if series.until and self.live.pop(series, None) is not None:
+            series.until = 0.0
             self._recorder.recorded(f"{series.kind}+", lambda: int(series.count))
 
     def _saved(self, kind: str, now: int) -> tuple[int, bool]:
@@ -231,10 +227,10 @@ class Clocks:
                 self._monotonic.stamp()
 
     def flush(self) -> None:
-        if self._wall.thread is not None:
-            for clock in self._all:
-                if clock.used:
-                    clock.flush()
+        """Another thread must not end a run: its length would be saved among that thread's inputs."""
+        if _Clock.live and self._wall.thread == get_ident():
+            for series, clock in list(_Clock.live.items()):
+                clock.end_run(series)
 
     def run_free(self) -> None:
         for clock in self._all:

@@ -165,7 +165,7 @@ class Streams:
             return self._runtime.folder.write(self._files[fd], plain, data)
         count = plain(data)
         if count and self._logs:
-            self._log(fd, memoryview(data).cast("B")[:count])
+            self._log(fd, data[:count] if type(data) is bytes else memoryview(data).cast("B")[:count])
         if count and self._watchers and get_ident() not in self._in_text and self._is_unbuffered(fd):
             self._record(-fd, bytes(data)[:count])
         return count
@@ -190,11 +190,13 @@ class Streams:
         return fd2
 
     def _log(self, fd: int, data: bytes | memoryview) -> None:
-        if self._room[fd] > 0:
-            with suppress(OSError):
-                self._room[fd] -= plain_write(self._logs[fd], data[: self._room[fd]])
-                if not self._room[fd]:
+        if (room := self._room[fd]) > 0:
+            try:
+                self._room[fd] = room = room - plain_write(self._logs[fd], data[:room])
+                if not room:
                     plain_write(self._logs[2], _LOG_IS_FULL % (b"output" if fd == 1 else b"error"))
+            except OSError:  # `suppress` would take a fifth of an unbuffered print's time.
+                pass
         if fd == 1:
             self._prefix.add(data)
 
