@@ -118,6 +118,12 @@ RESTORED = {  # What the script has, what its tool does, and what is then compar
     "bytes": ("data = bytearray(90_000), array.array('i')", "data[0][-k] = 1; data[1].append(k)", "data"),
     "a data frame": (FRAME, "data.loc[k, ['b', 'c']] = 0, 'new'; data[f'x{k}'] = k", "data.to_csv()"),
     "a frame's rows": (FRAME, "data.drop(k, inplace=True); data.loc[-k] = 1, 2, 'z'", "data.to_csv()"),
+    "a frame of objects": (
+        "data = pd.DataFrame({'a': [None, 1, 'x', pd.NA], 'b': [[], [], [], []]})",
+        "data.at[k, 'a'] = k * 1.0; data.at[0, 'b'].append(k)",
+        "repr(data.to_dict())",
+    ),
+    "a module": ("data = {}", "exec('import math', data)", "data['math'].pi"),
     "a series": ("data = pd.Series([1, 2], name='s')", "data[k] = 9; data.name += '!'", "data.to_dict(), data.name"),
     "numpy's generator": ("data = np.random.default_rng(1)", "data.random(k)", "data.random()"),
     "a library's object": ("data = Ledger()", "data.add(k)", "data._rows, data.total"),
@@ -298,6 +304,13 @@ def test_a_short_run_stays_resumable_if_its_tool_changes_in_an_unknown_row(twins
     assert ran == skipped and twins.both("result is rows[3]['tags']") == [name == "what a search finds"] * 2
 
 
+def test_so_does_one_whose_tool_fills_in_a_data_frame(twins, load):
+    load("data = pd.DataFrame({'q': [f'why {n}' for n in range(10_000)], 'a': None})", "data.at[k, 'a'] = 'since'")
+    twins.budget.spend(10**12)
+    twins.call("act, 5")
+    assert twins.both("data.a[5], data.q[5]") == [("since", "why 5")] * 2 and len(twins.saved) < 3000
+
+
 def test_a_new_run_does_not_copy_what_would_take_a_second(twins, load, monkeypatch):
     load(ROWS.replace("30_000", "200_000"), "eval('data')[k].clear()")
     monkeypatch.setattr("lookahead.script.data.budget.monotonic", float)  # No time passes.
@@ -316,6 +329,12 @@ def test_a_result_with_equals_in_large_data_stays_the_one_that_it_was(twins, loa
     load("rows = [([],) for _ in range(40_000)]", "return rows[hash(k) * 999], rows[k * 999 + 1]")
     twins.call("act, 9")
     assert twins.both("result[0] is rows[8991], result[1][0] is rows[8992][0]") == [(True, True)] * 2
+
+
+def test_so_does_a_plain_one_from_a_tool_that_changes_nothing(twins, load):
+    load("rows = [[n] for n in range(40_000)]", "return {'found': sorted(rows)[-k]}")
+    twins.call("act, 9")
+    assert twins.both("result['found'] is rows[-9]") == [True, True]
 
 
 def test_a_result_with_equals_is_not_guessed_at_once_the_credit_is_spent(twins, load):

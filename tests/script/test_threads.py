@@ -226,7 +226,10 @@ def test_changes_that_may_hold_those_of_a_call_cut_short_are_not_restored(attemp
 
 EARLY = """
 lock, usage, calls, status = threading.Lock(), {{"calls": 0, "size": 0}}, 0, {{}}
-class Meter: n = 0
+class Meter:
+    n = 0
+    def count(self, by):
+        with lock: self.n += by
 meter = Meter()
 
 @tool(prefetch=True)
@@ -252,6 +255,7 @@ print(futures[1].result(), usage["calls"], usage["size"], calls, meter.n, status
     [
         ("with lock: usage['calls'] += 1", "2 2 0 0 {}"),
         ("calls -= 3; meter.n += n + 1", "0 2 -6 3 {}"),
+        ("meter.count(5)", "0 2 0 10 {}"),
     ],
 )
 def test_what_a_call_cut_short_had_counted_is_counted_once(attempts, early, shown):

@@ -5,13 +5,13 @@ from __future__ import annotations
 import _pickle  # The `pickle` module adds nothing that is needed here, and takes several milliseconds to import.
 import io
 import sys
-from types import BuiltinFunctionType, FunctionType, TracebackType
+from types import BuiltinFunctionType, FunctionType, ModuleType, TracebackType
 
 from lookahead.core.errors import Unsaveable
 from lookahead.core.marks import without_runtime_frames
 from lookahead.core.messages import MAX_RESULT
 from lookahead.script import private
-from lookahead.script.data.paths import ATOMS, follow, is_a, is_array
+from lookahead.script.data.paths import ATOMS, follow, is_a, is_array, module_named
 
 TYPE_CHECKING = False
 if TYPE_CHECKING:
@@ -39,6 +39,8 @@ class Pickler(_pickle.Pickler):
             from lookahead.script.data.settings import recipe_for
 
             return recipe_for(thing)
+        if kind is ModuleType and sys.modules.get(name := thing.__name__) is thing:
+            return module_named, (name,)
         if not is_a(thing, BaseException):
             from lookahead.script.data import shapes
 
@@ -156,7 +158,7 @@ def _pickled(
     from lookahead.script.data import shapes  # A run whose results are atoms starts sooner without it.
 
     known = watch.reach.holders if watch else ()
-    if watch and not (twins or discreet) and shapes.is_plain(value, known):
+    if watch and not (twins or discreet or watch.has_searched) and shapes.is_plain(value, known):
         watch = None
     file, kind = _Limited(), _SharingPickler if watch else Pickler
     file.limit = limit

@@ -93,6 +93,10 @@ class Foresight(Calls):
     def sources(self) -> list[ast.AST]:
         return [node for frame in self._frames.values() for node in frame.nodes]
 
+    def entered(self) -> list[Any]:
+        """The frames and definitions of the functions that have been followed since `forget_changes`."""
+        return list(self._read)
+
     def forget_changes(self) -> None:
         """So that reading a statement again shows what it alone may change."""
         for table in self.deep, self.shallow, self.edges, self.routes, self.slots, self._read:

@@ -2,13 +2,13 @@
 
 from __future__ import annotations
 
-import _pickle
 import gc
 import io
 import sys
 from types import BuiltinFunctionType, FunctionType, GeneratorType, ModuleType
 
 from lookahead.core.errors import Unsaveable
+from lookahead.script.data import wholes
 from lookahead.script.data.budget import cost_of_bytes
 from lookahead.script.data.bytecode import names_in
 from lookahead.script.data.paths import (
@@ -19,11 +19,9 @@ from lookahead.script.data.paths import (
     fields_of,
     is_a,
     is_array,
-    peek,
     sources_of,
     words,
 )
-from lookahead.script.data.quiet import Quiet
 from lookahead.script.data.state import Kind
 
 TYPE_CHECKING = False
@@ -32,33 +30,10 @@ if TYPE_CHECKING:
 
     from lookahead.script.data.watch import Watch
 
-_BLOCK = 1 << 10
 _ALONE = 3  # The references to a base that has one view, as `as_view` counts them.
 _MOST_STEPS = 10_000_000
 _PURE = frozenset("builtins itertools json _json math operator _operator re string textwrap".split())
 _IMPURE = frozenset("breakpoint eval exec input open print".split())
-
-
-def _patches(before: bytes, now: bytes) -> list[tuple[int, bytes]]:
-    """The blocks that differ. Halving finds them with few comparisons."""
-    found, spans = [], [(0, len(now))]
-    view = memoryview(now)
-    while spans:
-        start, end = spans.pop()
-        if before.startswith(view[start:end], start):
-            continue
-        if end - start <= _BLOCK:
-            found.append((start, now[start:end]))
-        else:
-            spans += [((start + end) // 2, end), (start, (start + end) // 2)]
-    return found
-
-
-def _patched(before: Any, size: int, patches: list[tuple[int, bytes]]) -> bytearray:
-    data = bytearray(before)[:size].ljust(size, b"\0")
-    for start, block in patches:
-        data[start : start + len(block)] = block
-    return data
 
 
 def _buffer_look(thing: Any) -> tuple[Any, bytes]:
@@ -70,11 +45,11 @@ def _buffer_change(thing: Any, before: tuple[Any, bytes]) -> object:
     now = _buffer_look(thing)
     if now[0] and now[0][1] != before[0][1]:
         raise Unsaveable("changed the type of an array's items")
-    return None if now == before else (now[0] and now[0][0], len(now[1]), _patches(before[1], now[1]))
+    return None if now == before else (now[0] and now[0][0], len(now[1]), wholes.patches_between(before[1], now[1]))
 
 
 def _buffer_apply(thing: Any, change: tuple[Any, int, list[tuple[int, bytes]]]) -> None:
-    data = _patched(_buffer_look(thing)[1], *change[1:])
+    data = wholes.patched(_buffer_look(thing)[1], *change[1:])
     if is_a(thing, memoryview):
         thing.cast("B")[:] = data
     elif change[0] is None:
@@ -112,50 +87,6 @@ def _cells_change(array: Any, before: list[Any]) -> list[tuple[int, Any]] | None
 def _cells_apply(array: Any, change: list[tuple[int, Any]]) -> None:
     for place, value in change:
         array[sys.modules["numpy"].unravel_index(place, array.shape)] = value
-
-
-def _pickled(value: Any) -> tuple[bytes, list[bytes]]:
-    """Large buffers are kept out of the pickle, so that only their changed blocks need saving."""
-    file = io.BytesIO()
-    buffers: list[Any] = []
-    _pickle.Pickler(file, 5, buffer_callback=buffers.append).dump(value)
-    return file.getvalue(), [bytes(buffer.raw()) for buffer in buffers]
-
-
-def _whole_look(thing: Any) -> Any:
-    """What it is built from, less objects that are watched themselves, and the state that it is then given."""
-    with Quiet():
-        parts: list[Any] = [*thing.__reduce_ex__(5), None]
-        _, arguments, state, *items = parts
-        held = set(map(id, gc.get_referents(thing)))
-        built = [one for one in arguments if type(one) in ATOMS or id(one) not in held]
-        return _pickled((built, [list(one) for one in items if one])), _pickled(state)
-
-
-def _whole_change(thing: Any, before: Any) -> object:
-    now = _whole_look(thing)
-    if now == before:
-        return None
-    if now[0] != before[0] or not hasattr(thing, "__setstate__"):
-        raise Unsaveable(f"changed a {type(thing).__name__}, whose state cannot be set from outside")
-    from zlib import crc32
-
-    (_, old), (head, new) = before[1], now[1]
-    sources = [place if place < len(old) and len(old[place]) == len(data) else -1 for place, data in enumerate(new)]
-    return head, [
-        (source, len(data), _patches(old[source] if source >= 0 else b"", data), crc32(data))
-        for source, data in zip(sources, new, strict=True)
-    ]
-
-
-def _whole_apply(thing: Any, change: tuple[bytes, list[Any]]) -> None:
-    from zlib import crc32
-
-    old = _whole_look(thing)[1][1]
-    buffers = [_patched(old[source] if source >= 0 else b"", size, patches) for source, size, patches, _ in change[1]]
-    if list(map(crc32, buffers)) != [check for *_, check in change[1]]:
-        raise ValueError("it held other data before the call")
-    thing.__setstate__(_pickle.loads(change[0], buffers=buffers))
 
 
 def _sealed_look(thing: Any) -> object:
@@ -254,7 +185,6 @@ def _iterator_look(iterator: Any) -> tuple[Any, bool]:
 
 BUFFER = Kind(_buffer_look, _buffer_change, _buffer_apply)
 CELLS = Kind(lambda array: list(array.flat), _cells_change, _cells_apply)
-WHOLE = Kind(_whole_look, _whole_change, _whole_apply)
 SEALED = Kind(_sealed_look, _sealed_change, None)
 ITERATOR = Kind(_iterator_look, _iterator_change, _iterator_apply, is_place=True)
 
@@ -274,8 +204,4 @@ def kind_of(thing: Any) -> tuple[Kind, float]:
             return BUFFER, cost_of_bytes(thing.nbytes)
     if is_a(thing, bytearray | memoryview) or kind.__module__ == "array":
         return BUFFER, cost_of_bytes(memoryview(thing).nbytes)
-    if manager := peek(thing, "_mgr") if kind.__module__.startswith("pandas") or defines(kind, "_mgr") else None:
-        columns = [block.values for block in getattr(manager, "blocks", ())]
-        return WHOLE, sum(one.size * 2 if one.dtype.kind == "O" else one.nbytes // 64 for one in columns)
-    size = peek(thing, "nbytes")
-    return WHOLE, size // 64 if type(size) is int else 0
+    return wholes.WHOLE, wholes.cost_of(thing)

@@ -67,21 +67,50 @@ class Timeline:
             sight.exact(thing)
         self._changes.append((0, _spots(sight)))
         counts: dict[object, list[tuple[int, int, Spot, int]]] = {}
+        targets = set()
         for start, statement, is_certain in _in_order(body):
-            sight.forget_changes()
-            frame.value(statement)
-            spots = _spots(sight)
-            if is_certain and len(spots) == 1 and (amount := _amount(sight, frame, statement)) is not None:
-                (spot,) = spots
-                counts.setdefault(_counter(statement.target), []).append((start, statement.end_lineno, spot, amount))
+            spots = _spots_at(sight, frame, statement)
+            if is_certain and spots and (found := _counts_at(sight, frame, statement)):
+                for target, spot, amount in found:
+                    counts.setdefault(_counter(target), []).append((start, statement.end_lineno, spot, amount))
+                    targets.add(target)
             elif spots:
                 self._changes.append((start, spots))
         uses = Counter(_name(node) for tree in sight.sources() for node in ast.walk(tree))
-        for name, found in counts.items():
-            if uses[name] == len(found) and all(spot[0] and spot[1] is not ANY_KEY for _, _, spot, _ in found):
-                self._counts += found
+        uses.subtract(map(_counter, targets))
+        for name, places in counts.items():
+            if not uses[name]:
+                self._counts += places
             else:  # The body may read it, so the order of the calls may matter.
-                self._changes += [(start, {spot}) for start, _, spot, _ in found]
+                self._changes += [(start, {spot}) for start, _, spot, _ in places]
+
+
+def _spots_at(sight: Foresight, frame: Any, node: ast.AST) -> set[Spot]:
+    sight.forget_changes()
+    frame.value(node)
+    return _spots(sight)
+
+
+def _counts_at(sight: Foresight, frame: Any, statement: Any) -> list[tuple[ast.expr, Spot, int]]:
+    """For a statement that has just been read, and only adds known numbers, by itself or by a plain call."""
+    entered = sight.entered()
+    if isinstance(statement, ast.Expr) and isinstance(statement.value, ast.Call) and len(entered) == 1:
+        if sum(isinstance(node, ast.Call) for node in ast.walk(statement)) > 1:
+            return []
+        frame, function = entered[0]
+        body = function.body[bool(ast.get_docstring(function)) :] if isinstance(function, ast.FunctionDef) else []
+        parts = [part for _, part, _ in _in_order(body)]
+    else:
+        parts = [statement] * (not entered)
+    found = []
+    for part in parts:
+        spots = _spots_at(sight, frame, part)
+        if spots or not isinstance(part, ast.withitem):
+            amount = _amount(sight, frame, part)
+            if amount is None or len(spots) != 1 or (spot := spots.pop())[1] is ANY_KEY:
+                return []
+            found.append((part.target, spot, amount))
+    return found
 
 
 def _in_order(body: list[Any], start: int = 0) -> Iterator[tuple[int, Any, bool]]:

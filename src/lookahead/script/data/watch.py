@@ -45,7 +45,7 @@ class Watch:
         except Exception as error:  # A class of the user's objected, or another thread came in between.
             self._blind, self.reach = _unreadable(error), Reach((None,), 0)
             self.reach.connections = True
-        self.has_looked = False
+        self.has_looked = self.has_searched = False
         self.reach.is_partial = bool(self.reach.left_out)
         self._crowd: Crowd | None = None
         self._modules, self._unimported = len(sys.modules), self.reach.unimported()
@@ -168,7 +168,7 @@ class Watch:
         changed: dict[int, list[Change]] = {}
         for change in changes:
             changed.setdefault(id(change[1]), []).append(change)
-        missing = []
+        missing, self.has_searched = [], True
         for thing in things:
             ways = (self._before_changes(path, changed) for path in after._every_path(thing))
             if earlier := next(filter(None, ways), None):
@@ -234,9 +234,9 @@ class Watch:
         try:
             return kind, thing, kind.look(thing)
         except Exception:
-            from lookahead.script.data import native
+            from lookahead.script.data import native, wholes
 
-            if kind is not native.WHOLE or paths.defines(type(thing), "_constructor"):
+            if kind is not wholes.WHOLE or paths.defines(type(thing), "_constructor"):
                 raise
             return native.SEALED, thing, native.SEALED.look(thing)
 
