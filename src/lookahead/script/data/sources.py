@@ -44,7 +44,7 @@ def _parsed(filename: str) -> tuple[set[CodeType], dict[tuple[str, int], list[An
 def definitions_of(code: CodeType) -> list[Any]:
     """There are several if lambdas share a line. The file must still compile to this code."""
     codes, definitions = _parsed(code.co_filename)
-    if code not in codes:
+    if code not in codes or (code.co_name, code.co_firstlineno) not in definitions:  # A comprehension has none.
         raise CannotTell
     return definitions[code.co_name, code.co_firstlineno]
 
