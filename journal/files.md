@@ -120,8 +120,15 @@ to 50,000, as medians of three runs in turn:
 | A committed row | 91 µs | 22 µs |
 | A query | 23 µs | 7 µs |
 
-A first rule allowed one wait for each call or sleep. It was dropped before it was measured, since a loop that logs and
-sleeps for 1 ms would wait in every round. The rule is now a share of the run's time.
+When to close an open intent was settled by 18 runs that share three logs and a database, with calls of 0.3 to 0.4 s,
+while runners were killed at random. One log has only equal lines. Four rounds of each rule, on three cores:
+
+| An open intent is closed | Resumes | Parked | Lines doubled | Equal lines lost | A 10 ms call and a line |
+|---|---|---|---|---|---|
+| At a call, while waits take under 3% of the run (commit 2a4cbb3) | 57 | 41 | 0 | 39 | 3% slower |
+| **At every call, and all files are then opened by one wait** | 75 | 1 | 0 | 1 | 40% slower |
+
+The first rule left intents open through the calls, where nearly all crashes come. What remains is the wait itself.
 
 ## A power cut
 

@@ -215,6 +215,19 @@ def test_equal_lines_and_rows_from_others_stand_beside_the_runs_own(run):
     assert (outcome.stdout, found["new"]) == ("[0, 1, 2, 2]\n", b"done\n" * 4)
 
 
+def test_a_crash_in_a_call_finds_nothing_in_doubt_however_fast_the_run_has_written(run):
+    source = """
+db = sqlite3.connect(AWAY / "old.db", isolation_level=None)
+db.execute("pragma synchronous = off")
+for n in range(40):
+    put("new", "done\\n"), db.execute("update jobs set result = coalesce(result, 0) + 1 where n = 0")
+    tool(prefetch=True)(crash)(n)
+print(db.execute("select result from jobs").fetchone())
+"""
+    outcome, found = run(source, "38", "echo done >> {0}/new; touch {0}/old.db")
+    assert (outcome.stdout, found["new"]) == ("(40,)\n", b"done\n" * 41)
+
+
 def test_a_runner_that_has_other_files_gets_every_line_and_row(run):
     outcome, found = run(EACH, "1", "rm {0}/new.db; echo another >{0}/new")
     assert (outcome.stdout, found["new"]) == ("[0, 1, 2]\n", b"another\n" + b"done\n" * 3)

@@ -82,7 +82,7 @@ class Audit:
         runtime = self._runtime
         if event in _KILLS:
             if args[0] in (0, os.getpid(), -os.getpid()) and args[1]:
-                runtime.folder.may_die(is_sure=True)
+                runtime.folder.may_die()
         elif event not in _THREAD_STARTS:
             runtime.prefix.ask()  # A prompt goes to stdout only where that is no terminal.
         elif not self.overlooks():

@@ -30,7 +30,7 @@ def take(runtime: Runtime, seconds: float) -> None:
         return runtime.turn(scope, stamp=True)
     if body:
         body.waits()
-    has_marker = runtime.folder.may_die()
+    has_marker = runtime.folder.may_die(seconds)
     (_among_threads if runtime.root.turns else _live)(runtime, scope, seconds)
     return runtime.folder.has_lived() if has_marker else None
 

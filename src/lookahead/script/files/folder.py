@@ -262,14 +262,13 @@ class Folder:
             os.chmod(path, stat.S_IMODE(os.stat(path).st_mode) & (mode | ~0o777))
             self.track(path, CREATE, *self.workers())
 
-    def may_die(self, is_sure: bool = False) -> bool:
-        """The script is about to kill itself, or else to sleep. Returns whether it has just left itself a marker.
+    def may_die(self, asleep: float = 0) -> bool:
+        """The script is about to kill itself, or to be `asleep`. Returns whether it has just left itself a marker.
 
         If it dies here, it would do so again on every attempt, were the marker undone.
         """
-        self._pause()
-        if self._outside and is_sure:
-            self._outside.dies()
+        if self._outside and self.handles.is_on:
+            self._outside.notes.pause(asleep) if asleep else self._outside.dies()
         if not (self.undo and self._made and self.handles.is_on):
             return False
         path, how, place, code = self._made
@@ -277,7 +276,7 @@ class Folder:
         if not (small and (place, code) == (self.place(), origin.code())) or self.handles.is_open_test()(path):
             return False
         with self.unheard():
-            frame = None if is_sure else origin.users_frame()
+            frame = origin.users_frame() if asleep else None
             self.undo.history.log("marker", path, place, frame and (frame.f_code.co_filename, frame.f_lineno))
         return True
 

@@ -7,13 +7,13 @@ import stat
 from contextlib import suppress
 from itertools import islice
 
+from lookahead.core.errors import Unsaveable
 from lookahead.core.identity import digest
 from lookahead.core.messages import MAX_RESULT
 from lookahead.script.files import images
 from lookahead.script.files.changes import APPEND, AT_END, CONNECT, CREATE, EDIT, OVERWRITE, UNLINK, Listing, Work
 from lookahead.script.files.handles import Handle
 from lookahead.script.files.images import Image
-from lookahead.script.state import Unsaveable
 from lookahead.script.trail import Content
 
 TYPE_CHECKING = False

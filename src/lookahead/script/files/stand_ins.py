@@ -85,7 +85,7 @@ def _wrap(folder: Folder, module: Any, name: str, stand_in: Callable[..., Any]) 
 
 def _end(folder: Folder, plain: Any, /, *args: Any, **kwargs: Any) -> None:
     if origin.is_users(sys._getframe(2).f_code.co_filename):
-        folder.may_die(is_sure=True)
+        folder.may_die()
     plain(*args, **kwargs)
 
 

@@ -11,7 +11,7 @@ from zlib import crc32
 
 from lookahead.core.tuples import NamedTuple
 from lookahead.script.files import images, lines
-from lookahead.script.files.elsewhere.notes import Noted
+from lookahead.script.files.elsewhere.notes import Noted, identity
 
 TYPE_CHECKING = False
 if TYPE_CHECKING:
@@ -45,7 +45,7 @@ class Log(Noted):
         self._sizes = {turn: size for entry in earlier for turn, size in entry.news[1]}
 
     def state(self) -> tuple[int, ...]:
-        return (sum(images.stamp(self.path)[1:2]),)
+        return sum(images.stamp(self.path)[1:2]), *identity(self.path)
 
     def take_news(self) -> Sequence[Any]:
         extents, self._extents = self._extents, []
@@ -106,11 +106,12 @@ class Log(Noted):
     def _load(self) -> None:
         if self._is_loaded:
             return
-        self._is_loaded, (self._size,) = True, self.state()
+        now = self.state()
+        self._is_loaded, self._size = True, now[0]
         extents = [Extent(*fields) for entry in self._earlier for fields in entry.news[0]]
         last = self._earlier[-1]
         with self._outside.runtime.audit:
-            if last.is_open and last.state[0] < self._size:  # Whatever follows may be the run's own.
+            if last.is_open and last.state[1:] == now[1:] and last.state[0] < now[0]:  # The rest may be the run's own.
                 start, place = last.state[0], extents[-1].place if extents else 1 << 62
                 self._note(0, place, start, _read(self.path, start, min(self._size - start, lines.LARGEST)))
                 extents += self._extents

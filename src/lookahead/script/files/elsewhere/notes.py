@@ -2,9 +2,12 @@
 
 from __future__ import annotations
 
+import os
 from _thread import RLock
+from contextlib import suppress
 from time import monotonic
 
+from lookahead.script.files import images
 from lookahead.script.trail import Elsewhere
 
 TYPE_CHECKING = False
@@ -14,10 +17,21 @@ if TYPE_CHECKING:
 
     from lookahead.script.runtime import Runtime
 
-# An intent is closed if the attempt has waited for fewer than so many, or for less than this share of its time.
-_AT_CHANGES, _AT_PAUSES = (8, 0.01), (16, 0.03)
+_FREE_WAITS, _SHARE = 8, 0.01  # Each change has an intent of its own for so many, or this share of the attempt's time.
+_LONG_PAUSE = 0.2
 _TOLD_SINGLY, _BATCH = 64, 256  # Of the changes in a burst.
 _MOST_OPEN = 16  # Beyond these, an intent may be sent without a wait.
+
+
+def file_system(path: str) -> int:
+    with suppress(OSError):
+        return os.statvfs(os.path.dirname(path)).f_fsid
+    return 0
+
+
+def identity(path: str) -> tuple[int, int]:
+    """Equal on two runners only if they share the file, or their disks are copies of one."""
+    return file_system(path), status.st_ino if (status := images.status_of(path)) else 0
 
 
 class Noted:
@@ -44,7 +58,7 @@ class Noted:
 class Notes:
     """A change waits until the store has its intent, and is then reported. Between the two it is in doubt.
 
-    Where that would slow the run, the intent stays open, and covers the changes that follow too.
+    Where that would slow the run, the intent stays open until the next pause, and covers the changes that follow too.
     """
 
     def __init__(self, runtime: Runtime, lock: RLock) -> None:
@@ -52,24 +66,29 @@ class Notes:
         self._began, self._waits, self._waited = monotonic(), 0, 0.0
         self._burst = 0  # Changes since the last pause.
         self._open: dict[Noted, None] = {}
+        self._changed: dict[Noted, None] = {}  # Since the last pause.
+        self._usual: dict[Noted, None] = {}  # Before it.
         self.unsent: dict[Noted, None] = {}  # These have news that can wait for a pause.
 
     def begin(self, file: Noted) -> None:
         """Call before a change, and `end` after it."""
         with self.lock:
             if file not in self._open:
-                self._open[file] = None
-                self._tell(file)
-                if len(self._open) <= _MOST_OPEN or self._can_afford(*_AT_PAUSES):
+                for one in {file: None} | (self._usual if not self._can_afford() else {}):  # They share the wait.
+                    self._open[one] = None
+                    self._tell(one)
+                self._usual = {}
+                if len(self._open) <= _MOST_OPEN or self._can_afford():
                     began = monotonic()
                     self._runtime.journal.save()
                     self._waits, self._waited = self._waits + 1, self._waited + monotonic() - began
             file.under_way += 1
+            self._changed[file] = None
 
     def end(self, file: Noted) -> None:
         with self.lock:
             file.under_way -= 1
-            if not file.under_way and self._can_afford(*_AT_CHANGES):
+            if not file.under_way and self._can_afford():
                 del self._open[file]
             self._burst += 1
             if file not in self._open or self._burst <= _TOLD_SINGLY or not self._burst % _BATCH:
@@ -77,19 +96,21 @@ class Notes:
             else:
                 self.unsent[file] = None
 
-    def pause(self) -> None:
+    def pause(self, seconds: float = _LONG_PAUSE) -> None:
         """A wait begins, in which a crash is most likely to come. It should find nothing in doubt."""
         self._burst = 0
-        if self._open or self.unsent:
+        if self._changed or self._open or self.unsent:
             with self.lock:
-                for file in list(self._open) if self._can_afford(*_AT_PAUSES) else ():
+                if self._changed:
+                    self._usual, self._changed = self._changed if len(self._changed) <= _MOST_OPEN else {}, {}
+                for file in list(self._open) if seconds >= _LONG_PAUSE or self._can_afford() else ():
                     if not file.under_way:
                         self.unsent[file] = self._open.pop(file)
                 for file in list(self.unsent):
                     self._tell(file)
 
-    def _can_afford(self, waits: int, share: float) -> bool:
-        return self._waits < waits or self._waited < share * (monotonic() - self._began)
+    def _can_afford(self) -> bool:
+        return self._waits < _FREE_WAITS or self._waited < _SHARE * (monotonic() - self._began)
 
     def _tell(self, file: Noted) -> None:
         self.unsent.pop(file, None)

@@ -6,13 +6,12 @@ import io
 import os
 import stat
 from _thread import get_ident
-from contextlib import suppress
 
 from lookahead.script import origin
 from lookahead.script.files import images
 from lookahead.script.files.changes import APPEND, CONNECT, CREATE, MOVE, OVERWRITE
 from lookahead.script.files.elsewhere.logs import Log
-from lookahead.script.files.elsewhere.notes import Noted, Notes
+from lookahead.script.files.elsewhere.notes import Noted, Notes, file_system
 from lookahead.script.files.lines import LARGEST
 from lookahead.script.trail import Elsewhere
 
@@ -127,6 +126,7 @@ class Outside:
         """The script is killing itself. If it has just rewritten a file, that is how it counts its attempts."""
         if self._last and self._last[1:] == (self.runtime.folder.place(), origin.code()):
             self.runtime.journal.add(Elsewhere(_MARKER, self._last[0], False, (), ()))
+        self.notes.pause()
         self.runtime.release()
 
     def _note_read(self, path: str) -> None:
@@ -136,12 +136,6 @@ class Outside:
             before = next((entry.state for entry in rewrites if entry.state[0] == now[0]), now)
             if sum(now[2:3]) and now != before:
                 self._stale.add(path)
-
-
-def file_system(path: str) -> int:
-    with suppress(OSError):
-        return os.statvfs(os.path.dirname(path)).f_fsid
-    return 0
 
 
 def _state(path: str) -> tuple[int, ...]:

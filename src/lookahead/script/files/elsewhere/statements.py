@@ -6,15 +6,13 @@ Replay leaves those statements out, and is given those rows, if this runner has 
 from __future__ import annotations
 
 import marshal
-import os
 from contextlib import suppress
 from zlib import crc32
 
 from lookahead.core.identity import digest
 from lookahead.core.tuples import NamedTuple
 from lookahead.script.files import databases
-from lookahead.script.files.elsewhere.notes import Noted
-from lookahead.script.files.elsewhere.outside import file_system
+from lookahead.script.files.elsewhere.notes import Noted, identity
 
 TYPE_CHECKING = False
 if TYPE_CHECKING:
@@ -71,10 +69,7 @@ class Statements(Noted):
             self._take(*entry.news)
 
     def state(self) -> tuple[int, ...]:
-        inode = 0
-        with suppress(OSError):
-            inode = os.stat(self.path).st_ino
-        return file_system(self.path), inode, *databases.stamp(self.path)
+        return *identity(self.path), *databases.stamp(self.path)
 
     def take_news(self) -> Sequence[Any]:
         news = self._is_anew, self._committed, self._fetched
