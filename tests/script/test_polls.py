@@ -67,6 +67,17 @@ class Client:
 cached = tool(prefetch=True)(functools.lru_cache(ask))
 print(Client().static("a"), Client().of_class("b"), [cached(prompt) for prompt in "cdc"], cached.cache_info())
 """,
+    "polls over a socket": """
+import socket
+PORT = int(os.environ["WORLD"].rpartition(":")[2].strip("/"))
+
+@tool(prefetch=True)
+def look(path):
+    with socket.create_connection(("127.0.0.1", PORT)) as link:
+        link.sendall(f"GET /{path} HTTP/1.0\\r\\n\\r\\n".encode())
+        return link.makefile().read().split()[-1]
+"""
+    + POLL.format(poll='look("status")', wait="time.sleep(0.1)"),
     "polls with a counter": POLL.format(poll='look(f"status?try={n}")', wait="time.sleep(0.1)"),
     "polls of a tool that sleeps first": "slowly = tool(prefetch=True)(lambda: time.sleep(0.15) or get('status'))"
     + POLL.format(poll="slowly()", wait="pass"),

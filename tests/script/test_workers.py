@@ -145,3 +145,22 @@ def test_joblib_takes_a_tool_of_the_scripts_own_file_to_its_workers(scripts):
     )
     calls = scripts.calls(scripts.same(path, options=["--quota", "model=1"]))
     assert (len(calls), most_at_once(calls)) == (4, 1)
+
+
+@pytest.mark.parametrize("method", ["fork", *METHODS])
+def test_a_worker_can_sleep_under_a_quota(scripts, method):
+    path = scripts.write(
+        POOL
+        + """
+import time
+
+def nap():
+    time.sleep(0.01)
+    return ask("awake")
+
+if __name__ == "__main__":
+    with pool(1) as workers:
+        print(workers.submit(nap).result())
+"""
+    )
+    assert scripts.same(path, method, options=["--quota", "model=1"]).code == 0

@@ -12,7 +12,7 @@ import sys
 from types import CodeType, FunctionType, ModuleType
 
 from lookahead.core import chance
-from lookahead.core.identity import digest
+from lookahead.core.identity import OUTSIDE, digest
 from lookahead.core.marks import Tool
 
 TYPE_CHECKING = False
@@ -238,6 +238,11 @@ def draws(tool: Tool) -> bool:
 def connects(tool: Tool) -> bool:
     """Whether a closed function uses the network."""
     return _kinds[tool][1]
+
+
+def reads(tool: Tool) -> tuple[str, ...]:
+    """What a closed function reads besides its marks."""
+    return (OUTSIDE,) * (connects(tool) and tool.quota != "model")
 
 
 def is_closed(tool: Tool) -> bool:

@@ -228,7 +228,7 @@ class Body:
                 key = f"effect.{write}.body"
                 runtime.effects[tool.name] = runtime.effects.get(tool.name, 0) + 1
             elif asked:
-                key = self._closed_key = runtime.waits.next_key(asked, self.resources, self.call)
+                key = self._closed_key = runtime.waits.next_key(asked, self.resources + closed.reads(tool), self.call)
             return runtime.add_step(step, key, write)
 
     def _touch(self, outside: bool) -> bool:

@@ -8,12 +8,11 @@ import sys
 from _thread import allocate_lock
 from collections import deque
 from contextvars import ContextVar
-from time import sleep
 
 from lookahead.core import marks, proc
 from lookahead.core.errors import say
 from lookahead.core.messages import Call, Forked, Leave, Need
-from lookahead.script import origin, programs
+from lookahead.script import origin, programs, sleeps
 from lookahead.script.link import Link
 
 TYPE_CHECKING = False
@@ -97,7 +96,7 @@ class ChildRuntime:
         return _Direct(direct, lambda: self._give_back(key))
 
     def sleep(self, seconds: float) -> None:
-        sleep(seconds)
+        sleeps.plain(seconds)
 
     def call_id(self) -> str | None:
         return None

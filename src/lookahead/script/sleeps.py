@@ -14,6 +14,7 @@ if TYPE_CHECKING:
     from lookahead.script.scope import Scope
 
 SHORT = 0.01
+plain = sleep  # For modules that are imported once `time.sleep` has been replaced.
 _NUMBERS = int, float
 
 

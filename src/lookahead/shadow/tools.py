@@ -100,7 +100,7 @@ def _closed(tool: Tool, args: tuple[Any, ...], kwargs: dict[str, Any], invoke: I
     if packed and MADE_UP.encode() in packed:
         return Unknown(NEVER)
     call = Call(tool.name, tool.quota, S.line())
-    reached = reach(asked, call, reads, closed=packed)
+    reached = reach(asked, call, reads + closed.reads(tool), closed=packed)
     return Unknown(reached.deps) if reached.key is None else closed_value(reached.key)
 
 
