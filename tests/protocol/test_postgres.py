@@ -3,6 +3,7 @@
 import asyncio
 from contextlib import asynccontextmanager
 
+import psycopg
 import pytest
 from support.stand_in_runner import JOB
 from support.waiting import until
@@ -119,11 +120,24 @@ async def test_shares_never_add_up_to_more_than_the_pool(a, b):
         return sum(member.held.get("pool", 0) for member in members)
 
     for _ in range(30):
-        assert max(await asyncio.gather(bid(a, 0, 7), bid(b, 0, 7))) == 10
+        assert max(await asyncio.gather(bid(a, 0, 7), bid(b, 0, 7))) <= 10
+        assert [await bid(store, 7, 7) for store in (a, b)][-1] == 10  # One may have tired of waiting for the other.
         await asyncio.gather(bid(a, 0, 0), bid(b, 0, 0))
     assert await bid(a, 0, 7) == 7
     a.members._beats -= 2  # A beat that was held up in the network arrives after a later one.
     assert await bid(a, 0, 0) == 7
+
+
+async def test_a_beat_that_cannot_lock_the_shares_still_renews_the_lease(a, replicas, database):
+    async def bid():
+        [me], _ = await a.members.beat(REPORT, {"pool": Bid(0, 7, 10)}, False)
+        return me.beat, me.held["pool"]
+
+    async with await psycopg.AsyncConnection.connect(replicas.conninfo(database, "primary"), autocommit=True) as other:
+        await other.execute("SELECT pg_advisory_lock(hashtext('lookahead shares'))")
+        assert await bid() == (2, 0)
+        await other.execute("SELECT pg_advisory_unlock_all()")
+    assert await bid() == (3, 7)
 
 
 async def test_output_is_read_from_any_offset(a):

@@ -97,6 +97,15 @@ BEGIN
     RETURN owned;
 END $$;
 
+-- With slow commits the line for this lock can outlast a lease, so a beat gives up and renews without it.
+CREATE FUNCTION lock_shares() RETURNS boolean LANGUAGE plpgsql SET lock_timeout = '500ms' AS $$
+BEGIN
+    PERFORM pg_advisory_xact_lock(hashtext('lookahead shares'));
+    RETURN true;
+EXCEPTION WHEN lock_not_available THEN
+    RETURN false;
+END $$;
+
 -- Renews a gateway's lease. Each share is first lowered to `keep`, then raised towards `ask` from what is free.
 -- A beat that was overtaken by a later one changes nothing.
 CREATE FUNCTION beat(me text, number bigint, my_report bytea, keep jsonb, ask jsonb, totals jsonb, wake boolean)
@@ -123,8 +132,8 @@ BEGIN
                     share := greatest(share, least(free, (ask -> pool)::bigint));
                     EXIT;
                 END IF;
-                PERFORM pg_advisory_xact_lock(hashtext('lookahead shares'));
-                locked := true;
+                locked := lock_shares();
+                EXIT WHEN NOT locked;
             END LOOP;
             IF wake AND share < (ask -> pool)::bigint THEN
                 PERFORM pg_notify('lookahead', 'shares');
