@@ -62,10 +62,15 @@ class Stage:
 
     def release_until_ended(self, runs: Sequence[str]) -> dict[str, str]:
         """Let every held call go on, now and later. Returns each run's output."""
-        with ThreadPoolExecutor(1) as pool:
-            outputs = pool.submit(lambda: {run: self.output(run) for run in runs})
-            wait_for(lambda: self.sim.release() or outputs.done(), "the runs to end")  # type: ignore[func-returns-value]
-            return outputs.result()
+        with ThreadPoolExecutor(16) as pool:
+            outputs = {run: pool.submit(self.output, run) for run in runs}
+
+            def all_ended() -> bool:
+                self.sim.release()
+                return all(output.done() for output in outputs.values())
+
+            wait_for(all_ended, "the runs to end")
+            return {run: output.result() for run, output in outputs.items()}
 
     def cancel(self, runs: Sequence[str]) -> None:
         with ThreadPoolExecutor(16) as pool:
