@@ -26,6 +26,7 @@ class Callee(NamedTuple):
     direct: bool = True  # No library's frames lie in between.
     is_generator: bool = False
     arguments: tuple[Any, ...] = ()
+    library: FrameType | None = None  # The outermost of those that do.
 
     def is_reached_by(self, function: Any) -> bool:
         """Whether calling `function` is just calling the frame."""

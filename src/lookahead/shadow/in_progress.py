@@ -9,11 +9,11 @@ from __future__ import annotations
 import ast
 import functools
 from collections.abc import Callable
-from types import BuiltinMethodType, GeneratorType
+from types import BuiltinMethodType, FrameType, FunctionType, GeneratorType
 from typing import Any
 
 from lookahead.shadow.callees import Callee
-from lookahead.shadow.calls import call
+from lookahead.shadow.calls import call, call_at
 from lookahead.shadow.expressions import Given
 from lookahead.shadow.frames import Live
 from lookahead.shadow.heap import MISSING, fresh
@@ -25,6 +25,7 @@ from lookahead.shadow.state import Frame, S, Site
 from lookahead.shadow.values import NEVER, Unknown
 from lookahead.shadow.variables import Expression
 
+_CLOCKS = frozenset({"time", "monotonic", "perf_counter", "now", "utcnow"})
 _ONE_METHOD = (ast.Attribute, ast.Subscript, ast.BinOp, ast.UnaryOp, ast.Compare, ast.FormattedValue, ast.Await)
 
 
@@ -57,6 +58,18 @@ def _simple_arguments(node: Any) -> list[Any]:
     return [found for part in _arguments(node) for found in ([part] if _is_simple(part) else _simple_arguments(part))]
 
 
+def _handed_to(frame: FrameType, node: ast.Call, has_receiver: bool) -> tuple[tuple[Any, ...], dict[str, Any]]:
+    """The arguments of the call `node`, as the frame that it began now holds them."""
+    import inspect  # Slow, and seldom needed.
+
+    held = inspect.getargvalues(frame)
+    more = held.locals.get(held.keywords or "", {})
+    named = {**held.locals, **more}
+    args = [*(named[name] for name in held.args[: frame.f_code.co_argcount]), *named.get(held.varargs or "", ())]
+    kwargs = {keyword.arg: named[keyword.arg] for keyword in node.keywords if keyword.arg in named}
+    return tuple(args[has_receiver:][: len(node.args)]), kwargs | more
+
+
 class InProgress:
     def __init__(self, node: Any, callee: Callee, live: Live, compile: Callable[[Any], Expression], site: Site) -> None:
         self._node, self._callee, self._live, self._site = node, callee, live, site
@@ -64,11 +77,12 @@ class InProgress:
         self._function = compile(node.func) if isinstance(node, ast.Call) and _is_simple(node.func) else None
         self._handed = [compile(part) for part in _simple_arguments(node)]
         self._is_repeatable = not any(isinstance(n, ast.Call) for part in _arguments(node) for n in ast.walk(part))
+        self._reads_clock = any(getattr(n, "attr", getattr(n, "id", "")) in _CLOCKS for n in ast.walk(node))
 
     def value(self, f: Frame, is_discarded: bool) -> Any:
         callee = self._callee
         if callee.finish is None:
-            return self._again(f)
+            return self._library_call(f)
         if isinstance(self._node, COMPREHENSIONS):
             return callee.finish()
         if not isinstance(self._node, ast.Call):
@@ -96,6 +110,21 @@ class InProgress:
             return consume()
         return self._again(f)
 
+    def _library_call(self, f: Frame) -> Any:
+        """If an argument such as `next(keys)` comes out differently the second time, later passes use the first.
+
+        Not so if it reads a clock, as the next call could not be foreseen either.
+        """
+        attempt, library, callable_ = f"arguments:{self._site.id}", self._callee.library, self._function
+        if self._is_repeatable or self._reads_clock or not (callable_ and library and S.in_flight):
+            return self._again(f)
+        if attempt not in S.facts.weights:
+            S.attempt = attempt
+            return self._again(f)
+        function = callable_(f)
+        args, kwargs = _handed_to(library, self._node, type(function) is not FunctionType)
+        return self._again(f, lambda f: call_at(self._site, function, args, kwargs))
+
     def _is_implied(self) -> bool:
         """Whether the frame is a special method that the callee has called, as `format_map` does `__missing__`."""
         name = self._callee.frame.f_code.co_name if self._callee.frame else ""
@@ -108,9 +137,9 @@ class InProgress:
         finally:
             S.stack.pop()
 
-    def _again(self, f: Frame) -> Any:
+    def _again(self, f: Frame, whole: Expression | None = None) -> Any:
         try:
-            return self._whole(f)
+            return (whole or self._whole)(f)
         finally:
             S.replaying = False
 

@@ -118,6 +118,7 @@ def iterate(value: Any) -> Iterator[Any]:
     if kind in takeovers and key not in S.twins and key not in S.born and (taken := takeovers[kind](value)) is not None:
         S.twins[key] = value, taken
     if key in S.twins or hasattr(kind, "__next__"):
+        undo.is_new(value)  # Whatever takes an item cannot be skipped.
         value = S.twins[key][1] if key in S.twins else undo.replayed_iterator(value)
     return value if type(value) is Generator else _guarded(value)
 

@@ -41,9 +41,9 @@ def remainder(innermost: FrameType, in_flight: str | None) -> Finish:
             if code.co_name == "<module>" and frame.f_globals is vars(sys.modules["__main__"]):
                 break
         elif marked := _tool_in(frame):
-            callee = _through_tool(callee, in_flight, *marked)
+            callee = _through_tool(callee, in_flight, frame, *marked)
         elif not frame.f_globals.get("__name__", "").startswith("lookahead."):
-            callee = callee._replace(direct=False)
+            callee = callee._replace(direct=False, library=frame)
     if not callee.finish:
         raise RuntimeError("the script's source was not found")
     entries.found[:] = entries.discover(roots)
@@ -61,7 +61,7 @@ def _tool_in(frame: FrameType) -> tuple[Tool, tuple[Any, ...], dict[str, Any]] |
 
 
 def _through_tool(
-    callee: Callee, in_flight: str | None, tool: Tool, args: tuple[Any, ...], kwargs: dict[str, Any]
+    callee: Callee, in_flight: str | None, wrapper: FrameType, tool: Tool, args: tuple[Any, ...], kwargs: dict[str, Any]
 ) -> Callee:
     codes = (getattr(tool.function, "__code__", None), *callee.codes)
     if not tool.prefetch:
@@ -70,7 +70,7 @@ def _through_tool(
         return Callee(_arrival(functools.partial(_closed_in_flight, in_flight)), None, codes, arguments=args)
     if finish := callee.finish:
         return Callee(lambda: run_body(Body(tool, resources(tool, args, kwargs)), finish), None, codes, arguments=args)
-    return Callee()  # The tool is a library's function: call it again.
+    return Callee(library=wrapper)  # The tool is a library's function: call it again.
 
 
 def _closed_in_flight(key: str) -> Any:

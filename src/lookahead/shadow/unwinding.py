@@ -17,7 +17,7 @@ from lookahead.shadow.heap import get_attribute
 from lookahead.shadow.loops import Block
 from lookahead.shadow.shapes import may_try_again
 from lookahead.shadow.source import has_own
-from lookahead.shadow.state import SCRIPT_ERRORS, Frame, S
+from lookahead.shadow.state import SCRIPT_ERRORS, Frame, S, Site
 from lookahead.shadow.values import ABSTRACT
 from lookahead.shadow.variables import Store
 
@@ -112,7 +112,7 @@ class Unwinding(Bindings):
             manager = produce(f)
             if issubclass(type(manager), _LOCKS):  # The shadow has one thread, and the real one may hold it.
                 return body(f)
-            value = manager if is_entered else call_at(site, get_attribute(manager, enter), (), {})
+            value = manager if is_entered else _step(site, manager, enter, ())
             if store:
                 store(f, value)
             entered, before = S.guard, len(S.raised)
@@ -126,7 +126,7 @@ class Unwinding(Bindings):
                 return None
             worlds, error = S.raised[-1] if len(S.raised) > before and not going_on else (0, None)
             details = (type(error), error, None) if error else (None, None, None)
-            if call_at(site, get_attribute(manager, leave), details, {}) is True and error:
+            if _step(site, manager, leave, details) is True and error:
                 S.raised.pop()
                 going_on = worlds
             S.guard &= going_on
@@ -134,6 +134,13 @@ class Unwinding(Bindings):
         return run
 
     _AsyncWith = _With
+
+
+def _step(site: Site, manager: Any, method: str, args: tuple[Any, ...]) -> Any:
+    try:
+        return call_at(site, get_attribute(manager, method), args, {})
+    except Exception as error:
+        return S.past(error, site)
 
 
 def _watched(body: Block, f: Frame, catches: Callable[[BaseException], bool], tries_again: bool) -> None:
