@@ -26,6 +26,7 @@ from lookahead.cluster.rules import Replica
 from lookahead.core.config import REPLICAS, Quota, load
 
 _STORE_SECONDS = 60
+_SESSIONS = "FROM pg_stat_activity WHERE split_part(application_name, '/', 1) = %s"
 
 
 class Lab(Operator):
@@ -106,6 +107,18 @@ class Lab(Operator):
         with self._connect(_STORE_SECONDS) as primary:
             primary.execute("LOCK TABLE lookahead.gateways")
             yield
+
+    def hold_up_review(self, gateway: str) -> bool:
+        """While heartbeats are stalled, have it review its runs. True once it waits, short of reading its own."""
+        with self._connect(_STORE_SECONDS) as primary:
+            primary.execute("NOTIFY lookahead, 'runs'")
+            waiting = "wait_event_type = 'Lock' AND query ~ 'SELECT sweep|UPDATE runs SET'"
+            return bool(primary.execute(f"SELECT 1 {_SESSIONS} AND {waiting}", [gateway]).fetchall())
+
+    def end_sessions(self, gateway: str) -> None:
+        """Its statements under way start afresh, so no answer to one can come after a cut has healed."""
+        with self._connect(_STORE_SECONDS) as primary:
+            primary.execute(f"SELECT pg_terminate_backend(pid) {_SESSIONS}", [gateway])
 
     def use_up_log(self) -> None:
         """PostgreSQL writes into files that it made earlier, so a light load would not notice a full disk."""

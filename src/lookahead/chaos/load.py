@@ -38,6 +38,10 @@ class Attempt(NamedTuple):
     pid: int
     trace: Path
 
+    def received(self) -> int:
+        """How many results its trace has."""
+        return self.trace.read_text().count("\n") - 1
+
     def has_ended(self) -> bool:
         try:
             return bool(psutil.Process(self.pid).status() == psutil.STATUS_ZOMBIE)
@@ -59,7 +63,10 @@ class Cued:
 
     def is_waiting(self) -> bool:
         """Whether its latest attempt has been given its first result."""
-        return any(attempt.trace.read_text().count("\n") > 1 for attempt in self.attempts()[-1:])
+        return any(attempt.received() > 0 for attempt in self.attempts()[-1:])
+
+    def is_past_its_effect(self) -> bool:
+        return any('"tool": "notify"' in attempt.trace.read_text() for attempt in self.attempts())
 
     def cue(self) -> None:
         self._traces.mkdir(exist_ok=True)

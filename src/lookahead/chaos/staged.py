@@ -13,13 +13,14 @@ from lookahead.core.polling import holds_within
 
 if TYPE_CHECKING:
     from lookahead.chaos.lab import Lab
+    from lookahead.chaos.load import Attempt, Cued
 
 FAILOVER_SECONDS = 30.0
 """For how long an old copy has to be seen to stay out of elections."""
-SETTLING_SECONDS = 1.0
-"""For a gateway to finish the statements that it had begun. The others take a longer gap for a stall of the store."""
 STALLED_SECONDS = 20.0
 """The longest that heartbeats are held up, which is within a lease."""
+FIRSTS = ("result", "effect")
+TRIES = 3
 
 
 def _await(what: str, condition: Callable[[], object]) -> None:
@@ -57,7 +58,8 @@ def amnesia(lab: Lab, nodes: Sequence[str]) -> Iterator[None]:
 def usurp(lab: Lab, nodes: Sequence[str]) -> Iterator[None]:
     """A gateway loses its runs while it holds an unsaved result and an unsaved intent, and then goes on saving them.
 
-    Its heartbeat would tell it what has happened, so that is held up until the writes have had their answer.
+    Its heartbeat would tell it what has happened, so that is held up until the writes have had their answer. If its
+    lease or its scripts end before that, the fault has not struck, and is staged again.
     """
     [gateway], stores = nodes, lab.named("store")
     rivals = [node for node in lab.named("gateway") if node != gateway]
@@ -65,26 +67,46 @@ def usurp(lab: Lab, nodes: Sequence[str]) -> Iterator[None]:
         with lab.parted(nodes, stores):
             yield
         return
-    runs = []
-    for first in ("result", "effect"):
-        while True:
-            run = lab.load.cued(first)
-            _await("a run to reach its cue", run.is_waiting)
-            if lab.owner(run.name) == gateway:
-                break
+    for turn in range(TRIES):
+        runs, stale = _waiting_runs(lab, gateway)
+        # A runner that was given the next attempt would stop the stale one.
+        with lab.parted([attempt.runner for attempt in stale], rivals), ExitStack() as cut:
+            with lab.heartbeats_stalled():
+                is_held = holds_within(STALLED_SECONDS, lambda: lab.hold_up_review(gateway), 0.05)
+                cut.enter_context(lab.parted(nodes, stores))
+                lab.end_sessions(gateway)
+            _take_over(runs, stale)
+            if not turn:
+                yield
+            with lab.heartbeats_stalled():
+                is_alive = not any(attempt.has_ended() for attempt in stale)
+                cut.close()
+                if is_held and is_alive and holds_within(STALLED_SECONDS, stale[-1].has_ended, 0.1):
+                    return
+    raise UsageError(f"in {TRIES} tries, {gateway} never got to save for a run that it had lost")
+
+
+def _waiting_runs(lab: Lab, gateway: str) -> tuple[list[Cued], list[Attempt]]:
+    """One run of each kind on this gateway, and their attempts, which leave a runner free for the next ones."""
+    runs: list[Cued] = []
+    attempts: list[Attempt] = []
+    while len(runs) < len(FIRSTS):
+        run = lab.load.cued(FIRSTS[len(runs)])
+        _await("a run to reach its cue", run.is_waiting)
+        attempt = run.attempts()[-1]
+        busy = {each.runner for each in (*attempts, attempt)}
+        if lab.owner(run.name) == gateway and len(busy) < len(lab.named("runner")):
+            runs.append(run)
+            attempts.append(attempt)
+        else:
             run.cue()
-        runs.append(run)
-    stale = runs[-1].attempts()[-1]
-    # A runner that was given the next attempt would stop this one.
-    with lab.parted([stale.runner], rivals), ExitStack() as cut:
-        with lab.heartbeats_stalled():
-            time.sleep(SETTLING_SECONDS)
-            cut.enter_context(lab.parted(nodes, stores))
-        before = [len(run.attempts()) for run in runs]
-        for run in runs:
-            run.cue()
-        _await("a takeover", lambda: all(len(run.attempts()) > old for run, old in zip(runs, before, strict=True)))
-        yield
-        with lab.heartbeats_stalled():
-            cut.close()
-            holds_within(STALLED_SECONDS, stale.has_ended, 0.1)
+    return runs, attempts
+
+
+def _take_over(runs: Sequence[Cued], stale: Sequence[Attempt]) -> None:
+    """Return once the stale attempts have gone on with no store, and later ones have got to the end."""
+    for run in runs:
+        run.cue()
+    # A trace that waited for the store would show no result that was not saved.
+    _await("scripts to note their cue", lambda: all(one.received() > 1 or one.has_ended() for one in stale))
+    _await("a takeover", lambda: all(run.is_past_its_effect() for run in runs))

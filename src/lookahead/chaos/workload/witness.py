@@ -26,7 +26,8 @@ if "WITNESS_REPLAY" in os.environ:
 else:
     os.makedirs(os.environ["WITNESS_TRACES"], exist_ok=True)
     _name = f"{RUN}@{os.uname().nodename}-{os.getpid()}.jsonl"
-    _trace = open(os.path.join(os.environ["WITNESS_TRACES"], _name), "a", buffering=1)  # noqa: SIM115
+    # In a cluster an append would wait for the store, and so hide a result that was given before it was saved.
+    _trace = open(os.path.join(os.environ["WITNESS_TRACES"], _name), "w", buffering=1)  # noqa: SIM115
     print(json.dumps({"attempt": RUN}), file=_trace)
 
 _opener = urllib.request.build_opener(urllib.request.ProxyHandler({}))
