@@ -13,10 +13,10 @@ from lookahead.script.data import watch
 SEEDS = range(*map(int, os.environ.get("LOOKAHEAD_TEST_MUTATIONS", "0:40").split(":")))
 
 
-@pytest.mark.parametrize("way", ["all is copied", "the source says what to copy", "among threads"])
+@pytest.mark.parametrize("way", ["small", "large", "small, among threads", "large, among threads"])
 @pytest.mark.parametrize("seed", SEEDS)
 def test_skipping_leaves_what_running_left(twins, monkeypatch, seed, way):
-    monkeypatch.setattr(watch, "_FIRST_LOOK", 300 if "source" in way else 10**9)
+    monkeypatch.setattr(watch, "_FIRST_LOOK", 300 if "large" in way else 10**9)
     if "threads" in way:
         twins.crowd()
     source, names = mutations.script(seed, size=400)

@@ -325,3 +325,69 @@ def test_a_call_is_not_skipped_if_a_thread_changes_the_same_data(attempts, insid
     attempts.write(PRELUDE + OUTSIDE.format(inside=inside, outside=outside, given="log"))
     attempts.crash()
     assert "another thread or task" in attempts.park() and attempts.notes() == ["work"]
+
+
+BETWEEN = """
+import collections, functools, logging, types
+pids, tags, rows, seen = {}, collections.defaultdict(list), {n: [n] for n in range(SIZE)}, set()
+ring, extra, small, tried, victim = collections.deque([[0]], 9), types.SimpleNamespace(), {0: []}, set(), [None]
+log, turns = logging.getLogger("work"), (queue.SimpleQueue(), queue.SimpleQueue())
+
+@functools.lru_cache(4)
+def doubled(n): return [2 * n]
+
+@tool
+def work(n):
+    import json
+    note(n), log.setLevel(n), doubled(n)
+    pids[n] = os.getpid()
+    tags[str(n)].append(n)
+    return n, [one for one in list(small.values()) if one], len(rows) + len(seen) + len(ring) > 0, extra is None
+
+def meddle():
+    while turns[0].get():
+        for table in pids, rows, small, vars(extra), globals(), os.environ:
+            if "meddled" in table:
+                del table["meddled"]
+            else:
+                table["meddled"] = ""
+        seen.symmetric_difference_update([1]), ring.append([1]), logging.getLogger(str(len(tried) % 20))
+        sys.modules.pop("fleeting", None) or sys.modules.setdefault("fleeting", types.ModuleType("fleeting"))
+        turns[1].put(1)
+
+def trace(frame, event, error):
+    \"\"\"Gives the other thread a turn before each line of the watch, until that has upset a call.\"\"\"
+    if "/script/data/" not in frame.f_code.co_filename:
+        return None
+    if event == "exception" and error[0] in (RuntimeError, KeyError, IndexError):
+        victim[0] = n
+    elif event == "line" and victim[0] != n:
+        places = ((frame.f_code, frame.f_lineno, nth) for nth in range(3))
+        if place := next((place for place in places if place not in tried), None):
+            tried.add(place), turns[0].put(1), turns[1].get()
+    return trace
+
+threading.Thread(target=meddle, daemon=True).start()
+turns[0].put(1), turns[1].get()
+for n in range(40):
+    sys.settrace(trace if FIRST else None)
+    results[n] = work(n)
+    sys.settrace(None)
+FIRST and note(victim[0] is not None)
+results[-1] = [pids[n] for n in range(40)], tags
+"""
+
+
+@pytest.mark.parametrize("size", [10, 9000], ids=["small", "large"])
+def test_a_call_is_skippable_wherever_another_thread_interrupts_its_watch(attempts, size):
+    attempts.write(PRELUDE + BETWEEN.replace("SIZE", str(size)) + END)
+    before = attempts.crash().stdout
+    assert attempts.finish() == before and attempts.notes() == [*map(str, range(40)), "True"]
+
+
+def test_what_another_thread_imports_is_not_laid_to_a_call(attempts):
+    (attempts.cwd / "noisy.py").write_text("import sys\nprint('loading', file=sys.stderr)")
+    outside = "sys.dont_write_bytecode = True; sys.path.append(os.getcwd()); import noisy"
+    attempts.write(PRELUDE + OUTSIDE.format(inside="log.append(1)", outside=outside, given="[]"))
+    attempts.crash()
+    assert attempts.finish() == "{'inside': 0, 'outside': 0} [1]\n" and attempts.notes() == ["work"]

@@ -25,6 +25,8 @@ if TYPE_CHECKING:
     from lookahead.script.streams import Print
     from lookahead.script.tools import Habits
 
+_TRIES = 8  # Another thread may change data while it is read. Reading has no effect, so it starts over.
+
 
 class Legs:
     def __init__(
@@ -65,7 +67,7 @@ class Legs:
     def survey(self) -> Reach:
         habits = self._habits
         if self._watch is None:
-            self._watch = self._start_watch(self._roots, habits.seconds)
+            self._watch = self._start_watch()
             habits.http |= self._watch.reach.http
             habits.connections |= self._watch.reach.connections
             habits.threads |= self._watch.reach.threads
@@ -73,13 +75,19 @@ class Legs:
 
     def look(self, late: bool = False) -> None:
         """`late`: the body has begun already."""
-        if not self.is_watched:
-            if late:
-                self._watch = None  # A survey may have been made part way.
-            if self.survey().connections and not late:
-                self.list_folder()
-            with self._runtime.audit:
-                self._watch.look(late, self._is_crowded)  # type: ignore[union-attr]
+        if self.is_watched:
+            return
+        if late:
+            self._watch = None  # A survey may have been made part way.
+        if self.survey().connections and not late:
+            self.list_folder()
+        with self._runtime.audit:
+            for tries_left in reversed(range(_TRIES)):
+                watch = self._watch = self._watch or self._start_watch()
+                watch.look(late, self._is_crowded)
+                if not (watch.has_failed and tries_left and other_threads()):
+                    return
+                self._watch = None
 
     def list_folder(self) -> None:
         self._runtime.folder.list_into(self.work)
@@ -92,7 +100,7 @@ class Legs:
             elif type(value) not in ATOMS:  # It may be one of its inputs.
                 self.survey()
             with runtime.audit:
-                data = outcome.with_changes(how, value, holders, self._watch, rivals)
+                data = self._outcome(how, value, holders, rivals)
                 self.mixed |= rivals.mixed if rivals else set()
                 files = runtime.folder.save(self.work)
                 if sum(len(printed or "") for _, printed in self.prints) > MAX_RESULT:
@@ -100,18 +108,20 @@ class Legs:
                 self.saved.append(Leg(data, self.prints, files))
         except Unsaveable as error:
             self.lost = str(error)
-        except Exception as error:  # Another thread changed the data meanwhile, or a class of the user's objected.
+        except Exception as error:  # A class of the user's objected.
             self.lost = f"left changes that could not be read ({type(error).__name__})"
 
     def share_in(self, changed: set[Spot], lines: tuple[int | None, int | None]) -> Counter[Spot] | None:
         """Called from another thread or task. See `Timeline.share_in`."""
         from lookahead.script.data.timeline import Timeline
 
-        try:
-            self._timeline = self._timeline or Timeline(self._roots, self._names)
-            return self._timeline.share_in(changed, lines)
-        except Exception:  # It has returned, or its data changed while it was read.
-            return None
+        for _ in range(_TRIES):
+            try:
+                self._timeline = self._timeline or Timeline(self._roots, self._names)
+                return self._timeline.share_in(changed, lines)
+            except Exception:  # It has returned, or its data changed while it was read.
+                continue
+        return None
 
     def restore(self, leg: Leg, in_order: bool) -> tuple[int, Any]:
         """Raises `Unsaveable` if it does not fit."""
@@ -127,7 +137,20 @@ class Legs:
         runtime.streams.repeat(leg.prints)
         return ending
 
-    def _start_watch(self, roots: tuple[Any, ...], seconds: float) -> Watch:
+    def _outcome(self, how: int, value: Any, holders: int, rivals: Rivals | None) -> tuple[bool, bytes]:
+        for _ in range(_TRIES - 1 if self._is_crowded else 0):
+            try:
+                return outcome.with_changes(how, value, holders, self._watch, rivals)
+            except Exception as error:
+                if isinstance(error, Unsaveable) and type(error.__cause__) is not RuntimeError:
+                    raise
+        return outcome.with_changes(how, value, holders, self._watch, rivals)
+
+    def _start_watch(self) -> Watch:
         from lookahead.script.data.watch import Watch  # A tenth of a run's start, and no closed function needs it.
 
-        return Watch(self._runtime.tools.budget, roots, self._names, seconds)
+        for _ in range(_TRIES):
+            watch = Watch(self._runtime.tools.budget, self._roots, self._names, self._habits.seconds)
+            if not (watch.has_failed and other_threads()):
+                break
+        return watch

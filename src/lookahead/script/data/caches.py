@@ -93,7 +93,8 @@ def _apply(cached: Any, change: tuple[Any, ...]) -> None:
     function, thread, info = peek(cached, "__wrapped__"), get_ident(), cached.cache_info()
     start = id(cached) + object.__basicsize__ + 8 * (words(cached).index(id(function)) - 1)
     fields = cpython.words(4).from_address(start)  # Its hits, function, size limit and misses.
-    if (fields[0], fields[3]) != (info.hits, info.misses):
+    counts, later = fields[:], cached.cache_info()  # Other threads may be calling it.
+    if not (info.hits <= counts[0] <= later.hits and info.misses <= counts[3] <= later.misses):
         raise ValueError("this Python lays out a cache in another way")
     value = None
 

@@ -152,7 +152,9 @@ def _variables(wanted: set[object]) -> tuple[dict[object, set[int]], dict[object
             for name, value in list((names := frame.f_locals).items()):
                 local.setdefault(name, set()).add(id(value))
             if type(names) is dict and sys.getrefcount(names) == 3 and not frame.f_trace:
-                names.clear()  # Before 3.13 the frame keeps this copy, which would keep what the thread drops.
+                code = frame.f_code  # Before 3.13 the frame keeps this copy, which would keep what the thread drops.
+                for name in *code.co_varnames, *code.co_cellvars, *code.co_freevars:
+                    names.pop(name, None)
     return local, shared
 
 

@@ -240,6 +240,8 @@ class Edge(_Columns):
             if key not in now and (added := added - 1) < 0:
                 break
             last.append(key)
+        if self._base.__len__(thing) != length:
+            raise RuntimeError("another thread came in between")
         if self.is_shared and paths.peek(thing, "default_factory") in (GONE, None):
             gone = [key for key in changed if now[key] is GONE]
             pairs = _flat((key, now[key]) for key in changed if key not in gone)

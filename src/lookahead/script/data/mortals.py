@@ -141,7 +141,8 @@ def _objects(things: list[Any], most: int) -> list[Any]:
 def _mortals(reach: Reach) -> list[Any]:
     """Objects whose end can be noticed, and those that seem to hold one but were not walked."""
     found = _ends_show(reach.visited() + reach.attributes(), reach.names("resize"))
-    lists = [held for image in reach.images for held in image.contents()] if reach.is_partial else [reach.attributes()]
+    images = dict.fromkeys(reach.images + reach.ways)
+    lists = [held for image in images for held in image.contents()] if reach.is_partial else [reach.attributes()]
     for held in *lists, reach.left_out, [value for _, value in reach.slots.values()] * reach.is_partial:
         if _may_hold_one([one for one in _objects(held, _SAMPLE) if not reach.has_walked(one)]):
             found += [one for one in held if not reach.has_walked(one) and _may_hold_one([one])]

@@ -31,6 +31,7 @@ if TYPE_CHECKING:
     from typing import Any
 
 _THREADS = frozenset({"threading", "concurrent", "concurrent.futures"})
+_IMPORTERS = ANY_GLOBAL | {"importlib", "pkgutil", "runpy"}
 _LISTS_OF_SYS = frozenset({"argv", "meta_path", "path", "path_hooks"})
 _PARTS = ("__self__", "__func__", "fget", "fset", "fdel", "func", "args", "keywords")
 
@@ -57,6 +58,10 @@ class Reach(Walk):
     def threads(self) -> bool:
         """Whether it can hand work to other threads."""
         return not (self.libraries.isdisjoint(_THREADS) and self._names.isdisjoint(_THREADS))
+
+    @property
+    def may_import(self) -> bool:
+        return self._imports or not self._names.isdisjoint(_IMPORTERS)
 
     def summary(self) -> Reach:
         """What it has learnt of the tool, with none of its data."""

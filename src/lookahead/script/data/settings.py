@@ -9,6 +9,7 @@ from functools import partial
 
 from lookahead.core.errors import Unsaveable
 from lookahead.script.data.paths import is_users_module, module_named, peek
+from lookahead.script.data.quiet import Quiet
 from lookahead.script.data.state import Kind
 
 TYPE_CHECKING = False
@@ -35,6 +36,10 @@ def _set_decimal(decimal: Any, values: list[Any]) -> None:
     context, wanted = decimal.getcontext(), decimal.Context(*values)  # The script may hold the context.
     for name in "prec", "rounding", "Emin", "Emax", "capitals", "clamp", "flags", "traps":
         setattr(context, name, getattr(wanted, name))
+
+
+def _filters(warnings: Any) -> list[Any]:
+    return [one for one in warnings.filters if type(one[1]) is not Quiet]
 
 
 def _set_filters(warnings: Any, filters: list[Any]) -> None:
@@ -81,7 +86,7 @@ _TABLE: tuple[tuple[str, str, Callable[[Any], Any], Callable[[Any, Any], object]
     ("gc", "enable disable", lambda it: it.isenabled(), lambda it, is_on: it.enable() if is_on else it.disable()),
     ("locale", "setlocale", lambda it: it.setlocale(it.LC_ALL), lambda it, names: it.setlocale(it.LC_ALL, names)),
     ("decimal", "getcontext setcontext", _decimal, _set_decimal),
-    ("warnings", "simplefilter filterwarnings resetwarnings", lambda it: list(it.filters), _set_filters),
+    ("warnings", "simplefilter filterwarnings resetwarnings", _filters, _set_filters),
     ("signal", "signal", _signals, _set_signals),
     ("resource", "setrlimit", lambda it: [it.getrlimit(number) for number in range(10)], _set_limits),
     ("numpy", "seterr", lambda it: it.geterr(), lambda it, modes: it.seterr(**modes)),

@@ -8,6 +8,7 @@
 from __future__ import annotations
 
 import sys
+from itertools import filterfalse
 from types import CellType
 
 from lookahead.core.errors import Unsaveable
@@ -39,16 +40,17 @@ class Watch:
         self._budget, self._names = budget, names
         self._blind, self._code = "", id(peek(roots[0], "__code__"))
         self._mortals: Mortals | None = None
+        self.has_failed = False  # A class of the user's objected, or another thread came in between.
         try:
             usual = min(_FIRST_LOOK, _GLANCE if self._code in budget.outgrown else _FIRST_LOOK)
             self.reach = Reach(roots, usual + seconds * _SHARE_OF_CALL * ITEMS_A_SECOND, budget.ignored)
-        except Exception as error:  # A class of the user's objected, or another thread came in between.
-            self._blind, self.reach = _unreadable(error), Reach((None,), 0)
+        except Exception as error:
+            self._blind, self.reach, self.has_failed = _unreadable(error), Reach((None,), 0), True
             self.reach.connections = True
         self.has_looked = self.has_searched = False
         self.reach.is_partial = bool(self.reach.left_out)
         self._crowd: Crowd | None = None
-        self._modules, self._unimported = len(sys.modules), self.reach.unimported()
+        self._modules, self._unimported = sys.modules.copy(), self.reach.unimported()
         self._before: list[tuple[object, state.Kind, Any, Any]] = []
         self._paths: dict[int, Path] = {id(roots): ()}
 
@@ -66,12 +68,8 @@ class Watch:
             if late:
                 with _Foresight(reach, self._names) as sight:
                     self._blind = "began to do more than HTTP part way" if not sight or sight.changes_anything else ""
-            elif reach.is_partial:
-                with _Foresight(reach, self._names) as sight:
-                    self._narrow(sight)
-                    (self._budget.outgrown.add if sight else self._budget.outgrown.discard)(self._code)
-            if is_crowded and not (late or self._blind):
-                self._share()
+            else:
+                self._choose(is_crowded and self._meet_crowd())
             if self._blind:
                 self._give_up(self._blind)
                 return
@@ -83,10 +81,11 @@ class Watch:
                 self._mortals = Mortals(reach, self._before, self._on_death)
         except Exception as error:
             self._give_up(_unreadable(error))
+            self.has_failed = True
 
     def let_go(self) -> None:
         """Hold none of the script's objects, whatever holds this."""
-        self._mortals, self._before, self._paths = None, [], {}
+        self._mortals, self._before, self._paths, self._modules = None, [], {}, {}
         self.reach = self.reach.summary()
 
     def _give_up(self, reason: str) -> None:
@@ -102,9 +101,10 @@ class Watch:
             self._on_death()
         if self._blind:
             raise Unsaveable(self._blind)
-        if self._has_changed_new_module():
+        new = self._new_modules()
+        if new and self._has_changed_new_module():
             raise Unsaveable("was the first to import a module of the script's, and may have changed its data")
-        found: dict[object, Change] = dict(enumerate(self._imports() if len(sys.modules) > self._modules else ()))
+        found: dict[object, Change] = dict(enumerate(self._imports(new)))
         faults: list[tuple[Any, str]] = []
         for name, kind, thing, before in self._before:
             try:
@@ -158,8 +158,8 @@ class Watch:
     def place(self, things: list[Any], changes: list[Change]) -> list[Any]:
         """Search for the ways to these after the call. Returns those that may be there, but were not found."""
         after = Watch(self._budget, self.reach.roots, self._names, 0)
-        if after._blind:
-            raise Unsaveable(after._blind)
+        if after.has_failed:
+            raise RuntimeError(after._blind)
         reach = after.reach
         reach.allowance = allowance = self._budget.allowance() / 2
         left_out, reach.left_out, reach.must_cover = reach.left_out, [], True
@@ -195,19 +195,21 @@ class Watch:
             earlier = self.path_of(thing) or (None if has_moved or earlier is None else (*earlier, label))
         return earlier
 
-    def _imports(self) -> list[Change]:
-        """`sys.modules` is in the order of their imports."""
-        new = [
-            name for name in list(sys.modules)[self._modules :] if self.reach.names(name) or paths.is_users_module(name)
-        ]
-        if not new:
+    def _new_modules(self) -> list[str]:
+        """In the order of their imports. Other threads import too, and take out a module that fails."""
+        if not self.reach.may_import if self._crowd else len(sys.modules) == len(self._modules):
+            return []
+        return list(filterfalse(self._modules.__contains__, sys.modules.copy()))
+
+    def _imports(self, new: list[str]) -> list[Change]:
+        if not (new := [name for name in new if self.reach.names(name) or paths.is_users_module(name)]):
             return []
         from lookahead.script.data import imports
 
         return list(imports.to_repeat(new, self.reach))
 
     def _has_changed_new_module(self) -> bool:
-        if len(sys.modules) == self._modules or not any(map(paths.is_users_module, self._unimported)):
+        if not any(map(paths.is_users_module, self._unimported)):
             return False
         after = Reach(self.reach.roots, _FIRST_LOOK)
         with _Foresight(after, self._names) as sight:
@@ -240,16 +242,26 @@ class Watch:
                 raise
             return native.SEALED, thing, native.SEALED.look(thing)
 
-    def _share(self) -> None:
+    def _meet_crowd(self) -> bool:
+        """Returns whether they are at work for themselves."""
         from lookahead.script.data.crowd import Crowd
 
-        reach, self._crowd = self.reach, Crowd()
-        hands_over = any(kind.__name__.endswith(_GO_BETWEENS) and not role_of(kind).users for kind in reach.classes)
-        if not (reach.is_narrowed or hands_over) and Crowd.is_at_work():
+        self._crowd, kinds = Crowd(), self.reach.classes
+        hands_over = any(kind.__name__.endswith(_GO_BETWEENS) and not role_of(kind).users for kind in kinds)
+        return not hands_over and Crowd.is_at_work()
+
+    def _choose(self, is_shared: bool) -> None:
+        """What to watch, if that cannot be all that the body reaches."""
+        reach, is_large = self.reach, self.reach.is_partial
+        if is_large or is_shared:
             with _Foresight(reach, self._names) as sight:
-                if sight:
+                if sight and is_shared:
                     self._keep_to(sight)
-        for image in reach.images:
+                if is_large or sight:
+                    self._narrow(sight)
+                if is_large:
+                    (self._budget.outgrown.add if sight else self._budget.outgrown.discard)(self._code)
+        for image in reach.images if self._crowd else ():
             if type(image) is Edge:
                 image.is_shared = True
 
@@ -262,7 +274,6 @@ class Watch:
             )
             if is_variable and key not in sight.slots:
                 del reach.slots[key]
-        self._narrow(sight)
 
     def _narrow(self, sight: Any) -> None:
         reach = self.reach

@@ -1,3 +1,0 @@
-"""For `files/outcomes.py`."""
-
-from lookahead.core.errors import Unsaveable as Unsaveable
