@@ -88,4 +88,9 @@ until it is done, then fetch it. The polls were parted, but the fetch was certai
 The shadow cannot foresee it, so each costs a new snapshot and the lookups that were out. The first version took
 `code_repair`'s rereading of its test log for a poll. A read after the script's own write no longer counts.
 
+At first only the last three small HTTP requests were remembered. So a script that polled several jobs in turn, sent a
+long query or used a socket read a stale result if the work was done after one sleep. So did a resume, since replay skips
+sleeps. Now every lookup's last answer is kept as a hash, and another answer after a wait is news. An equal answer from
+long ago is not: a crawler that comes to a page twice would lose its early lookups for nothing.
+
 Equal lookups with no wait between them stay independent, since they cannot be told from votes.

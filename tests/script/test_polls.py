@@ -15,6 +15,8 @@ from support.scripts import LOOKAHEAD
 from lookahead.core.identity import Ledger
 from lookahead.core.messages import Head, Part, Request
 from lookahead.script.polls import Polls
+from lookahead.script.waits import Waits
+from lookahead.transport.routes import asks_model
 
 TOOLS = """
 import asyncio, os, sqlite3, time, urllib.request
@@ -42,6 +44,23 @@ for n in range(8):
     {wait}
 print(look("result"))
 """
+TWICE = """
+print({poll}, end="\\n" * 3, flush=True)
+time.sleep(0.1)
+print({poll})
+print(look("result"))
+"""
+SOCKET = """
+import socket
+PORT = int(os.environ["WORLD"].rpartition(":")[2].strip("/"))
+
+@tool(prefetch=True)
+def look(path):
+    with socket.create_connection(("127.0.0.1", PORT)) as link:
+        link.sendall(f"GET /{path} HTTP/1.0\\r\\n\\r\\n".encode())
+        time.sleep(0.1)
+        return link.makefile().read().split()[-1]
+"""
 SCRIPTS = {
     **{
         f"polls parted by {wait}": POLL.format(poll='look("status")', wait=wait)
@@ -67,17 +86,11 @@ class Client:
 cached = tool(prefetch=True)(functools.lru_cache(ask))
 print(Client().static("a"), Client().of_class("b"), [cached(prompt) for prompt in "cdc"], cached.cache_info())
 """,
-    "polls over a socket": """
-import socket
-PORT = int(os.environ["WORLD"].rpartition(":")[2].strip("/"))
-
-@tool(prefetch=True)
-def look(path):
-    with socket.create_connection(("127.0.0.1", PORT)) as link:
-        link.sendall(f"GET /{path} HTTP/1.0\\r\\n\\r\\n".encode())
-        return link.makefile().read().split()[-1]
-"""
-    + POLL.format(poll='look("status")', wait="time.sleep(0.1)"),
+    "polls over a socket": SOCKET + POLL.format(poll='look("status")', wait="time.sleep(0.1)"),
+    "two polls over a socket": SOCKET + "look('other')" + TWICE.format(poll='look("status")'),
+    "two polls of numbered jobs": TWICE.format(poll='[look(f"status?job={n}") for n in range(2)]'),
+    "two polls of many named jobs": TWICE.format(poll='[look(f"status?job={name}") for name in "uvwxyz"]'),
+    "two polls with a long query": TWICE.format(poll='look("status", data=b"?" * 5000)'),
     "polls with a counter": POLL.format(poll='look(f"status?try={n}")', wait="time.sleep(0.1)"),
     "polls of a tool that sleeps first": "slowly = tool(prefetch=True)(lambda: time.sleep(0.15) or get('status'))"
     + POLL.format(poll="slowly()", wait="pass"),
@@ -133,6 +146,7 @@ class World(BaseHTTPRequestHandler):
     """Its job is done once the script has printed three lines."""
 
     def do_GET(self):
+        self.rfile.read(int(self.headers["Content-Length"] or 0))
         folder, path = self.server.folder, self.path[1:].partition("?")[0]
         is_done = len((folder / "printed").read_text().splitlines()) >= 3
         answer = {"status": ("running", "done"), "result": ("none", "42")}.get(path, ("", ""))[is_done]
@@ -146,6 +160,8 @@ class World(BaseHTTPRequestHandler):
         self.send_header("Content-Length", str(len(answer.encode())))
         self.end_headers()
         self.wfile.write(answer.encode())
+
+    do_POST = do_GET
 
     def log_message(self, *args):
         pass
@@ -203,3 +219,29 @@ def test_asking_again_after_a_write_of_ones_own_is_no_poll(between, is_poll):
         answer = Part("", 0, text, True, Head(200, "OK", ()))
         polls.answered(Request("GET", "http://a.test/log", (), b""), ("log",), answer, is_live=True)
     assert bool(news) == is_poll
+
+
+@pytest.mark.parametrize(("then", "is_poll"), [(b"running", False), (b"done", True)])
+def test_an_answer_that_differs_from_a_replayed_one_is_news(then, is_poll):
+    news = []
+    polls = Polls(SimpleNamespace(ledger=Ledger(), news=lambda: news.append(True)))
+    for text, is_live in (b"running", False), (then, True):
+        answer = Part("", 0, text, True, Head(200, "OK", ()))
+        polls.answered(Request("GET", "http://a.test/status", (), b""), (), answer, is_live)
+    assert bool(news) == is_poll
+
+
+@pytest.mark.parametrize("was_asleep", [False, True])
+def test_a_sleep_that_a_crash_cut_short_is_a_wait_for_others(was_asleep):
+    news = []
+    ledger = Ledger()
+    if was_asleep:
+        ledger.pause()
+    waits = Waits(SimpleNamespace(ledger=ledger, news=lambda: news.append(True)))
+    waits.entered_call(), waits.entered_call()
+    assert len(news) == was_asleep
+
+
+def test_a_get_asks_no_model_whatever_its_path():
+    url = "http://a.test/forms/1/responses"
+    assert [asks_model(Request(method, url, (), b"")) for method in ("GET", "POST")] == [False, True]

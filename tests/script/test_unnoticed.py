@@ -148,6 +148,20 @@ def mark(box):
 mark(Box(1))
 print("end")
 """,
+    "the working folder may be removed": """
+import pathlib, socket, sqlite3, tempfile
+file = pathlib.Path("file").absolute()
+with tempfile.TemporaryDirectory() as folder:
+    os.chdir(folder)
+print(file.write_text("one"), tool(prefetch=True)(lambda: file.write_text("three"))())
+print(tool(lambda: subprocess.check_output(["echo", "a/b"]))(), sqlite3.connect("").close())
+print(tool(prefetch=True)(lambda: socket.socket().close())())
+for fail in os.mkdir, sqlite3.connect:
+    try:
+        fail("here")
+    except Exception as error:
+        print(error)
+""",
     "a deep value under a high recursion limit": """
 sys.setrecursionlimit(10**6)
 @tool

@@ -109,6 +109,24 @@ def test_other_programs_keep_to_the_quota_and_borrow_their_tools_slot(scripts, c
     assert (len(calls), most_at_once(calls)) == (3, 1)
 
 
+def test_threads_may_start_their_first_programs_together_under_a_quota(scripts):
+    path = scripts.write(
+        """
+        import subprocess, threading
+        from concurrent.futures import ThreadPoolExecutor
+
+        together = threading.Barrier(8)
+
+        def echo(n):
+            together.wait()
+            return subprocess.check_output(["echo", str(n)])
+
+        print(list(ThreadPoolExecutor(8).map(echo, range(8))))
+        """
+    )
+    assert scripts.same(path, options=["--quota", "model=1"]).code == 0
+
+
 def test_a_program_that_outlives_the_run_goes_on(scripts):
     scripts.write(WORKER, "worker.py")
     path = scripts.write(

@@ -56,9 +56,9 @@ class Scouts:
         """The script has come to a read of a job."""
         if key in self._reached:
             return
-        for earlier, tool in list(self._reached.items()):
+        for earlier, its_tool in list(self._reached.items()):
             if not self._is_generation(earlier):
-                self.horizon = max(self.horizon, self._known_at(earlier, tool) if earlier in self._answers else now)
+                self.horizon = max(self.horizon, self._known_at(earlier, its_tool) if earlier in self._answers else now)
             if earlier in self._answers or fences_of(earlier)[1:] != fences_of(key)[1:]:
                 del self._reached[earlier]
         self._reached[key] = tool

@@ -256,7 +256,7 @@ def digest_of(tool: Tool, args: tuple[Any, ...], kwargs: dict[str, Any]) -> str 
             return None
         inputs = _Inputs(tool.function)
         return inputs.digest(args, kwargs) if inputs.draws == draws(tool) else None
-    except (_Open, ValueError):
+    except (_Open, ValueError, OSError):
         return None
 
 

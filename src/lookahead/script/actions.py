@@ -6,6 +6,7 @@ import os
 
 from lookahead.core.identity import digest
 from lookahead.script import audit, origin, programs, trail
+from lookahead.script.files.paths import absolute
 from lookahead.script.scope import Diverged, Scope
 from lookahead.script.trail import Spent, Step
 from lookahead.script.writes import has_children, is_open
@@ -22,7 +23,6 @@ class Actions:
     def __init__(self, runtime: Runtime) -> None:
         self._runtime = runtime
         self._repeats: set[str] = set()
-        self._expects_programs = False
         for name in programs.LOKY:
             when_imported(name, programs.follow_loky)
 
@@ -33,10 +33,9 @@ class Actions:
         for path in paths:
             runtime.writes.changing(path, is_counted=not scope.body or any(body.write for body in scope.bodies()))
         if kind == audit.DATABASE and not scope.body and isinstance(subject, (str, bytes, os.PathLike)):
-            runtime.writes.connecting(os.path.abspath(os.fsdecode(subject).removeprefix("file:").partition("?")[0]))
-        if kind == audit.PROCESS and runtime.tools.limited and not self._expects_programs:
+            runtime.writes.connecting(absolute(os.fsdecode(subject).removeprefix("file:").partition("?")[0]))
+        if kind == audit.PROCESS and runtime.tools.limited:
             programs.expect(runtime.link)
-            self._expects_programs = True
         try:
             for body in runtime.employers(scope):
                 with runtime.audit:

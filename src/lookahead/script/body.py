@@ -87,6 +87,8 @@ class Body:
         if self._async:
             self.scope.thread = None
         self._nth = runtime.effects.get(tool.name, 1) - 1
+        if self._is_lookup():
+            runtime.polls.entered()
         if earlier:
             self.places, self._touched = len(earlier.left()), earlier.touched
             self._choose_replay(earlier.end)
@@ -168,7 +170,7 @@ class Body:
         self.legs.close()
         runtime.strands.running.discard(self)
         if how != YIELDED:
-            self._tell_written(how, value)
+            self._tell_ended(how, value)
 
     def restore(self) -> tuple[int, Any]:
         """Do what the next stretch of a skipped body did."""
@@ -179,7 +181,7 @@ class Body:
         except Unsaveable as error:
             self._park_lost(str(error))
         if how != YIELDED:
-            self._tell_written(how, value)
+            self._tell_ended(how, value)
         return how, value
 
     def await_turn(self) -> Iterator[None]:
@@ -385,8 +387,15 @@ class Body:
                 self._step.line,
             )
 
-    def _tell_written(self, how: int, value: object) -> None:
-        if self.write:
+    def _is_lookup(self) -> bool:
+        """Whether it is a closed function that asks how things stand, on replay too."""
+        return bool(self._step.key and not self.write and closed.is_closed(self.tool) and closed.reads(self.tool))
+
+    def _tell_ended(self, how: int, value: object) -> None:
+        if self._is_lookup():
+            asked, is_live = self._step.key.partition(".")[0], not self._runtime.root.replaying
+            self._runtime.polls.returned(asked, self.resources, fingerprint(value) if how == RETURNED else "", is_live)
+        elif self.write:
             self._hold_write()
             try:
                 is_wanted = how == RETURNED and not self._runtime.settings.sequential

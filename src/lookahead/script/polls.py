@@ -14,20 +14,28 @@ if TYPE_CHECKING:
 
 WAIT = 0.1
 """The least time between two requests that counts as a wait, if it is not a `time.sleep`."""
-_RECENT = 3  # A loop may poll several things in turn.
+_RECENT = 3
 _SMALL = 4096
 _COUNTERS = b"0123456789abcdef.-"
 
 
 class _Seen(NamedTuple):
-    request: bytes
+    question: int
     answer: object
     write: int  # The script's last that it read.
     questions: int
     pauses: int
     idle: float  # The time, and the time without the script's own work, spent between lookups so far.
     blocked: float
-    is_polling: bool
+    is_live: bool  # Replay does not show how long the script has waited since.
+    is_polling: bool = False
+
+
+def _has_waited(then: _Seen, now: _Seen) -> bool:
+    if then.write != now.write:  # The script has made a change of its own, and asks about that.
+        return False
+    spun = now.idle - then.idle if now.questions == then.questions else 0.0
+    return now.pauses != then.pauses or max(spun, now.blocked - then.blocked) >= WAIT
 
 
 class Polls:
@@ -35,7 +43,8 @@ class Polls:
 
     def __init__(self, journal: Journal) -> None:
         self._journal = journal
-        self._recent: dict[bytes, _Seen] = {}  # By request, without its counters.
+        self._recent: dict[int, _Seen] = {}  # By question, without its counters.
+        self._answers: dict[int, _Seen] = {}  # By question. However long ago it was asked, another answer is news.
         self._left: tuple[float, float] | None = None
         self._idle = self._blocked = self._slept = 0.0
         self._slept_at = "", 0
@@ -61,20 +70,29 @@ class Polls:
 
     def answered(self, request: Request, reads: tuple[str, ...], first: Part, is_live: bool) -> None:
         """Take the first part of a lookup's answer."""
-        if len(request.body) > _SMALL or not first.head or first.head.status in (408, 429) or first.head.status >= 500:
-            return
-        text = request.url.encode(errors="replace") + request.body
-        shape, answer = text.translate(None, _COUNTERS), (first.head.status, hash(first.data[:_SMALL]), len(first.data))
-        ledger, last, is_polling = self._journal.ledger, self._recent.pop(shape, None), False
-        write, questions, pauses = ledger.last_write(reads), ledger.questions, ledger.pauses
-        if last and last.write == write:  # Otherwise the script has made a change of its own, and asks about that.
-            slept, is_same = pauses != last.pauses, text == last.request
-            spun = self._idle - last.idle if questions == last.questions else 0.0
-            if slept or max(spun, self._blocked - last.blocked) >= WAIT:
-                is_polling = is_same or answer == last.answer
-                is_parted = slept and last.is_polling and answer == last.answer  # Rounds keep the next one back.
-                if (is_polling or last.is_polling) and not is_parted and is_live:
-                    self._journal.news()
+        if first.head and first.head.status not in (408, 429) and first.head.status < 500:
+            text = request.url.encode(errors="replace") + request.body
+            shape = text.translate(None, _COUNTERS) if len(request.body) <= _SMALL else text
+            self._compare(hash(text), hash(shape), (first.head.status, hash(first.data)), reads, is_live)
+
+    def returned(self, asked: str, reads: tuple[str, ...], answer: str, is_live: bool) -> None:
+        """Take the digests of a lookup that is no HTTP request, and of its value."""
+        self._compare(hash(asked), hash(asked), answer, reads, is_live)
+        self.left()
+
+    def _compare(self, question: int, shape: int, answer: object, reads: tuple[str, ...], is_live: bool) -> None:
+        ledger = self._journal.ledger
+        counts = ledger.last_write(reads), ledger.questions, ledger.pauses
+        now = _Seen(question, answer, *counts, self._idle, self._blocked, is_live)
+        same, last = self._answers.get(question), self._recent.pop(shape, None)
+        is_news = bool(same and same.answer != answer and (_has_waited(same, now) or not same.is_live))
+        if last and _has_waited(last, now):
+            now = now._replace(is_polling=question == last.question or answer == last.answer)
+            # Rounds keep the next one back.
+            is_parted = now.pauses != last.pauses and last.is_polling and answer == last.answer
+            is_news |= (now.is_polling or last.is_polling) and not is_parted
+        if is_news and is_live:
+            self._journal.news()
         if len(self._recent) == _RECENT:
             del self._recent[next(iter(self._recent))]
-        self._recent[shape] = _Seen(text, answer, write, questions, pauses, self._idle, self._blocked, is_polling)
+        self._answers[question] = self._recent[shape] = now

@@ -26,16 +26,16 @@ def _address(pid: int) -> str:
 
 
 def expect(link: Link) -> None:
-    """Before the script's first subprocess: return once the agent listens."""
+    """Before each subprocess of the script, on any thread: return once the agent listens."""
     from collections import deque
 
     from lookahead.core.messages import Forked
 
     if sys.platform == "linux":
-        inbox = link.inboxes[address := _address(os.getpid())] = deque()
-        link.send(Forked(address, listen=True))
+        new: deque[Any] = deque()
+        if (inbox := link.inboxes.setdefault(address := _address(os.getpid()), new)) is new:
+            link.send(Forked(address, listen=True))
         link.wait(inbox.__len__)
-        link.inboxes.pop(address, None)
 
 
 def join() -> None:

@@ -5,10 +5,10 @@ from __future__ import annotations
 import sys
 from _thread import get_ident
 from functools import wraps
-from time import monotonic, sleep
+from time import monotonic
 
 from lookahead.core.marks import without_runtime_frames
-from lookahead.script import origin
+from lookahead.script import origin, sleeps
 from lookahead.script.strands import is_for_script, wrap
 from lookahead.script.trail import Input
 
@@ -200,4 +200,4 @@ class Races:
         while not happened():
             if monotonic() > deadline:
                 self._park()
-            sleep(_TICK)
+            sleeps.plain(_TICK)

@@ -26,12 +26,16 @@ class Waits:
     def __init__(self, journal: Journal) -> None:
         self._journal = journal
         self._left: tuple[float, float, float] | None = None
+        self._was_asleep = journal.ledger.is_paused  # When the last attempt ended, which made that a long wait.
 
     def left_call(self) -> None:
         if self._journal.ledger.writes:
             self._left = monotonic(), *_times()
 
     def entered_call(self) -> None:
+        if self._was_asleep:
+            self._was_asleep = False
+            self._journal.news()
         left, self._left = self._left, None
         if left and monotonic() - left[0] >= _LONG:
             now, cpu = _times()

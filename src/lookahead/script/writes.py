@@ -9,6 +9,7 @@ from time import time_ns
 
 from lookahead.core.identity import Fences, Ledger
 from lookahead.core.marks import ANYTHING
+from lookahead.script.files.paths import absolute
 
 TYPE_CHECKING = False
 if TYPE_CHECKING:
@@ -23,11 +24,19 @@ _MOST_DATABASES = 16
 _TICK = 15_000_000  # Nanoseconds. A file's time comes from a coarse clock.
 
 
+def _names(path: str) -> tuple[str, ...]:
+    """By which a mark may know a file."""
+    try:
+        return os.path.relpath(path), path
+    except OSError:  # The working folder has been removed.
+        return (path,)
+
+
 class _File:
     """A file that the script opened for writing outside any tool, and may write to for as long as it is open."""
 
     def __init__(self, path: str) -> None:
-        self.names = os.path.relpath(path), path
+        self.names = _names(path)
         self._path, self._fd, self._inode = path, -1, 0
         self._ledger = Ledger()
         self._ledger.write(self.names)
@@ -121,7 +130,7 @@ class Writes:
             self._lasting[lasts] = min(number, self._lasting.get(lasts, number))
 
     def opening(self, path: str) -> None:
-        if (path := os.path.abspath(path)) not in self._files:
+        if (path := absolute(path)) not in self._files:
             self._files[path] = _File(path)
 
     def changing(self, path: str, is_counted: bool) -> None:
@@ -129,7 +138,7 @@ class Writes:
         with self._journal.lock:
             self._named.setdefault(os.fsencode(os.path.basename(path)), {})[path] = None
             if not is_counted:
-                self._by_tools.add(1, (os.path.relpath(path), path))
+                self._by_tools.add(1, _names(path))
 
     def connecting(self, database: str) -> None:
         """The script may commit to it at any time, with no event."""

@@ -110,6 +110,8 @@ def is_model_route(url: str) -> bool:
 
 def asks_model(request: Request) -> bool:
     """Such a request waits for no job, and no two of its answers are alike."""
+    if request.method in ("GET", "HEAD"):
+        return False
     return is_model_route(request.url) or (b'"model"' in request.body and any(f in request.body for f in _PROMPTS))
 
 

@@ -18,7 +18,7 @@ from lookahead.script import origin
 from lookahead.script.files import stand_ins
 from lookahead.script.files.changes import APPEND, AT_END, CONNECT, CREATE, EDIT, MOVE, OVERWRITE, UNLINK, Work
 from lookahead.script.files.handles import Handle, Handles, path_of
-from lookahead.script.files.paths import Paths, is_file, names_below, working_folder
+from lookahead.script.files.paths import Paths, absolute, is_file, names_below, working_folder
 from lookahead.script.trail import Spent
 
 TYPE_CHECKING = False
@@ -61,7 +61,7 @@ class Folder:
         return Outcomes(self, self._runtime.journal, self._contents)
 
     def inside(self, path: str) -> bool:
-        return (path := os.path.abspath(path)).startswith(self.root) or path in self.temporary
+        return (path := absolute(path)).startswith(self.root) or path in self.temporary
 
     def covers(self, path: str) -> bool:
         """Whether each attempt finds this file as the first did, so that a skipped tool's changes are made again."""

@@ -14,6 +14,7 @@ from lookahead.script.files import images
 from lookahead.script.files.changes import APPEND, AT_END, CONNECT, CREATE, EDIT, OVERWRITE, UNLINK, Listing, Work
 from lookahead.script.files.handles import Handle
 from lookahead.script.files.images import Image
+from lookahead.script.files.paths import absolute
 from lookahead.script.trail import Content
 
 TYPE_CHECKING = False
@@ -266,10 +267,11 @@ def _named(command: Iterable[Any], cwd: Any) -> Iterator[str]:
     words = words[1:] + " ".join(words[len(words) > 1 :])[:4096].translate(_SHELL).split()
     for word in list(dict.fromkeys(words))[:_MOST_WORDS]:
         if not word.startswith("-") and len(word) < 1024:
-            path = os.path.abspath(os.path.join(os.fsdecode(cwd or ""), word))
-            while not os.path.lexists(parent := os.path.dirname(path)):
-                path = parent
-            yield path
+            path = absolute(os.path.join(os.fsdecode(cwd or ""), word))
+            if path.startswith("/"):
+                while not os.path.lexists(parent := os.path.dirname(path)):
+                    path = parent
+                yield path
 
 
 def _write_all(folder: Folder, handle: Handle, data: bytes) -> None:

@@ -30,6 +30,11 @@ def working_folder() -> str:
         return ""
 
 
+def absolute(path: str) -> str:
+    """It stays relative once the working folder has been removed."""
+    return os.path.normpath(path if path.startswith("/") else os.path.join(working_folder(), path))
+
+
 class Paths:
     def __init__(self, home: str) -> None:
         """`home` is a local run's folder among the state, where nothing is followed."""
