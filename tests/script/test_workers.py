@@ -127,6 +127,27 @@ def test_threads_may_start_their_first_programs_together_under_a_quota(scripts):
     assert scripts.same(path, options=["--quota", "model=1"]).code == 0
 
 
+@pytest.mark.parametrize("method", ["fork", *METHODS])
+def test_a_workers_tool_may_wait_for_threads_that_need_its_quota(scripts, method):
+    path = scripts.write(
+        POOL
+        + """
+from concurrent.futures import ThreadPoolExecutor
+
+def work():
+    with ThreadPoolExecutor(2) as threads:
+        ask_all = tool(quota="model")(lambda prompts: list(threads.map(ask, prompts)))
+        return ask_all("abc"), ask_all("def")
+
+if __name__ == "__main__":
+    with pool(1) as workers:
+        print(workers.submit(work).result())
+"""
+    )
+    calls = scripts.calls(scripts.same(path, method, options=["--quota", "model=1"]))
+    assert (len(calls), most_at_once(calls)) == (6, 1)
+
+
 def test_a_program_that_outlives_the_run_goes_on(scripts):
     scripts.write(WORKER, "worker.py")
     path = scripts.write(

@@ -14,6 +14,8 @@ from lookahead.core.errors import say
 from lookahead.core.messages import Call, Forked, Leave, Need
 from lookahead.script import origin, programs, sleeps
 from lookahead.script.link import Link
+from lookahead.script.strands import wrap
+from lookahead.transport.imports import when_imported
 
 TYPE_CHECKING = False
 if TYPE_CHECKING:
@@ -70,6 +72,12 @@ class ChildRuntime:
         self._link = Link(listener.detach(), _ended, _ended) if limited is None else None
         self._connecting = allocate_lock()
         self._next: _socket.socket | None = None
+        self._slots: ContextVar[tuple[tuple[str, str], ...]] = ContextVar("lookahead.slots", default=())
+        self._delegated: set[tuple[str, str]] = set()  # The quota and key of each slot whose tool has used a thread.
+        when_imported("threading", lambda module: wrap(module.Thread, "start")(self._delegate))
+        when_imported(
+            "concurrent.futures.thread", lambda pools: wrap(pools.ThreadPoolExecutor, "submit")(self._delegate)
+        )
         os.register_at_fork(before=self._before_fork, after_in_parent=self._in_parent, after_in_child=self._in_child)
 
     def inherit(self, held: frozenset[str]) -> None:
@@ -83,11 +91,14 @@ class ChildRuntime:
 
     def call(self, tool: Tool, args: tuple[Any, ...], kwargs: dict[str, Any]) -> Any:
         key = self._take(tool.name, tool.quota)
-        token = self._held.set(self._held.get() | {tool.quota or ""})
+        slot = (tool.quota or "", key or "")
+        held, slots = self._held.set(self._held.get() | {slot[0]}), self._slots.set((*self._slots.get(), slot))
         try:
             return tool.function(*args, **kwargs)
         finally:
-            self._held.reset(token)
+            self._held.reset(held)
+            self._slots.reset(slots)
+            self._delegated.discard(slot)
             self._give_back(key)
 
     def exchange(self, request: Request, direct: Callable[[], Exchange]) -> Exchange:
@@ -101,9 +112,17 @@ class ChildRuntime:
     def call_id(self) -> str | None:
         return None
 
+    def _delegate(self, plain: Callable[..., Any], /, *args: Any, **kwargs: Any) -> Any:
+        """A tool may wait for its threads, so it gives up its slot once another thread asks for one."""
+        self._delegated.update(self._slots.get())
+        return plain(*args, **kwargs)
+
     def _take(self, name: str, quota: str | None) -> str | None:
         if not quota or quota in self._held.get() or (self._limited is not None and quota not in self._limited):
             return None
+        for slot in self._delegated.copy():
+            if slot[0] == quota:
+                self._give_back(slot[1])
         link, key = self._connect(), f"slot.{os.urandom(8).hex()}-{os.getpid()}"
         inbox = link.inboxes[key] = deque()
         link.send(Need(key, Call(name, quota, origin.line()), None))
