@@ -44,8 +44,8 @@ class Twins:
     def record(self, call):
         """`call` is an expression for the function and its arguments. Returns the value and the saved outcome."""
         roots = eval(call, vars(self.use(self.ran)))
-        self.watch = watch.Watch(self.budget, roots, [], 0)
-        self.watch.look(is_crowded=self._is_crowded)
+        self.watch = watch.Watch(self.budget, roots, [], 0, self._is_crowded)
+        self.watch.look()
         self.items = sum(len(getattr(image, "items", ())) for image in self.watch.reach.images)
         value = roots[0](*roots[1:])
         holders = sys.getrefcount(value) - drivers.ALONE

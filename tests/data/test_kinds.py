@@ -51,6 +51,7 @@ ROWS = "data = [{'n': n, 'tags': []} for n in range(30_000)]"
 MODEL = "class Note(pydantic.BaseModel):\n    words: list = []\n    n: int = 0\ndata = Note()"
 POINT = "class Point:\n    def __init__(self, n): self.n = n\n"
 NUMBERS = "def numbers():\n    n = 0\n    while True:\n        n += 1\n        yield f'id{n}'\ndata = numbers()"
+MEMORY = "import sqlite3; data = sqlite3.connect(':memory:')"
 WALK = "one = data\n    while type(one.n) is Point: one = one.n\n    one.n += k"
 FRAME = "data = pd.DataFrame({'a': range(50_000), 'b': 1.5, 'c': 'text'})"
 
@@ -162,6 +163,46 @@ RESTORED = {  # What the script has, what its tool does, and what is then compar
         "print(k, file=data); json.dump([k], data)",
         "data.n",
     ),
+    "a set that is returned": (
+        "",
+        "found = {f'url{n}' for n in range(300 * k)}; found -= {f'url{n}' for n in range(99)}; return [found]",
+        "list(result[0]), result[0].pop(), result[0].update(range(999)), list(result[0])",
+    ),
+    "a frozen one": ("", "return frozenset(range(320, 0, -8 * k))", "list(result), 320 in result, 1 in result"),
+    "a set of many that collide": (
+        "data = set()",
+        "data.update(range(19_200 + k, 0, -64)); data.discard(64 + k); data.pop()",
+        "list(data), data.pop(), data.add(5), list(data), 128 + 3 in data",
+    ),
+    "a context variable's value": (
+        "import contextvars; data = contextvars.ContextVar('data'); data.set([])",
+        "data.get().append(k)",
+        "data.get()",
+    ),
+    "a function chosen by type": (
+        "data = []\n@functools.singledispatch\ndef keep(k): pass\nkeep.register(int, lambda k: data.append(k))",
+        "keep(k)",
+        "data",
+    ),
+    "a subclass that is looked up": (
+        POINT + "class Kept(Point):\n    seen = []",
+        "Point.__subclasses__()[0].seen.append(k)",
+        "Kept.seen",
+    ),
+    "a frame's globals": ("import sys; data = []", "sys._getframe().f_globals['data'].append(k)", "data"),
+    "an inherited method": (
+        POINT + "    def move(self, k): self.n.append(k)\nclass Far(Point):\n    def move(self, k): super().move(-k)\n"
+        "class Rows(list):\n    def grow(self, k): super().insert(0, k)\n"
+        "data = [(Far([]), Rows()) for _ in range(3000)]",
+        "data[hash(k) * 999][0].move(k); data[hash(k) * 999][1].grow(k)",
+        "[(point.n, rows) for point, rows in data]",
+    ),
+    "a change by str, through a method": (
+        POINT + "    def count(self): self.n += 1\n    def __str__(self): return str(self.count())\n"
+        "data = [Point(n) for n in range(9000)]",
+        "str(data[k * 999])",
+        "[point.n for point in data]",
+    ),
     "a default": ("def log(k, seen=[]): seen.append(k); return seen", "log(k)", "log(0)"),
 }
 REFUSED = {
@@ -179,6 +220,18 @@ REFUSED = {
         "return data.fetchone()",
         "part way through a query",
     ),
+    "a table in memory": (MEMORY, "data.execute('create table t(x)')", "temporary or in memory"),
+    "a second temporary table": (
+        MEMORY + "; data.execute('create temp table s(x)')",
+        "data.execute('create temp table t(x)')",
+        "temporary or in memory",
+    ),
+    "a pragma": (MEMORY, "data.execute('pragma foreign_keys = on')", "settings"),
+    "a function for SQL": (MEMORY, "data.create_function('f', 1, abs)", "create_function"),
+    "a rollback": (MEMORY + "; data.execute('begin')", "data.rollback()", "rollback"),
+    "a weak set": ("import weakref; data = weakref.WeakSet()", "data.add(act)", "WeakSet"),
+    "an exit stack": ("import contextlib; data = contextlib.ExitStack()", "data.callback(print)", "cannot be pickled"),
+    "a session's parameters": ("import requests; data = requests.Session()", "data.params['a'] = k", "parameters"),
     "too much": ("data = [[]] * 20_000_000", "data.reverse()", "more of the script's data"),
 }
 

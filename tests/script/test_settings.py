@@ -23,6 +23,10 @@ class Codec:
     @classmethod
     def add(cls, name): cls.known.append(name)
 
+class Meter:
+    def __init__(self): self._lock, self.used = None, 0
+    def use(self): self._lock, self.used = __import__("threading").Lock(), self.used + 1
+
 def register_codec(name): Codec.add(name)
 """
 MODULES = {
@@ -73,6 +77,24 @@ RESTORED = {  # What is imported, what the tool does, and what is then shown.
         "db.row_factory = sqlite3.Row",
         "db.execute('select 1 as a').fetchone()['a']",
     ),
+    "a log handler of the script's": (
+        """io, logging
+class Kept(logging.StreamHandler):
+    def emit(self, record): super().emit(record), seen.append(record.msg)
+seen, text, rows = [], io.StringIO(), [[n] for n in range(300_000)]
+logging.basicConfig(handlers=[Kept(), logging.StreamHandler(text)])""",
+        "logging.warning(rows[9][0])",
+        "seen, text.getvalue()",
+    ),
+    "a stream of the script's": (
+        """os
+class Tee(list):
+    def write(self, text): self.append(text), sys.__stdout__.write(text)
+    def flush(self): sys.__stdout__.flush()
+sys.stdout = Tee()""",
+        "print('said')",
+        "str(sys.stdout)",
+    ),
     "a plugin": ("registry", "import plain, plugin", "registry.NAMES, __import__('plugin') and registry.NAMES"),
 }
 PARKED = {
@@ -80,6 +102,7 @@ PARKED = {
     "a setter that leaves no trace": ("tuner", "tuner.register_codec('a')", "register_codec"),
     "a module put in by hand": ("os", "sys.modules['absent'] = None", "sys.modules"),
     "a module that acts as it loads": ("os", "import noisy", "first to import noisy"),
+    "a count beside a lock": ("tuner; meter = tuner.Meter(); meter.used", "meter.use()", "changed the used of a Meter"),
     "a credential": ("tuner; tuner.api_key = None", "tuner.api_key = 'sk-1'", "api_key"),
 }
 

@@ -275,6 +275,13 @@ import random
 stats, log = {{"inside": 0, "outside": 0}}, []
 pause = [threading.Lock(), threading.Lock()]
 pause[0].acquire(), pause[1].acquire()
+class Meter:
+    n = 0
+    def count(self): self.n += 1
+meter = Meter()
+
+def count(table):
+    table["inside"] += 1
 
 @tool
 def work(mine):
@@ -319,6 +326,8 @@ def test_what_a_thread_changes_outside_any_tool_is_changed_once(attempts, inside
         ("log.append(1)", "theirs = mine; theirs.append(2)"),
         ("stats['inside'] += 1", "stats['inside'] += 1"),
         ("return random.random()", "random.random()"),
+        ("stats['inside'] += 1", "count(stats)"),
+        ("meter.n += 1", "meter.count()"),
     ],
 )
 def test_a_call_is_not_skipped_if_a_thread_changes_the_same_data(attempts, inside, outside):
@@ -391,3 +400,92 @@ def test_what_another_thread_imports_is_not_laid_to_a_call(attempts):
     attempts.write(PRELUDE + OUTSIDE.format(inside="log.append(1)", outside=outside, given="[]"))
     attempts.crash()
     assert attempts.finish() == "{'inside': 0, 'outside': 0} [1]\n" and attempts.notes() == ["work"]
+
+
+def test_nor_is_it_if_that_thread_has_no_frame_before_or_after_the_call(attempts):
+    attempts.write(
+        PRELUDE
+        + """
+log = []
+timer = threading.Timer(999, lambda: log.append("timer"))
+timer.finished.wait = gates[0].wait
+timer.start()
+tool(lambda: (gates[0].set(), timer.join(), log.append("tool")))()
+crash()
+"""
+    )
+    attempts.crash()
+    assert "another thread or task" in attempts.park()
+
+
+HANDED = """
+inbox, keys, done, got, simple = queue.Queue(), queue.Queue(), threading.Event(), [], queue.SimpleQueue()
+permits = threading.Semaphore(9)
+[keys.put(key) for key in "abc"]
+
+def read():
+    while item := inbox.get():
+        got.append(item)
+
+@tool
+def work(n):
+    note(n)
+    {body}
+
+reader = threading.Thread(target=read, daemon=True)
+reader.start()
+work(1), work(2), crash()
+inbox.put(None), reader.join()
+print(got, done.is_set(), list(keys.queue))
+"""
+
+
+@pytest.mark.parametrize(
+    ("body", "shown"),
+    [
+        ("with permits: inbox.put([n])", "[[1], [2]] False ['a', 'b', 'c']"),
+        ("n == 2 and done.set()", "[] True ['a', 'b', 'c']"),
+        ("keys.put(keys.get())", "[] False ['c', 'a', 'b']"),
+    ],
+)
+def test_what_a_skipped_call_handed_to_other_threads_is_handed_over_again(attempts, body, shown):
+    attempts.write(PRELUDE + HANDED.format(body=body))
+    attempts.crash()
+    assert attempts.finish() == shown + "\n" and attempts.notes() == ["1", "2"]
+
+
+@pytest.mark.parametrize(
+    ("body", "reason"),
+    [("keys.get()", "took an item"), ("simple.put(n)", "SimpleQueue.put"), ("permits.acquire()", "Semaphore.acquire")],
+)
+def test_a_handover_that_cannot_be_repeated_parks_a_resume(attempts, body, reason):
+    attempts.write(PRELUDE + HANDED.format(body=body))
+    attempts.crash()
+    assert reason in attempts.park()
+
+
+def test_what_a_skipped_call_handed_to_other_tasks_is_handed_over_again(attempts):
+    attempts.write(
+        PRELUDE
+        + """
+inbox, done, got = asyncio.Queue(), asyncio.Event(), []
+
+@tool
+async def work(n):
+    note(n), await inbox.put(n), await inbox.join(), done.set()
+
+async def read():
+    while item := await inbox.get():
+        got.append(item), inbox.task_done()
+
+async def main():
+    reader = asyncio.create_task(read())
+    await work(1), await work(2), crash()
+    await inbox.put(None), await reader
+    print(got, done.is_set())
+
+asyncio.run(main())
+"""
+    )
+    attempts.crash()
+    assert attempts.finish() == "[1, 2] True\n" and attempts.notes() == ["1", "2"]

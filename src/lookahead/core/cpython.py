@@ -18,6 +18,10 @@ class Word(_native._SimpleCData):  # type: ignore[misc]
     _type_ = "Q"
 
 
+class Pointer(_native._Pointer):  # type: ignore[misc]
+    _type_ = Word
+
+
 class Object(_native._SimpleCData):  # type: ignore[misc]
     _type_ = "O"
 

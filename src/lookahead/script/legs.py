@@ -43,7 +43,7 @@ class Legs:
         self.work = Work(True)
         self._watch: Watch | None = None
         self._timeline: Timeline | None = None
-        self._is_crowded = False
+        self._is_crowded, self._was_crowded = False, other_threads() > 0
 
     @property
     def is_watched(self) -> bool:
@@ -52,7 +52,7 @@ class Legs:
     def open(self, is_async: bool) -> None:
         self.prints = []
         self._is_crowded = is_async or other_threads() > 0
-        if self._is_crowded:  # Others may have changed the data since a survey.
+        if self._is_crowded or self._was_crowded:  # Others may have changed the data since a survey.
             self._watch = None
 
     def close(self) -> None:
@@ -84,7 +84,7 @@ class Legs:
         with self._runtime.audit:
             for tries_left in reversed(range(_TRIES)):
                 watch = self._watch = self._watch or self._start_watch()
-                watch.look(late, self._is_crowded)
+                watch.look(late, self._is_at_work)
                 if not (watch.has_failed and tries_left and other_threads()):
                     return
                 self._watch = None
@@ -137,6 +137,10 @@ class Legs:
         runtime.streams.repeat(leg.prints)
         return ending
 
+    def _is_at_work(self) -> bool:
+        scope = self._runtime.scope.get()
+        return any(body.legs is self for body in (*scope.bodies(), *self._runtime.employers(scope)))
+
     def _outcome(self, how: int, value: Any, holders: int, rivals: Rivals | None) -> tuple[bool, bytes]:
         for _ in range(_TRIES - 1 if self._is_crowded else 0):
             try:
@@ -150,7 +154,7 @@ class Legs:
         from lookahead.script.data.watch import Watch  # A tenth of a run's start, and no closed function needs it.
 
         for _ in range(_TRIES):
-            watch = Watch(self._runtime.tools.budget, self._roots, self._names, self._habits.seconds)
+            watch = Watch(self._runtime.tools.budget, self._roots, self._names, self._habits.seconds, self._is_crowded)
             if not (watch.has_failed and other_threads()):
                 break
         return watch

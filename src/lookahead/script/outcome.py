@@ -24,6 +24,8 @@ if TYPE_CHECKING:
 RETURNED, YIELDED, RAISED = range(3)
 
 _CARRY_HEADERS = frozenset({"httpx", "httpx2", "requests", "urllib3", "aiohttp", "urllib.request", "http.client"})
+_SETS = b"\x8f\x94", b"\x91\x94"  # What a pickle has for a set, and for a frozen one.
+_LARGEST_ORDERED = 100_000
 
 Frame = tuple[str, str, tuple[int | None, ...]]  # File, function, and the lines and columns of what it was running.
 
@@ -167,11 +169,21 @@ def _pickled(
         pickler.watch, pickler.twins, pickler.known = watch, twins, known
     try:
         shapes.dump(pickler, value)
+        if any(map(file.getvalue().__contains__, _SETS)):
+            _add_orders(pickler)
     except Unsaveable:
         raise
     except Exception as error:
         raise Unsaveable(f"gave a value that cannot be pickled ({type(error).__name__})") from error
     return file.getvalue()
+
+
+def _add_orders(pickler: Any) -> None:
+    """A second pickle follows, since a set that is made anew may iterate in another order."""
+    if found := [one for _, one in pickler.memo.copy().values() if type(one) in (set, frozenset) and one]:
+        from lookahead.script.data.sets import layout_of
+
+        pickler.dump([(one, layout_of(one)) for one in found if len(one) <= _LARGEST_ORDERED])
 
 
 def _check_size(size: int, limit: int) -> None:
@@ -180,9 +192,15 @@ def _check_size(size: int, limit: int) -> None:
 
 
 def loads(data: bytes, roots: tuple[Any, ...] = ()) -> Any:
-    unpickler = _Unpickler(io.BytesIO(data))
+    unpickler = _Unpickler(file := io.BytesIO(data))
     unpickler.roots, unpickler.twins = roots, {}
-    return unpickler.load()
+    value = unpickler.load()
+    if file.tell() < len(data):
+        from lookahead.script.data.sets import lay_out
+
+        for one, layout in unpickler.load():
+            lay_out(one, layout)
+    return value
 
 
 def restore(data: bytes, roots: tuple[Any, ...]) -> tuple[int, Any]:

@@ -200,7 +200,7 @@ class Strands:
 
     def _name_items(self, queues: Any) -> None:
         kinds = queues.Queue, queues.LifoQueue, queues.PriorityQueue
-        names = "__init__", "_get", "get"
+        names = "__init__", "_get", "_put", "get", "task_done"
         self._queue_methods = [(kind, name, vars(kind)[name]) for kind in kinds for name in names if name in vars(kind)]
         taken: dict[int, tuple[int, Any, Any]] = {}
 

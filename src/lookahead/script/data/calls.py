@@ -15,6 +15,7 @@ from lookahead.script.data.paths import (
     MODULE,
     defines,
     is_a,
+    is_dispatcher,
     is_users_module,
     module_name,
     peek,
@@ -139,6 +140,13 @@ class Calls(Places):
                 found |= self._library(habits.READS, given, site)
         return found
 
+    def call_inherited(self, owners: Value, name: str, given: Arguments, site: object) -> Value:
+        """Through `super()`. It may be any of the script's methods of that name, or a library's."""
+        members = set().union(*(self.members(place, name) for place in self.plain(owners)))
+        if name == "__new__" or any(place[0] == IS and is_a(self.objects[place[1]], type) for place in owners):
+            raise CannotTell
+        return self.call(members, given, site) | self._library(habits.CHANGES, given.after(owners), site)
+
     def _all_classes(self) -> list[Any]:
         if self._classes is None:
             self._classes = [kind for kind in self.reach.classes if role_of(kind).users]
@@ -223,6 +231,8 @@ class Calls(Places):
             return made
         if role_of(kind).users:
             return self.call(self.members(place, "__call__"), given, site)
+        if is_dispatcher(thing):
+            raise CannotTell
         wrapped = GONE if is_a(thing, type) else peek(thing, "__wrapped__")
         if is_users_module(getattr(wrapped, "__module__", None)):
             return self.call(self.exact(wrapped, thing, (FIELD, "__wrapped__")), given, site)

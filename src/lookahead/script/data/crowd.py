@@ -5,20 +5,16 @@ Replay runs their code again. If a skipped call's record held one of their chang
 
 from __future__ import annotations
 
-import ast
 import sys
 from _thread import get_ident
-from contextlib import suppress
-from functools import cache
-from types import CellType, CodeType
+from types import CellType, CodeType, MethodType
 
 from lookahead.core.errors import Unsaveable
-from lookahead.script.data import sources, state
-from lookahead.script.data.habits import CHANGE_ARGUMENTS, CHANGE_RECEIVER
+from lookahead.script.data import state
 from lookahead.script.data.images import ANY_KEY, fill, keys_of, spots_of
 from lookahead.script.data.paths import CELL, FIELD, peek
-from lookahead.script.data.places import CannotTell
-from lookahead.script.origin import is_users
+from lookahead.script.data.sites import ATTRIBUTE, DRAW, sites_in
+from lookahead.script.origin import is_users, other_threads
 
 TYPE_CHECKING = False
 if TYPE_CHECKING:
@@ -26,17 +22,9 @@ if TYPE_CHECKING:
     from typing import Any
 
     from lookahead.script.data.images import Change
+    from lookahead.script.data.sites import Site
     from lookahead.script.data.watch import Watch
 
-    Site = tuple[object, int, object, bool]
-    """A change to what lies so many steps below a name, at a key; and whether it is reached from a global."""
-
-_ATTRIBUTE, _DRAW = object(), object()  # In the place of a name: any object's attribute, or any generator.
-
-_DRAWS = frozenset(
-    """choice choices expovariate gauss getrandbits integers normal permutation rand randint randn random randrange
-    sample shuffle uniform""".split()
-)
 _DRIVERS = "lookahead.script.drivers"
 _HAS_FAST_LOCALS = 1
 
@@ -51,7 +39,7 @@ class Crowd:
     @staticmethod
     def is_at_work() -> bool:
         """Whether any of them runs the script's code, in a tool or not. Many libraries have a thread of their own."""
-        return bool(_other_tasks() or any(_frames(with_tools=True)))
+        return bool(_other_tasks() or _targets() or any(_frames(with_tools=True)))
 
     def sift(self, changes: list[Change], watch: Watch) -> list[Change]:
         """Call after the body. Raises `Unsaveable` if its changes cannot be told from theirs."""
@@ -59,7 +47,7 @@ class Crowd:
         for change in changes:
             make, thing = change[:2]
             if make in state.DRAWING and (thing is None or thing is peek(sys.modules.get("random"), "_inst")):
-                if self._may_change([(_DRAW, None)], set(), []):
+                if self._may_change([(DRAW, None)], set(), []):
                     if thing is not None or watch.reach.names("random"):
                         raise Unsaveable("drew from a random generator that another thread or task draws from too")
                     continue
@@ -76,7 +64,7 @@ class Crowd:
         if self._sites is None:
             self._note()
             regions = [(code, min(lines), max(lines)) for code, lines in self._lines.items()]
-            self._sites = set().union(*(_sites(*region) for region in regions), *map(_sites, self._codes))
+            self._sites = set().union(*(sites_in(*region) for region in regions), *map(sites_in, self._codes))
             self._locals, self._globals = _variables({site[0] for site in self._sites})
         is_shared = any(id(thing) in identities for thing in way for identities in self._locals.values())
         for name, depth, key, is_global in self._sites:
@@ -95,7 +83,9 @@ class Crowd:
                 self._lines.setdefault(frame.f_code, []).append(frame.f_lineno or 0)
             else:
                 self._codes.add(frame.f_code)
-        self._codes.update(coroutine.cr_code for coroutine in _coroutines())
+        self._codes.update(_targets(), (coroutine.cr_code for coroutine in _coroutines()))
+        if get_ident() != main and other_threads() > 1:  # A pool's other threads may begin and end the same work.
+            self._codes.update(frame.f_code for frame in _outside(sys._getframe()))
 
 
 def _named(change: Change, way: list[Any], labels: list[Any]) -> tuple[list[Any], set[object], list[Any]]:
@@ -106,23 +96,36 @@ def _named(change: Change, way: list[Any], labels: list[Any]) -> tuple[list[Any]
         elif name not in ("cell_contents", "__dict__"):
             steps.append((name, thing))
     if type(change[1]) is CellType:
-        return [(_ATTRIBUTE, None)], {steps[-1][0]}, way
+        return [(ATTRIBUTE, None)], {steps[-1][0]}, way
     is_attribute = change[0] is fill or labels[-1:] == [(FIELD, "__dict__")]
-    return [(_ATTRIBUTE, None)] if is_attribute else steps, set(keys_of(change)), way[-3:]
+    return [(ATTRIBUTE, None)] if is_attribute else steps, set(keys_of(change)), way[-3:]
 
 
 def _frames(with_tools: bool = False) -> Iterator[tuple[int, Any]]:
     """Those of the script's own code on other threads, outside their tool calls."""
     for thread, innermost in sys._current_frames().items():
-        frame: Any = None if thread == get_ident() else innermost
-        outside: list[Any] = []
-        while frame:
-            if frame.f_globals.get("__name__") == _DRIVERS and not with_tools:
-                outside = []
-            elif is_users(frame.f_code.co_filename):
-                outside.append(frame)
-            frame = frame.f_back
-        yield from ((thread, frame) for frame in outside)
+        if thread != get_ident():
+            yield from ((thread, frame) for frame in _outside(innermost, with_tools))
+
+
+def _outside(frame: Any, with_tools: bool = False) -> list[Any]:
+    found: list[Any] = []
+    while frame:
+        if frame.f_globals.get("__name__") == _DRIVERS and not with_tools:
+            found = []
+        elif is_users(frame.f_code.co_filename):
+            found.append(frame)
+        frame = frame.f_back
+    return found
+
+
+def _targets() -> list[CodeType]:
+    """What other threads were started to run. A timer has no frame of it yet."""
+    threads = getattr(sys.modules.get("threading"), "_active", {}).copy()
+    threads.pop(get_ident(), None)
+    targets = [peek(thread, name) for thread in threads.values() for name in ("_target", "function")]
+    codes = [peek(one.__func__ if type(one) is MethodType else one, "__code__") for one in targets]
+    return [code for code in codes if type(code) is CodeType and is_users(code.co_filename)]
 
 
 def _other_tasks() -> set[Any]:
@@ -156,83 +159,3 @@ def _variables(wanted: set[object]) -> tuple[dict[object, set[int]], dict[object
                 for name in *code.co_varnames, *code.co_cellvars, *code.co_freevars:
                     names.pop(name, None)
     return local, shared
-
-
-@cache
-def _sites(code: CodeType, first: int = 0, last: int = sys.maxsize) -> frozenset[Site]:
-    """The changes between these lines, and in the functions of that file which are called from there."""
-    found: set[Site] = set()
-    with suppress(CannotTell):
-        pending = [(one, list(_between(one.body, first, last))) for one in sources.definitions_of(code)]
-        called: set[str] = set()
-        for owner, statements in pending:  # It grows meanwhile.
-            nodes = [node for statement in statements for node in _nodes(statement)]
-            own = _locals(owner) | set(code.co_freevars)
-            found.update(site for node in nodes for site in _sites_at(node, own))
-            names = {_called(node) for node in nodes if isinstance(node, ast.Call)} - called
-            called |= names
-            pending += [(one, one.body) for one in sources.functions_in(code.co_filename, names) if not _is_tool(one)]
-    return frozenset(found)
-
-
-def _between(body: Any, first: int, last: int) -> Iterator[ast.AST]:
-    for node in body if type(body) is list else [body]:
-        if not hasattr(node, "lineno") or (node.lineno <= last and node.end_lineno >= first):
-            if isinstance(node, ast.With | ast.If | ast.Try | ast.ExceptHandler):
-                yield from _between(list(ast.iter_child_nodes(node)), first, last)
-            else:
-                yield node
-
-
-def _nodes(node: ast.AST) -> Iterator[ast.AST]:
-    if not isinstance(node, ast.FunctionDef | ast.AsyncFunctionDef | ast.ClassDef):
-        yield node
-        for inner in ast.iter_child_nodes(node):
-            yield from _nodes(inner)
-
-
-def _locals(function: Any) -> set[str]:
-    if isinstance(function, ast.Module):
-        return set()
-    nodes = list(ast.walk(function))
-    names = {node.id for node in nodes if isinstance(node, ast.Name) and isinstance(node.ctx, ast.Store)}
-    names |= {node.arg for node in nodes if isinstance(node, ast.arg)}
-    return names - {name for node in nodes if isinstance(node, ast.Global | ast.Nonlocal) for name in node.names}
-
-
-def _is_tool(function: Any) -> bool:
-    return any(_called(one) == "tool" for one in function.decorator_list)
-
-
-def _called(node: Any) -> str:
-    callee = getattr(node, "func", node)
-    return str(getattr(callee, "id", getattr(callee, "attr", "")))
-
-
-def _sites_at(node: ast.AST, own: set[str]) -> Iterator[Site]:
-    if isinstance(node, ast.Call):
-        if (name := _called(node)) in _DRAWS:
-            yield _DRAW, 0, ANY_KEY, True
-        if isinstance(node.func, ast.Attribute) and (name in CHANGE_RECEIVER or name in _DRAWS):
-            yield _site(node.func.value, ANY_KEY, own)
-        if node.args and (name in CHANGE_ARGUMENTS or name == "next"):
-            yield _site(node.args[0], ANY_KEY, own)
-    elif isinstance(node, ast.AugAssign):
-        yield _site(node.target, ANY_KEY, own)
-    elif isinstance(getattr(node, "ctx", None), ast.Store | ast.Del):
-        if isinstance(node, ast.Subscript):
-            yield _site(node.value, node.slice.value if isinstance(node.slice, ast.Constant) else ANY_KEY, own)
-        elif isinstance(node, ast.Attribute):
-            yield _ATTRIBUTE, 0, node.attr, _site(node.value, ANY_KEY, own)[3]
-        elif isinstance(node, ast.Name) and node.id not in own:
-            yield _ATTRIBUTE, 0, node.id, True
-
-
-def _site(node: Any, key: object, own: set[str]) -> Site:
-    names: list[object] = []
-    while isinstance(node, ast.Attribute | ast.Subscript):
-        names.append(node.attr if isinstance(node, ast.Attribute) else getattr(node.slice, "value", None))
-        node = node.value
-    names.append(start := getattr(node, "id", ""))
-    depth = next(place for place, name in enumerate(names) if type(name) is str)
-    return names[depth], depth, key, start not in own

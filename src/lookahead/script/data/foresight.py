@@ -12,7 +12,7 @@ import operator
 import sys
 from types import ModuleType
 
-from lookahead.script.data import sources
+from lookahead.script.data import listeners, sources
 from lookahead.script.data.bytecode import names_in
 from lookahead.script.data.calls import Arguments, Calls
 from lookahead.script.data.paths import CELL, FIELD, ITEM, KEY, MODULE, is_a, is_array, is_users_module, peek
@@ -26,6 +26,7 @@ if TYPE_CHECKING:
     from typing import Any
 
 _MOST_ROUNDS = 30
+_BACK_DOORS = "__subclasses__", "f_globals"
 _ARITHMETIC: dict[type, Any] = {
     ast.Add: operator.add,
     ast.Sub: operator.sub,
@@ -46,7 +47,7 @@ class Foresight(Calls):
     def read(self, names: list[str]) -> None:
         """`names` are those of the last of the roots, which were given as keywords."""
         reach = self.reach
-        if any(map(sources.changes_when_read, reach.classes | reach.sampled)):
+        if any(map(sources.changes_when_read, reach.classes | reach.sampled)) or any(map(reach.names, _BACK_DOORS)):
             raise CannotTell
         tool, *values = (self.exact(thing, reach.roots, (ITEM, place)) for place, thing in enumerate(reach.roots))
         listed = len(values) - len(names)
@@ -55,9 +56,15 @@ class Foresight(Calls):
             known = self.growth
             self._read.clear()
             self._call_back(Arguments([self.call(tool, given, "tool")]), set(), "result")
+            self.hear()
             if self.growth == known:
                 return
         raise CannotTell
+
+    def hear(self) -> None:
+        """Anything that the body prints or logs goes to these."""
+        for listener in self.reach.listeners:
+            self.protocol(self.exact(listener), listeners.METHODS, {OUTSIDE}, "listener")
 
     @property
     def changes_anything(self) -> bool:
@@ -270,7 +277,14 @@ class _Frame:
                 given.named[keyword.arg] = self.value(keyword.value)
             else:
                 given.spread |= self._sight.items(self.value(keyword.value))
+        match node.func:
+            case ast.Attribute(ast.Call(ast.Name("super"), []), name) if first := self._first_parameter():
+                return self._sight.call_inherited(self._sight.get((self, first)), self._mangled(name), given, node)
         return self._sight.call(self.value(node.func), given, node)
+
+    def _first_parameter(self) -> str | None:
+        parameters = self.nodes[0].args
+        return next((one.arg for one in (*parameters.posonlyargs, *parameters.args)), None)
 
     def _comprehension(self, node: ast.comprehension) -> None:
         self._assign(node.target, self._iterate(self.value(node.iter), node))

@@ -286,7 +286,7 @@ def keys_of(change: Change) -> list[Any]:
 
 
 def spots_of(change: Change) -> set[Spot]:
-    if change[1] is None or change[0] is arrange:
+    if change[1] is None or change[0] in (arrange, repeat_steps):
         return set()
     return {spot_of(change[1], key) if change[0] is fill else (id(change[1]), key) for key in keys_of(change)}
 
@@ -344,12 +344,17 @@ def _mapping_change(thing: Any, before: tuple[list[Any], list[Any]], after: tupl
 def _set_change(thing: Any, before: list[Any], after: list[Any]) -> Change:
     old, new = set(map(id, before)), set(map(id, after))
     gone, added = [item for item in before if id(item) not in new], [item for item in after if id(item) not in old]
-    repeatable = len(after) <= _ORDERED_SET and ATOMS.issuperset(map(type, after))
-    return exchange, thing, (len(gone), _order(after) if repeatable else None), gone + added
+    if len(after) > _ORDERED_SET:
+        return exchange, thing, (len(gone), None), gone + added
+    from lookahead.script.data.sets import layout_of
+
+    return exchange, thing, (len(gone), layout_of(thing)), gone + added
 
 
-def _order(items: Any) -> list[int]:
-    return [hash(item) & 0xFFFFFFFF for item in items]
+def repeat_steps(thing: Any, steps: list[tuple[Any, ...]]) -> None:
+    """Each is a function and its further arguments. They are the call's own, whatever other threads did meanwhile."""
+    for function, *arguments in steps:
+        function(thing, *arguments)
 
 
 # Each of these may be applied twice with the same result, since a generator or another thread may have done it first.
@@ -393,28 +398,13 @@ def arrange(thing: Any, _: int, keys: list[Any]) -> None:
         update(thing, len(keys), [*keys, *_flat((key, dict.__getitem__(thing, key)) for key in keys)])
 
 
-def exchange(thing: Any, details: tuple[int, list[int] | None], items: list[Any]) -> None:
-    gone, order = details
+def exchange(thing: Any, details: tuple[int, Any], items: list[Any]) -> None:
+    gone, layout = details
     for item in items[:gone]:
         set.discard(thing, item)
     for item in items[gone:]:
         set.add(thing, item)
-    if order and _order(set.__iter__(thing)) != order:
-        _reorder(thing, order)
+    if layout:
+        from lookahead.script.data.sets import lay_out
 
-
-def _reorder(thing: Any, order: list[int]) -> None:
-    """A set's order depends on the order in which colliding members came, so search for one that gives it."""
-    places = {code: place for place, code in enumerate(order)}
-    wanted = sorted(set.__iter__(thing), key=lambda item: places.get(hash(item) & 0xFFFFFFFF, 0))
-    arrivals, seed = list(wanted), 1
-    for _ in range(200_000 // len(wanted)):
-        trial = list(set(arrivals))
-        if (place := _common(trial, wanted)) == len(wanted):
-            set.clear(thing)
-            set.update(thing, arrivals)
-            return
-        seed = seed * 48271 % 2147483647
-        moved = wanted[place] if seed & 12 else wanted[seed % len(wanted)]
-        arrivals.remove(moved)
-        arrivals.insert(seed % (len(arrivals) + 1), moved)
+        lay_out(thing, layout)

@@ -6,7 +6,7 @@ from types import FunctionType
 
 from lookahead.core.errors import Unsaveable
 from lookahead.script.arguments import is_credential
-from lookahead.script.data.images import update
+from lookahead.script.data.images import keys_of, update
 from lookahead.script.data.roles import role_of
 from lookahead.script.origin import is_users
 
@@ -19,6 +19,8 @@ if TYPE_CHECKING:
     from lookahead.script.data.images import Change
     from lookahead.script.data.watch import Watch
 
+_ALL_DATA = "argparse", "contextlib", "email", "sched", "unittest"  # Their objects keep nothing for themselves.
+
 
 def without_machinery(
     watch: Watch, budget: Budget, changes: list[Change], faults: list[tuple[Any, str]], check: Callable[[Any], object]
@@ -28,6 +30,7 @@ def without_machinery(
         if faults:
             raise Unsaveable(faults[0][1])
         return changes
+    dropped: dict[int, Any] = {}
     owners = [_library_owner(watch, change[1]) for change in changes]
     changes = [
         _less_cached_methods(one) if owner is not None else one for one, (owner, _) in zip(changes, owners, strict=True)
@@ -40,16 +43,34 @@ def without_machinery(
                     raise Unsaveable("changed a library's credentials, which are never stored")
                 check(change)
             except Unsaveable:
-                if not _are_private(_unsaveable_names(change, check) + labels):
+                if not _is_machinery(owner, _unsaveable_names(change, check) + labels):
                     raise
-                budget.ignore(owner)
+                dropped[id(owner)] = owner
     for thing, fault in faults:
         owner, labels = _library_owner(watch, thing)
-        if owner is None or not _are_private(labels):
+        if owner is None or not _is_machinery(owner, labels):
             raise Unsaveable(fault)
+        dropped[id(owner)] = owner
+    for change, (owner, labels) in zip(changes, owners, strict=True):
+        if id(owner) in dropped and (name := _read_by_script(change, labels)):
+            raise Unsaveable(f"changed the {name} of a {type(owner).__name__}, whose state cannot be saved")
+    for owner in dropped.values():
         budget.ignore(owner)
     ignored = budget.ignored
     return [change for change, (owner, _) in zip(changes, owners, strict=True) if id(owner) not in ignored]
+
+
+def _is_machinery(owner: Any, names: list[Any]) -> bool:
+    return _are_private(names) and type(owner).__module__.partition(".")[0] not in _ALL_DATA
+
+
+def _read_by_script(change: Change, labels: list[Any]) -> str | None:
+    """The public attribute of the library's object that the change is in, if the script's code has that name."""
+    from lookahead.script.data.sources import names_of_script
+
+    inner = [name for name in labels if name != "__dict__"]
+    names = inner[-1:] or (keys_of(change) if change[3] is not None else [])
+    return next((name for name in names if name in names_of_script() and not _are_private([name])), None)
 
 
 def _unsaveable_names(change: Change, check: Callable[[Any], object]) -> list[Any]:

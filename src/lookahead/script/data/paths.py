@@ -90,6 +90,11 @@ def is_array(thing: Any) -> bool:
     return type(thing).__name__ in ("ndarray", "memmap") and type(thing).__module__ == "numpy"
 
 
+def is_dispatcher(function: Any) -> bool:
+    """Whether `functools.singledispatch` has made it of a function of the script's."""
+    return peek(function, "registry") is not GONE and is_users_module(peek(function, "__module__"))
+
+
 def features(fields: Iterable[Any]) -> list[Any]:
     """What tells apart the members of a set, whose order depends on their addresses."""
     return [field for field in fields if type(field) in ATOMS and type(field) is not object]

@@ -6,7 +6,7 @@ import sys
 from types import BuiltinFunctionType, CellType, FunctionType, MemberDescriptorType, ModuleType
 
 from lookahead.script.arguments import is_credential
-from lookahead.script.data import roles, state
+from lookahead.script.data import listeners, roles, state
 from lookahead.script.data.bytecode import names_in, stored_by, stored_on_globals, uses
 from lookahead.script.data.paths import (
     ATOMS,
@@ -15,7 +15,10 @@ from lookahead.script.data.paths import (
     FIELD,
     ITEM,
     MODULE,
+    RESULT,
+    defines,
     is_a,
+    is_dispatcher,
     is_users_module,
     module_name,
     peek,
@@ -33,7 +36,15 @@ if TYPE_CHECKING:
 _THREADS = frozenset({"threading", "concurrent", "concurrent.futures"})
 _IMPORTERS = ANY_GLOBAL | {"importlib", "pkgutil", "runpy"}
 _LISTS_OF_SYS = frozenset({"argv", "meta_path", "path", "path_hooks"})
+_OF_DATABASES = "create_aggregate", "create_collation", "create_function", "deserialize", "load_extension"
 _PARTS = ("__self__", "__func__", "fget", "fset", "fdel", "func", "args", "keywords")
+
+
+def _is_in_transaction(connection: Any) -> bool:
+    try:
+        return bool(connection.in_transaction)
+    except Exception:  # It is closed.
+        return False
 
 
 class Reach(Walk):
@@ -43,6 +54,7 @@ class Reach(Walk):
         self.http = False  # It has an HTTP client to hand.
         self.libraries: set[str] = set()
         self.settings: list[Any] = []  # Data of libraries that a function which it names may change.
+        self.listeners: list[Any] = []
         self._package_data: list[Any] = []
         self._modules: dict[str, Any] = {}  # The libraries that it names, and their functions.
         self._functions: list[tuple[Any, str]] = []
@@ -97,6 +109,8 @@ class Reach(Walk):
     def _function(self, function: Any) -> None:
         self.link(function.__dict__.get("__wrapped__"), function, (FIELD, "__wrapped__"))
         code, namespace = function.__code__, function.__globals__
+        if is_dispatcher(function):
+            self.link(function.registry, function, (FIELD, "registry"))
         if namespace is not self._home and not is_users(code.co_filename):
             self._library(function.__module__)
             if self._named and function.__name__ == function.__qualname__ and not is_users_module(function.__module__):
@@ -139,6 +153,12 @@ class Reach(Walk):
         for name in sys.modules.keys() & names:  # The body may import it.
             if is_users_module(name):
                 self.link(sys.modules[name], self.roots, (MODULE, name))
+        if "__subclasses__" in names:
+            from lookahead.script.data.sources import classes
+
+            for module, name, cls in classes():
+                self.link(sys.modules[module], self.roots, (MODULE, module), visit=False)
+                self.link(cls, sys.modules[module], (FIELD, name))
         self._names.update(names)
 
     def _module(self, module: ModuleType) -> None:
@@ -176,6 +196,18 @@ class Reach(Walk):
         for key, kind in settings.named_by(named, {*self._modules, *self.libraries, *homes}):
             self.special[key] = kind, None
         self._handles = []
+        self._take_listeners("of_print")
+        if "logging" in self.libraries or "logging" in self._names:
+            self._take_listeners("of_logging")
+
+    def _take_listeners(self, finder: str) -> None:
+        if found := getattr(listeners, finder)():
+            self.link(listeners, self.roots, (MODULE, listeners.__name__), visit=False)
+            self.link(found, listeners, (RESULT, finder), visit=False)
+            for place, one in enumerate(found):
+                self.link(one, found, (ITEM, place))
+            self.listeners += found
+            self._code_seen[id(found)] = found
 
     def _take_names(self, module: Any) -> Iterator[Any]:
         """Yields the library's own modules that are among them."""
@@ -224,7 +256,10 @@ class Reach(Walk):
                 is_member = any(type(vars(base).get(field)) is MemberDescriptorType for base in kind.__mro__)
                 if is_member or (type(fields) is dict and field in fields):
                     self._take_stored(handle, field)
-        if role_of(kind).name == "sqlite3.Cursor":
+        if defines(kind, "total_changes"):
+            for name in self._names.intersection(_OF_DATABASES + ("rollback",) * _is_in_transaction(handle)):
+                self.special[name] = state.UNSEEN, name
+        elif role_of(kind).name == "sqlite3.Cursor":
             if self._names.isdisjoint(("execute", "executemany", "executescript")):
                 self.special[id(handle)] = state.READ_CURSOR, handle
             elif self._names.isdisjoint(("fetchall", "fetchmany", "fetchone")):

@@ -37,9 +37,10 @@ _SLOTS = {
     "queue.Queue": ("queue", "unfinished_tasks"),
     "queue.LifoQueue": ("queue", "unfinished_tasks"),
     "queue.PriorityQueue": ("queue", "unfinished_tasks"),
-    "asyncio.queues.Queue": ("_queue", "_unfinished_tasks"),
 }
 _SHARED = {"threading.Event": state.EVENT, "_thread.lock": state.LOCK, "_queue.SimpleQueue": state.SIMPLE_QUEUE}
+_WEAK = "weakref.WeakKeyDictionary", "weakref.WeakValueDictionary", "_weakrefset.WeakSet"
+_OF_TASKS = "asyncio.queues.", "asyncio.locks.", "_asyncio.Future", "concurrent.futures._base.Future"
 
 
 class Role:
@@ -99,6 +100,12 @@ def watched_slots(role: Role) -> tuple[str, ...]:
     return () if other_threads() and not role.name.startswith("logging") else _SLOTS.get(role.name, ())
 
 
+def is_handover(role: Role) -> bool:
+    """Whether it passes something between threads or tasks, and there may be others."""
+    is_of_threads = is_special(role) and not role.name.startswith("logging")
+    return role.name.startswith(_OF_TASKS) or (is_of_threads and other_threads() > 0)
+
+
 def is_special(role: Role) -> bool:
     return role.name in _SLOTS or role.name in _SHARED
 
@@ -116,4 +123,6 @@ def watcher_of(thing: Any, role: Role) -> state.Kind | None:
         return None if kind.__name__ == "SystemRandom" else state.RANDOM
     if defines(kind, "total_changes"):
         return state.DATABASE
+    if role.name in _WEAK:
+        return state.WEAK
     return state.VARIABLE if kind.__name__ == "ContextVar" else None

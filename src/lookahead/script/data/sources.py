@@ -7,7 +7,7 @@ import sys
 from functools import cache, lru_cache
 from types import CodeType, FunctionType
 
-from lookahead.script.data.bytecode import codes_in
+from lookahead.script.data.bytecode import codes_in, names_in
 from lookahead.script.data.habits import CHANGE_RECEIVER
 from lookahead.script.data.paths import is_users_module, peek
 from lookahead.script.data.places import CannotTell
@@ -49,8 +49,13 @@ def definitions_of(code: CodeType) -> list[Any]:
     return definitions[code.co_name, code.co_firstlineno]
 
 
-def functions_in(filename: str, names: set[str]) -> list[Any]:
-    return [node for (name, _), nodes in _parsed(filename)[1].items() if name in names for node in nodes]
+def functions_named(filename: str, names: set[str]) -> list[Any]:
+    """Those in this file, and those in the script's other files that are in a module or a class."""
+    spaces = [getattr(sys.modules.get(module), "__dict__", {}) for module in _users_modules(len(sys.modules))]
+    spaces += [vars(cls) for *_, cls in classes()]
+    found = [space.get(name) for space in spaces for name in space.keys() & names]
+    files = {filename, *filter(is_users, (one.__code__.co_filename for one in found if type(one) is FunctionType))}
+    return [node for file in files for (name, _), nodes in _parsed(file)[1].items() if name in names for node in nodes]
 
 
 @cache
@@ -58,6 +63,9 @@ def changes_when_read(kind: type) -> bool:
     """Whether the script gave it a method that changes something, and that runs where the source shows no call."""
     bases = [base for base in kind.__mro__ if is_users_module(base.__module__)]
     codes = [one.__code__ for base in bases for name in _UNSEEN if type(one := peek(base, name)) is FunctionType]
+    for code in codes:  # It grows by the methods that they call.
+        named = [peek(base, name) for base in bases for name in names_in(code)]
+        codes += {one.__code__ for one in named if type(one) is FunctionType}.difference(codes)
     written = [code for code in codes if is_users(code.co_filename) and not code.co_filename.startswith("<")]
     for code in written:
         for node in (node for definition in definitions_of(code) for node in ast.walk(definition)):
@@ -68,6 +76,13 @@ def changes_when_read(kind: type) -> bool:
                 if not is_own and (not isinstance(node.ctx, ast.Load) or getattr(node, "attr", "") in CHANGE_RECEIVER):
                     return True
     return False
+
+
+@cache
+def names_of_script() -> frozenset[object]:
+    """The names in the code of the script's own file."""
+    codes = _parsed(getattr(sys.modules["__main__"], "__file__", ""))[0]
+    return frozenset(name for code in codes for name in code.co_names)
 
 
 @lru_cache(1)

@@ -10,6 +10,7 @@ import gc
 import os
 import stat
 import sys
+from itertools import count
 
 from lookahead.core.errors import Unsaveable
 from lookahead.script import inputs
@@ -21,6 +22,9 @@ TYPE_CHECKING = False
 if TYPE_CHECKING:
     from collections.abc import Callable
     from typing import Any
+
+_TEXT = "String8", b"String8"
+_serials = count()
 
 
 class Kind:
@@ -168,31 +172,48 @@ def _file_apply(file: Any, change: tuple[int, bytes]) -> None:
 
 def _credentials(client: Any) -> object:
     cookies = getattr(client.cookies, "jar", client.cookies)
-    return [(cookie.name, cookie.value) for cookie in cookies], dict(client.headers)
+    return (
+        [(cookie.name, cookie.value) for cookie in cookies],
+        dict(client.headers),
+        repr(client.params),
+        id(client.auth),
+    )
 
 
 def _client_change(client: Any, before: object) -> None:
     if _credentials(client) != before:
-        raise Unsaveable("changed an HTTP client's cookies or headers, which are never stored")
+        raise Unsaveable("changed an HTTP client's parameters, cookies or headers, which are never stored")
 
 
-def _database_rows(connection: Any) -> int | None:
+def _database_look(connection: Any) -> tuple[int, bool, bool, list[Any]] | None:
+    """Its count of changed rows, whether it is in a transaction or in memory, and what else only it keeps."""
     try:
-        return int(connection.total_changes)
+        counts = connection.total_changes, connection.in_transaction
     except Exception:  # It is closed, or belongs to another thread.
         return None
+    try:
+        texts = [step[5] for step in _program(connection, "pragma database_list") if step[1] in _TEXT]
+        files = dict(zip(texts[::2], texts[1::2], strict=True))
+        own = [files, _program(connection, "pragma foreign_keys")]
+        for name in (name for name, file in files.items() if not file):  # A query's program has the schema's version.
+            own += _program(connection, f'select 1 from "{os.fsdecode(name)}".sqlite_master')
+        return *counts, not texts[1], own
+    except Exception:  # The script's authorizer forbids it.
+        return *counts, True, []
 
 
-def _database_change(connection: Any, before: int | None) -> None:
-    if _database_rows(connection) not in (before, None) and (connection.in_transaction or _is_in_memory(connection)):
-        raise Unsaveable("changed a SQLite database that is in memory or not committed")
+def _database_change(connection: Any, before: tuple[int, bool, bool, list[Any]] | None) -> None:
+    if before and (now := _database_look(connection)):
+        if now[0] != before[0] and (now[1] or now[2]):
+            raise Unsaveable("changed a SQLite database that is in memory or not committed")
+        if now[3] != before[3]:
+            raise Unsaveable("changed a SQLite connection's settings, or tables that are temporary or in memory")
 
 
-def _is_in_memory(connection: Any) -> bool:
-    """The pragma's answer stands in its program, so it need not run, and no trace callback hears of it."""
+def _program(connection: Any, statement: str) -> list[Any]:
+    """An answer that stands in the program needs no run, so no trace callback hears of it."""
     cursor = sys.modules["_sqlite3"].Cursor(connection)  # It has none of the script's row factories.
-    texts = [step[5] for step in cursor.execute("explain pragma database_list") if step[1] in ("String8", b"String8")]
-    return not (texts[1:] and texts[1])
+    return list(cursor.execute(f"explain {statement} -- {next(_serials)}"))  # A kept statement would be out of date.
 
 
 def has_rows_left(cursor: Any) -> bool:
@@ -219,6 +240,16 @@ def _variable_change(variable: Any, before: object) -> tuple[object] | None:
 
 def _variable_apply(variable: Any, change: tuple[object]) -> None:
     variable.set(change[0])
+
+
+def _weak_entries(table: Any) -> set[object]:
+    data = table.data.copy()
+    return set(zip(map(id, data), map(id, data.values() if type(data) is dict else data), strict=True))
+
+
+def _weak_change(table: Any, before: set[object]) -> None:
+    if not _weak_entries(table) <= before:
+        raise Unsaveable(f"put something in a {type(table).__name__}")
 
 
 def _lock_apply(lock: Any, locked: bool) -> None:
@@ -265,8 +296,9 @@ LOCK = _whole(lambda lock: lock.locked(), _lock_apply)
 EVENT = _whole(lambda event: event.is_set(), _event_apply)
 SIMPLE_QUEUE = Kind(_simple_queue_look, _simple_queue_change, _simple_queue_apply)
 CLIENT = Kind(_credentials, _client_change, None)
-DATABASE = Kind(_database_rows, _database_change, None)
+DATABASE = Kind(_database_look, _database_change, None)
 READ_CURSOR = Kind(has_rows_left, _cursor_change, None)
 FILLED_CURSOR = Kind(lambda _: False, _cursor_change, None)
 SECRET = Kind(lambda slot: peek(*slot), _secret_change, None)
+WEAK = Kind(_weak_entries, _weak_change, None)
 UNSEEN = Kind(lambda _: None, _unseen_change, None)

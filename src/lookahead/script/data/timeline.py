@@ -65,6 +65,7 @@ class Timeline:
         sight.forget_changes()
         for thing in sight.reach.roots:  # Any use of an iterator or the like may change it.
             sight.exact(thing)
+        sight.hear()
         self._changes.append((0, _spots(sight)))
         counts: dict[object, list[tuple[int, int, Spot, int]]] = {}
         targets = set()

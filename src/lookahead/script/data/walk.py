@@ -43,7 +43,7 @@ _HOLDERS = frozenset({"csv", "_csv", "argparse"})  # Their objects hold the scri
 _VIEWS = frozenset({"builtins.dict_values", "builtins.dict_items", "builtins.mappingproxy"})
 _CALLED_BACK = ("write", "flush", "read", "readline")  # A library calls these on an object that it is given.
 _ANY_ATTRIBUTE = frozenset("getattr setattr vars __dict__ __getattribute__ attrgetter methodcaller asdict".split())
-ANY_GLOBAL = frozenset({"globals", "eval", "exec", "modules", "import_module", "__import__"})
+ANY_GLOBAL = frozenset({"globals", "f_globals", "eval", "exec", "modules", "import_module", "__import__"})
 
 
 class Walk:
@@ -56,6 +56,7 @@ class Walk:
         self._noted = self._searches = 0
         self.slots: dict[tuple[int, str], tuple[Any, Any]] = {}  # Owners and values.
         self.special: dict[object, tuple[state.Kind, Any]] = {}
+        self.handovers: dict[int, Any] = {}  # Queues, events and the like that the script's code names.
         self.left_out: list[Any] = []  # What the allowance did not cover.
         self.is_partial = False  # Some of what the body can reach has not been walked.
         self.classes: set[type] = set()
@@ -306,6 +307,10 @@ class Walk:
         kind = type(thing)
         if watcher := roles.watcher_of(thing, role):
             cost = cost_of_bytes(4 * state.memory_size(thing)) if watcher is state.MEMORY_FILE else 0
+            if watcher is state.WEAK and not self._named:
+                return
+            if watcher is state.VARIABLE and thing.get(state.Kind) is not state.Kind:
+                self.link(thing.get(), thing, (RESULT, "get"))
             self._handles += [thing] * (self._named and role.opaque)
             self.connections |= watcher in (state.FILE, streams.ENCODER) and self._named
             self._watch(thing, role, watcher, cost)
@@ -321,6 +326,8 @@ class Walk:
         elif role.opaque or roles.is_special(role):
             for name in roles.watched_slots(role):
                 self.slot(thing, name)
+            if self._named and roles.is_handover(role):
+                self.handovers[id(thing)] = thing
             self._handles += [thing] * self._named
         elif not (defines(kind, "getrandbits") or streams.is_standard(thing) or self._postpones(kind, [thing])):
             self._native(thing, role)

@@ -35,13 +35,23 @@ _TOO_MUCH = "may have changed more of the script's data than could be checked in
 
 
 class Watch:
-    def __init__(self, budget: Budget, roots: tuple[Any, ...], names: list[str], seconds: float) -> None:
-        """`names` are those of the last of the roots, and `seconds` is how long the tool's last call took."""
+    def __init__(
+        self, budget: Budget, roots: tuple[Any, ...], names: list[str], seconds: float, is_crowded: bool = False
+    ) -> None:
+        """`names` are those of the last of the roots, and `seconds` is how long the tool's last call took.
+
+        If other threads or tasks are about, only what the body may change is watched, since the rest is their doing.
+        """
         self._budget, self._names = budget, names
         self._blind, self._code = "", id(peek(roots[0], "__code__"))
         self._mortals: Mortals | None = None
         self.has_failed = False  # A class of the user's objected, or another thread came in between.
+        self._crowd: Crowd | None = None
         try:
+            if is_crowded:  # They are noted first, as one may change what has been copied and then end.
+                from lookahead.script.data import crowd
+
+                self._crowd = crowd.Crowd()
             usual = min(_FIRST_LOOK, _GLANCE if self._code in budget.outgrown else _FIRST_LOOK)
             self.reach = Reach(roots, usual + seconds * _SHARE_OF_CALL * ITEMS_A_SECOND, budget.ignored)
         except Exception as error:
@@ -49,15 +59,14 @@ class Watch:
             self.reach.connections = True
         self.has_looked = self.has_searched = False
         self.reach.is_partial = bool(self.reach.left_out)
-        self._crowd: Crowd | None = None
         self._modules, self._unimported = sys.modules.copy(), self.reach.unimported()
         self._before: list[tuple[object, state.Kind, Any, Any]] = []
         self._paths: dict[int, Path] = {id(roots): ()}
 
-    def look(self, late: bool = False, is_crowded: bool = False) -> None:
+    def look(self, late: bool = False, is_at_work: Callable[[], bool] = bool) -> None:
         """`late`: the body has been running unwatched, which is safe only if it can change nothing.
 
-        If other threads or tasks are about, only what the body may change is watched, since the rest is their doing.
+        `is_at_work` tells whether the one that calls it works for the body.
         """
         reach, self.has_looked = self.reach, True
         if self._blind:
@@ -66,13 +75,18 @@ class Watch:
             reach.extend()
             reach.is_partial = bool(reach.left_out)
             if late:
+                self._crowd = None
                 with _Foresight(reach, self._names) as sight:
                     self._blind = "began to do more than HTTP part way" if not sight or sight.changes_anything else ""
             else:
-                self._choose(is_crowded and self._meet_crowd())
+                self._choose(self._is_shared())
             if self._blind:
                 self._give_up(self._blind)
                 return
+            if reach.handovers:
+                from lookahead.script.data import handovers
+
+                reach.special.update(handovers.watchers(reach, None if late else is_at_work))
             for name, (kind, thing) in list(reach.special.items()):
                 self._before.append((name, *self._look_at(kind, thing)))
             # An iterator's place includes those of its sources. It is restored first, since advancing it moves them.
@@ -242,13 +256,13 @@ class Watch:
                 raise
             return native.SEALED, thing, native.SEALED.look(thing)
 
-    def _meet_crowd(self) -> bool:
-        """Returns whether they are at work for themselves."""
-        from lookahead.script.data.crowd import Crowd
-
-        self._crowd, kinds = Crowd(), self.reach.classes
+    def _is_shared(self) -> bool:
+        """Whether other threads or tasks are at work for themselves."""
+        if not self._crowd:
+            return False
+        kinds = self.reach.classes
         hands_over = any(kind.__name__.endswith(_GO_BETWEENS) and not role_of(kind).users for kind in kinds)
-        return not hands_over and Crowd.is_at_work()
+        return not hands_over and self._crowd.is_at_work()
 
     def _choose(self, is_shared: bool) -> None:
         """What to watch, if that cannot be all that the body reaches."""
