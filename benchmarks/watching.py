@@ -50,15 +50,15 @@ ROWS = {rows}
 
 @tool(prefetch=True)
 def act(k):
-    time.sleep(0.02), os.umask(0o77)  # No replay restores that, so it shows whether a body ran.
+    time.sleep(0.02), sys.setswitchinterval(0.5)  # No replay restores that, so it shows whether a body ran.
     {}
 
-times, _ = [], os.umask(0o22)
+times = []
 for k in range(300, 330):
     began = time.clock_gettime(time.CLOCK_MONOTONIC)
     act(k)
     times.append(time.clock_gettime(time.CLOCK_MONOTONIC) - began)
-print(json.dumps(times), "\\nran" * (os.umask(0) == 0o77), file=sys.stderr)
+print(json.dumps(times), "\\nran" * (sys.getswitchinterval() > 0.4), file=sys.stderr)
 print({})
 """
 
