@@ -18,11 +18,9 @@ from lookahead.shadow.routines import MOST_FUNCTIONS, Routine, routine_of
 from lookahead.shadow.source import is_users_class
 from lookahead.shadow.state import Dead, Frame, Heavy, S, Site
 from lookahead.shadow.tools import call_tool
-from lookahead.shadow.values import ABSTRACT, ATOMS, NEVER, Blocked, Split, Unknown, choice, identity
+from lookahead.shadow.values import ABSTRACT, ATOMS, NEVER, Args, Blocked, Kwargs, Split, Unknown, choice, identity
 from lookahead.shadow.worlds import Survey, apply, by_case, deps_of, spread
 
-Args = tuple[Any, ...]
-Kwargs = dict[str, Any]
 DEEPEST = 100
 BLIND_DEPTH = 2
 """Recursion on unknown arguments, in a minority of the worlds, is followed no deeper."""

@@ -2,6 +2,7 @@
 
 from __future__ import annotations
 
+import functools
 from hashlib import shake_128
 from typing import Any
 
@@ -18,6 +19,11 @@ def sample(share: float, place: str) -> int:
     if scaled >= 1 << _STEPS:
         return ALL
     nth = S.samples[place] = S.samples.get(place, 0) + 1
+    return _draw(scaled, place, nth)
+
+
+@functools.lru_cache(2048)
+def _draw(scaled: int, place: str, nth: int) -> int:
     bits = int.from_bytes(shake_128(f"{place} {nth}".encode()).digest(_STEPS * WORLDS // 8))
     mask = 0
     for step in range(_STEPS):

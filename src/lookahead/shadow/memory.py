@@ -30,19 +30,19 @@ def _outline(value: Any, depth: int) -> Any:
     kind = type(value)
     if kind in ATOMS:
         return value if kind is str else repr(value) if kind is not bytes else (0, value)
-    if kind.__module__ == "re" and kind.__name__ == "Match":
-        return 10, value.string, value.regs
-    if issubclass(kind, str | int | float) or kind.__module__ in _PLAIN_DATA:
-        return kind.__name__, repr(value)
+    if kind is FunctionType:
+        cells = [cell.cell_contents for cell in value.__closure__] if value.__closure__ and depth > 6 else None
+        return 3, value.__qualname__, cells and _outline(cells, 2)
     if value is ...:
         return 8
     if depth and issubclass(kind, (list, tuple, set, frozenset)) and len(value) < 2_000:
         return 1, *[item if type(item) is str else _outline(item, depth - 1) for item in value]
     if depth and issubclass(kind, dict) and len(value) < 2_000:
         return 2, _outline(list(value), 1), _outline(list(value.values()), depth)
-    if kind is FunctionType:
-        cells = [cell.cell_contents for cell in value.__closure__] if value.__closure__ and depth > 6 else None
-        return 3, value.__qualname__, _outline(cells, 2)
+    if kind.__module__ == "re" and kind.__name__ == "Match":
+        return 10, value.string, value.regs
+    if issubclass(kind, (str, int, float)) or kind.__module__ in _PLAIN_DATA:
+        return kind.__name__, repr(value)
     if kind is MethodType:
         return 4, value.__func__.__qualname__, _outline(value.__self__, depth - 1)
     if depth and (is_users_class(kind) or hasattr(kind, "model_fields_set")) and not issubclass(kind, type):

@@ -14,15 +14,16 @@ from typing import Any
 
 from lookahead.shadow import memory, redo, stand_ins
 from lookahead.shadow.heap import MISSING, fresh
-from lookahead.shadow.native import WORTH_BUILDING, note_blocked_call
+from lookahead.shadow.native import note_blocked_call
 from lookahead.shadow.occurrences import place_here, reach
 from lookahead.shadow.state import Change, Reached, S
-from lookahead.shadow.values import ABSTRACT, ATOMS, Unknown, identity
-from lookahead.shadow.worlds import Survey
+from lookahead.shadow.tools import WORTH_CALLING, unlikely_call
+from lookahead.shadow.values import ABSTRACT, ATOMS, Args, Kwargs, Split, Unknown, identity
+from lookahead.shadow.worlds import Survey, by_case
 
-Args = tuple[Any, ...]
-Kwargs = dict[str, Any]
+Invoke = Callable[[Args, Kwargs], Any]
 Kept = tuple[Callable[[], Any], list[Change]]
+_FEW_CASES = 4
 _firsts: dict[Any, Reached] = {}
 _waiting: dict[Any, list[Change]] = {}  # Those that give an Unknown while their call has no result.
 _values: dict[Any, Kept] = {}
@@ -32,17 +33,23 @@ _lenders: dict[tuple[str, str], Kept] = {}
 """By function and key: values that a trial may use for other calls, to save parsing a stand-in."""
 _examples: dict[tuple[str, str], Reached | None] = {}
 """By function and place: the call that it has been seen to make, if it has got so far."""
+_storeless: set[tuple[str, str]] = set()
+"""Functions, with their call sites, that store nothing while their call has no result."""
 
 
-def through(routine: str, function: Any, invoke: Callable[[Args, Kwargs], Any], args: Args, kwargs: Kwargs) -> Any:
+def through(routine: str, function: Any, invoke: Invoke, args: Args, kwargs: Kwargs) -> Any:
     """`invoke(args, kwargs)`, or what it gave the last time."""
     run = functools.partial(invoke, args, kwargs)
-    if S.replaying or S.body or S.odds() < WORTH_BUILDING:
+    if S.replaying or S.body:
         return run()
+    if S.odds() < WORTH_CALLING:
+        return unlikely_call() if (routine, S.stack[-1].id) in _storeless else run()
     values, deps = [*args, *kwargs.values()], 0
     for index, value in enumerate(values):
         if type(value) is Unknown and value.valid is None:
             values[index], deps = ..., deps | value.deps
+        elif type(value) is Split and index < len(args) and _is_worth_parting(routine, value):
+            return _for_each_case(routine, function, invoke, args, kwargs, index)
         elif type(value) not in ATOMS and ((found := Survey(value)).dark or found.cuts):
             return run()
     name: Any = routine, S.stack[-1].id, memory.fingerprint(function, values, *kwargs)
@@ -77,6 +84,20 @@ def through(routine: str, function: Any, invoke: Callable[[Args, Kwargs], Any], 
         return _observe(name, 0, run)
     finally:
         S.recalled = None
+
+
+def _is_worth_parting(routine: str, value: Split) -> bool:
+    """Whether to go by the argument's few cases, each of which can be skipped. A side effect must not count twice."""
+    cases = [one for mask, one in value.cases if mask & S.guard]
+    is_simple = len(cases) <= _FEW_CASES and all(type(one) in (str, Unknown) for one in cases)
+    return is_simple and (routine, place_here()) in _examples
+
+
+def _for_each_case(routine: str, function: Any, invoke: Invoke, args: Args, kwargs: Kwargs, index: int) -> Any:
+    before, split, after = args[:index], args[index], args[index + 1 :]
+    return by_case(
+        split.cases, split.deps, lambda one: through(routine, function, invoke, (*before, one, *after), kwargs)
+    )
 
 
 def _skip_nonsense(name: Any, function: Any, values: list[Any]) -> Any:
@@ -138,6 +159,8 @@ def _observe(name: Any, deps: int, run: Callable[[], Any]) -> Any:
         first = _firsts[name] = _examples[name[0], place_here()] = calls[0]
         if first.key is None and type(value) is Unknown and value.deps == first.deps:
             _waiting[name] = changes
+            if not changes:
+                _storeless.add(name[:2])
         elif first.key and type(value) not in ABSTRACT:
             _keep(name, first.key, value, changes)
     return value

@@ -25,6 +25,7 @@ if TYPE_CHECKING:
     from lookahead.core.marks import Exchange
 
 Invoke = Callable[[Any, tuple[Any, ...], dict[str, Any]], Any]
+WORTH_CALLING = WORTH_BUILDING / 2
 FIRST_BUILT, WORTH_HURRY = 8, 0.45
 """A pass that has built so many new requests leaves those with lower odds than this to the next."""
 _asking: set[Tool] = set()  # Tools that make requests, even if a cache of theirs sometimes answers.
@@ -42,19 +43,23 @@ def resources(tool: Tool, args: tuple[Any, ...], kwargs: dict[str, Any]) -> tupl
 def call_tool(tool: Tool, args: tuple[Any, ...], kwargs: dict[str, Any], invoke: Invoke) -> Any:
     if not tool.prefetch:
         return _side_effect(tool, args, kwargs)
-    if S.odds() < WORTH_BUILDING / 2:
-        S.note_call()
-        return Unknown(S.doubt)
+    if S.odds() < WORTH_CALLING:
+        return unlikely_call()
     if S.built >= FIRST_BUILT and S.odds() < WORTH_HURRY and not S.body:
-        S.note_call()
         S.deferred = True
-        return Unknown(S.doubt)
+        return unlikely_call()
     if not _why_open(tool):
         found = Survey((args, kwargs))
         if found.dark:
             note_blocked_call(found.deps, 0)
         return spread(lambda known: _closed(tool, known[0], known[1], invoke), (args, kwargs), found, WORTH_BUILDING)
     return run_body(Body(tool, resources(tool, args, kwargs)), lambda: invoke(tool.function, args, kwargs))
+
+
+def unlikely_call() -> Unknown:
+    """The value of a call that is not looked into until its odds have risen."""
+    S.note_call()
+    return Unknown(S.doubt)
 
 
 @functools.cache

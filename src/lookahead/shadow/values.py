@@ -12,6 +12,8 @@ from typing import Any, NamedTuple, NoReturn
 
 from lookahead.core.errors import Blocked as Blocked
 
+Args = tuple[Any, ...]
+Kwargs = dict[str, Any]
 WORLDS = 512
 ALL = (1 << WORLDS) - 1
 NEVER = 1
