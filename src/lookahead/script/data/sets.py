@@ -3,8 +3,7 @@
 from __future__ import annotations
 
 from functools import cache
-from itertools import compress, count, repeat
-from operator import and_
+from itertools import compress, count
 
 from lookahead.core import cpython
 
@@ -13,10 +12,10 @@ if TYPE_CHECKING:
     from typing import Any
 
     Layout = tuple[int, int, list[int], list[int]]
-    """The table's size, where `pop` goes on, the slots that are or were in use, and the low half of each one's hash."""
+    """The table's size, where `pop` goes on, the slots that are or were in use, and the hash in each."""
 
 _FILL, _USED, _MASK, _TABLE, _HASH, _FINGER, _FIELDS = range(7)  # The words of a set's structure.
-_LOW, _VACATED = (1 << 32) - 1, (1 << 64) - 1  # The last is the hash in the slot of a member that was removed.
+_VACATED = (1 << 64) - 1  # The hash in the slot of a member that was removed.
 
 
 def _parts(thing: Any) -> tuple[Any, Any]:
@@ -28,7 +27,7 @@ def _parts(thing: Any) -> tuple[Any, Any]:
 def layout_of(thing: Any) -> Layout:
     fields, table = _parts(thing)
     words = table[: 2 * fields[_MASK] + 2]
-    hashes = map(and_, compress(words[1::2], words[::2]), repeat(_LOW))
+    hashes = compress(words[1::2], words[::2])
     return len(words) // 2, fields[_FINGER], list(compress(count(), words[::2])), list(hashes)
 
 
@@ -39,15 +38,15 @@ def lay_out(thing: Any, layout: Layout) -> None:
         return
     fields, table = _parts(thing)
     old = table[: 2 * fields[_MASK] + 2]
-    members: dict[int, list[tuple[int, int]]] = {}
-    for entry in zip(old[-2::-2], old[::-2], strict=True):
-        if entry[0] and entry[1] != _VACATED:
-            members.setdefault(entry[1] & _LOW, []).append(entry)
+    members: dict[int, list[int]] = {}
+    for member, code in zip(old[-2::-2], old[::-2], strict=True):
+        if member and code != _VACATED:
+            members.setdefault(code, []).append(member)
     used, new = sum(map(len, members.values())), [0] * (2 * size)
     for slot, code in zip(slots, hashes, strict=True):
-        if not (members.get(code) or code == _LOW):
+        if not (members.get(code) or code == _VACATED):
             return
-        new[2 * slot : 2 * slot + 2] = members[code].pop() if members.get(code) else (_vacated(), _VACATED)
+        new[2 * slot : 2 * slot + 2] = _vacated() if code == _VACATED else members[code].pop(), code
     if any(members.values()) or used != fields[_USED]:
         return
     allocate, free = cpython.function("PyMem_Malloc"), cpython.function("PyMem_Free")
