@@ -111,3 +111,68 @@ CPU ms for a call's before and after, over 40 calls, on a machine with a load of
 
 We had put an item at 0.4 µs and measured 0.7, and 20,000 free items a call were 28% of a 50 ms tool. Both figures are
 corrected. A heap of 6,000,000 rows cost 1 MB, and no more time than no data. A 400 MB array cost 763 MB, hence the cap on arrays.
+
+## What a run that never crashes could still see
+
+The first pass left a list of things that showed. Each is now a case in `tests/script/test_unnoticed.py`.
+
+| Seen as | Now |
+|---|---|
+| A dropped list kept its files open until the call ended | Lists allow no weak references, so the copy keeps only the address of one that holds something with a finalizer, and looks for it afterwards. |
+| `array.resize` failed its reference check | The same, for arrays, if the tool names `resize`. |
+| A trace callback heard `pragma database_list` | The answer is read from the program that `explain` gives, so nothing runs. |
+| Pickling raised warnings | A filter for this thread alone. `catch_warnings` would affect all threads, and let a once-only warning show again. |
+
+## One column instead of all rows
+
+`rows[hash(k)]["tags"].append(x)` made the watch copy every row. The source gives a route, `rows[any]["tags"]`, and only the
+objects at its end are copied. For 5,000 rows that took a call from 28 to 33 ms to 3.7 to 4.9 ms (the same benchmark, on
+different days). That let the first credit fall from 2,000,000 items, which cost about 1.3 s, to 150,000. The price: a short
+run whose source cannot be followed, as with `eval`, now runs its tool again or parks where it used to skip.
+
+## State in libraries
+
+Walking a library's modules would cost every call, and would save its caches and secrets. So only what the tool's code names
+is watched: a table of the process's settings by their setters, and the globals that a named function uses if it is a setter or
+returns nothing. The globals of a function with a result are taken for a cache, unless they are public or counters. That is a
+guess, and it is the main way in which a change can still be lost unnoticed.
+
+## Other threads' changes
+
+A record held whatever changed while the call ran, so replay made another thread's change a second time. Parking on any
+change beside a thread would stop every script with a pool. Among threads the watch now keeps to what the source may change, and
+the other threads' source is read for changes to the same names. That reading follows helpers, their arguments and a
+timer's target, since a helper's `table["n"] += 1` and a `threading.Timer` each gave a wrong count.
+
+The watch also reads data that other threads are changing. One `KeyError` looked like such a race, but was not: a list
+comprehension's frame has no definition to look up, and 8 of 8 loaded runs failed until that was passed over. Real races
+did exist. 84 runs of 28 scripts with a switch interval of 10 µs raised no error in the watch. A test that gives a second thread
+a turn before each line of the watch failed on its first call.
+
+| Option | Verdict |
+|---|---|
+| Make each of the loops one call into C | Some cannot be, and the next edit would add another. |
+| Hold the GIL by raising the switch interval | The watch reads files and imports, which let go of it, and the script could see the setting. |
+| Start the reading over, up to 8 times | Reading has no effect, so this covers every loop. **Chosen.** |
+
+## Queues and events
+
+Beside any other thread, even an idle one, queues and events were not watched, since a change might be that thread's. So a
+worker's tool that put its result in a queue lost it on resume, and the script hung or went on without it. Their state cannot
+be restored, as the readers run again too. The call's own `put`, `set` and `clear` are noted by hooks, which are installed only
+once a tool reaches such an object, and are made again. A `get` cannot be, because another item may come first.
+
+400 calls on 8 threads, each with a put, a count and a returned set, took 4.1 to 4.8 ms of CPU a call, against 3.6 to 3.8 before
+the changes in this section and the two beside it. Those are three alternating runs each, on a busy machine.
+
+## The order of a set
+
+A set that a tool returned came back in another order, and a script that printed 300 strings from one was parked. A set's
+order follows from its history, and searching for an order of insertion that gives it failed with 300 colliding members. Replay
+now writes the hash table as it was, vacated slots too, so later additions and `pop` agree as well. Our first version kept half of each
+hash. Random sets showed at once that two large numbers could then swap slots and be lost.
+
+## What the probes found
+
+We ran 81 small scripts, each with one kind of change, under plain Python and then killed and resumed. 48 resumed with a wrong
+answer and no word of it. The page had listed only some of them. 7 still do, and are among its limits.

@@ -229,6 +229,11 @@ REFUSED = {
     "a pragma": (MEMORY, "data.execute('pragma foreign_keys = on')", "settings"),
     "a function for SQL": (MEMORY, "data.create_function('f', 1, abs)", "create_function"),
     "a rollback": (MEMORY + "; data.execute('begin')", "data.rollback()", "rollback"),
+    "shared memory": (
+        "import multiprocessing; data = multiprocessing.Value('i')",
+        "data.value += k",
+        "other processes",
+    ),
     "a weak set": ("import weakref; data = weakref.WeakSet()", "data.add(act)", "WeakSet"),
     "an exit stack": ("import contextlib; data = contextlib.ExitStack()", "data.callback(print)", "cannot be pickled"),
     "a session's parameters": ("import requests; data = requests.Session()", "data.params['a'] = k", "parameters"),

@@ -328,6 +328,7 @@ def test_what_a_thread_changes_outside_any_tool_is_changed_once(attempts, inside
         ("return random.random()", "random.random()"),
         ("stats['inside'] += 1", "count(stats)"),
         ("meter.n += 1", "meter.count()"),
+        ("meter.n += 1", "setattr(meter, 'n', meter.n + 1)"),
     ],
 )
 def test_a_call_is_not_skipped_if_a_thread_changes_the_same_data(attempts, inside, outside):

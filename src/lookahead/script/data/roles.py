@@ -123,6 +123,8 @@ def watcher_of(thing: Any, role: Role) -> state.Kind | None:
         return None if kind.__name__ == "SystemRandom" else state.RANDOM
     if defines(kind, "total_changes"):
         return state.DATABASE
+    if role.name.startswith("multiprocessing.sharedctypes.Synchronized"):
+        return state.SHARED_MEMORY
     if role.name in _WEAK:
         return state.WEAK
     return state.VARIABLE if kind.__name__ == "ContextVar" else None

@@ -119,6 +119,8 @@ def _sites_at(node: ast.AST, own: Variables) -> Iterator[Site]:
             yield from _sites(node.func.value, ANY_KEY, own)
         if node.args and (name in CHANGE_ARGUMENTS or name == "next"):
             yield from _sites(node.args[0], ANY_KEY, own)
+        if node.args[1:] and name in ("setattr", "delattr"):
+            yield from ((ATTRIBUTE, 0, _key(node.args[1]) or ANY_KEY, one[3]) for one in _sites(node.args[0], 0, own))
     elif isinstance(node, ast.AugAssign):
         yield from _sites(node.target, ANY_KEY, own, 0 if isinstance(node.target, ast.Name) else _MOST_ALIASES)
     elif isinstance(getattr(node, "ctx", None), ast.Store | ast.Del):

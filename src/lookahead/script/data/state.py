@@ -252,6 +252,15 @@ def _weak_change(table: Any, before: set[object]) -> None:
         raise Unsaveable(f"put something in a {type(table).__name__}")
 
 
+def _shared_memory(value: Any) -> bytes:
+    return bytes(value.get_obj())
+
+
+def _shared_memory_change(value: Any, before: bytes) -> None:
+    if _shared_memory(value) != before:
+        raise Unsaveable("may have changed memory that is shared with other processes")
+
+
 def _lock_apply(lock: Any, locked: bool) -> None:
     if locked != lock.locked():
         lock.acquire() if locked else lock.release()
@@ -301,4 +310,5 @@ READ_CURSOR = Kind(has_rows_left, _cursor_change, None)
 FILLED_CURSOR = Kind(lambda _: False, _cursor_change, None)
 SECRET = Kind(lambda slot: peek(*slot), _secret_change, None)
 WEAK = Kind(_weak_entries, _weak_change, None)
+SHARED_MEMORY = Kind(_shared_memory, _shared_memory_change, None)
 UNSEEN = Kind(lambda _: None, _unseen_change, None)

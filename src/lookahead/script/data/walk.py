@@ -307,6 +307,8 @@ class Walk:
         kind = type(thing)
         if watcher := roles.watcher_of(thing, role):
             cost = cost_of_bytes(4 * state.memory_size(thing)) if watcher is state.MEMORY_FILE else 0
+            if watcher is state.SHARED_MEMORY:
+                cost = cost_of_bytes(memoryview(thing.get_obj()).nbytes)
             if watcher is state.WEAK and not self._named:
                 return
             if watcher is state.VARIABLE and thing.get(state.Kind) is not state.Kind:
