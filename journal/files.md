@@ -130,12 +130,38 @@ while runners were killed at random. One log has only equal lines. Four rounds o
 
 The first rule left intents open through the calls, where nearly all crashes come. What remains is the wait itself.
 
+### Overwrites and removals
+
+41 everyday idioms were each run on a cluster with two crashes, and held against plain Python. 19 ended with exit code 0
+and wrong files or output. The first version had treated each file as the script's alone, or as a tool's alone.
+
+| Fault | Remedy |
+|---|---|
+| The script emptied a file and a tool added to it, or a subprocess reformatted it. Replay emptied it again, and skipped the tool. | A file that the script has begun anew is as good as one in a fresh folder, so the tool's changes are saved and made again. |
+| `rmtree`, or "remove it if it exists", destroyed what skipped tools had put there. A scratch file was read as the last call had left it. | A tool's result has a mark for each file that it changed, and replay parks while one is still ahead. Saving every such file would put credentials in the trail, and write old versions over other runs' work. |
+| A backup by rename or copy was overwritten by the first attempt's output. | The park comes at the read or rename, and not at the rewrite. A file that the run itself made may be a cache, and is still read. |
+| Queries were saved only once the script itself had written, and not with converters. | They are saved before a tool writes too, and pickled. One that did not fit parks the run. |
+| `"x"` and `os.mkdir` failed on the first attempt's own file, which parked diskcache. | They succeed, unless the run has ever removed that path, as it would a lock. |
+
+A settlement was for one file and one attempt, so a run with two such files went back and forth between them for ever.
+It now covers all of them.
+
+### A paused runner
+
+A runner that woke after a takeover passed on the store's old answer, and its script appended a line that the new attempt
+had also written: 6 of 39 resumed runs. A check in the runner would miss a frozen machine, whose script wakes with an open
+intent and asks nobody. So the script holds a lease of 2 s from the start of its last wait for the store.
+
 ## A power cut
 
 The undo log was never synced. A sync before a file's first change costs about 1.3 ms (the median gap of five pairs, on
 ext4), against 0.2 ms for the rest of the bookkeeping, so it is kept to 2% of the run's time. 2,000 new logs in a loop
 took 286 µs each, against 218 µs. The counts of appends and the stamps are not synced at all. Instead a resume notices
 that the log is older than the machine's start, and stops trusting them.
+
+Past that 2%, a lost entry meant a counter that went up twice, with no warning. Syncing always would add the 1.3 ms to
+every file of a bulk edit. So one more sync records that the log is behind, and a power cut before it has caught up parks
+the run.
 
 ## Logs that vanish during a resume
 

@@ -183,6 +183,14 @@ for n in range(4):
     shout("work/text")
     print(Path("work/text").read_text(), call(n))
 """,
+    "a file that subprocesses write again and again": """
+pages = []
+for n in range(4):
+    tool(os.system)(f"echo {n} > {AWAY}/page; head -c {2_000_000 + n} /dev/zero > large")
+    pages += [(AWAY / "page").read_text(), len(Path("large").read_bytes())]
+    call(n)
+print(pages)
+""",
     "large files from tools": """
 @tool
 def fetch(path, n):
@@ -410,6 +418,42 @@ def test_a_power_cut_may_leave_either_the_record_or_the_files_behind(attempts, b
     assert [path.read_text() for path in paths[2:]] == ["5+++", "old\n" + lines(0, 1, 2)]
 
 
+@pytest.mark.parametrize("is_synced", [True, False])
+def test_a_power_cut_parks_the_run_if_changes_had_come_too_fast_to_sync(attempts, is_synced):
+    source = f"""
+from lookahead.script.files import history
+history._SYNC_SHARE = {1e9 if is_synced else 1e-9}
+for path in Path("counter"), Path("old.txt"):
+    path.write_text(path.read_text() + "+")
+call(1)
+"""
+    crashed(attempts, source)
+    (attempts.scripts.state / "runs/r/ended").unlink()
+    for path in attempts.scripts.state / "runs/r/undo", attempts.cwd / "counter", attempts.cwd / "old.txt":
+        os.utime(path, (1, 1))
+    for _ in range(0 if is_synced else 2):
+        assert "the machine went down" in attempts.park()
+        await_end(attempts)
+    assert (attempts.run() if is_synced else attempts.settle("--not-done")).code == 0
+    assert (attempts.cwd / "counter").read_text() == "5+"
+
+
+def test_a_named_pipe_that_the_run_removed_is_there_again_for_replay(attempts):
+    os.mkfifo(attempts.cwd / "pipe")
+    crashed(attempts, 'print(Path("pipe").is_fifo()), os.remove("pipe"), call(1)')
+    assert attempts.finish() == "True\n" and not (attempts.cwd / "pipe").exists()
+
+
+def test_a_command_may_name_a_file_that_vanishes_as_it_starts(attempts):
+    source = """
+sys.addaudithook(lambda event, args: event == "open" and str(args[0]).endswith("/brief") and os.remove("brief"))
+print(tool(subprocess.call)(["true", "brief"]))
+"""
+    (attempts.cwd / "brief").touch()
+    attempts.write(PRELUDE + source)
+    assert attempts.finish() == "0\n" and not (attempts.cwd / "brief").exists()
+
+
 def test_a_side_effect_that_is_cut_short_beside_a_temporary_file_needs_no_park(attempts):
     source = """
 import httpx
@@ -478,6 +522,13 @@ def test_an_edit_to_a_file_that_the_script_had_open_parks_the_run(attempts):
     edit(attempts, "out", "mine")
     assert "cwd/out" in attempts.park() and (attempts.cwd / "out").read_text() == "mine"
     assert attempts.settle("--not-done").code == 0 and (attempts.cwd / "out").read_text() == "0\n1\n4\n"
+
+
+def test_one_settlement_frees_a_run_from_all_the_files_that_its_park_names(attempts):
+    crashed(attempts, 'files = [open(name, "w") for name in ("one", "two")]\ncall(1)')
+    edit(attempts, "one", "mine"), edit(attempts, "two", "mine")
+    assert "cwd/one" in (reason := attempts.park()) and "cwd/two" in reason
+    assert attempts.settle("--not-done").code == 0
 
 
 DATABASE = """

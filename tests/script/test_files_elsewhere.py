@@ -4,10 +4,15 @@ import gzip
 import pickle
 import sqlite3
 import sys
+import threading
 import uuid
 from contextlib import closing
+from unittest.mock import MagicMock, Mock
 
 import pytest
+
+from lookahead.core.nodes import LOST_SECONDS
+from lookahead.script.files.elsewhere import notes
 
 PRELUDE = """
 import csv, json, logging, os, pickle, signal, sqlite3, sys, time
@@ -82,6 +87,44 @@ for n in range(3):
 put("old", "", "w")
 for n in range(3):
     put("old", f"{call(n)}\\n"), crash(f"after{n}")
+""",
+    "files that are begun anew, and that tools add to": """
+import subprocess
+logging.basicConfig(filename=AWAY / "log", filemode="w", level=logging.INFO)
+put("new", "head\\n", "w")
+if not (AWAY / "once").exists():
+    put("once", "head\\n", "w")
+
+@tool
+def save(n):
+    put("new", f"{n}\\n"), put("once", f"{n}\\n"), logging.info("saved")
+    subprocess.call(f"sed -i s/draft/final/ {AWAY}/code$N", shell=True, env={"N": str(n)})
+
+for n in range(3):
+    put("part", f"draft {n}", "w"), os.replace(AWAY / "part", AWAY / f"code{n}")
+    save(n), put("once", "script\\n"), print((AWAY / "new").read_text(), call(n)), crash(f"after{n}")
+""",
+    "files and folders that must not exist yet": """
+import shutil
+shutil.rmtree(AWAY / "emptied", ignore_errors=True)
+os.makedirs(AWAY / "emptied"), os.makedirs(AWAY / "deep/folder")
+for n in range(3):
+    put(f"deep/{n}", "script", "x"), put(f"emptied/{n}", "script", "w"), put(f"pid{os.getpid()}", "")
+    tool(put)(f"deep/folder/{n}", "tool"), tool(os.system)("true"), os.remove(AWAY / f"pid{os.getpid()}")
+    print((AWAY / f"deep/folder/{n}").read_text(), call(n)), crash(f"after{n}")
+""",
+    "a database that only tools write, and one from a template": """
+import shutil
+shutil.copy(AWAY / "old.db", AWAY / "template.db") if not (AWAY / "template.db").exists() else None
+shutil.copy(AWAY / "template.db", AWAY / "new.db")
+sqlite3.register_converter("path", lambda data: Path(data.decode()))
+how = {"isolation_level": None, "detect_types": sqlite3.PARSE_COLNAMES}
+old, new = sqlite3.connect(AWAY / "old.db", **how), sqlite3.connect(AWAY / "new.db", **how)
+left = old.execute('select count(*) as "n [path]" from jobs where result is null').fetchall()
+save = tool(lambda n: old.execute("update jobs set result = 1 where n = ?", [n]).rowcount)
+for n in range(3):
+    save(n), new.execute("insert into jobs values (?, 1)", [call(n)]), crash(f"after{n}")
+print(left)
 """,
     "temporary files": """
 import subprocess, tempfile
@@ -161,7 +204,8 @@ def contents(folder):
         with closing(sqlite3.connect(path)) as database:
             return list(database.iterdump())
 
-    return {path.name: content(path) for path in sorted(folder.iterdir()) if not path.name.endswith(("-wal", "-shm"))}
+    paths = [path for path in sorted(folder.rglob("*")) if path.is_file() and not path.name.endswith(("-wal", "-shm"))]
+    return {str(path.relative_to(folder)): content(path) for path in paths}
 
 
 @pytest.fixture
@@ -263,6 +307,61 @@ db.executemany("insert into jobs values (?, crash(?))", [(8, ""), (9, "between")
 def test_a_file_is_not_read_and_rewritten_twice(run, scripts, cluster):
     outcome, found = run('put("old", (AWAY / "old").read_text() + "more\\n", "w"), call(0)', "0", code=75)
     assert "away/old" in outcome.stderr and found["old"] == b"same\nmore\n"
+    assert scripts.cli("settle", "--cluster", cluster.config, outcome.run, "--not-done", "--wait").code == 0
+
+
+HAZARDS = {
+    "new": '(AWAY / "new").unlink(missing_ok=True), tool(put)("new", "line")',
+    "new.db": """
+(AWAY / "new.db").unlink(missing_ok=True)
+tool(lambda: sqlite3.connect(AWAY / "new.db").execute("create table made (n)").rowcount)()
+""",
+    "out/made": """
+import shutil
+shutil.rmtree(AWAY / "out", ignore_errors=True), os.mkdir(AWAY / "out")
+tool(os.system)(f"cd {AWAY}/out; echo text > made")
+""",
+    "page": 'pages = [(tool(put)("page", text, "w"), (AWAY / "page").read_text()) for text in "ab"]',
+    "got": 'texts = [(tool(os.system)(f"echo {n} > {AWAY}/got"), (AWAY / "got").read_text()) for n in "ab"]',
+    "old, moved": 'os.replace(AWAY / "old", AWAY / "backup"), put("old", "line")',
+    "old, copied": 'put("backup", (AWAY / "old").read_text(), "w"), put("old", "text", "w")',
+    "old, read back": 'with open(AWAY / "old", "a+") as file:\n    file.seek(0), file.read(), file.write("line\\n")',
+    "old.db": """
+db = sqlite3.connect(AWAY / "old.db", isolation_level=None)
+db.execute("select zeroblob(5000000)").fetchall(), db.execute("select * from jobs").fetchall()
+db.execute("delete from jobs")
+""",
+    "run1": 'put("run1" if (AWAY / "run0").exists() else "run0", "text", "w")',
+}
+
+
+@pytest.mark.parametrize("name", HAZARDS)
+def test_a_replay_that_would_destroy_or_misread_the_runs_later_work_parks_first(run, name):
+    source = HAZARDS[name] + "\ncall(0)"
+    outcome, found = run(source, "0", code=75)
+    assert f"away/{name.partition(',')[0]}" in outcome.stderr and found == run(source)[1]
+
+
+@pytest.mark.parametrize("pause", ["in the wait for the store", "while an intent is open"])
+def test_an_attempt_that_has_been_paused_asks_the_store_again_before_it_changes_a_file(monkeypatch, pause):
+    """A runner that wakes passes on an answer that came before the takeover."""
+    clock, answers = [100.0], []
+
+    def save():
+        answers.append(clock[0])
+        clock[0] += LOST_SECONDS if pause == "in the wait for the store" and len(answers) == 1 else 0
+
+    monkeypatch.setattr(notes, "monotonic", lambda: clock[0])
+    keeper, file = notes.Notes(Mock(**{"journal.save": save}), threading.RLock()), MagicMock(under_way=0)
+    keeper.begin(file)
+    clock[0] += LOST_SECONDS if pause == "while an intent is open" else 0
+    keeper.begin(file)
+    assert answers == [100, 100 + LOST_SECONDS]
+
+
+def test_one_settlement_lets_a_run_past_all_its_files(run, scripts, cluster):
+    source = 'for name in "ab":\n    (AWAY / name).unlink(missing_ok=True), tool(put)(name, "line")\ncall(0)'
+    outcome, _ = run(source, "0", code=75)
     assert scripts.cli("settle", "--cluster", cluster.config, outcome.run, "--not-done", "--wait").code == 0
 
 

@@ -82,6 +82,11 @@ class Past:
         steps = {number: earlier.step for number, earlier in self.steps.items() if number}
         return {number for number in steps if self._never_runs(number) or trail.name_of(steps[number]) in self.settled}
 
+    def changes_to_files(self) -> list[Any]:
+        """Those of the calls that replay skips, in the order in which they ended."""
+        skipped = sorted(filter(self._is_skipped, list(self.steps.values())[1:]), key=lambda earlier: earlier.rank)
+        return [change for one in skipped if one.end for leg in one.end.legs for change in trail.Leg(*leg).files]
+
     def _take(self, entry: Any, rank: int) -> None:
         kind = type(entry)
         if kind is Step:

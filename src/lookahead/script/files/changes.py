@@ -9,6 +9,16 @@ if TYPE_CHECKING:
 APPEND, EDIT, OVERWRITE, CREATE, CONNECT = "append", "edit", "overwrite", "create", "connect"
 UNLINK = "unlink"  # It is removed, or another is renamed over it.
 MOVE = "move"  # It is renamed, so its content lives on.
+REPLACE, EXCLUSIVE = "replace", "exclusive"  # Told apart in a cluster: a rename over it, and `open(path, "x")`.
+
+WHOLE, DATABASE, APPENDED, PIECE, TOKEN, MARK = range(6)
+REWROTE, SAVED = 1, 2  # The flags of a mark.
+
+Change = tuple[int, str, int, str]
+"""Its kind; a path, from the top of the run's folder if it lies there; a mode (0 if it is gone), or a piece's
+offset; and a content's digest, or a token that the undo log can redeem.
+
+A mark says that a cluster run's tool has changed a file elsewhere. With no path, it may have changed any."""
 
 AT_END = -1
 _MOST_BYTES = 8 << 20

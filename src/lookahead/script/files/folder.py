@@ -12,22 +12,34 @@ import sys
 from _thread import RLock, get_ident
 from functools import cached_property
 
-from lookahead.core.identity import digest
 from lookahead.core.settings import run_folder
 from lookahead.script import origin
 from lookahead.script.files import stand_ins
-from lookahead.script.files.changes import APPEND, AT_END, CONNECT, CREATE, EDIT, MOVE, OVERWRITE, UNLINK, Work
+from lookahead.script.files.changes import (
+    APPEND,
+    AT_END,
+    CONNECT,
+    CREATE,
+    EDIT,
+    EXCLUSIVE,
+    MOVE,
+    OVERWRITE,
+    REPLACE,
+    UNLINK,
+    Change,
+    Work,
+)
 from lookahead.script.files.handles import Handle, Handles, path_of
 from lookahead.script.files.paths import Paths, absolute, is_file, names_below, working_folder
 from lookahead.script.trail import Spent
 
 TYPE_CHECKING = False
 if TYPE_CHECKING:
-    from collections.abc import Callable, Iterable
+    from collections.abc import Callable, Iterable, Sequence
     from typing import Any
 
     from lookahead.script.files.elsewhere.outside import Outside
-    from lookahead.script.files.outcomes import Change, Outcomes
+    from lookahead.script.files.outcomes import Outcomes
     from lookahead.script.files.undo import Undo
     from lookahead.script.past import Earlier, Past
     from lookahead.script.runtime import Runtime
@@ -35,6 +47,7 @@ if TYPE_CHECKING:
 
 _LARGEST_TREE = 10_000  # The most files that are followed through the renaming of their folder.
 _LARGEST_MARKER = 32
+_KEY = "files"  # One settlement covers them all, or each attempt would stop at the file that the last had passed.
 
 
 class Folder:
@@ -43,6 +56,7 @@ class Folder:
         self.undo: Undo | None = None
         self._outside: Outside | None = None
         self.temporary: dict[str, None] = {}  # A cluster run's files from `tempfile`.
+        self.renewed: dict[str, None] = {}  # Its other files elsewhere that the script has begun anew in this attempt.
         self.databases: dict[str, set[str]] = {}  # With the libraries that have connected to each.
         self.handles = Handles(self._is_followed, self.write)
         self._runtime, self._contents = runtime, past.contents
@@ -67,6 +81,10 @@ class Folder:
         """Whether each attempt finds this file as the first did, so that a skipped tool's changes are made again."""
         return not self.fresh or path.startswith(self.root) or path in self.temporary
 
+    def may_redo(self, path: str) -> bool:
+        """Whether the same holds for a file elsewhere, from here on."""
+        return path in self.renewed and path not in self.databases
+
     def place(self) -> int:
         """As the undo log counts them."""
         scope = self._runtime.scope.get()
@@ -85,12 +103,12 @@ class Folder:
         """What follows this file, if it is a cluster run's and lies outside its folder."""
         return None if self.covers(path) or not is_file(path) or self._runtime.detached else self._outside
 
-    def refuse(self, path: str, why: str, may_settle: bool = True) -> None:
-        """Park, unless the run has been settled to repeat this change."""
-        runtime, key = self._runtime, f"file.{digest(os.fsencode(path))}"
-        if may_settle and (settled := runtime.settled.get(key)) and not settled.done:
-            return runtime.journal.add(Spent(key))
-        runtime.ends.park(f"replay would repeat a change to {path}, {why}", origin.line(), key)
+    def refuse(self, what: str, may_settle: bool = True) -> None:
+        """Park, unless the run has been settled to go on with its files as they are."""
+        runtime = self._runtime
+        if may_settle and (settled := runtime.settled.get(_KEY)) and not settled.done:
+            return runtime.journal.add(Spent(_KEY))
+        runtime.ends.park(f"replay would {what}", origin.line(), _KEY)
 
     # The course of an attempt.
 
@@ -160,8 +178,7 @@ class Folder:
             self.handles.write_through()
         self._pause()
         for path in list(self.databases):
-            if self.covers(path):
-                work.suspects[path] = self.stamp(path)
+            work.suspects[path] = self.stamp(path)
         return work
 
     def leave(self, work: Work) -> None:
@@ -187,7 +204,12 @@ class Folder:
                 self._catch_up(False)
             return self.outcomes.save(work, (work.effect,) if work.effect else ())
 
-    def restore(self, changes: Iterable[Change], in_order: bool) -> None:
+    def pass_marks(self, marks: Sequence[Change]) -> set[str]:
+        for mark in marks if self._outside else ():
+            self._outside.rewrites.passed(mark)  # type: ignore[union-attr]
+        return {mark[1] for mark in marks}
+
+    def restore(self, changes: Sequence[Change], in_order: bool) -> None:
         if in_order or changes:
             self.handles.flush()
         with self._lock:
@@ -222,6 +244,10 @@ class Folder:
             real = path and self.paths.resolve(path, follow=not exclusive and how not in (UNLINK, CREATE))
             if not real:
                 return
+            if exclusive and (outside := self.outside(real)):
+                how = EXCLUSIVE
+                if outside.rewrites.is_leftover(real) and not self.workers()[1]:
+                    outside.rewrites.make_way(real)
             mode = self.stamp(real)[:1]
             if mode and (exclusive or how == CREATE or (how not in (UNLINK, EDIT) and not stat.S_ISREG(mode[0]))):
                 return
@@ -245,7 +271,7 @@ class Folder:
             works, actors = self.workers()
             for name in names[:1] if too_many else names:
                 self.track(old + name, MOVE, works, actors)
-                self.track(new + name, UNLINK, works, actors)
+                self.track(new + name, REPLACE if self.fresh else UNLINK, works, actors)
             if too_many:
                 self.open_undo().give_up(old, new)
 
@@ -292,25 +318,29 @@ class Folder:
         if not self.fresh:
             self.open_undo().change(path, how, self.place(), actors)
         elif not actors and (outside := self.outside(path)):
-            outside.change(path, how, reads)
+            outside.rewrites.change(path, how, reads, bool(works))
         self._followed.add(path)
         if how == CONNECT:
             self.databases.setdefault(path, set()).update(origin.modules() - sys.stdlib_module_names)
-        for work in works if self.covers(path) else ():
+        for work in works if self.covers(path) or is_file(path) else ():
             if how == CONNECT:
                 work.suspects.setdefault(path, self.stamp(path))
-                work.is_opaque = True
+                work.is_opaque |= not self.fresh
             elif how != APPEND:
                 work.paths.add(path)
             elif path not in work.pieces:
-                work.sizes.setdefault(path, sum(self.stamp(path)[1:2]))
+                if self.covers(path) or self.may_redo(path):
+                    work.sizes.setdefault(path, sum(self.stamp(path)[1:2]))
                 work.pieces[path] = [(AT_END, bytearray())]
 
     def write(self, handle: Handle, plain: Callable[[Any], int], data: Any) -> int:
         path, undo, appender, written = handle.path, self.undo, None, data
         with self._lock:
             if self.fresh and handle.appends and (outside := self.outside(path)):
-                return outside.append(handle, plain, data)
+                count = outside.append(handle, plain, data)
+                for work in () if self._is_plain_script() else self.workers()[0]:
+                    work.add(path, AT_END, bytes(data) if self.may_redo(path) else b"")
+                return count
             try:
                 is_plain = self._is_plain_script()
                 works, actors = ([], ()) if is_plain else self.workers()
@@ -366,6 +396,11 @@ class Folder:
     def _rewind(self, past: Past) -> None:
         with self.unheard():
             undo = self.open_undo()
+            if undo.may_lack_entries():
+                self.refuse(
+                    "repeat changes to files that it may be unable to take back: the machine went down while they came "
+                    "faster than the undo log could be synced. Check them, and settle this as not done to go on."
+                )
             undo.rewind(past, self.root, not self._runtime.local)
         if any(map(undo.is_leftover, undo.files)):
             stand_ins.tolerate_leftovers(self, undo)
@@ -379,12 +414,14 @@ class Folder:
             "which cannot be taken back first: something else has changed it too, or it is too large to have been "
             "copied. Move it away to have it made anew, or settle this as not done to change it again as it is."
         )
-        self.refuse(path, why, bool(self.undo and self.undo.is_stuck(path)))
+        if others := [other for other in self.open_undo().unchangeable() if other != path]:
+            why += f" That also goes for {', '.join(others)}."
+        self.refuse(f"repeat a change to {path}, {why}", self.open_undo().is_stuck(path))
 
     def _on_read(self, file: Any) -> None:
         if not self._runtime.audit.overlooks() and (outside := self.outside(path := path_of(file.fileno()))):
             with self.unheard():
-                outside.opened(path, file.fileno())
+                outside.reread(path) if file.writable() else outside.opened(path, file.fileno())
 
 
 class _Guard:

@@ -46,6 +46,11 @@ def _write_through(write: Write, flush: Callable[[], None], data: Any) -> int:
     return count
 
 
+def _heard(listener: Callable[[Any], None], raw: Any, read: Callable[..., Any], *args: Any) -> Any:
+    listener(raw)
+    return read(*args)
+
+
 class Handle:
     __slots__ = ("appends", "fd", "file", "path")
 
@@ -73,7 +78,7 @@ class Handle:
 class Handles:
     def __init__(self, is_followed: Callable[[str], bool], write: Callable[[Handle, Write, Any], int]) -> None:
         """`write` makes each write to a followed file, with the function that it is given."""
-        self.on_read: Callable[[Any], None] | None = None  # Hears of each file that is opened only to be read.
+        self.on_read: Callable[[Any], None] | None = None  # Hears of files opened only to read, and reads of "a+".
         self.is_on = True
         self.descriptors: set[str] = set()  # Files that `os.open` has opened to append to.
         self._is_followed, self._write = is_followed, write
@@ -181,6 +186,9 @@ class Handles:
             return
         appends = "a" in raw.mode or (type(raw.name) is int and path in self.descriptors)
         handle = self._handles[fd] = Handle(path, fd, appends, ref(file))
+        if appends and self.on_read and raw is not file and raw.readable():
+            for name in "readinto", "readall":
+                setattr(raw, name, partial(_heard, self.on_read, raw, getattr(raw, name)))
         # An unbuffered file has to close when it is dropped, so it must not be part of a cycle.
         plain: Any = raw.write if raw is not file else lambda data: io.FileIO.write(handle.file(), data)
         raw.write = lambda data: self._write(handle, plain, data) if self.is_on else plain(data)  # type: ignore

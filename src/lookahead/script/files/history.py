@@ -61,11 +61,13 @@ class History:
         self.asides: dict[str, Aside] = {}  # Until replay has caught up.
         self.marker: tuple[str, int, Line | None] | None = None  # With the line of the sleep that followed, if one did.
         self.is_putting_back = False
+        self.is_exposed = False  # Files may have been changed before their entries were on disk.
+        self.cut = 0  # When the machine started again after a power cut, until a resume has dealt with that.
         self._foreign_before = self._tallies = 0
         self.blobs, self.tallies = Blobs(os.path.join(home, "blobs")), Tallies(os.path.join(home, "appended"))
         self.last_written = sum(stamp(log := os.path.join(home, "undo"))[2:])
         self._spool = Spool(log)
-        self._may_sync_at = 0.0
+        self._may_sync_at, self._unsynced = 0.0, list[Image]()
         for data in self._spool.saved:
             kind, *fields = msgpack.unpackb(data, use_list=False, unicode_errors="surrogatepass")
             getattr(self, f"_on_{kind}")(*fields)
@@ -90,10 +92,21 @@ class History:
             self._spool.sync()
 
     def secure(self, image: Image) -> None:
-        """Have the log and an image outlast a power cut, unless so many files are changed that it would show."""
-        if (began := monotonic()) >= self._may_sync_at:
-            self.blobs.sync(image)
+        """Have the log and an image outlast a power cut. If that would slow the run, the log says that they may not."""
+        self._unsynced.append(image)
+        self.sync()
+        if self._unsynced and not self.is_exposed:
+            self.note("exposed", True)
             self.flush(sync=True)
+
+    def sync(self) -> None:
+        """As much as there is time for."""
+        while self._unsynced and (began := monotonic()) >= self._may_sync_at:
+            self.blobs.sync(self._unsynced.pop())
+            if not self._unsynced:
+                if self.is_exposed:
+                    self.note("exposed", False)
+                self.flush(sync=True)
             self._may_sync_at = max(self._may_sync_at, began - _SYNC_CREDIT) + (monotonic() - began) / _SYNC_SHARE
 
     def flag_behind(self, is_behind: bool) -> None:
@@ -139,6 +152,12 @@ class History:
 
     def _on_stuck(self, path: str, stuck: bool) -> None:
         self.files[path].stuck = stuck
+
+    def _on_exposed(self, is_exposed: bool) -> None:
+        self.is_exposed = is_exposed
+
+    def _on_cut(self, booted: int) -> None:
+        self.cut = booted
 
     def _on_read(self, path: str) -> None:
         self.files[path].is_read = True

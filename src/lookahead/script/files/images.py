@@ -84,7 +84,7 @@ def clear(path: str) -> None:
 
 
 def write(path: str, mode: int, pieces: Iterator[bytes]) -> None:
-    """Make a file, a folder or a symbolic link."""
+    """Make a file of any kind."""
     now = status_of(path)
     if now and (stat.S_IFMT(now.st_mode) != stat.S_IFMT(mode) or stat.S_ISLNK(mode) or not os.access(path, os.W_OK)):
         clear(path)
@@ -93,6 +93,8 @@ def write(path: str, mode: int, pieces: Iterator[bytes]) -> None:
         return os.symlink(b"".join(pieces), path)
     if stat.S_ISREG(mode):
         fill(path, pieces)
+    elif not os.path.lexists(path):  # A named pipe, or a socket's name.
+        os.mknod(path, mode)
     with suppress(PermissionError):  # It belongs to someone else.
         os.chmod(path, stat.S_IMODE(mode))
 
@@ -175,8 +177,9 @@ class Blobs:
             os.replace(copy, self.path(name))
 
     def sync(self, image: Image) -> None:
-        if image.kind in (BLOB, DATABASE) and os.lstat(blob := self.path(image.data)).st_nlink == 1:
-            with opened(blob, os.O_RDONLY) as fd:
+        status = status_of(self.path(image.data)) if image.kind in (BLOB, TAIL, DATABASE) else None
+        if status and status.st_nlink == 1:
+            with opened(self.path(image.data), os.O_RDONLY) as fd:
                 os.fsync(fd)
 
     def drop(self, image: Image) -> None:

@@ -63,6 +63,9 @@ class Lines:
         self._old = b"\n" + old[start:]
         return old[cursor:]
 
+    def expects_more(self) -> bool:
+        return self._count > 0
+
     def expect_no_more(self) -> None:
         """Replay has caught up, so no line from here on is a repeat."""
         self._count = min(self._count, int(bool(self._held)))

@@ -11,7 +11,26 @@ from lookahead.core.errors import Unsaveable
 from lookahead.core.identity import digest
 from lookahead.core.messages import MAX_RESULT
 from lookahead.script.files import images
-from lookahead.script.files.changes import APPEND, AT_END, CONNECT, CREATE, EDIT, OVERWRITE, UNLINK, Listing, Work
+from lookahead.script.files.changes import (
+    APPEND,
+    APPENDED,
+    AT_END,
+    CONNECT,
+    CREATE,
+    DATABASE,
+    EDIT,
+    MARK,
+    OVERWRITE,
+    PIECE,
+    REWROTE,
+    SAVED,
+    TOKEN,
+    UNLINK,
+    WHOLE,
+    Change,
+    Listing,
+    Work,
+)
 from lookahead.script.files.handles import Handle
 from lookahead.script.files.images import Image
 from lookahead.script.files.paths import absolute
@@ -19,17 +38,11 @@ from lookahead.script.trail import Content
 
 TYPE_CHECKING = False
 if TYPE_CHECKING:
-    from collections.abc import Iterable, Iterator
+    from collections.abc import Iterable, Iterator, Sequence
     from typing import Any
 
     from lookahead.script.files.folder import Folder
     from lookahead.script.journal import Journal
-
-WHOLE, DATABASE, APPENDED, PIECE, TOKEN = range(5)
-
-Change = tuple[int, str, int, str]
-"""Its kind; a path, from the top of the run's folder if it lies there; a mode (0 if it is gone), or a piece's
-offset; and a content's digest, or a token that the undo log can redeem."""
 
 _LARGEST_LOCAL = 1 << 20  # Of a larger file, a local run saves a token.
 _LARGEST_LOCAL_DATABASE = 1 << 18  # Each version is saved whole.
@@ -49,9 +62,12 @@ class Outcomes:
     def suspect(self, works: list[Work], command: Iterable[Any], cwd: Any) -> None:
         """A subprocess is about to start. It may change the run's files, or make those that its command names."""
         folder = self._folder
-        named = [] if folder.fresh else [folder.paths.resolve(path, follow=False) for path in _named(command, cwd)]
+        named = [folder.paths.resolve(path, follow=False) for path in _named(command, cwd)]
         paths = [handle.path for handle in folder.handles.all()]
-        paths += islice(reversed(folder.temporary), _MOST_SUSPECTS)
+        if folder.fresh:
+            paths += islice(reversed(folder.temporary), _MOST_SUSPECTS)
+            paths += islice(reversed(folder.renewed), _MOST_SUSPECTS)
+            paths += filter(folder.outside, named)
         if undo := folder.undo:
             paths += islice(reversed(undo.files), _MOST_SUSPECTS)
             for path in paths:
@@ -60,7 +76,8 @@ class Outcomes:
                     for work in works:
                         work.endings.setdefault(path, (size, _ending(path, size)))
             paths = [path for path in paths if undo.files[path].tally is None and not undo.files[path].is_database]
-        for path in filter(None, named):
+            undo.keep_what_was_read(paths)
+        for path in () if folder.fresh else filter(None, named):
             if path not in paths and (image := self._before(path)):
                 paths.append(path)
                 for work in works:
@@ -82,7 +99,10 @@ class Outcomes:
                 return None
             self._folder.track(path, EDIT, [], ())  # It has only been appended to so far.
             return file.original
-        return images.described(images.DATA, status, b"".join(images.chunks(path)))
+        try:
+            return images.described(images.DATA, status, b"".join(images.chunks(path)))
+        except OSError:  # Another process has just removed it.
+            return None
 
     def listing(self) -> Listing:
         """For bodies whose writes cannot be seen one by one, such as those of a subprocess."""
@@ -98,11 +118,13 @@ class Outcomes:
 
     def save(self, work: Work, actors: tuple[int, ...]) -> list[Change]:
         folder, paths, self._room = self._folder, self._changed(work, actors), MAX_RESULT
-        changes: list[Change] = []
+        changes: list[Change] = [(MARK, "", 0, "")] if folder.fresh and work.is_opaque else []
         for path in sorted(paths):
             is_ours = folder.inside(path) or (folder.undo and not _may_hold_secrets(path, folder))
-            change = self._whole(path, work.in_order) if is_ours else None
-            if change is None and folder.undo:
+            change = self._whole(path, work.in_order) if is_ours or folder.may_redo(path) else None
+            if not folder.covers(path):
+                changes.append((MARK, path, REWROTE | SAVED * bool(change), ""))
+            elif change is None and folder.undo:
                 change = TOKEN, path, 0, folder.undo.owe(path, folder.place(), actors)
             elif change is None and is_ours:
                 change = TOKEN, path, 0, str(images.stamp(path))
@@ -111,14 +133,22 @@ class Outcomes:
             changes += filter(None, [change])
         for path, pieces in work.pieces.items():
             if path not in paths and (status := images.status_of(path)):
+                if not folder.covers(path) and pieces[0][0] == AT_END:
+                    changes.append((MARK, path, SAVED * folder.may_redo(path), ""))
+                    pieces = pieces if folder.may_redo(path) else []
                 for offset, data in pieces:
                     where = (APPENDED, path, status.st_mode) if offset == AT_END else (PIECE, path, offset)
                     changes.append((*where, self._content("", bytes(data))))
         return [(kind, path.removeprefix(folder.root), number, name) for kind, path, number, name in changes]
 
-    def restore(self, changes: Iterable[Change]) -> None:
+    def restore(self, changes: Sequence[Change]) -> None:
         folder, undo = self._folder, self._folder.undo
-        changes = [(kind, os.path.join(folder.root, path), number, name) for kind, path, number, name in changes]
+        marked = folder.pass_marks([change for change in changes if change[0] == MARK])
+        changes = [
+            (kind, os.path.join(folder.root, path), number, name)
+            for kind, path, number, name in changes
+            if kind != MARK and (path not in marked or folder.may_redo(path))
+        ]
         gone = [change for change in reversed(changes) if change[0] == WHOLE and not change[2]]
         for kind, path, number, name in gone + [change for change in changes if change[0] != WHOLE or change[2]]:
             if kind in (APPENDED, PIECE):
@@ -170,7 +200,7 @@ class Outcomes:
             largest = min(self._room, (_LARGEST_LOCAL_DATABASE if in_order else 0) if is_database else _LARGEST_LOCAL)
             if size > largest or undo.files[path].original.kind == images.TREE:
                 return None
-        elif path in self._folder.temporary and size > _LARGEST_LOCAL:
+        elif not path.startswith(self._folder.root) and size > _LARGEST_LOCAL:
             return None
         name = path.removeprefix(self._folder.root)
         if size > MAX_RESULT:
@@ -216,7 +246,7 @@ class Outcomes:
 
     def _write_whole(self, path: str, kind: int, mode: int, data: bytes) -> None:
         how = CONNECT if kind == DATABASE else OVERWRITE if stat.S_ISREG(mode) else CREATE if mode else UNLINK
-        if self._folder.fresh and not self._folder.inside(path):
+        if self._folder.fresh and not (self._folder.inside(path) or self._folder.may_redo(path)):
             self._folder.temporary[path] = None
         self._folder.track(path, how, *self._folder.workers())
         if kind == DATABASE:

@@ -45,6 +45,13 @@ def put_back(history: History) -> None:
     history.flag_behind(False)
 
 
+def note_cut(history: History) -> None:
+    """After a loss of power, the log and the files may each be ahead of the other."""
+    has_ended = not history.asides and os.path.exists(os.path.join(history.home, "ended"))
+    if not has_ended and 0 < history.last_written < (booted := _boot_time()):
+        history.log("cut", booted)
+
+
 def return_tree(history: History, path: str, image: Image) -> None:
     if os.path.lexists(tree := history.blobs.path(image.data)):
         os.makedirs(os.path.dirname(path), exist_ok=True)
@@ -73,15 +80,14 @@ class Rewind:
         self._later: list[tuple[int, str]] = []
         ended = os.path.join(history.home, "ended")
         self._ended = None if history.asides else (images.stamp(ended)[2:] or (None,))[0]
-        self._is_cut = self._ended is None and 0 < history.last_written < (booted := _boot_time())
-        if self._is_cut:  # By a loss of power, after which the log and the files may each be ahead of the other.
-            self._ended = booted
+        self._is_cut, self._ended = bool(history.cut), history.cut or self._ended
         put_back(history)
         for path, file in list(history.files.items()):
             if file.original.mode and not stat.S_ISDIR(file.original.mode):
                 self._adopt_contents(path)
         taken = [path for path, file in history.files.items() if self._can_go_back(path, file)]
-        history.flush()
+        history.note("exposed", False)
+        history.log("cut", 0)
         images.clear(ended)
         history.flag_behind(bool(taken))
         for path in taken:
@@ -129,6 +135,7 @@ class Rewind:
             image = blobs.take_tail(path, file.original.size)
         else:
             image = blobs.take(path, link=True)
+        blobs.sync(image)
         self._history.note("aside", path, image, b"" if file.tally is None else self._history.tallies.raw(file.tally))
 
     def _can_go_back(self, path: str, file: File) -> bool:

@@ -35,7 +35,7 @@ def install(folder: Folder, is_resumed: bool) -> None:
     for name in ("_exit", "abort") if not folder.fresh else ():
         _wrap(folder, os, name, _end)
     if folder.fresh and is_resumed:
-        _wrap(folder, os, "mkdir", _make_temporary_folder)
+        _wrap(folder, os, "mkdir", _make_folder_elsewhere)
 
 
 def tolerate_leftovers(folder: Folder, undo: Undo) -> None:
@@ -58,10 +58,14 @@ def open_from_folder(folder: Folder, plain: Any, /, *args: Any, **kwargs: Any) -
     return plain(*args, **kwargs)
 
 
-def _make_temporary_folder(folder: Folder, plain: Any, /, *args: Any, **kwargs: Any) -> None:
+def _make_folder_elsewhere(folder: Folder, plain: Any, /, path: Any, mode: int = 0o777, *, dir_fd: Any = None) -> None:
     """An earlier attempt's is used again, since it has what skipped tools put there."""
-    if not (_is_for_tempfile() and os.path.isdir(args[0])):
-        plain(*args, **kwargs)
+    real = folder.paths.resolve(os.fsdecode(path), follow=False) if dir_fd is None else ""
+    outside = folder.outside(real) if os.path.isdir(real) else None
+    if outside and outside.rewrites.is_leftover(real):
+        folder.make_again(real, mode)
+    elif not (_is_for_tempfile() and os.path.isdir(path)):
+        plain(path, mode, dir_fd=dir_fd)
 
 
 def _is_for_tempfile() -> bool:

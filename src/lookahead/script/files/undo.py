@@ -14,7 +14,7 @@ from lookahead.script.files.images import ABSENT, LOST, PREFIX, TREE, Image
 
 TYPE_CHECKING = False
 if TYPE_CHECKING:
-    from collections.abc import Callable, Container
+    from collections.abc import Callable, Container, Iterable
 
     from lookahead.script.past import Past
 
@@ -41,6 +41,12 @@ class Undo:
         self._logs: set[str] = set()  # Those that were taken back, and whose old lines have to return.
         self._guarded: dict[str, int] = {}  # Stuck files, and the place up to which a change is a repeat.
 
+    def may_lack_entries(self) -> bool:
+        from lookahead.script.files.rewind import note_cut
+
+        note_cut(self.history)
+        return bool(self.history.is_exposed and self.history.cut)
+
     def rewind(self, past: Past, root: str, is_trial: bool) -> None:
         """A trial, as by `verify`, must add no line to a log."""
         from lookahead.script.files.rewind import Rewind
@@ -61,6 +67,9 @@ class Undo:
 
     def is_stuck(self, path: str) -> bool:
         return path in self._guarded
+
+    def unchangeable(self) -> list[str]:
+        return [path for path in self._guarded if self.files[path].tally is None]
 
     def is_leftover(self, path: str) -> bool:
         """Whether this is a folder that the run made, and that could not be taken away for what else is in it."""
@@ -126,8 +135,10 @@ class Undo:
         if file.left is None or file.tally is not None or file.is_database or file.stuck:
             return
         if file.left != (now := images.stamp(path)):
-            self.history.note("foreign", place, path, self._image(path, how if how in (OVERWRITE, UNLINK) else EDIT))
+            image = self._image(path, how if how in (OVERWRITE, UNLINK) else EDIT)
+            self.history.note("foreign", place, path, image)
             self.history.log("left", path, now)
+            self.history.secure(image)
 
     def made(self, path: str, before: Image | None, place: int, actors: Actors) -> None:
         """A subprocess has just made or changed this, unseen."""
@@ -154,6 +165,12 @@ class Undo:
         if not file.is_database:
             self._owed[path] = token
         return token
+
+    def keep_what_was_read(self, paths: Iterable[str]) -> None:
+        """A subprocess may destroy these unseen, and replay will read them as they are now."""
+        for path in paths:
+            if path in self._owed and os.path.basename(path) in self._read:
+                self._keep(path, EDIT)
 
     def repay(self, path: str, token: str, place: int, actors: Actors) -> None:
         image, found = self.history.kept.get((path, token)), self._found.get(path)
@@ -200,6 +217,7 @@ class Undo:
                 self._changing.pop(path, None)
                 self.history.note("left", path, images.stamp(path))
         self.history.flush()
+        self.history.sync()
 
     def catch_up(self, wholly: bool) -> str | None:
         """The run goes on from here. Returns a database that turns out to have had another writer."""
@@ -253,7 +271,8 @@ class Undo:
 
     def _keep(self, path: str, how: str) -> None:
         if token := self._owed.pop(path, None):
-            self.history.log("kept", path, token, self._image(path, how))
+            self.history.log("kept", path, token, image := self._image(path, how))
+            self.history.secure(image)
 
     def _put(self, path: str, image: Image) -> None:
         self._untouched.discard(path)
@@ -328,6 +347,7 @@ class Undo:
             if original.kind == PREFIX:
                 original = self._image(path, how, original.size)._replace(mtime=original.mtime)
         self.history.log("original", path, original, False, how == CONNECT)
+        self.history.secure(original)
         self._changing.pop(path, None)
 
     def _image(self, path: str, how: str, end: int | None = None) -> Image:

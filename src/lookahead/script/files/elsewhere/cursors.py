@@ -113,6 +113,10 @@ class Cursor(_PlainCursor):
             return self._show(reading)
         if changes and is_ours:
             statements.before_change()
+        elif changes:
+            statements.before_effect()
+        elif is_ours and verb in ("select", "with"):
+            statements.before_query()
         begins = rest and verb in _ROW_VERBS and connection.isolation_level is not None
         begins = begins and getattr(connection, "autocommit", -1) == -1
         is_alone = changes and is_ours and not (connection.in_transaction or begins)
@@ -142,7 +146,8 @@ class Cursor(_PlainCursor):
             _PlainCursor.execute(self, sql, [change.last_row])
         self._count = change.row_count
         if change.gives_rows and not reading:
-            connection._statements.outside.refuse(connection._statements.path, "whose answer to it was not saved")
+            statements = connection._statements
+            statements.outside.refuse(f"repeat a change to {statements.path}, whose answer to it was not saved")
         return self._show(reading) if reading else self
 
     def _show(self, reading: Reading) -> Any:
@@ -182,13 +187,14 @@ class Cursor(_PlainCursor):
     def _rest_of_query(self, reading: Reading) -> list[Any]:
         """The crash came part way through its rows. The run may since have changed those, or taken them out of it."""
         assert self._query
+        self.connection._statements.before_query()
         rows, self._query = _PlainCursor.fetchall(_PlainCursor.execute(self, *self._query)), None
         known, firsts = [row[0] for row in reading.rows], [row[0] for row in rows]
         if firsts[: len(known)] == known:
             return rows[len(known) :]
         if not set(known).isdisjoint(firsts):
             statements = self.connection._statements
-            statements.outside.refuse(statements.path, "whose rows it was part way through, and which have changed")
+            statements.outside.refuse(f"go on with a query of {statements.path}, whose rows have changed")
         return rows
 
 

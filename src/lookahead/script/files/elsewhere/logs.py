@@ -76,6 +76,16 @@ class Log(Noted):
         is_early = not self._has_written and place <= self._first.place  # The run may not have made it yet.
         return self._sizes.get(turn, self._first.offset if is_early else None)
 
+    def is_ahead(self) -> bool:
+        """Whether it has bytes that replay has yet to repeat."""
+        if self._earlier:
+            self._load()
+        return bool(self._binary or (self._lines and self._lines.expects_more()))
+
+    def forget(self) -> None:
+        self._lines = self._binary = self._first = None
+        self._is_loaded = True
+
     def catch_up(self) -> None:
         if self._lines:
             self._lines.expect_no_more()
@@ -99,7 +109,7 @@ class Log(Noted):
             if self._binary[:known] == data[:known]:
                 self._binary = self._binary[known:]
                 return data[known:]
-            self._outside.refuse(self.path, "which already has other bytes from an earlier attempt")
+            self._outside.refuse(f"append to {self.path}, which already has other bytes from an earlier attempt")
             self._binary = None
         return self._lines.filter(data) if self._lines else data
 

@@ -21,6 +21,8 @@ _FREE_WAITS, _SHARE = 8, 0.01  # Each change has an intent of its own for so man
 _LONG_PAUSE = 0.2
 _TOLD_SINGLY, _BATCH = 64, 256  # Of the changes in a burst.
 _MOST_OPEN = 16  # Beyond these, an intent may be sent without a wait.
+_LEASE = 2.0  # After the store's word that the run is this attempt's. A takeover needs a longer silence.
+_MOST_TRIES = 3  # Then it is the store that is slow.
 
 
 def file_system(path: str) -> int:
@@ -64,6 +66,7 @@ class Notes:
     def __init__(self, runtime: Runtime, lock: RLock) -> None:
         self._runtime, self.lock = runtime, lock
         self._began, self._waits, self._waited = monotonic(), 0, 0.0
+        self._owned_until = 0.0
         self._burst = 0  # Changes since the last pause.
         self._open: dict[Noted, None] = {}
         self._changed: dict[Noted, None] = {}  # Since the last pause.
@@ -76,14 +79,28 @@ class Notes:
             if file not in self._open:
                 for one in {file: None} | (self._usual if not self._can_afford() else {}):  # They share the wait.
                     self._open[one] = None
-                    self._tell(one)
+                    self.tell(one)
                 self._usual = {}
                 if len(self._open) <= _MOST_OPEN or self._can_afford():
-                    began = monotonic()
-                    self._runtime.journal.save()
-                    self._waits, self._waited = self._waits + 1, self._waited + monotonic() - began
+                    self.save()
+            self.make_sure()
             file.under_way += 1
             self._changed[file] = None
+
+    def save(self) -> None:
+        """Wait for entries that have just been added."""
+        began = monotonic()
+        self._runtime.journal.save()
+        self._waits, self._waited = self._waits + 1, self._waited + monotonic() - began
+        self._owned_until = began + _LEASE
+
+    def make_sure(self) -> None:
+        """Call last before a change. An attempt that has slept through a takeover gets no answer, and is killed."""
+        for _ in range(_MOST_TRIES) if monotonic() >= self._owned_until else ():
+            self._runtime.journal.add(Elsewhere("", "", False, (), ()))
+            self.save()
+            if monotonic() < self._owned_until:
+                return
 
     def end(self, file: Noted) -> None:
         with self.lock:
@@ -92,7 +109,7 @@ class Notes:
                 del self._open[file]
             self._burst += 1
             if file not in self._open or self._burst <= _TOLD_SINGLY or not self._burst % _BATCH:
-                self._tell(file)
+                self.tell(file)
             else:
                 self.unsent[file] = None
 
@@ -107,12 +124,12 @@ class Notes:
                     if not file.under_way:
                         self.unsent[file] = self._open.pop(file)
                 for file in list(self.unsent):
-                    self._tell(file)
+                    self.tell(file)
 
-    def _can_afford(self) -> bool:
-        return self._waits < _FREE_WAITS or self._waited < _SHARE * (monotonic() - self._began)
-
-    def _tell(self, file: Noted) -> None:
+    def tell(self, file: Noted) -> None:
         self.unsent.pop(file, None)
         self._runtime.journal.add(Elsewhere(file.kind, file.path, file in self._open, file.state(), file.take_news()))
         self._runtime.release()
+
+    def _can_afford(self) -> bool:
+        return self._waits < _FREE_WAITS or self._waited < _SHARE * (monotonic() - self._began)

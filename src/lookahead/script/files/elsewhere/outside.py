@@ -9,9 +9,9 @@ from _thread import get_ident
 
 from lookahead.script import origin
 from lookahead.script.files import images
-from lookahead.script.files.changes import APPEND, CONNECT, CREATE, MOVE, OVERWRITE
 from lookahead.script.files.elsewhere.logs import Log
-from lookahead.script.files.elsewhere.notes import Noted, Notes, file_system
+from lookahead.script.files.elsewhere.notes import Noted, Notes
+from lookahead.script.files.elsewhere.rewrites import Rewrites
 from lookahead.script.files.lines import LARGEST
 from lookahead.script.trail import Elsewhere
 
@@ -28,7 +28,6 @@ if TYPE_CHECKING:
 Turn = tuple[int, int, int, int]
 """A point that replay reaches again: the step in progress, the steps so far in it, the strand, and a count."""
 
-_REWRITE, _MARKER = "rewrite", "marker"
 _MOST_READS = 256  # Of one file, between two appends to it.
 
 
@@ -38,15 +37,13 @@ class Outside:
         self.earlier: dict[tuple[str, str], list[Elsewhere]] = {}  # By kind and path.
         for entry in past.elsewhere:
             self.earlier.setdefault((entry.kind, entry.path), []).append(entry)
-        self.is_behind = bool(self.earlier)
         self._never_run = past.never_run() if past.elsewhere else set()
         self._logs = {path: Log(path, self, entries) for (kind, path), entries in self.earlier.items() if kind == "log"}
         self.databases: dict[str, Noted] = {}
         self._reads: dict[str, list[tuple[Turn, int]]] = {}  # Each file's lengths when it was read, yet to be noted.
         self._counts: dict[object, tuple[tuple[int, int], int]] = {}
-        self._rewritten: set[str] = set()
-        self._stale: set[str] = set()  # Replay has read these as a later part of the run had left them.
-        self._last: tuple[str, int, object] | None = None
+        self.rewrites = Rewrites(self, past)
+        self.is_behind = bool(self.earlier or self.rewrites.ahead)
 
     def runs_again(self, step: int) -> bool:
         return step not in self._never_run
@@ -67,12 +64,15 @@ class Outside:
             self.runtime.folder.handles.flush()
             for file in (*self._logs.values(), *self.databases.values()):
                 file.catch_up()
+            self.rewrites.ahead.clear()
             self.is_behind = False
         self.notes.pause()
 
-    def refuse(self, path: str, why: str) -> None:
+    def refuse(self, what: str) -> None:
         """Returns only if the run has been settled to go on."""
-        self.runtime.folder.refuse(path, f"{why}. Put it right if need be, and settle this as not done to go on.")
+        self.runtime.folder.refuse(
+            f"{what}. Put that right if need be, and settle this as not done to go on with all files as they are."
+        )
 
     def append(self, handle: Handle, plain: Callable[[Any], int], data: Any) -> int:
         runtime, path = self.runtime, handle.path
@@ -97,7 +97,7 @@ class Outside:
         status = os.fstat(fd)
         if not stat.S_ISREG(status.st_mode):
             return
-        self._note_read(path)
+        self.rewrites.reading(path)
         turn, log = self.turn(path), self._logs.get(path)
         size = log.length_at(turn, self.runtime.folder.place()) if log else None
         if size is not None and size < min(status.st_size, LARGEST) and hasattr(os, "memfd_create"):
@@ -105,41 +105,21 @@ class Outside:
         elif len(reads := self._reads.setdefault(path, [])) < _MOST_READS:
             reads.append((turn, status.st_size))
 
-    def change(self, path: str, how: str, reads: bool) -> None:
-        """Call before a change that no side effect makes. A rewrite cannot be left out, as an append can."""
-        if how in (APPEND, CREATE, MOVE) or (how == CONNECT and path in self.databases):
-            return
-        runtime, reads = self.runtime, (reads and how != OVERWRITE) or how == CONNECT
-        self._last = path, runtime.folder.place(), origin.code()
-        if reads:
-            self._note_read(path)
-        if path in self._stale:
-            self._stale.remove(path)
-            self.refuse(path, "which it has read as an earlier attempt had left it")
-        if path not in self._rewritten:
-            self._rewritten.add(path)
-            runtime.journal.add(Elsewhere(_REWRITE, path, False, _state(path), ()))
-            if reads or path in self._reads:
-                runtime.journal.save()
+    def reread(self, path: str) -> None:
+        """The script is reading through a descriptor that it appends to, so that cannot be cut short."""
+        if self.is_behind and (log := self._logs.get(path)) and log.is_ahead():
+            self.refuse(f"read {path} with the lines that a later part of the run has appended")
+
+    def renew(self, path: str) -> None:
+        """Nothing that earlier attempts put in it will be left."""
+        self.runtime.folder.renewed[path] = None
+        if log := self._logs.get(path):
+            log.forget()
 
     def dies(self) -> None:
-        """The script is killing itself. If it has just rewritten a file, that is how it counts its attempts."""
-        if self._last and self._last[1:] == (self.runtime.folder.place(), origin.code()):
-            self.runtime.journal.add(Elsewhere(_MARKER, self._last[0], False, (), ()))
+        self.rewrites.dies()
         self.notes.pause()
         self.runtime.release()
-
-    def _note_read(self, path: str) -> None:
-        rewrites = self.earlier.get((_REWRITE, path))
-        if rewrites and path not in self._rewritten and (_MARKER, path) not in self.earlier:
-            now = _state(path)
-            before = next((entry.state for entry in rewrites if entry.state[0] == now[0]), now)
-            if sum(now[2:3]) and now != before:
-                self._stale.add(path)
-
-
-def _state(path: str) -> tuple[int, ...]:
-    return file_system(path), *images.stamp(path), *images.stamp(path + "-wal")
 
 
 def _cut_short(fd: int, path: str, size: int) -> None:

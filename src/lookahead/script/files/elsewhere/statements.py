@@ -6,6 +6,7 @@ Replay leaves those statements out, and is given those rows, if this runner has 
 from __future__ import annotations
 
 import marshal
+import pickle
 from contextlib import suppress
 from zlib import crc32
 
@@ -60,9 +61,12 @@ class Statements(Noted):
         self._fetched: list[Any] = []
         self._room = _MOST_BYTES
         self._shifts: dict[Key, int] = {}
+        self._has_gaps = self._had_gaps = False  # Some rows were not noted: in this attempt, or in an earlier one.
+        self._last: Key | None = None  # Of the earlier attempts' changes, until replay gets there.
         now, earlier = self.state(), outside.earlier.get((self.kind, path), [])
         self.is_changed = bool(earlier)  # Until it is, replay would read the same anyway.
-        self._is_anew = bool(earlier) and not databases.size(path)  # A new file may get an old one's inode.
+        is_new = not databases.size(path) or path in outside.runtime.folder.renewed  # Its inode may be an old one's.
+        self._is_anew = bool(earlier) and is_new
         earlier = [entry for entry in earlier if entry.state[:2] == now[:2] and not self._is_anew]
         self._is_in_doubt = bool(outside.is_behind and earlier and earlier[-1].is_open and earlier[-1].state != now)
         for entry in earlier:
@@ -72,16 +76,16 @@ class Statements(Noted):
         return *identity(self.path), *databases.stamp(self.path)
 
     def take_news(self) -> Sequence[Any]:
-        news = self._is_anew, self._committed, self._fetched
+        news = self._is_anew, self._has_gaps, self._committed, self._fetched
         self._is_anew, self._committed, self._fetched = False, [], []
         return news
 
     @property
     def follows_queries(self) -> bool:
-        return self._room > 0 or bool(self._readings)
+        return self._room > 0 or bool(self._readings) or self._had_gaps
 
     def catch_up(self) -> None:
-        self._is_in_doubt = False
+        self._is_in_doubt = self._had_gaps = False
 
     def look_up(self, sql: str, values: object) -> tuple[Key, int, Change | None, Reading | None]:
         """The key and checksum of the statement that is next, and what is known of it from an earlier attempt."""
@@ -96,13 +100,26 @@ class Statements(Noted):
                 if (later := self._changes.get((*series, count + more))) and later.values == checksum:
                     self._shifts[series], count = self._shifts.get(series, 0) + more, count + more
                     break
-        key = *series, count
+        if (key := (*series, count)) == self._last:
+            self._last = None
         return key, checksum, self._changes.get(key), self._readings.get(key)
 
     def before_change(self) -> None:
         if self._is_in_doubt:
             self._is_in_doubt = False
-            self.outside.refuse(self.path, "to which an earlier attempt was committing when it was cut short")
+            self.outside.refuse(f"change {self.path}, to which an earlier attempt was committing when it was cut short")
+
+    def before_query(self) -> None:
+        """One whose rows are not known is about to run."""
+        if self._had_gaps and (self._last or self.outside.rewrites.ahead.get(self.path)):
+            self.outside.refuse(f"query {self.path}, which the run has changed since, for rows that were not saved")
+
+    def before_effect(self) -> None:
+        """A side effect is about to change it, so what has been read can no longer be read again."""
+        with self.outside.notes.lock:
+            self.is_changed = True
+            if (self._fetched or self._has_gaps) and not self._is_in_doubt:
+                self.outside.notes.tell(self)
 
     def begin_commit(self) -> None:
         self.is_changed = True
@@ -115,12 +132,10 @@ class Statements(Noted):
 
     def fetched(self, reading: Reading, rows: list[Any], always: bool) -> bool:
         """These follow the rows that it has. Returns whether they could be noted."""
-        try:
-            data = marshal.dumps(rows, _FORMAT) if always or self._room > 0 else b""
-        except ValueError:  # A converter has made objects of them.
-            return False
+        data = _packed(rows) if always or self._room > 0 else b""
         self._room -= len(data) + _BYTES_A_FETCH
-        if self._room < 0 and not always:
+        self._has_gaps |= self._room <= 0 or not data
+        if not data or (self._room < 0 and not always):
             return False
         with self.outside.notes.lock:
             self._fetched.append((reading.key, reading.columns, len(reading.rows), data, reading.is_whole))
@@ -128,11 +143,25 @@ class Statements(Noted):
                 self.outside.notes.unsent[self] = None
         return True
 
-    def _take(self, is_anew: bool, committed: Sequence[Any], fetched: Sequence[Any]) -> None:
+    def _take(self, is_anew: bool, has_gaps: bool, committed: Sequence[Any], fetched: Sequence[Any]) -> None:
         if is_anew:
             self._changes.clear()
             self._readings.clear()
+        self._had_gaps |= has_gaps
+        self._last = committed[-1][0] if committed else None if is_anew else self._last
         self._changes |= {fields[0]: Change(*fields) for fields in committed}
         for key, columns, start, data, is_whole in fetched:
+            try:
+                rows = pickle.loads(data)
+            except Exception:  # A converter's class is not there yet.
+                self._had_gaps = True
+                continue
             reading = self._readings.setdefault(key, Reading(key, columns))
-            reading.rows[start:], reading.is_whole = marshal.loads(data), is_whole
+            reading.rows[start:], reading.is_whole = rows, is_whole
+
+
+def _packed(rows: list[Any]) -> bytes:
+    try:
+        return pickle.dumps(rows)
+    except Exception:  # A converter has made objects of them that cannot be saved.
+        return b""
