@@ -108,10 +108,11 @@ for n in range(3):
 import shutil
 shutil.rmtree(AWAY / "emptied", ignore_errors=True)
 os.makedirs(AWAY / "emptied"), os.makedirs(AWAY / "deep/folder")
+os.mkdir(AWAY / "brief"), tool(os.rmdir)(AWAY / "brief"), print((AWAY / "brief").exists())
 for n in range(3):
     put(f"deep/{n}", "script", "x"), put(f"emptied/{n}", "script", "w"), put(f"pid{os.getpid()}", "")
     tool(put)(f"deep/folder/{n}", "tool"), tool(os.system)("true"), os.remove(AWAY / f"pid{os.getpid()}")
-    print((AWAY / f"deep/folder/{n}").read_text(), call(n)), crash(f"after{n}")
+    print((AWAY / f"deep/folder/{n}").read_text(), call(n)), os.mkdir(AWAY / f"last{n}"), crash(f"after{n}")
 """,
     "a database that only tools write, and one from a template": """
 import shutil
@@ -331,6 +332,7 @@ db = sqlite3.connect(AWAY / "old.db", isolation_level=None)
 db.execute("select zeroblob(5000000)").fetchall(), db.execute("select * from jobs").fetchall()
 db.execute("delete from jobs")
 """,
+    "outbox": 'put("outbox", "line\\n"), tool(os.rename)(AWAY / "outbox", AWAY / "sent")',
     "run1": 'put("run1" if (AWAY / "run0").exists() else "run0", "text", "w")',
 }
 

@@ -12,7 +12,7 @@ MOVE = "move"  # It is renamed, so its content lives on.
 REPLACE, EXCLUSIVE = "replace", "exclusive"  # Told apart in a cluster: a rename over it, and `open(path, "x")`.
 
 WHOLE, DATABASE, APPENDED, PIECE, TOKEN, MARK = range(6)
-REWROTE, SAVED = 1, 2  # The flags of a mark.
+SAVED, MAY_REWRITE, REWROTE = 1, 2, 4  # The flags of a mark. With neither of the last two, the tool has only appended.
 
 Change = tuple[int, str, int, str]
 """Its kind; a path, from the top of the run's folder if it lies there; a mode (0 if it is gone), or a piece's

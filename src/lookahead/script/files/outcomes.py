@@ -20,6 +20,7 @@ from lookahead.script.files.changes import (
     DATABASE,
     EDIT,
     MARK,
+    MAY_REWRITE,
     OVERWRITE,
     PIECE,
     REWROTE,
@@ -123,7 +124,9 @@ class Outcomes:
             is_ours = folder.inside(path) or (folder.undo and not _may_hold_secrets(path, folder))
             change = self._whole(path, work.in_order) if is_ours or folder.may_redo(path) else None
             if not folder.covers(path):
-                changes.append((MARK, path, REWROTE | SAVED * bool(change), ""))
+                has_shrunk = images.stamp(path)[1:2] < work.suspects.get(path, ())[1:2]
+                how = REWROTE if path in work.paths or has_shrunk else MAY_REWRITE
+                changes.append((MARK, path, how | SAVED * bool(change), ""))
             elif change is None and folder.undo:
                 change = TOKEN, path, 0, folder.undo.owe(path, folder.place(), actors)
             elif change is None and is_ours:

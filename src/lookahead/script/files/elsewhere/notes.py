@@ -94,6 +94,10 @@ class Notes:
         self._waits, self._waited = self._waits + 1, self._waited + monotonic() - began
         self._owned_until = began + _LEASE
 
+    def send(self) -> None:
+        """Wait for them only if there is time."""
+        self.save() if self._can_afford() else self._runtime.release()
+
     def make_sure(self) -> None:
         """Call last before a change. An attempt that has slept through a takeover gets no answer, and is killed."""
         for _ in range(_MOST_TRIES) if monotonic() >= self._owned_until else ():

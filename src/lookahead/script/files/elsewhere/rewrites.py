@@ -17,6 +17,7 @@ from lookahead.script.files.changes import (
     CREATE,
     EXCLUSIVE,
     MARK,
+    MAY_REWRITE,
     MOVE,
     OVERWRITE,
     REPLACE,
@@ -65,7 +66,7 @@ class Rewrites:
         if path in self._runtime.folder.renewed:
             return
         self._read.add(path)
-        if any(mark[2] & REWROTE for mark in self.ahead.get(path, ())):
+        if any(mark[2] & (REWROTE | MAY_REWRITE) for mark in self.ahead.get(path, ())):
             self._outside.refuse(f"read {path} as a later tool call has left it")
         elif self._done.get(path, set()) <= {APPEND} and (_MARKER, path) not in self._outside.earlier:
             now = _state(path)
@@ -81,6 +82,8 @@ class Rewrites:
         runtime = self._runtime
         if runtime.root.replaying and not in_tool and how not in _REMOVALS and (twin := self._numbered_twin(path)):
             self._outside.refuse(f"make {path}, where the run had made {twin}")
+        if how == APPEND and self._is_rewritten_later(path) and "logging" not in origin.modules():
+            self._outside.refuse(f"append to {path} what a later tool call may have taken out of it")
         if how == APPEND or (how == CONNECT and path in self._outside.databases):
             return self._done.setdefault(path, set()).add(APPEND)
         if how in (*_REMOVALS, REPLACE) and "logging" in origin.modules():
@@ -99,8 +102,10 @@ class Rewrites:
             runtime.journal.add(Elsewhere(_REWRITE, path, False, _state(path), (how,)))
             if path in self._read:
                 self._outside.notes.save()
+            elif how in (CREATE, EXCLUSIVE):  # Replay would fail on it, were this lost.
+                self._outside.notes.send()
         self._outside.notes.make_sure()
-        if how in _RENEWALS and not in_tool:
+        if how in (*_RENEWALS, CREATE) and not in_tool:
             self._outside.renew(path)
         return None
 
@@ -139,6 +144,9 @@ class Rewrites:
         if self.ahead.get("") and not is_noted and all(entry.news[0] in _REMOVALS for entry in self._entries(path)):
             return f"remove {path}, which a later subprocess may have made"
         return None
+
+    def _is_rewritten_later(self, path: str) -> bool:
+        return path not in self._runtime.folder.renewed and any(mark[2] & REWROTE for mark in self.ahead.get(path, ()))
 
     def _numbered_twin(self, path: str) -> str | None:
         """A script that takes the first free number has found the run's own file, and would split its work in two."""
