@@ -1,4 +1,4 @@
-"""A signal that another thread takes during a snapshot's fork still reaches the script."""
+"""A snapshot's fork swallows no signal that another thread takes, and runs no finalizer."""
 
 import pytest
 
@@ -29,3 +29,29 @@ except BaseException as error:
 def test_a_fork_handler_does_not_swallow_it(scripts, name, error):
     outcome = scripts.plain(scripts.write(SCRIPT), name)
     assert (outcome.stdout, outcome.stderr) == (f"{error} [True]\n", "")
+
+
+GARBAGE = """
+import gc, os
+from lookahead.shadow import fork
+
+class Receipt:
+    def __del__(self):
+        os.write(1, b"sent\\n")
+
+def become(*_):
+    [[] for _ in range(100_000)]
+    os._exit(0)
+
+fork._become_snapshot = become
+gc.collect()
+receipt = Receipt()
+receipt.itself = receipt
+del receipt
+fork.snapshot("nowhere 1e9", None)
+print(gc.isenabled(), gc.collect() and "collected")
+"""
+
+
+def test_a_snapshot_does_not_finalize_the_scripts_garbage(scripts):
+    assert scripts.plain(scripts.write(GARBAGE)).stdout == "sent\nTrue collected\n"

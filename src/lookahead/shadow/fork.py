@@ -6,6 +6,7 @@ import _signal
 import _socket
 import contextlib
 import fcntl
+import gc
 import os
 import stat
 import sys
@@ -86,10 +87,14 @@ def _fork_quietly(interrupts: list[BaseException]) -> int:
 
     filters = getattr(sys.modules.get("warnings"), "filters", [])
     filters.insert(0, _QUIET)
+    child, collects = -1, gc.isenabled()
     try:
+        gc.disable()  # Else the fork could finalize the script's garbage too, with no sandbox yet.
         sys.unraisablehook = hook
-        return os.fork()
+        return (child := os.fork())
     finally:
+        if child and collects:
+            gc.enable()
         sys.unraisablehook = plain_hook
         filters.remove(_QUIET)
 

@@ -7,7 +7,6 @@ compiled functions and imported libraries.
 from __future__ import annotations
 
 import contextlib
-import gc
 import importlib
 import os
 import signal
@@ -27,7 +26,6 @@ from lookahead.shadow.tools import ShadowRuntime
 
 def serve(address: str, scene: Scene, reading: dict[int, int], megabytes: float) -> None:
     """`reading` has the offset of each file that the script has open."""
-    gc.disable()
     sys.settrace(None)
     sys.setprofile(None)
     sys.dont_write_bytecode = True
