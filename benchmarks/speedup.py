@@ -48,8 +48,8 @@ def measure(script, twin, url, plain_url, options):
     row = {"script": script.parent.name if script.stem == "main" else script.stem}
     if run.code:
         return row | {"faults": [f"exit code {run.code}: {run.stderr[-600:]}"]}
-    sure = {"needs_of": functools.partial(needs_of, script, args)} if options.sure else {}
-    verdict = judge(script, args, run.stdout, run.trace, run.log, work=options.scale * options.work, **sure)
+    judge_it = functools.partial(judge, script, args, run.stdout, run.trace, run.log, work=options.scale * options.work)
+    verdict = judge_it()
     if verdict.faults:
         return row | {"faults": verdict.faults}
     plain = timed([*PLAIN, script, *args], plain_url, env, timeout=options.timeout)
@@ -57,13 +57,21 @@ def measure(script, twin, url, plain_url, options):
     row |= verdict._asdict() | {"took": run.seconds, "cpu": run.cpu, "plain_cpu": plain.cpu}
     row |= {"plain": plain.seconds if options.paired else start_up + verdict.plain, "ideal": start_up + verdict.ideal}
     if options.sure:
-        row["sure"] = start_up + verdict.unguessed
+        row["sure"] = start_up, functools.partial(judge_it, needs_of=functools.partial(needs_of, script, args))
     if twin:
         by_hand = timed([*PLAIN, twin, *args], url, env, timeout=options.timeout)
         row["asyncio"] = by_hand.seconds
         if by_hand.stdout != plain.stdout:
             row["faults"] = [f"the asyncio twin's output differs: {by_hand.stderr[-300:]}"]
     return row
+
+
+def with_bound(row):
+    """This takes much CPU, so it waits until every script has been timed."""
+    if "sure" not in row:
+        return row
+    start_up, judge_it = row["sure"]
+    return row | {"sure": start_up + judge_it().unguessed}
 
 
 def figures(rows):
@@ -171,7 +179,7 @@ def main():
             twinned = script.parent == workloads and not (options.no_twins or options.random)
             twin = TWINS / script.name if twinned else None
             jobs.append(pool.submit(measure, script, twin, sim.url, plain_sim.url, options))
-        rows = [job.result() for job in jobs]
+        rows = list(pool.map(with_bound, [job.result() for job in jobs]))
         print("model calls at once: at most {peak}; refused: {refused}".format(**sim.stats()))
     if options.json:
         options.json.write_text(json.dumps(rows, indent=1))
