@@ -24,7 +24,7 @@ def constructs():
 
 @pytest.mark.parametrize(("source", "waves", "snapshot_after", "wasted"), list(constructs()))
 def test_construct(scripts, source, waves, snapshot_after, wasted):
-    for library in re.findall(r"import (pandas|numpy|tenacity)", source):
+    for library in re.findall(r"import (pandas|numpy|tenacity|jinja2)", source):
         pytest.importorskip(library)
     check_waves(scripts, source + "\n", waves, snapshot_after, wasted)
 

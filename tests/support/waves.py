@@ -97,14 +97,19 @@ class _Handler(BaseHTTPRequestHandler):
         pass
 
 
-def check_waves(scripts, source, waves, snapshot_after=0, wasted=0, stdin="", timed=False):
+def check_waves(scripts, source, waves, *args, **kwargs):
     """The script prints what it does under plain Python, its calls come in these waves, and few others are made."""
+    check_server(scripts, source, lambda plain: Waves(waves), *args, **kwargs)
+
+
+def check_server(scripts, source, server_for, snapshot_after=0, wasted=0, stdin="", timed=False):
+    """The same for any such server, which is made from the prompts of a plain run."""
     scripts.write(TOOLS, "wave_tools.py")
     script = scripts.write("from wave_tools import ask, read, write\n" + source)
     with Waves() as plain_server:
         plain = scripts.plain(script, env={"WAVES": plain_server.url}, stdin=stdin)
     assert plain.code == 0, plain.stderr
-    with Waves(waves) as server:
+    with server_for(plain_server.asked) as server:
         env = {"WAVES": server.url, "SNAPSHOT_AFTER": str(snapshot_after), "LOOKAHEAD_DEBUG": "1"}
         program = {} if timed else {"program": [sys.executable, "-c", UNTIMED]}
         ahead = scripts.ahead(script, options=["--run-id=waves"], env=env, stdin=stdin, **program)

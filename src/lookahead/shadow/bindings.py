@@ -16,6 +16,7 @@ from lookahead.shadow import entries, heap, redo, totals, undo
 from lookahead.shadow.calls import adopt, call_at
 from lookahead.shadow.comprehensions import Comprehensions
 from lookahead.shadow.expressions import OPERATORS
+from lookahead.shadow.iteration import drain
 from lookahead.shadow.loops import Block
 from lookahead.shadow.models.containers import extend
 from lookahead.shadow.state import Frame, S
@@ -149,6 +150,8 @@ def _update(place: str, plain: Any, in_place: Any, old: Any, value: Any, store: 
         extend(old, value)
     elif type(old) is dict and type(value) is Unknown and plain is operator.__or__:
         heap.add_entries(old, value.deps)
+    elif type(old) is set and type(value) is Unknown and plain is operator.__or__:
+        heap.add_members(old, drain(value))
     elif S.guard == ALL and issubclass(type(old), set | dict | deque):
         undo.before_change(old)
         store(apply(in_place, old, value))

@@ -8,14 +8,13 @@ from collections.abc import Callable
 from typing import Any
 
 from lookahead.shadow.expressions import Given, as_dict
-from lookahead.shadow.heap import fresh, item_for
+from lookahead.shadow.heap import as_set, fresh, item_for
 from lookahead.shadow.invocations import Invocations
 from lookahead.shadow.iteration import Generator, emit
 from lookahead.shadow.loops import Block
 from lookahead.shadow.source import Emit, bound_by, loops_of
 from lookahead.shadow.state import Dead, Frame, S
 from lookahead.shadow.variables import Expression
-from lookahead.shadow.worlds import apply
 
 
 def variable_of(comprehension: Any, name: str) -> str:
@@ -72,7 +71,7 @@ class Comprehensions(Invocations):
         return self._collected(node, fresh)
 
     def _SetComp(self, node: ast.SetComp) -> Expression:
-        return self._collected(node, lambda items: fresh(apply(set, items)))
+        return self._collected(node, as_set)
 
     def _DictComp(self, node: ast.DictComp) -> Expression:
         return self._collected(node, as_dict)

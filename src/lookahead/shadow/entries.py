@@ -29,6 +29,13 @@ _originals: dict[int, CodeType] = {}
 _armed: dict[FunctionType, None] = {}
 
 
+@functools.cache
+def own_methods() -> frozenset[str]:
+    """Names that the script's classes have, and plain data has not."""
+    names = {function.__name__ for function in found if "." in function.__qualname__}
+    return frozenset(names.difference(*map(dir, (str, list, dict, set))))
+
+
 def original(code: CodeType) -> CodeType:
     return _originals.get(identity(code), code)
 

@@ -13,9 +13,9 @@ from lookahead.shadow.heap import fresh, get_attribute, get_item
 from lookahead.shadow.iteration import drain, unpack
 from lookahead.shadow.shapes import leaf_prior
 from lookahead.shadow.state import Frame, S
-from lookahead.shadow.values import ABSTRACT, ATOMS, NEVER, AtLeast, Maybe, Split, Unknown, choice
+from lookahead.shadow.values import ABSTRACT, ALL, ATOMS, NEVER, AtLeast, Maybe, Rest, Split, Unknown, choice
 from lookahead.shadow.variables import Expression, Store, Variables
-from lookahead.shadow.worlds import apply, by_case, deps_of
+from lookahead.shadow.worlds import apply, by_case, deps_of, is_known
 
 Test = Callable[[Frame], int]
 
@@ -54,6 +54,8 @@ def _comparison(op: ast.cmpop) -> Callable[[Any, Any], Any]:
             verdict = left.part((name, right))
             verdict.about = verdict.about or bool
             return totals.judged(compare, left, right, verdict)
+        if type(right) is Unknown and type(right.about) is AtLeast and type(left) is int and left < right.about.least:
+            return compare(left, right.about.least)
         if is_identity and (type(left) is Split or type(right) is Split):
             split, other = (left, right) if type(left) is Split else (right, left)
             return by_case(split.cases, split.deps, lambda one: run(one, other))
@@ -222,7 +224,7 @@ class Expressions(Variables):
 
     def _Set(self, node: ast.Set) -> Expression:
         items = self.items(node.elts)
-        return lambda f: fresh(apply(set, items(f)))
+        return lambda f: heap.as_set(items(f))
 
     def mapping(self, keys: list[Any], values: list[ast.expr]) -> Expression:
         parts = [
@@ -239,6 +241,9 @@ class Expressions(Variables):
                     other = apply(dict, value(f))
                     if type(other) is Unknown:
                         missing |= other.deps or NEVER
+                    elif (others := heap.unnamed(other)) is not None:
+                        missing |= others.deps
+                        pairs += [pair for pair in other.items() if type(pair[1]) is not Rest]
                     else:
                         pairs += [(other, None)] if type(other) in ABSTRACT else other.items()
             table = as_dict(pairs)
@@ -334,7 +339,17 @@ def as_dict(pairs: list[Any]) -> Any:
     """A dict from pairs, of which some may be there in some worlds only."""
     if S.gaps:
         pairs = [(p.value[0], Maybe(p.mask, p.value[1], p.deps)) if type(p) is Maybe else p for p in pairs]
-    return fresh(apply(dict, pairs))
+    table = apply(dict, pairs)
+    if type(table) is not Unknown or not all(type(pair) in (tuple, Rest) for pair in pairs):
+        return fresh(table)
+    S.piecemeal |= table.deps
+    part, named = fresh({}), [type(pair) is tuple and is_known(pair[0]) for pair in pairs]
+    for pair, is_named in zip(pairs, named, strict=True):
+        if is_named:
+            part[pair[0]] = pair[1]
+        else:
+            heap.add_unnamed(part, deps_of(pair), pair.mask if type(pair) is Rest else ALL)
+    return part if any(named) else table
 
 
 def _either(f: Frame, true: int, yes: Expression, no: Expression) -> Any:

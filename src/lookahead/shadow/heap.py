@@ -15,7 +15,7 @@ from typing import Any
 from lookahead.shadow import undo
 from lookahead.shadow.chance import MOST_OPTIONS, one_of, sample
 from lookahead.shadow.source import has_own, is_users_class
-from lookahead.shadow.state import S
+from lookahead.shadow.state import MADE_UP, S
 from lookahead.shadow.values import (
     ABSTRACT,
     ALL,
@@ -37,12 +37,12 @@ MISSING: Any = object()
 LISTS = (list, deque)
 _LOOKING = frozenset({"copy", "count", "get", "index", "items", "keys", "values"})
 """Methods that do not spoil their object any further."""
-_LONGEST_MENU = 12
+_LONGEST_MENU, _LONGEST_FIELD = 12, 20
 ENTRIES_KEPT = 0.85
 """The odds that merging an unknown dict into another replaces none of its entries."""
 stores: dict[Any, Callable[[Any, Any, Any], None]] = {}
 """Models of `target[key] = value` for libraries' classes, by their `__setitem__`."""
-despite_spoiling: set[tuple[type, str]] = {(set, "add")}
+despite_spoiling: set[tuple[type, str]] = {(set, "add"), (set, "update"), (set, "discard"), (set, "remove")}
 """Attributes that stay right when their object is spoilt, and methods whose models can cope with that."""
 
 
@@ -74,8 +74,10 @@ def merged(new: Any, old: Any, scope: int) -> Any:
     others = scope & ~S.guard
     if not others:
         return new
+    if type(old) is Split:
+        old = Split(old.cases, 0)  # Else a variable of a loop would wait for the branches of every earlier turn.
     if S.murky is not None:
-        new = Unknown(S.murky.deps | deps_of(new) | deps_of(old))
+        new = Unknown(S.murky.deps | deps_of(new))
         others = scope & ~S.murky.mask
         return new if old is MISSING or not others else choice([(S.murky.mask, new), (others, old)], S.doubt)
     return new if old is MISSING else choice([(S.guard, new), (others, old)], S.doubt)
@@ -87,7 +89,7 @@ def item_for(scope: int, value: Any) -> Any:
         return value
     S.gaps = True
     if S.murky is not None:
-        return Rest(S.murky.deps | deps_of(value), S.murky.mask)
+        return Rest(S.murky.deps, S.murky.mask)
     if type(value) is Rest:
         return Rest(value.deps | S.doubt, value.mask & S.guard)
     if type(value) is Maybe:
@@ -119,7 +121,7 @@ def spoil(target: Any, deps: int, done: bool) -> None:
         target.deps |= deps
         target.valid &= ~S.guard
         target.about.vague |= S.guard
-        target.about.shuffled, target.about.kept = None, 0
+        target.about.shuffled, target.about.kept, target.about.unnamed = None, 0, None
         return
     if done and not scope_of(target) & ~S.guard:
         return
@@ -128,7 +130,7 @@ def spoil(target: Any, deps: int, done: bool) -> None:
         stand_in = S.spoilt[identity(target)] = Unknown(0)
         stand_in.valid, stand_in.about = ALL, Spoilt(target)
     stand_in.about.vague |= S.murky.mask if S.murky is not None else ALL & ~S.guard if done else S.guard
-    stand_in.about.shuffled, stand_in.about.kept = None, 0
+    stand_in.about.shuffled, stand_in.about.kept, stand_in.about.unnamed = None, 0, None
     stand_in.deps |= deps | (S.doubt if S.guard != ALL else 0)
     if S.murky is not None:
         stand_in.valid = 0 if done else (stand_in.valid or 0) & ~S.murky.mask
@@ -152,16 +154,108 @@ def add_member(target: set[Any], item: Any) -> None:
     if type(item) is Split:
         by_case(item.cases, item.deps, lambda one: add_member(target, one))
     elif not is_known(item) or S.murky is not None:
+        missed = S.spoilt[identity(target)].about.unnamed if identity(target) in S.spoilt else 0
         spoil(target, deps_of(item), done=False)
+        if missed is not None and S.murky is None:
+            S.spoilt[identity(target)].about.unnamed = missed + 1
     elif not scope_of(target) & ~S.guard:
         undo.before_change(target)
         target.add(item)
     elif item not in target:
-        stand_in = S.spoilt.get(identity(target))
-        vague = 0 if stand_in is None else stand_in.about.vague
-        spoil(target, 0, done=False)
-        about = S.spoilt[identity(target)].about
-        about.vague, about.added[item] = vague, about.added.get(item, 0) | S.guard
+        some = _doubtful_members(target)
+        some[item] = some.get(item, 0) | S.guard
+
+
+def _doubtful_members(target: set[Any]) -> dict[Any, int]:
+    """Spoils the set for a change that is about to be noted among these."""
+    stand_in = S.spoilt.get(identity(target))
+    vague = 0 if stand_in is None else stand_in.about.vague
+    spoil(target, 0, done=False)
+    stand_in = S.spoilt[identity(target)]
+    stand_in.about.vague = vague
+    return stand_in.about.added  # type: ignore[no-any-return]
+
+
+def discard_member(target: set[Any], item: Any) -> None:
+    if not is_known(item) or S.murky is not None:
+        return spoil(target, deps_of(item), done=False)
+    if scope_of(target) & ~S.guard or identity(target) in S.spoilt:
+        some = _doubtful_members(target)
+        some[item] = (ALL if item in target else some.get(item, 0)) & ~S.guard
+        S.spoilt[identity(target)].valid = 0
+    undo.before_change(target)
+    target.discard(item)
+
+
+def add_members(target: set[Any], items: list[Any]) -> None:
+    guard = S.guard
+    for item in items:
+        S.guard = guard & item.mask if type(item) in GAPS else guard
+        if S.guard != guard:
+            S.note_doubt(item.deps)
+        if S.guard:
+            add_member(target, item.value if type(item) is Maybe else item)
+    S.guard = guard
+
+
+def as_set(items: list[Any]) -> Any:
+    members = apply(set, items)
+    if type(members) is not Unknown:
+        return fresh(members)
+    add_members(target := fresh(set()), items)
+    return view(target)
+
+
+def add_unnamed(target: dict[Any, Any], deps: int, worlds: int = ALL) -> None:
+    """Entries whose keys have not arrived are taken to be new ones. A `Rest` stands for them."""
+    key = f"{MADE_UP}{len(target)}"
+    undo.before_store(target, key)
+    target[key] = item_for(scope_of(target), Rest(deps, worlds))
+    S.gaps = True
+
+
+def unnamed(target: Any) -> Rest | None:
+    """All the entries of a dict whose keys the current worlds do not know."""
+    found = None
+    for entry in dict.values(target) if type(target) is dict and has_gaps(target) else ():
+        if type(entry) is Rest and entry.mask & S.guard:
+            found = entry if found is None else Rest(found.deps | entry.deps, found.mask | entry.mask)
+    return found
+
+
+def note_lookup(target: Any, key: Unknown) -> None:
+    """What is found under an unknown key may be changed, or stored again. Then no entry can be trusted."""
+    key.part((note_lookup, identity(target)))
+    if unnamed(target) is not None and not (ATOMS | {Unknown, Rest}).issuperset(map(type, target.values())):
+        spoil(target, key.deps, done=False)
+
+
+def is_new_entry(target: Any, key: Unknown, value: Any) -> bool:
+    """A short key that a dict holds already may be a field with its default, which a reply is about to fill."""
+    is_group = type(value) in (list, set, deque) or (type(value) is dict and not value)
+    if type(target) is not dict or is_group or (note_lookup, identity(target)) in (key.derived or ()):
+        return False
+    first = next(iter(target), MADE_UP)
+    return type(first) is str and len(first) > _LONGEST_FIELD
+
+
+def remove(target: Any, place: Any) -> Any:
+    """The current worlds take an item out of a list or a dict, and the others keep it. Returns its value."""
+    undo.before_change(target)
+    item = target[place]
+    value, present, deps = (item.value, item.mask, item.deps) if type(item) is Maybe else (item, ALL, 0)
+    if others := present & scope_of(target) & ~S.guard:
+        target[place], S.gaps = Maybe(others, value, deps | S.doubt), True
+    else:
+        del target[place]
+    return view(value)
+
+
+def is_removable(target: Any, key: Any) -> bool:
+    """Whether all the current worlds have this entry of a dict."""
+    if type(target) is not dict or S.murky is not None or not is_known(key) or key not in target:
+        return False
+    return type(entry := target[key]) is not Maybe or not S.guard & ~entry.mask
 
 
 def get_attribute(target: Any, name: str) -> Any:
@@ -234,18 +328,33 @@ def get_item(target: Any, key: Any) -> Any:
         if issubclass(kind, dict) and hasattr(kind, "__missing__") and getattr(target, "default_factory", None):
             spoil(target, key.deps, done=False)  # As in groups[label].append(item).
             return view(target)
+        note_lookup(target, key)
         return Unknown(key.deps)
     if kind is not dict and has_gaps(target) and not issubclass(kind, dict) and not _before_gaps(target, key):
-        return spread(lambda known: known[key], target, Survey(target))
+        value = spread(lambda known: known[key], target, Survey(target))
+        return _first_items(target, key, value.deps) if type(value) is Unknown else value
     try:
         if kind is defaultdict and (key not in target or type(target[key]) is Maybe):
             return view(_by_default(target, key))
         value = target[key]
     except Blocked as blocked:
         return Unknown(blocked.deps | deps_of(key))
+    except KeyError:
+        if (others := unnamed(target)) is None:
+            raise
+        return Unknown(others.deps)
     if type(value) is Maybe:
         value = value.value
     return view(value) if type(value) is Split or S.spoilt else value
+
+
+def _first_items(items: Any, part: Any, deps: int) -> Any:
+    """A slice of a list with gaps, as far as the first of them."""
+    if type(items) is not list or type(part) is not slice or part.step or min(part.start or 0, part.stop or 0) < 0:
+        return Unknown(deps)
+    first = list(itertools.takewhile(lambda item: type(item) not in GAPS, items))
+    S.piecemeal |= items[len(first)].deps
+    return fresh([*first[part], rest(deps)]) if first[part] else Unknown(deps)
 
 
 def _by_default(target: defaultdict[Any, Any], key: Any) -> Any:
@@ -313,6 +422,8 @@ def set_item(target: Any, key: Any, value: Any) -> None:
         set_item(target.about.target, key, value)
     elif kind is Unknown and target.valid is None and type(key) in ATOMS:
         target.derived = {**(target.derived or {}), (key,): merged(value, target.part((key,)), scope_of(target))}
+    elif type(key) is Unknown and is_new_entry(target, key, value):
+        add_unnamed(target, key.deps | deps_of(value))
     elif kind is Unknown or type(key) is Unknown or (issubclass(kind, LISTS) and has_gaps(target)):
         spoil(target, deps_of((key, value)), done=False)
     else:
@@ -362,6 +473,9 @@ def _store_in_library_object(target: Any, key: Any, value: Any) -> None:
 
 
 def delete_item(target: Any, key: Any) -> None:
+    if is_removable(target, key):
+        remove(target, key)
+        return
     known = ABSTRACT.isdisjoint((type(target), type(key))) and not has_gaps(target)
     if known:
         undo.before_change(target)

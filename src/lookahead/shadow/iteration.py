@@ -108,7 +108,7 @@ def iterate(value: Any) -> Iterator[Any]:
     if kind in _PLAIN or kind is Generator:
         return iter(value)  # type: ignore[no-any-return]
     if kind is Unknown:
-        return iter([rest(value.deps)])
+        return iter(_members(value))
     if kind is Split:
         return _each_case(value)
     mapping = value if issubclass(kind, dict) else value.mapping if kind in _VIEWS else None
@@ -120,7 +120,17 @@ def iterate(value: Any) -> Iterator[Any]:
     if key in S.twins or hasattr(kind, "__next__"):
         undo.is_new(value)  # Whatever takes an item cannot be skipped.
         value = S.twins[key][1] if key in S.twins else undo.replayed_iterator(value)
-    return value if type(value) is Generator else _guarded(value)
+    return value if type(value) is Generator else _guarded(value, len(S.files))
+
+
+def _members(value: Unknown) -> list[Any]:
+    """Of a set that has missed a change, those that are known. Their order is not, hence a gap at each end."""
+    gap, about = rest(value.deps), value.about
+    if value.valid is None or type(about.target) is not set:
+        return [gap]
+    S.piecemeal |= value.deps
+    some = [Maybe(worlds, item, value.deps) for item, worlds in about.added.items() if item not in about.target]
+    return [gap, *about.target, *some, gap] if about.target or some else [gap]
 
 
 def is_running(value: Any) -> bool:
@@ -170,21 +180,28 @@ def _in_any_order(order: Shuffled, deps: int) -> Iterator[Any]:
 
 def _entries(pairs: Iterator[tuple[Any, Any]], part: Any) -> Iterator[Any]:
     for key, value in pairs:
-        yield Maybe(value.mask, (key, value.value)[part], value.deps) if type(value) is Maybe else (key, value)[part]
+        if type(value) is Maybe:
+            yield Maybe(value.mask, (key, value.value)[part], value.deps)
+        else:
+            yield value if type(value) is Rest else (key, value)[part]
 
 
-def _guarded(value: Any) -> Iterator[Any]:
-    """A library's iterator, which may come up against an unknown or a call."""
-    leaks = len(S.leaks)
+def _guarded(value: Any, files: int) -> Iterator[Any]:
+    """A library's iterator, which may come up against an unknown or a call. The pass had written so many `files`."""
+    leaks, outer = len(S.leaks), S.listed
     try:
+        S.listed = files
         if is_running(value):
             raise Blocked(NEVER)
         is_async = hasattr(type(value), "__aiter__") and not hasattr(type(value), "__iter__")
         for item in _awaited_items(value) if is_async else value:
+            S.listed = outer
             yield item
-            leaks = len(S.leaks)
+            leaks, S.listed = len(S.leaks), files
     except (Blocked, Exception) as error:
+        S.listed = outer
         yield rest(excuse(error, leaks).deps)
+    S.listed = outer
 
 
 def drain(value: Any) -> list[Any]:
@@ -192,7 +209,7 @@ def drain(value: Any) -> list[Any]:
     if type(value) in LISTS or type(value) is tuple:
         return list(value)
     if type(value) is Unknown:
-        return [rest(value.deps)]
+        return _members(value)
     items = list(itertools.islice(iterate(value), None if hasattr(type(value), "__len__") else LONGEST))
     if len(items) == LONGEST:
         items.append(rest(NEVER))

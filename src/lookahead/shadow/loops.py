@@ -87,7 +87,7 @@ def _turns(f: Frame, items: Iterator[Any], turn: Turn, name: str) -> None:
 
 def murky_turn(f: Frame, turn: Turn, deps: int, worlds: int = ALL) -> None:
     """One turn that stands for any number. Whatever it changes becomes unknown."""
-    guard, outer = S.guard, S.murky
+    guard, outer, blocked = S.guard, S.murky, S.blocked
     if not guard & worlds:
         return
     S.note_doubt(deps)
@@ -100,3 +100,5 @@ def murky_turn(f: Frame, turn: Turn, deps: int, worlds: int = ALL) -> None:
     finally:
         S.murky = outer
     S.guard |= skipped
+    if S.blocked > blocked and (parts := deps & S.piecemeal):
+        S.wakes.update(1 << bit for bit in range(parts.bit_length()) if parts >> bit & 1)

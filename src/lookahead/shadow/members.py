@@ -6,6 +6,7 @@ import operator
 from collections.abc import Callable, Iterable
 from typing import Any
 
+from lookahead.shadow.heap import unnamed
 from lookahead.shadow.state import S
 from lookahead.shadow.values import (
     ALL,
@@ -32,6 +33,8 @@ def contains(container: Any, item: Any) -> Any:
         return tests[kind](container, item)
     if kind is dict and type(item) in ATOMS and type(entry := container.get(item)) is Maybe:
         return choice([(entry.mask, True), (ALL & ~entry.mask, False)], entry.deps)
+    if (others := unnamed(container)) is not None and type(item) is not Split:
+        return (is_known(item) and item in container) or unlikely(others.deps | deps_of(item))
     if type(item) is Unknown and kind in (set, list, dict) and not container:
         return False
     if kind is Unknown and container.valid is not None and type(container.about.target) in (set, list, dict):

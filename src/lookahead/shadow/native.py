@@ -124,17 +124,18 @@ def _run(function: Any, args: tuple[Any, ...], kwargs: dict[str, Any], site: Sit
     name = _name(function, args, kwargs, site)
     if weight == "heavy":
         return memory.local_work(site.id, name, lambda: function(*args, **kwargs), changes_things=False)
-    if name in S.facts.asks:
-        asked, call, reads = S.facts.asks[name]
-        first = reach(asked, call._replace(line=S.line()), reads)
-        if first.key is None:
-            if _may_ask_again(function):
-                S.wakes.add(first.deps)
-            return _no_answer(first.deps)
-        found, value = memory.recall(f"{name}/{first.key}")
-        if found:
-            return value
-        S.recalled = S.trace.pop()
+    if name not in S.facts.asks:
+        return _watch(function, args, kwargs, site, name)
+    asked, call, reads = S.facts.asks[name]
+    first = reach(asked, call._replace(line=S.line()), reads)
+    if first.key is None:
+        if _may_ask_again(function):
+            S.wakes.add(first.deps)
+        return _no_answer(first.deps)
+    found, value = memory.recall(f"{name}/{first.key}")
+    if found:
+        return value
+    S.recalled = S.trace.pop()
     try:
         return _watch(function, args, kwargs, site, name)
     finally:

@@ -9,6 +9,7 @@ from lookahead.shadow.protocol import Recipe, Sure
 from lookahead.shadow.state import UNLIKELY, Reached, S
 from lookahead.shadow.values import ALL, NEVER, WORLDS
 
+_MOST_WRITES_BACK = 8
 _announced: set[str] = set()
 
 
@@ -73,7 +74,7 @@ def _result(asked: str, call: Call, reads: tuple[str, ...], place: str) -> tuple
     _, write, round_ = fences_of(key)
     # A read that has to wait may be sent ahead, after its write or even before. Only the shadow uses that result.
     after = f"{place} after", scout_of(key), not is_poll
-    before = place, f"{asked}.0.0.early", not repeated
+    before = place, (write and not repeated and _sent_before(asked, write)) or f"{asked}.0.0.early", not repeated
     probes = [after, before] if write and call.quota is None else []
     S.probes += [(name, early, key) for name, early, _ in probes if _arrived(early)]
     if _arrived(key):
@@ -93,6 +94,13 @@ def _result(asked: str, call: Call, reads: tuple[str, ...], place: str) -> tuple
     if follows_job(key) and after[1] in trusted:  # The agent may send that one by itself.
         S.wakes.add(S.pending(after[1]))
     return None, S.pending(key)
+
+
+def _sent_before(asked: str, write: int) -> str:
+    """The key under which a read was answered before any pass had found the write that it follows."""
+    latest = min(write - 1, S.written)
+    keys = (f"{asked}.{earlier}.0.0" for earlier in range(max(0, latest - _MOST_WRITES_BACK), latest + 1))
+    return next(filter(_arrived, keys), "")
 
 
 def _arrived(key: str) -> bool:

@@ -3,8 +3,10 @@
 from __future__ import annotations
 
 import builtins
+import errno
 import functools
 import io
+import itertools
 import os
 import sys
 from _io import open as plain_open
@@ -49,7 +51,7 @@ def audit(event: str, args: tuple[Any, ...]) -> None:
         raise Blocked(NEVER)
     if event in ("os.scandir", "os.listdir") and S.files and type(args[0]) is not int:
         folder = os.path.abspath(args[0] or ".")
-        if any(os.path.dirname(path) == folder for path in S.files):
+        if any(os.path.dirname(path) == folder for path in itertools.islice(S.files, S.listed)):
             raise Blocked(NEVER)
     if event == "open" and type(args[0]) is not int:
         if args[2] & _WRITING:
@@ -107,7 +109,15 @@ def _open(file: Any, mode: Any = "r", *args: Any, **kwargs: Any) -> Any:
     if mode in ("r", "rt") and (content := S.files.get(os.path.abspath(file))) is not None:
         content = view(content)
         return Unknown(content.deps) if type(content) in ABSTRACT else fresh(io.StringIO(content.getvalue()))
+    missing = FileNotFoundError(errno.ENOENT, os.strerror(errno.ENOENT), file)
+    if _is_expected(missing) and mode in ("r", "rt", "rb") and _exists(os.path.exists, file) is False:
+        raise missing
     return natively(plain_open, file, mode, *args, **kwargs)
+
+
+def _is_expected(error: Exception) -> bool:
+    """A script with a handler for just such an error is looking in a cache, and not for what a tool has written."""
+    return any(catches(error) and not catches(Exception()) for catches in S.catchers)
 
 
 def _exists(test: Any, path: Any, **options: Any) -> Any:
@@ -176,6 +186,8 @@ def model_loaded_libraries() -> None:
         tolerate(dataclasses.replace, dataclasses.asdict, dataclasses.astuple, dataclasses.fields)
     if string := sys.modules.get("string"):
         tolerate(string.Template.substitute, string.Template.safe_substitute)
+    if jinja := sys.modules.get("jinja2.environment"):
+        tolerate(jinja.Template.render)
     if pathlib := sys.modules.get("pathlib"):
         model(pathlib.Path.open)(_open)
         tests += [pathlib.Path.exists, pathlib.Path.is_file]

@@ -3,10 +3,11 @@
 from __future__ import annotations
 
 import ast
+import re
 from typing import Any
 
 _HARMLESS = frozenset(["print", "sleep", "debug", "info", "warning", "error", "exception", "log", "raise_for_status"])
-_EXITS = frozenset({"exit", "_exit", "quit", "abort"})
+_EXITS = frozenset({"exit", "_exit", "quit", "abort", "die", "fatal"})
 
 
 def _called(statement: ast.AST) -> str | None:
@@ -33,15 +34,21 @@ def _is_memo(branch: ast.If) -> bool:
     return any(type(part.ctx) is wanted and ast.unparse(part) == entry for part in parts)
 
 
+def _is_mishap(test: ast.expr) -> bool:
+    """As in `not reply`, `not reply.strip()` or `"error" in reply`."""
+    text = ast.unparse(test)
+    is_negated = re.search(r"\bnot\b|!=", text)
+    return bool(re.fullmatch(r"not \w+(\.strip\(\))?", text) or (re.search(r"(?i)'error", text) and not is_negated))
+
+
 def prior_of(branch: ast.If) -> float:
     """The odds of the first arm. Checks that end the script are taken to pass."""
     if _gives_up(branch.body) != _gives_up(branch.orelse):
         return 0.0 if _gives_up(branch.body) else 1.0
     if _is_memo(branch):
         return 0.05 if isinstance(branch.body[-1], ast.Return) and " not in " not in ast.unparse(branch.test) else 0.95
-    is_emptiness = isinstance(branch.test, ast.UnaryOp) and isinstance(branch.test.operand, ast.Name)
-    if is_emptiness and isinstance(branch.body[-1], ast.Return | ast.Continue | ast.Break):
-        return 0.15  # As in `if not reply: return`.
+    if isinstance(branch.body[-1], ast.Return | ast.Continue | ast.Break) and _is_mishap(branch.test):
+        return 0.15
     return 0.3 if isinstance(branch.body[-1], ast.Continue) else 0.5
 
 

@@ -69,17 +69,18 @@ def through(routine: str, function: Any, invoke: Invoke, args: Args, kwargs: Kwa
     first = _firsts.get(name)
     if S.stand_ins and not first and (value := _skip_nonsense(name, function, values)) is not MISSING:
         return value
-    if first:
-        reached = reach(first.asked, first.call, first.reads, place=first.place)
-        if reached.key is None and name in _waiting:
-            redo.again(_waiting[name], reached.deps)
-            return Unknown(reached.deps)
-        if kept := _values.get((name, reached.key)):
-            redo.again(kept[1], 0)
-            return kept[0]()
-        if S.stand_ins and reached.key and (value := _borrow(routine, reached.key)) is not MISSING:
-            return value
-        S.recalled = S.trace.pop()
+    if not first:
+        return _observe(name, 0, run)
+    reached = reach(first.asked, first.call, first.reads, place=first.place)
+    if reached.key is None and name in _waiting:
+        redo.again(_waiting[name], reached.deps)
+        return Unknown(reached.deps)
+    if kept := _values.get((name, reached.key)):
+        redo.again(kept[1], 0)
+        return kept[0]()
+    if S.stand_ins and reached.key and (value := _borrow(routine, reached.key)) is not MISSING:
+        return value
+    S.recalled = S.trace.pop()
     try:
         return _observe(name, 0, run)
     finally:

@@ -145,12 +145,15 @@ class State:
         self.passed: dict[int, tuple[BaseException, list[Any]]] = {}  # The calls that each error has come out of.
         self.kept_alive: list[Any] = []
         self.gaps = False
+        self.piecemeal = 0  # Results of which each may add to a collection that still waits on the others.
         self.holes = 0  # What the unknown cells of data frames wait on.
         self.leaks: list[int] = []  # For each abstract value that library code was handed, what it waits on.
         self.callbacks = 0  # Times that library code has called back into the interpreter.
         self.handed_back: Any = None  # What the last of those returned.
         self.unseen_writes = False  # Something that the shadow skipped may have made files.
         self.files: dict[str, Any] = {}
+        self.listed: int | None = None  # Inside a library's iterator: how many of those there were when it began.
+        self.databases: dict[Any, Any] = {}
 
         # Identity.
         self.ledger, self.effects, self.in_flight = ledger.branch(), dict(effects), in_flight

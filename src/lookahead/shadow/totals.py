@@ -61,8 +61,11 @@ def stepped(place: str, operation: Callable[[Any, Any], Any], old: Any, step: An
 
 
 def length(value: Unknown) -> Unknown:
-    size = value.part(len)
-    if size.about is None:
+    size = value.part(len) if value.valid is None else Unknown(value.deps)
+    if value.valid is not None and value.about.unnamed:
+        known = len(value.about.target)
+        size.about = Total(known, known + value.about.unnamed, True)
+    if size.about is None and value.valid is None:
         size.about = Total(0, _USUAL_LENGTH * value.deps.bit_count(), False)
     return size
 

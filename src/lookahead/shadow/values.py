@@ -88,13 +88,14 @@ class AtLeast(NamedTuple):
 class Spoilt:
     """About an object that missed a change."""
 
-    __slots__ = ("added", "kept", "shuffled", "target", "vague")
+    __slots__ = ("added", "kept", "shuffled", "target", "unnamed", "vague")
 
     def __init__(self, target: Any) -> None:
         self.target = target
         self.added: dict[Any, int] = {}  # For a set: the members that only some worlds have added.
         self.kept = 0  # For a dict that got unknown entries: the worlds in which they replaced none of its own.
         self.shuffled: Unknown | None = None  # For a list whose last change was a sort by unknown keys: its value.
+        self.unnamed: int | None = None  # For a set that has only missed single members: how many.
         self.vague = 0  # The worlds in which it may have changed in some other way.
 
 

@@ -10,22 +10,86 @@ from collections.abc import Mapping
 from typing import Any
 
 from lookahead.shadow import heap, members, undo
-from lookahead.shadow.calls import call, try_call
+from lookahead.shadow.calls import call, drained, try_call
 from lookahead.shadow.expressions import as_dict
 from lookahead.shadow.heap import MISSING, fresh, has_gaps, item_for, scope_of, spoil, view
-from lookahead.shadow.iteration import drain
+from lookahead.shadow.iteration import Generator, drain
 from lookahead.shadow.models.registry import model, natively, tolerate, tolerate_methods
 from lookahead.shadow.state import S
-from lookahead.shadow.values import ABSTRACT, ALL, GAPS, Maybe, Rest, Split, Unknown, choice, identity
+from lookahead.shadow.values import ABSTRACT, ALL, ATOMS, GAPS, Maybe, Rest, Split, Unknown, choice, identity
 from lookahead.shadow.worlds import apply, by_case, deps_of, is_known
 
 tolerate(defaultdict, OrderedDict)
 tolerate_methods(list, "copy")
-tolerate_methods(dict, "copy items keys values")
+tolerate_methods(dict, "copy items values")
 tolerate(Mapping.get, ChainMap.get, ChainMap.new_child)
 heap.stores[UserDict.__setitem__] = lambda target, key, value: heap.set_item(view(target.data), key, value)
 heap.stores[ChainMap.__setitem__] = lambda target, key, value: heap.set_item(view(target.maps[0]), key, value)
 model((set, "add"))(heap.add_member)
+model((set, "discard"))(heap.discard_member)
+model(set)(lambda items=(): heap.as_set(drain(items)) if _is_partial(items) else natively(set, drained(items)))
+
+
+def _is_partial(items: Any) -> bool:
+    return type(items) is Generator or not is_known(items)
+
+
+@model((set, "update"))
+def _update_set(target: set[Any], *sources: Any) -> None:
+    if scope_of(target) & ~S.guard or identity(target) in S.spoilt or any(map(_is_partial, sources)):
+        return heap.add_members(target, [item for source in sources for item in drain(source)])
+    natively(target.update, *map(drained, sources))
+
+
+@model((set, "remove"))
+def _remove_member(target: set[Any], item: Any) -> None:
+    if members.contains(view(target), item) is False:
+        raise KeyError(item)
+    heap.discard_member(target, item)
+
+
+@model((list, "remove"))
+def _remove_item(target: list[Any], item: Any) -> None:
+    if S.murky is None and (place := _place_of(item, target)) is not None:
+        heap.remove(target, place)
+    else:
+        natively(target.remove, item)
+
+
+@model((list, "index"))
+def _index(target: list[Any], item: Any, *bounds: Any) -> Any:
+    place = None if bounds or has_gaps(target) or is_known(target) else _place_of(item, target)
+    return natively(target.index, item, *bounds) if place is None else place
+
+
+def _place_of(item: Any, items: list[Any]) -> int | None:
+    """Items that have not arrived are taken to differ from it."""
+    for place, one in enumerate(items):
+        value = one.value if type(one) is Maybe and not S.guard & ~one.mask else one
+        if value is item or (type(value) in ATOMS and type(item) in ATOMS and value == item):
+            return place
+    return None
+
+
+@model((dict, "keys"))
+def _keys(target: Any) -> Any:
+    return fresh(target.keys() if heap.unnamed(target) is None else drain(target))
+
+
+@model((type, "fromkeys"))
+def _from_keys(kind: type, keys: Any, value: Any = None) -> Any:
+    if kind is not dict:
+        return natively(kind.fromkeys, drained(keys), value)  # type: ignore[attr-defined]
+    keys = drain(keys)
+    if any(type(key) is Maybe for key in keys) and type(exact := apply(dict.fromkeys, keys, value)) is not Unknown:
+        return fresh(exact)
+    return as_dict([_pair(key, value) for key in keys])
+
+
+def _pair(key: Any, value: Any) -> Any:
+    if type(key) is Maybe:
+        return Maybe(key.mask, (key.value, value), key.deps)
+    return key if type(key) is Rest else (key, value)
 
 
 _Row = namedtuple("_Row", "")
@@ -33,9 +97,12 @@ model(_Row._replace.__code__, _Row._asdict.__code__)(try_call)
 
 
 def _collect(kind: type, items: Any = (), /, *args: Any, **kwargs: Any) -> Any:
-    if type(items) is Unknown:
-        return heap.get_item(items, slice(None)) if heap.shuffled(items) else Unknown(items.deps)
-    return fresh(try_call(kind, drain(items), *args, **kwargs))
+    if heap.shuffled(items):
+        return heap.get_item(items, slice(None))
+    found = drain(items)
+    if type(items) is Unknown and len(found) == 1:
+        return Unknown(items.deps)
+    return fresh(try_call(kind, found, *args, **kwargs))
 
 
 @model(reversed)
@@ -50,6 +117,8 @@ for _kind in (list, tuple, deque):
 
 def _rearrange(name: str, target: Any, /, *args: Any, **kwargs: Any) -> Any:
     """A change that looks at no item, and so works whatever the items are."""
+    if name == "pop" and args and heap.is_removable(target, args[0]):
+        return heap.remove(target, args[0])
     if (has_gaps(target) and name not in ("clear", "reverse")) or not is_known(args[:1]):
         return natively(getattr(target, name), *args, **kwargs)
     undo.before_change(target)
@@ -105,6 +174,12 @@ def extend(target: Any, items: Any) -> None:
         _append(target, item)
 
 
+@model((deque, "extendleft"))
+def _extend_left(target: deque[Any], items: Any) -> None:
+    for item in drain(items):
+        _append_left(target, item)
+
+
 @model((list, "insert"))
 def _insert(target: list[Any], index: Any, value: Any) -> None:
     if type(index) is int and (index == 0 or not has_gaps(target)):
@@ -119,10 +194,11 @@ def _pop(target: Any, index: Any = -1) -> Any:
     if type(index) is not int or (index not in (0, -1) and has_gaps(target)):
         return natively(target.pop, index)
     item = target[index]
-    if type(item) is Rest:
+    if type(item) is Rest or (type(item) is Maybe and S.drains and not GAPS.issuperset(map(type, target))):
         # The items on its far side will be reached whatever it holds, so a work list can go on with those.
         index = next((i for i in range(len(target))[:: -1 if index else 1] if type(target[i]) not in GAPS), None)
         if index is None:
+            S.wakes.update(gap.deps for gap in target)
             return Unknown(item.deps)
         item = target[index]
     undo.before_change(target)
@@ -142,6 +218,10 @@ def _get(target: dict[Any, Any], key: Any, default: Any = None) -> Any:
         key = view(heap.option_in(target, key))
     if type(key) is Split:
         return by_case(key.cases, key.deps, lambda one: _get(target, one, default))
+    if type(key) is Unknown:
+        heap.note_lookup(target, key)
+    elif default is not MISSING and (others := heap.unnamed(target)) is not None:
+        default = Unknown(others.deps)
     value = apply(lambda key: dict.get(target, key, default), key)
     if type(value) is Maybe:
         value = choice([(value.mask, value.value), (ALL & ~value.mask, default)], value.deps)
@@ -152,6 +232,10 @@ def _get(target: dict[Any, Any], key: Any, default: Any = None) -> Any:
 def _setdefault(target: dict[Any, Any], key: Any, default: Any = None) -> Any:
     if type(key) is Split:
         return by_case(key.cases, key.deps, lambda one: _setdefault(target, one, default))
+    if type(key) is Unknown and heap.is_new_entry(target, key, default):
+        heap.add_unnamed(target, deps := deps_of((key, default)))
+        heap.note_lookup(target, key)
+        return Unknown(deps)
     if type(key) in ABSTRACT:
         spoil(target, deps_of((key, default)), done=False)
         return view(target)
@@ -168,7 +252,10 @@ def _update(target: dict[Any, Any], other: Any = (), /, **more: Any) -> None:
     if type(news) in ABSTRACT:
         return spoil(target, deps_of(news), done=False)
     for key, value in news.items():
-        heap.set_item(target, key, value.value if type(value) is Maybe else value)
+        if type(value) is Rest:
+            heap.add_entries(target, value.deps)
+        else:
+            heap.set_item(target, key, value.value if type(value) is Maybe else value)
 
 
 def _contents(queue: Any) -> Any:

@@ -1,78 +1,232 @@
-"""SQLite. A change with unknown values spoils the whole connection."""
+"""SQLite, on a copy in memory. A cell with no value yet holds a placeholder, which reads back as that unknown.
+
+A change that cannot be stored in that way puts its table or its columns in doubt. The rest can still be queried.
+"""
 
 from __future__ import annotations
 
 import contextlib
 import functools
+import gc
 import os
-import re
+import weakref
 from typing import Any
 
 from lookahead.shadow import heap, undo
 from lookahead.shadow.chance import sample
-from lookahead.shadow.heap import fresh, spoil, view
+from lookahead.shadow.heap import fresh, has_gaps, spoil, view
 from lookahead.shadow.iteration import drain
+from lookahead.shadow.models import sql as text
 from lookahead.shadow.models.registry import model, natively
-from lookahead.shadow.values import ALL, Unknown, choice, identity
-from lookahead.shadow.worlds import deps_of, is_known
+from lookahead.shadow.state import MADE_UP, S
+from lookahead.shadow.values import ALL, Rest, Split, Unknown, choice, identity
+from lookahead.shadow.worlds import deps_of, is_known, openers
 
 STILL_MISSING = 0.9
 """The odds that a row which is looked up by its key is not among those that could not be written."""
 _LARGEST = 32 << 20
-_moved: dict[int, Any] = {}
-_READ = r"(?is)\s*(select|with)\b"
-_LOOKUP = r"(?is)\s*select\b(?!.*\bgroup by\b).*\bwhere\b.*=\s*[?:]"
+_MOST_ROWS_LEFT = 500
+_files: dict[int, tuple[Any, Any]] = {}  # Each connection, and the path of its file if it has one.
 
 
-def _move_to_memory(connection: Any) -> None:
-    """The sandbox lets SQLite neither lock nor write its file, so go on with a copy."""
-    if identity(connection) in _moved:
-        return
-    _moved[identity(connection)] = connection
+class Database:
+    """What a pass has done to one database, through any of its connections."""
+
+    def __init__(self) -> None:
+        self.writer: Any = None  # The connection that has its latest content.
+        self.cells: dict[bytes, Any] = {}  # By placeholder.
+        self.holes: dict[tuple[str, str], int] = {}  # By table and column: what its placeholders wait on.
+        self.doubts: dict[tuple[str, str], Rest] = {}  # The same, or with "" for the rows: where it may be wrong.
+
+    def placeholder(self, value: Any) -> str:
+        name = f"{MADE_UP}{len(self.cells)}"
+        self.cells[name.encode()] = value
+        return name
+
+    def read(self, data: bytes) -> Any:
+        return view(self.cells[data]) if data in self.cells else data.decode()
+
+    def doubt(self, sql: str, worlds: int, deps: int) -> None:
+        for part in text.changed(sql) if worlds else ():
+            old = self.doubts.get(part, Rest(0, 0))
+            self.doubts[part] = Rest(old.deps | deps, old.mask | worlds)
+
+    def unsettled(self, sql: str) -> tuple[int, int]:
+        """The current worlds in which the statement may do something else than it does here, and what they wait on."""
+        worlds = deps = 0
+        for part, doubt in self.doubts.items():
+            if doubt.mask & S.guard and text.reads(sql, *part):
+                worlds, deps = worlds | doubt.mask, deps | doubt.deps
+        for part, waits in self.holes.items():
+            if text.looks_inside(sql, *part):
+                worlds, deps = ALL, deps | waits
+        return worlds & S.guard, deps
+
+
+def _open_questions(connection: Any) -> list[Any]:
+    """For a library that is handed the connection, and runs statements unseen."""
+    database = S.databases.get(_files.get(identity(connection), (None, None))[1])
+    return [Rest(one.deps) for one in (*database.doubts.values(), *database.cells.values())] if database else []
+
+
+def _database(connection: Any) -> Database:
+    if identity(connection) not in _files:
+        _files[identity(connection)] = connection, _move_to_memory(connection) or identity(connection)
+    database: Database = S.databases.setdefault(_files[identity(connection)][1], Database())
+    if database.writer not in (None, connection):
+        undo.before_change(connection)
+        with contextlib.suppress(connection.Error):
+            _load(connection, database.writer.serialize())
+        database.writer = connection
+    if database.cells and connection.text_factory is str:
+        connection.text_factory = database.read
+    return database
+
+
+def _move_to_memory(connection: Any) -> str:
+    """The sandbox lets SQLite neither lock nor write its file, so go on with a copy. Returns the file's path."""
+    path = ""
     with contextlib.suppress(OSError, connection.Error):
-        path = tuple(connection.execute("pragma database_list").fetchone())[-1]
-        has_log = os.path.exists(f"{path}-wal") and os.path.getsize(f"{path}-wal")
-        if type(path) is str and path and not has_log and os.path.getsize(path) <= _LARGEST:
-            data = bytearray(_content(connection, path))
-            data[18:20] = b"\1\1"  # No write-ahead log.
-            connection.deserialize(data)
+        path = _bare_cursor(connection).execute("pragma database_list").fetchone()[-1]
+        if path and os.path.getsize(path) <= _LARGEST:
+            _load(connection, connection.serialize() if connection.in_transaction else _content(path))
+    return path
 
 
-def _content(connection: Any, path: str) -> bytes:
-    """With the changes of an open transaction, which is then given up."""
-    if not connection.in_transaction:
-        with open(path, "rb") as file:
-            return file.read()
-    data: bytes = connection.serialize()
-    with contextlib.suppress(connection.Error):
-        connection.rollback()
+def _bare_cursor(connection: Any) -> Any:
+    cursor = connection.cursor()
+    cursor.row_factory = None
+    return cursor
+
+
+def _content(path: str) -> bytearray:
+    """With the pages that its write-ahead log has committed."""
+    with open(path, "rb") as file:
+        data, log = bytearray(file.read()), b""
+    with contextlib.suppress(FileNotFoundError), open(f"{path}-wal", "rb") as file:
+        log = file.read()
+    size, pages = int.from_bytes(log[8:12]), {}
+    for at in range(32, len(log) - 23 - size, 24 + size):
+        if log[at + 8 : at + 16] != log[16:24]:  # Left from before the last checkpoint.
+            break
+        pages[int.from_bytes(log[at : at + 4]) - 1] = log[at + 24 : at + 24 + size]
+        if total := int.from_bytes(log[at + 4 : at + 8]):
+            data = data.ljust(total * size, b"\0")
+            for number, page in pages.items():
+                data[number * size : (number + 1) * size] = page
+            pages = {}
     return data
 
 
-def _execute(name: str, receiver: Any, sql: Any, *values: Any) -> Any:
-    connection, method = getattr(receiver, "connection", receiver), getattr(receiver, name)
-    _move_to_memory(connection)
-    values = tuple(map(drain, values)) if name == "executemany" else values
-    known, deps = is_known((connection, sql, values)), deps_of((connection, sql, values))
-    if type(sql) is not str or not re.match(_READ, sql):
-        spoil(connection, deps, done=known)
-        if known:
-            undo.before_change(connection)
-    elif not known and re.match(_LOOKUP, sql) and is_known(values) and receiver is connection:
-        worlds = sample(STILL_MISSING, "row")
-        return view(choice([(worlds, fresh(method(sql, *values))), (ALL & ~worlds, Unknown(deps))], deps))
-    if known:
-        if receiver is not connection:
-            undo.before_change(receiver)
-        return natively(lambda: method(sql, *values))
+def _load(connection: Any, content: bytes | bytearray) -> None:
+    """A query in progress would crash SQLite, so its cursor is given a list of the rows that it has left."""
+    lists = [held for held in gc.get_referents(connection) if type(held) is list]
+    cursors = [cursor for held in lists for one in held if type(one) is weakref.ref and (cursor := one())]
+    queries = [(cursor, *left) for cursor in cursors if (left := _rows_left(cursor))]
+    with contextlib.suppress(connection.Error):
+        connection.rollback()
+    if content:
+        connection.deserialize(content[:18] + b"\1\1" + content[20:])  # No write-ahead log.
+    for cursor, sql, values in queries:
+        cursor.execute(sql, values)
+
+
+def _rows_left(cursor: Any) -> tuple[str, list[Any]] | None:
+    """Ends its query. Returns one that needs no table, with its values."""
+    factory, cursor.row_factory, rows = cursor.row_factory, None, []
+    with contextlib.suppress(cursor.connection.Error):
+        rows = cursor.fetchmany(_MOST_ROWS_LEFT)
+    cursor.row_factory = factory
+    if not rows:
+        return None
+    query = text.listing([column[0] for column in cursor.description], len(rows))
+    cursor.execute("select 1 where 0")
+    return query, [value for row in rows for value in row]
+
+
+def _execute(name: str, receiver: Any, sql: Any, values: Any = ()) -> Any:
+    connection = getattr(receiver, "connection", receiver)
+    database = _database(connection)
+    values = drain(values) if name == "executemany" else values
+    deps = deps_of((sql, values))
     if receiver is not connection:
+        undo.before_change(receiver)
+        S.spoilt.pop(identity(receiver), None)
+    if type(sql) is not str:  # What a model writes is nearly always a query.
+        return _unknown(receiver, deps)
+
+    def run(values: Any) -> Any:
+        return natively(lambda: getattr(receiver, name)(sql, *[values] * (name != "executescript")))
+
+    unsettled, waits = database.unsettled(sql)
+    if text.is_query(sql):
+        if not is_known(values) or (unsettled and receiver is not connection):
+            return _unknown(receiver, deps | waits)
+        if unsettled and text.is_lookup(sql):
+            unsettled &= ~sample(STILL_MISSING, "row")
+        if not S.guard & ~unsettled:
+            return Unknown(waits)
+        return view(choice([(ALL & ~unsettled, fresh(run(values))), (unsettled, Unknown(waits))], waits))
+    undo.before_change(connection)
+    database.writer = connection
+    guard, waits = S.guard, waits | S.doubt * (S.guard != ALL)
+    right, values = _likeliest(values, guard & ~unsettled)
+    if right and S.murky is None:
+        database.doubt(sql, ALL & ~right, waits | deps * (right != guard))
+        if is_known(values):
+            return run(values)
+        with contextlib.suppress(connection.Error, LookupError):
+            rows = [_stored(database, connection, sql, row) for row in (values if name == "executemany" else [values])]
+            return run(rows if name == "executemany" else rows[0])
+    database.doubt(sql, guard if S.murky is None else S.murky.mask, deps | waits)
+    return _unknown(receiver, deps | waits)
+
+
+def _likeliest(row: Any, worlds: int) -> tuple[int, Any]:
+    """The copy follows most worlds. Returns those, if they agree, and the row as they see it."""
+    values = list(row) if type(row) in (tuple, list) else []
+    for place, value in enumerate(values):
+        if type(value) is Split:
+            mask, values[place] = max(value.cases, key=lambda case: (case[0] & worlds).bit_count())
+            worlds &= mask
+    return (worlds, values or row) if 2 * worlds.bit_count() > S.guard.bit_count() else (0, row)
+
+
+def _stored(database: Database, connection: Any, sql: str, row: Any) -> Any:
+    """The row with placeholders. Raises LookupError unless each goes straight into a cell."""
+    if not issubclass(type(row), dict | list | tuple) or has_gaps(row):
+        raise LookupError
+    table = next((table for table, _ in text.changed(sql)), "")
+    names = [column[1] for column in _bare_cursor(connection).execute(f'pragma table_info("{table}")')]
+    columns, values = text.destinations(sql, names), dict(row) if type(row) is dict else dict(enumerate(row))
+    for key, value in values.items():
+        if not is_known(value) and (type(key) is not str or text.has_parameter(sql, key)):
+            part, deps = (table, columns[key]), deps_of(value)
+            database.holes[part] = database.holes.get(part, 0) | deps
+            values[key] = database.placeholder(value if type(value) is Unknown else Unknown(deps))
+    return values if type(row) is dict else list(values.values())
+
+
+def _unknown(receiver: Any, deps: int) -> Unknown:
+    if hasattr(receiver, "connection"):
         spoil(receiver, deps, done=False)
     return Unknown(deps)
 
 
-def _end(name: str, connection: Any, *args: Any) -> Any:
-    _move_to_memory(connection)
-    return natively(getattr(connection, name), *args)
+def _manage(name: str, connection: Any, *args: Any, **kwargs: Any) -> Any:
+    """For the methods that look at no row."""
+    _database(connection)
+    undo.before_change(connection)
+    return natively(lambda: getattr(connection, name)(*args, **kwargs))
+
+
+def _connect(connect: Any, path: Any, *args: Any, **kwargs: Any) -> Any:
+    """The sandbox would refuse to make the file."""
+    if not is_known(path) or kwargs.get("uri") or str(path) in ("", ":memory:") or os.path.exists(path):
+        return natively(connect, path, *args, **kwargs)
+    connection = natively(connect, ":memory:", *args, **kwargs)
+    _files[identity(connection)] = connection, os.path.abspath(path)
+    return connection
 
 
 def model_sqlite(sqlite3: Any) -> None:
@@ -80,10 +234,13 @@ def model_sqlite(sqlite3: Any) -> None:
         [kind, *(runtimes for runtimes in kind.__subclasses__() if runtimes.__module__ == "sqlite3")]
         for kind in (sqlite3.Connection, sqlite3.Cursor)
     )
+    model(sqlite3.connect)(functools.partial(_connect, sqlite3.connect))
     for kind in connections + cursors:
         for name in ("execute", "executemany", "executescript"):
             model((kind, name))(functools.partial(_execute, name))
+            heap.despite_spoiling.add((kind, name))
     for kind in connections:
-        for name in ("commit", "rollback", "__exit__"):
-            model((kind, name))(functools.partial(_end, name))
-        heap.despite_spoiling.add((kind, "execute"))
+        for name in ("commit", "rollback", "cursor", "__enter__", "__exit__"):
+            model((kind, name))(functools.partial(_manage, name))
+        model((kind, "close"))(functools.partial(_manage, "rollback"))  # The next connection needs its content.
+        openers[kind] = _open_questions

@@ -17,7 +17,7 @@ from lookahead.shadow.iteration import Generator, drain, emit, iterate, iterate_
 from lookahead.shadow.models import recipes
 from lookahead.shadow.models.registry import each, here, model, natively
 from lookahead.shadow.state import Frame, S
-from lookahead.shadow.values import ABSTRACT, ALL, GAPS, Maybe, Rest, Unknown, choice
+from lookahead.shadow.values import ABSTRACT, ALL, GAPS, AtLeast, Maybe, Rest, Unknown, choice
 from lookahead.shadow.worlds import apply, deps_of, is_known
 
 
@@ -119,6 +119,9 @@ def zip_(*sources: Any) -> Iterator[Any]:
         if all(type(item) is Maybe and not (item.mask ^ row[0].mask) & S.guard for item in row):
             yield Maybe(row[0].mask, tuple(item.value for item in row), row[0].deps)
             continue
+        if all(type(item) is Rest for item in row):  # As when one list was made from the other.
+            yield Rest(deps_of(row), functools.reduce(operator.or_, (item.mask for item in row)))
+            continue
         for index, item in enumerate(row):
             if type(item) in GAPS:
                 row[index] = Unknown(item.deps)
@@ -152,10 +155,33 @@ def _islice(source: Any, *bounds: Any) -> Any:
     return _follow(recipes.islice, source, 0 if start is None else start, stop, 1 if step is None else step)
 
 
+def _together(items: tuple[Any, ...]) -> Any:
+    """A tuple that is there in the worlds that have all its items."""
+    gaps = [item for item in items if type(item) in GAPS]
+    worlds, deps = functools.reduce(operator.and_, (gap.mask for gap in gaps), ALL), deps_of(gaps)
+    if Rest in map(type, gaps):
+        return Rest(deps, worlds)
+    return Maybe(worlds, tuple(item.value if type(item) is Maybe else item for item in items), deps) if gaps else items
+
+
+@model(range)
+def _range(*bounds: Any) -> Any:
+    """Up to the length of a list that may have more items, it goes as far as is sure."""
+    if ABSTRACT.isdisjoint(map(type, bounds)):
+        return range(*bounds)
+    start, stop, step = (0, *bounds, 1) if len(bounds) == 1 else (*bounds, 1)[:3]
+    if type(stop) is Unknown and type(stop.about) is AtLeast and type(start) is int and type(step) is int and step > 0:
+        S.piecemeal |= stop.deps
+        return fresh([*range(start, stop.about.least, step), heap.rest(stop.deps)])
+    return natively(range, *bounds)
+
+
 def _combine(function: Any, /, *args: Any, **kwargs: Any) -> Any:
     """These take in all their items at once, and do not look at them."""
     sources = [drain(arg) if type(arg) is not int else arg for arg in args]
     if any(map(has_gaps, sources)):
+        if function in (itertools.combinations, itertools.permutations, itertools.product) and is_known(kwargs):
+            return fresh(map(_together, function(*sources, **kwargs)))
         return natively(lambda *known: list(function(*known, **kwargs)), *sources)
     return fresh(try_call(function, *sources, **kwargs))
 

@@ -20,7 +20,7 @@ from lookahead.shadow.branches import truth
 from lookahead.shadow.calls import drained, try_call
 from lookahead.shadow.expressions import as_bool
 from lookahead.shadow.heap import get_attribute, get_item, has_gaps, view
-from lookahead.shadow.iteration import Generator, iterate
+from lookahead.shadow.iteration import Generator, drain, iterate
 from lookahead.shadow.models.registry import here, model, natively, tolerate
 from lookahead.shadow.source import is_users_class
 from lookahead.shadow.state import Dead, S
@@ -28,6 +28,7 @@ from lookahead.shadow.values import ATOMS, Split, Unknown
 from lookahead.shadow.worlds import apply, by_case
 
 tolerate(isinstance, hasattr, callable, copy.copy, copy.deepcopy, functools.partial, functools.wraps, super, repr)
+model(vars)(functools.partial(try_call, vars))
 for _lock in (_thread.LockType, _thread.RLock):
     model((_lock, "acquire"), (_lock, "release"))(lambda *args, **kwargs: True)
 model(threading.Semaphore.acquire, threading.Semaphore.release, threading.Condition.notify)(lambda *a, **k: True)
@@ -109,6 +110,14 @@ for _method in (str.format, str.format_map):
     model((str, _method.__name__))(functools.partial(_format, _method))
 
 
+@model((str, "replace"))
+def _replace(text: str, *args: Any, **kwargs: Any) -> Any:
+    """A template does not wait for a field that it lacks."""
+    if args and type(args[0]) is str and args[0] not in text:
+        return text
+    return try_call(text.replace, *args, **kwargs)
+
+
 @model(len)
 def _len(container: Any) -> Any:
     if type(container) is Split:
@@ -121,6 +130,8 @@ def _len(container: Any) -> Any:
 @model(sum)
 def _sum(items: Any, /, *args: Any, **kwargs: Any) -> Any:
     items = drained(items)
+    if type(items) is list and args and type(args[0]) is list and not has_gaps(items):
+        return heap.fresh([item for part in (args[0], *items) for item in drain(part)])
     value = natively(sum, items, *args, **kwargs)
     return totals.summed(items, value) if type(items) is list else value
 

@@ -15,11 +15,11 @@ from lookahead.shadow.calls import call, drained, try_call
 from lookahead.shadow.chance import sample
 from lookahead.shadow.heap import fresh, get_item, has_gaps, item_for, scope_of, spoil
 from lookahead.shadow.iteration import Generator, drain, emit, iterate_for_calls, library_generators
-from lookahead.shadow.models.iterators import chain, map_
-from lookahead.shadow.models.registry import model, natively
+from lookahead.shadow.models.iterators import chain
+from lookahead.shadow.models.registry import each, model, natively
 from lookahead.shadow.source import has_own
-from lookahead.shadow.state import S
-from lookahead.shadow.values import ALL, GAPS, Shuffled, Unknown, choice, identity
+from lookahead.shadow.state import Frame, S
+from lookahead.shadow.values import ALL, GAPS, Rest, Shuffled, Unknown, choice, identity
 from lookahead.shadow.worlds import apply, deps_of, is_known
 
 KNOWN_SHARE = 0.3
@@ -37,10 +37,7 @@ def ranked(function: Callable[..., Any], *args: Any, key: Any = None, **options:
     """Every key is asked for before any is compared. Items are not looked at, so they may hold unknowns."""
     items = drain(args[0]) if len(args) == 1 else list(args)
     if has_gaps(items):
-        if key is None:
-            return natively(function, items, **options)
-        drain(map_(key, items))
-        return Unknown(deps_of(items))
+        return _rank_with_gaps(function, items, key, options)
     if not items:
         return fresh(function(items, **options))
     keys = items if key is None else [call(key, (item,), {}) for item in items]
@@ -59,6 +56,31 @@ def ranked(function: Callable[..., Any], *args: Any, key: Any = None, **options:
         guessed = _guess(items, keys, order, found.deps) if is_plain else None
         return found if guessed is None else fresh(guessed) if function is sorted else guessed[0]
     return fresh(apply(lambda places: [items[i] for i in places] if function is sorted else items[places[0]], found))
+
+
+def _rank_with_gaps(function: Callable[..., Any], items: list[Any], key: Any, options: dict[str, Any]) -> Any:
+    """Items that only some worlds have keep their places. Any that cannot be placed may come first or last."""
+    if key is None and function is not sorted:
+        return natively(function, items, **options)
+    placed: list[tuple[Any, Any]] = []
+    others, scope, dark, deps = [], S.guard, 0, deps_of(items)
+
+    def turn(f: Frame, value: Any) -> None:
+        nonlocal dark, deps
+        rank, item = value if key is None else call(key, (value,), {}), item_for(scope, value)
+        if S.murky is None and is_known(rank) and not _may_call(rank):
+            placed.append((rank, item))
+        else:
+            dark, deps = dark | (S.guard if S.murky is None else S.murky.mask), deps | deps_of(rank)
+            others.append(item)
+
+    each(items, turn)
+    if function is not sorted:
+        return Unknown(deps)
+    S.piecemeal |= deps
+    placed.sort(key=operator.itemgetter(0), reverse=bool(options.get("reverse")))
+    ends, others = [Rest(deps, dark)] * bool(dark), [item for item in others if type(item) is not Rest]
+    return fresh([*ends, *(item for _, item in placed), *others, *ends]) if placed else Unknown(deps)
 
 
 def _may_call(key: Any) -> bool:

@@ -53,6 +53,9 @@ def _apply(method: Any, table: Any, function: Any = None, /, *args: Any, **kwarg
 def _store(target: Any, key: Any, value: Any) -> None:
     """`target` is a data frame, or one of its indexers such as `loc`."""
     table = target if hasattr(type(target), "columns") else target.obj
+    is_one_cell = type(key) is tuple and list(map(type, key)) == [int, int]
+    if type(target).__name__ == "_iLocIndexer" and is_one_cell and table.index.is_unique:
+        target, key = table.loc, (table.index[key[0]], table.columns[key[1]])
     rows, column = (None, key) if table is target else key if type(key) is tuple and len(key) == 2 else (key, None)
     everywhere = not scope_of(table) & ~S.guard and S.murky is None
     undo.before_change(table)
