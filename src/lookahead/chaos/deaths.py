@@ -99,7 +99,7 @@ def deaths(stage: Stage, blow: Blow, scripts: int, width: int, chains: int, leng
     sim, quota = stage.sim, stage.config.quotas["model"]
     blow.leave_only_victims()
     doomed, timed = stage.names("doomed", scripts), stage.names("chain", chains)
-    sim.script(["hold"] * scripts * width, match="wide start")
+    sim.script(["hold"] * scripts * width * 3, match="wide start")  # A guess that was pre-empted comes again.
     stage.submit(doomed, "wide.py", width, 1)
     nearly_all = scripts * width - scripts // 50  # On busy cores, a shadow may give way and guess nothing.
     wait_for(lambda: sim.stats()["in_flight"] >= nearly_all, "the scripts' guesses")
