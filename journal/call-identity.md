@@ -93,4 +93,7 @@ long query or used a socket read a stale result if the work was done after one s
 sleeps. Now every lookup's last answer is kept as a hash, and another answer after a wait is news. An equal answer from
 long ago is not: a crawler that comes to a page twice would lose its early lookups for nothing.
 
+Only the main thread was watched, which was too little once pools and lone coroutines were looked ahead for. Each thread
+or pool task now has its own record, so that one's sleeps are not taken for another's.
+
 Equal lookups with no wait between them stay independent, since they cannot be told from votes.

@@ -91,6 +91,37 @@ print(Client().static("a"), Client().of_class("b"), [cached(prompt) for prompt i
     "two polls of numbered jobs": TWICE.format(poll='[look(f"status?job={n}") for n in range(2)]'),
     "two polls of many named jobs": TWICE.format(poll='[look(f"status?job={name}") for name in "uvwxyz"]'),
     "two polls with a long query": TWICE.format(poll='look("status", data=b"?" * 5000)'),
+    "polls of a coroutine": """
+import httpx
+
+@tool(prefetch=True)
+async def look(path):
+    async with httpx.AsyncClient(trust_env=False, timeout=60) as client:
+        return (await client.get(os.environ["WORLD"] + path)).text
+
+async def main():
+    print(await look("status"), end="\\n" * 3, flush=True)
+    for _ in range(8):
+        await asyncio.sleep(0.15)
+        if await look("status") == "done":
+            break
+    print(await look("result"))
+
+asyncio.run(main())
+""",
+    "polls of a pool's task": """
+from concurrent.futures import ThreadPoolExecutor
+
+def work(job):
+    print(look("status"), end="\\n" * 3, flush=True)
+    for _ in range(8):
+        time.sleep(0.15)
+        if look("status") == "done":
+            break
+    return look("result")
+
+print(ThreadPoolExecutor().submit(work, 1).result())
+""",
     "polls with a counter": POLL.format(poll='look(f"status?try={n}")', wait="time.sleep(0.1)"),
     "polls of a tool that sleeps first": "slowly = tool(prefetch=True)(lambda: time.sleep(0.15) or get('status'))"
     + POLL.format(poll="slowly()", wait="pass"),
@@ -212,7 +243,7 @@ def test_a_lookup_after_a_prompt_sees_what_the_user_did_meanwhile(start):
 def test_asking_again_after_a_write_of_ones_own_is_no_poll(between, is_poll):
     news = []
     ledger = Ledger()
-    polls = Polls(SimpleNamespace(ledger=ledger, news=lambda: news.append(True)))
+    polls = Polls(SimpleNamespace(lock=threading.Lock(), ledger=ledger, news=lambda: news.append(True)))
     for text in b"one", b"two":
         ledger.act(between)
         ledger.pause()
@@ -224,7 +255,7 @@ def test_asking_again_after_a_write_of_ones_own_is_no_poll(between, is_poll):
 @pytest.mark.parametrize(("then", "is_poll"), [(b"running", False), (b"done", True)])
 def test_an_answer_that_differs_from_a_replayed_one_is_news(then, is_poll):
     news = []
-    polls = Polls(SimpleNamespace(ledger=Ledger(), news=lambda: news.append(True)))
+    polls = Polls(SimpleNamespace(lock=threading.Lock(), ledger=Ledger(), news=lambda: news.append(True)))
     for text, is_live in (b"running", False), (then, True):
         answer = Part("", 0, text, True, Head(200, "OK", ()))
         polls.answered(Request("GET", "http://a.test/status", (), b""), (), answer, is_live)

@@ -11,6 +11,7 @@ from lookahead.core.marks import ANYTHING
 from lookahead.core.messages import Call, Granted, Head, Leave, Need, Part, Put, Request, Wrote
 from lookahead.script import origin, trail
 from lookahead.script.drivers import sit_out
+from lookahead.script.polls import Polls
 from lookahead.script.scope import Scope
 from lookahead.script.trail import Step
 from lookahead.transport.routes import has_side_effects, is_lookup
@@ -32,8 +33,7 @@ _LOOPBACK = ("localhost", "127.", "[::1]", "0.0.0.0")
 
 def begin(runtime: Runtime, request: Request, direct: Callable[[], Exchange]) -> Exchange:
     scope: Scope = runtime.scope.get()
-    if is_main := get_ident() == runtime.main_thread:
-        runtime.polls.entered()
+    (polls := _polls_here(runtime)).entered()
     body, route = scope.body, runtime.routes.find(request)
     marked = bool(body and body.tool.prefetch)
     effect = not (marked or route) or has_side_effects(request)
@@ -70,7 +70,15 @@ def begin(runtime: Runtime, request: Request, direct: Callable[[], Exchange]) ->
             step = runtime.add_step(step, effect_key(write, 0), write)
     exchange = _open(runtime, scope, step, call, request, direct)
     lookup = (request, reads) if outside or request.method == "GET" else None
-    return _Watched(runtime, scope, exchange, lookup) if is_main else exchange
+    return _Watched(runtime, scope, polls, exchange, lookup)
+
+
+def _polls_here(runtime: Runtime) -> Polls:
+    """Each thread or pool task has its own. A coroutine's request comes from a thread with no lineage."""
+    if get_ident() == runtime.main_thread or (strand := runtime.strands.current()).made() is None:
+        return runtime.polls
+    strand.polls = strand.polls or Polls(runtime.journal)
+    return strand.polls
 
 
 def _is_loopback(request: Request) -> bool:
@@ -107,19 +115,25 @@ def _open(
 
 
 class _Watched:
-    """An exchange of the main thread, which may be a poll if it is a `lookup`: a request, and what it reads."""
+    """An exchange, which may be a poll if it is a `lookup`: a request, and what it reads."""
 
     def __init__(
-        self, runtime: Runtime, scope: Scope, exchange: Exchange, lookup: tuple[Request, tuple[str, ...]] | None
+        self,
+        runtime: Runtime,
+        scope: Scope,
+        polls: Polls,
+        exchange: Exchange,
+        lookup: tuple[Request, tuple[str, ...]] | None,
     ) -> None:
         self._runtime, self._scope, self._exchange, self._lookup = runtime, scope, exchange, lookup
+        self._polls = polls
 
     def __next__(self) -> Part:
         part, runtime = next(self._exchange), self._runtime
         if self._lookup:
-            runtime.polls.answered(*self._lookup, part, not (runtime.root.replaying or self._scope.replaying))
+            self._polls.answered(*self._lookup, part, not (runtime.root.replaying or self._scope.replaying))
             self._lookup = None
-        runtime.polls.left()
+        self._polls.left()
         return part
 
     def close(self) -> None:

@@ -63,21 +63,23 @@ class Polls:
         self._left = monotonic(), thread_time()
 
     def entered(self) -> None:
-        if self._left and (gap := monotonic() - self._left[0]) >= WAIT:
+        left, self._left = self._left, None
+        if left and (gap := monotonic() - left[0]) >= WAIT:
             self._idle += gap
-            self._blocked += max(0.0, gap - (thread_time() - self._left[1]))
-        self._left = None
+            self._blocked += max(0.0, gap - max(0.0, thread_time() - left[1]))  # Coroutines use a thread a request.
 
     def answered(self, request: Request, reads: tuple[str, ...], first: Part, is_live: bool) -> None:
         """Take the first part of a lookup's answer."""
         if first.head and first.head.status not in (408, 429) and first.head.status < 500:
             text = request.url.encode(errors="replace") + request.body
             shape = text.translate(None, _COUNTERS) if len(request.body) <= _SMALL else text
-            self._compare(hash(text), hash(shape), (first.head.status, hash(first.data)), reads, is_live)
+            with self._journal.lock:
+                self._compare(hash(text), hash(shape), (first.head.status, hash(first.data)), reads, is_live)
 
     def returned(self, asked: str, reads: tuple[str, ...], answer: str, is_live: bool) -> None:
         """Take the digests of a lookup that is no HTTP request, and of its value."""
-        self._compare(hash(asked), hash(asked), answer, reads, is_live)
+        with self._journal.lock:
+            self._compare(hash(asked), hash(asked), answer, reads, is_live)
         self.left()
 
     def _compare(self, question: int, shape: int, answer: object, reads: tuple[str, ...], is_live: bool) -> None:

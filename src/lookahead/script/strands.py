@@ -26,6 +26,7 @@ if TYPE_CHECKING:
     from typing import Any
 
     from lookahead.script.body import Body
+    from lookahead.script.polls import Polls
     from lookahead.script.scope import Scope
 
 _THREAD, _LIBRARYS_THREAD, _FUTURE, _TASK, _QUEUE, _ITEM = range(6)
@@ -33,7 +34,7 @@ _MOST_MOMENTS = 100
 
 
 class Strand:
-    __slots__ = ("counts", "employers", "is_over", "is_task", "made", "name", "readings", "steps")
+    __slots__ = ("counts", "employers", "is_over", "is_task", "made", "name", "polls", "readings", "steps")
 
     def __init__(self, name: int, employers: tuple[Body, ...] | None = None) -> None:
         self.name = name
@@ -42,6 +43,7 @@ class Strand:
         self.counts: dict[object, int] = {}
         self.steps = self.readings = 0  # Calls begun, and clock readings since the last of them.
         self.is_over = self.is_task = False
+        self.polls: Polls | None = None
 
     def next(self, *what: object) -> int:
         self.counts[what] = number = self.counts.get(what, 0) + 1
