@@ -176,3 +176,7 @@ hash. Random sets showed at once that two large numbers could then swap slots an
 
 We ran 81 small scripts, each with one kind of change, under plain Python and then killed and resumed. 48 resumed with a wrong
 answer and no word of it. The page had listed only some of them. 7 still do, and are among its limits.
+
+Seed 63 of the generated tools found one more. An attribute that was set to part of large data came back as its old value,
+because a change to the object was not matched with the way through its `__dict__`. The small test written for that found
+another: a change that two copies both showed was counted twice, so what it put there looked unshared, and came back as a copy.

@@ -11,10 +11,11 @@ from support import mutations
 from lookahead.script.data import watch
 
 SEEDS = range(*map(int, os.environ.get("LOOKAHEAD_TEST_MUTATIONS", "0:40").split(":")))
+FOUND_FAULTS = (63,)
 
 
 @pytest.mark.parametrize("way", ["small", "large", "small, among threads", "large, among threads"])
-@pytest.mark.parametrize("seed", SEEDS)
+@pytest.mark.parametrize("seed", sorted({*SEEDS, *FOUND_FAULTS}))
 def test_skipping_leaves_what_running_left(twins, monkeypatch, seed, way):
     monkeypatch.setattr(watch, "_FIRST_LOOK", 300 if "large" in way else 10**9)
     if "threads" in way:

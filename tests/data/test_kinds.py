@@ -400,3 +400,9 @@ def test_a_result_with_equals_is_not_guessed_at_once_the_credit_is_spent(twins, 
     twins.budget.spend(10**12)
     with pytest.raises(LookupError, match="40000 objects equal"):
         twins.call("act, 9")
+
+
+def test_an_attribute_that_is_set_to_part_of_large_data_is_not_taken_for_its_old_value(twins, load):
+    load(f"{POINT}point, rows = Point([]), [[[n]] for n in range(40_000)]", "point.n = sorted(rows)[-k][0]")
+    twins.call("act, 9")
+    assert twins.both("point.n is rows[-9][0]") == [True, True]

@@ -291,6 +291,19 @@ def spots_of(change: Change) -> set[Spot]:
     return {spot_of(change[1], key) if change[0] is fill else (id(change[1]), key) for key in keys_of(change)}
 
 
+def distinct(changes: list[Change]) -> list[Change]:
+    """Two copies may show one change. It must count once, as references to what it put there are counted."""
+    updated = {spot for one in changes if one[0] is update and type(one[1]) is dict for spot in spots_of(one)}
+    found: dict[object, Change] = {}
+    for number, change in enumerate(changes):
+        make, thing, details, items = change
+        if make in (update, assign, splice):
+            found[make, id(thing), repr(details), *map(id, items)] = change
+        elif make is not fill or spot_of(thing, details) not in updated:
+            found[number] = change
+    return list(found.values())
+
+
 def less(change: Change, amounts: Mapping[Spot, int]) -> Change:
     """The change, with these amounts taken off the numbers that it puts there. Raises TypeError if one is no int."""
     make, thing, details, items = change

@@ -14,7 +14,7 @@ from types import CellType
 from lookahead.core.errors import Unsaveable
 from lookahead.script.data import paths, state
 from lookahead.script.data.budget import ITEMS_A_SECOND, Budget
-from lookahead.script.data.images import Edge, Fields, Image, moves, slot_change
+from lookahead.script.data.images import Edge, Fields, Image, distinct, moves, slot_change, spots_of
 from lookahead.script.data.machinery import without_machinery
 from lookahead.script.data.mortals import Mortals
 from lookahead.script.data.paths import Label, Path, is_array, peek
@@ -136,7 +136,7 @@ class Watch:
             else:
                 found |= {(id(one[1]), one[2] if type(image) is Fields else None): one for one in image.changes()}
         partial = [change for change in partial if (id(change[1]), None) not in found]
-        changes = [*found.values(), *partial]
+        changes = distinct([*found.values(), *partial])
         for _, thing, _, _ in changes if self.reach.ways else ():
             self.path_of(thing)  # It notes those that are on the way.
         changes = without_machinery(self, self._budget, changes, faults, check)
@@ -181,7 +181,8 @@ class Watch:
         self._budget.spend(allowance - reach.allowance)
         changed: dict[int, list[Change]] = {}
         for change in changes:
-            changed.setdefault(id(change[1]), []).append(change)
+            for identity in {id(change[1]), *(identity for identity, _ in spots_of(change))}:  # Also its `__dict__`.
+                changed.setdefault(identity, []).append(change)
         missing, self.has_searched = [], True
         for thing in things:
             ways = (self._before_changes(path, changed) for path in after._every_path(thing))
