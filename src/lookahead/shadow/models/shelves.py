@@ -8,6 +8,7 @@ from collections.abc import Iterator
 from typing import Any
 
 from lookahead.shadow import heap, members
+from lookahead.shadow.models import databases
 from lookahead.shadow.state import S
 from lookahead.shadow.values import ALL, Blocked, Maybe, Unknown, identity
 
@@ -36,6 +37,8 @@ def model_shelve(shelve: Any) -> None:
         shelf.path = os.path.abspath(path)
         with contextlib.suppress(*dbm.error, Blocked):
             shelf.dict = {} if flag == "n" else dbm.open(path, "r")  # noqa: SIM115
+            if connection := getattr(shelf.dict, "_cx", None):  # From Python 3.13, it is SQLite.
+                databases._move_to_memory(connection)
 
     def keys(shelf: Any) -> Iterator[str]:
         return iter({**dict.fromkeys(key.decode() for key in shelf.dict.keys()), **_stored(shelf)})  # noqa: SIM118
