@@ -134,7 +134,7 @@ class Supervisor(ABC, Generic[_S]):
                     f"uses that port, or change its {name}_port, host or listen in {self.config.path}"
                 ) from None
 
-    def _write_certificates(self) -> None:
+    def write_credentials(self) -> None:
         self.authority.parent.mkdir(exist_ok=True)
         write_if_changed(self.authority, tls.authority(self.config))
         write_if_changed(self.credentials, tls.credentials(self.config, self.node))
@@ -157,7 +157,7 @@ class Supervisor(ABC, Generic[_S]):
             idle = False
             try:
                 if not prepared:
-                    self._write_certificates()
+                    self.write_credentials()
                     prepared = True
                 idle = await self.step()
             except UNREACHABLE as error:  # A full disk or a silent etcd: both can pass.

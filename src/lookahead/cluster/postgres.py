@@ -43,9 +43,12 @@ class Postgres:
         self._connection: psycopg.AsyncConnection[Any] | None = None
         self._one_query = asyncio.Lock()
         self._password = str(conninfo_to_dict(config.conninfo(node))["password"])
+        self._passfile = credentials.with_name("passfile")
         saved = self._promise.read_bytes() if self._promise.exists() else b""
         self.promised = int(saved) if saved.isdigit() else 0  # The gate makes up for a disk that forgot.
-        os.environ["PGPASSWORD"] = self._password  # A command line is public.
+        # A command line is public. PGPASSWORD would show, masked, in a standby's account of its connection, which
+        # Patroni takes for a changed setting: it would reload the server at every loop.
+        os.environ["PGPASSFILE"] = str(self._passfile)
 
     @property
     def empty(self) -> bool:
@@ -55,6 +58,9 @@ class Postgres:
     def started(self) -> bool:
         """Whether the server that `start` began is still running."""
         return programs.is_running(self._server)
+
+    def write_passfile(self) -> None:
+        write_if_changed(self._passfile, f"*:*:*:*:{self._password}\n")
 
     def promise(self, timeline: int) -> None:
         if timeline > self.promised:

@@ -31,6 +31,9 @@ def postgres_parameters(config: Config, credentials: Path) -> dict[str, str | in
         "wal_buffers": "16MB",  # The default would be one file.
         "wal_keep_size": "1GB",
         "wal_log_hints": "on",
+        # After a checkpoint, vacuum logs each page that it marks in full, and commits queue behind those pages on
+        # their way to the standbys. So a cached page costs it as much as one that it dirties.
+        "vacuum_cost_page_hit": 20,
         "wal_retrieve_retry_interval": "200ms",
         "wal_receiver_timeout": "10s",
         "wal_sender_timeout": "10s",

@@ -41,6 +41,10 @@ class StoreNode(Supervisor[Replica]):
         self.app.router.add_post("/vote", self._vote)
         self.app.router.add_post("/elect", self._elect)
 
+    def write_credentials(self) -> None:
+        super().write_credentials()
+        self._postgres.write_passfile()
+
     async def status(self) -> Replica:
         empty = self._postgres.empty
         me = replace(
