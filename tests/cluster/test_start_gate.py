@@ -1,9 +1,11 @@
 """Acknowledged commits against real PostgreSQL, Patroni and etcd, while disks are lost, rolled back and cut off."""
 
 import os
+import shlex
 import signal
 import threading
 import time
+from pathlib import Path
 
 import psutil
 import pytest
@@ -11,6 +13,7 @@ from support.store_nodes import ETCDS, STORES, StoreNodes
 from support.waiting import wait_until
 
 from lookahead.cluster import control
+from lookahead.cluster.programs import postgres_folder
 
 
 @pytest.fixture
@@ -164,6 +167,22 @@ def test_an_unfinished_election_uses_up_its_timeline(replicas):
         assert int(connection.execute("select pg_walfile_name(pg_current_wal_lsn())").fetchone()[0][:8], 16) > 7
     replicas.kill(replicas.primary())
     assert replicas.lost() == set()
+
+
+def test_a_server_that_was_slow_to_start_is_handed_to_patroni(replicas, monkeypatch):
+    programs = Path(replicas.config.folder, "slow programs")
+    programs.mkdir()
+    for program in postgres_folder().iterdir():
+        (programs / program.name).write_text(f'#!/bin/sh\nexec {shlex.quote(str(program))} "$@"\n')
+        (programs / program.name).chmod(0o755)
+    slow = programs / "postgres"
+    slow.write_text(slow.read_text().replace("\nexec", '\n[ "$1" = -D ] && [ $# = 2 ] && sleep 5\nexec'))
+    _, standby, _ = replicas.roles()
+    replicas.kill(standby)
+    monkeypatch.setenv("PATH", str(programs), prepend=os.pathsep)
+    replicas.start(standby)
+    wait_until(lambda: replicas.nodes()[standby]["ready"], 120)
+    assert "is not postmaster" not in control.log_file(replicas.config, replicas.config.node(standby)).read_text()
 
 
 def test_a_damaged_disk_is_replaced(replicas):

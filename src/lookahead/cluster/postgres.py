@@ -133,6 +133,16 @@ class Postgres:
         self._configure(primary)
         self._server = await asyncio.create_subprocess_exec(self._programs / "postgres", "-D", self.pgdata)
 
+    def correct_start_time(self) -> None:
+        """Patroni disowns a server whose pid file is 3 s off the kernel's start time, as after a slow start or a step
+        of the clock. It then tries for ever to start another."""
+        assert self._server is not None
+        with contextlib.suppress(psutil.NoSuchProcess), (self.pgdata / "postmaster.pid").open("r+b") as file:
+            lines = file.readlines()
+            lines[2] = b"%d\n" % psutil.Process(self._server.pid).create_time()
+            file.seek(0)
+            file.writelines(lines)
+
     def follow(self, primary: Node | None) -> None:
         if self._configure(primary) and self._server is not None and self.started:
             self._server.send_signal(signal.SIGHUP)

@@ -171,6 +171,7 @@ class StoreNode(Supervisor[Replica]):
         )
         write_if_changed(path, json.dumps(chosen, ensure_ascii=False))
         (self._postgres.pgdata / "patroni.dynamic.json").unlink(missing_ok=True)
+        self._postgres.correct_start_time()
         self._patroni = await asyncio.create_subprocess_exec(sys.executable, "-P", "-m", "patroni", path)
         self.say("starting Patroni")
 
