@@ -57,3 +57,20 @@ last column above: the silence allowed went from 2 s to 2.5 s. That run also had
 A script printing every 50 ms through a gateway, on loopback, with no restart of the run: the longest gap in its output
 was 0.72 to 0.98 s with the primary killed, and 3.5 to 3.7 s with it frozen (three tries each). That is about one model
 call. The leaderless rival to PostgreSQL has not been built.
+
+## On separate machines
+
+Under 40,000 scripts an hour, the primary's machine was cut off and lost power. The slowest save took 3.8 s, and no run was restarted for it.
+
+## Two things that Patroni took amiss
+
+Both come from starting the server ourselves, at the gate, and handing it to Patroni afterwards.
+
+**The password.** It was in `PGPASSWORD`, which the server inherited. A standby then lists a masked password for its connection, Patroni compares that with the real one,
+and finds a change. So each standby's settings were rewritten and reloaded every second, with two lines of log. Nothing failed, so no test
+saw it; a look at the logs under load did. The password is now in a file.
+
+**The start time.** Patroni disowns a server whose pid file is over 3 s off the process's start time. On a busy machine a standby took 3.1 s to
+reach its first line. Patroni then tried for ever to start a second server, and the replica never became ready, though it was streaming. A step of the clock while a
+replica waits at the gate would do the same. The node now writes the kernel's time into that file before it starts Patroni. Restarting
+the server was the other way, but a slow machine could be slow every time.

@@ -43,3 +43,21 @@ and asked again. Otherwise the run parks. If only the runner died, the gateway h
 Seeded schedules of crashes, stalls and failures on a virtual clock found a saved result sent twice when a resumed run first
 guessed it and then needed it. No test written by example had both steps. A profile of a loaded gateway found each batch
 kept alive by a reference cycle, with collections of 150 ms.
+
+## A vacuum after a checkpoint
+
+At 40,000 scripts an hour on separate machines, every gateway's saves stalled for 2 s, at the start of a checkpoint. That was 0.7% of
+the saves: a little more, and the p99 would have been a second rather than 23 ms. We guessed at the disk, but it was idle. The log showed 90 MB of
+whole pages, written in half a second by a vacuum. With checksums, the first change to a page after a checkpoint logs all of it, and vacuum marks every
+new page. Its pacing charges 20 for dirtying a page, but 1 for a page that is dirty already. Commits then queue behind those pages on the way to the standbys.
+Both timers start with the server, so the vacuum tends to come just after the checkpoint.
+
+| Option | |
+|---|---|
+| **`vacuum_cost_page_hit = 20`** | Chosen. Vacuum over dirty pages fell from 350 MB a second to under 25 on one machine. Pages that it reads from disk are charged for too, through the free space map. By our estimate, 160,000 scripts an hour need 12 MB a second. |
+| Compress the log | Pages of results shrink only to 70% with lz4, and 81% with pglz. |
+| No vacuum for inserts | Not run. It puts the same pages off until runs expire, where no short benchmark would see them. |
+| No checksums | They are what catches a flipped bit, and `pg_rewind` needs the same pages. |
+
+In the next load, a vacuum of the records ended 35 s after a checkpoint began, and the slowest of the 188,880 saves in those three minutes took 233 ms. That is one
+load each way, and the second vacuum did not come at the very start of its checkpoint.

@@ -54,9 +54,9 @@ A call saved 4.5 to 5 rows, and the checker's trace on stderr was among them.
 
 ## The second round had one machine
 
-Every request for machines was refused, down to 48 cores. So all that follows, up to the failover, is from one shared machine, and the
-real machines' two misses (83 ms, and 8,300 a second) stand until someone repeats them. The same machine passes both targets with the
-*old* code too, so it shows what got cheaper, and not that those misses are closed.
+Every request for machines was refused, down to 48 cores. So all that follows, up to the failover, is from one shared machine. It
+passes both targets with the *old* code too, so it shows what got cheaper, and not that the real machines' two misses (83 ms, and
+8,300 a second) were closed. [Later rounds](#the-third-round-whose-figures-were-lost) were on real machines again.
 
 ## Slow saves at all gateways together
 
@@ -111,7 +111,7 @@ The gap now applies only above 200 writes a second. That still bounds what 16 ga
 
 ## A full gateway
 
-It now takes only as many runs as would keep its thread 85% busy, and the rest wait in the queue for any gateway. We did not move live
+At first it took only as many runs as would keep its thread 85% busy ([since changed](#the-third-round-whose-figures-were-lost)). The rest wait in the queue for any gateway. We did not move live
 runs: a move is a resume, which repeats local work and can park a run, and runs end within minutes anyway. Answering a submit with 503
 was the other way, but a client then avoids that gateway for a minute. The cost shows in bursts: when 3,000 chains arrive at 400 a second and fill eight
 gateways, the slowest 1% start after 3.3 s, against 0.1 s before.
@@ -175,3 +175,47 @@ Estimating each run's offset would not do: clocks drift within a run, and a resu
 must come with the random id of its answer, and a side effect with the script's own reading of its clock, which no early sender can know.
 Keeping the stamp in a global that every call wrote, with the id, cost `deep_research` about a fifth more CPU, since the shadow interprets
 that code on each pass. Only side effects write it now.
+
+## The third round, whose figures were lost
+
+It ran on real machines. All that is left is in its commits' messages, so no change has a before and after.
+
+| Commit | What was seen | Change |
+|---|---|---|
+| `7f9ef86` | Most of the slowest 1% of saves were a gateway's collections, after all. Python collects when objects made outnumber objects freed. Under a steady load they balance, so the young generation grew to hold every call in flight. | Collect by the clock: the young every 0.1 s, and everything at most 0.2% of the time. This replaces the thresholds [above](#a-gateways-memory). |
+| `0cfbf2f` | One collection in the simulator held every call for a second, and was timed as the cluster's delay. | The simulator does the same. |
+| `254f51f` | urllib asks for a new connection for each call. The gateway closed first, so its machine kept each port for a minute, and at 1,000 calls a second `connect()` took most of its time. | A server that announces a close is left to close first. |
+| `3d6c06c` | A share of a core overstates a run's cost, because work batches as load rises. New runs queued for seconds at gateways that could have served them with 30 ms added to a call. | A gateway is full when its timers are 10 ms late. |
+| `ac73ab5` | With 300 runners and no load, beats took 0.15 of each gateway's core. | A runner skips every other beat to a gateway that has nothing on it. |
+| `5795268` | With commits of a second, sixteen gateways lined up for the shares' lock for longer than a lease. | After 0.5 s a beat renews the lease and takes no more share. |
+| `70bf228` | A guess that only waited in the gateway's queue counted as time saved, so under overload a script earned passes without end: 5.3 s of CPU a script, against 0.5 s in order. | The gateway says how long each call ran early, and the shadow rests while its sure calls find no room. |
+| `23027b4` | A gateway's death parked runs whose side effect had never left. | The runner's go-ahead, in [ownership.md](ownership.md). A few slots of a lost share also wait for calls far longer than any before. |
+
+## The fourth round
+
+One cluster of 132 cores, and 172 at the end, took 85 core-hours. Its cores ran `crunch` in 0.44 s, against 1.57 s in the first round, and
+its tunnels were quicker. **So the better figures are not the code's doing alone**, and the old code was not run beside it.
+
+| | First round | Now |
+|---|---|---|
+| Save, median and p99 | 10 ms, 83 ms | 5.5 ms, 23 ms |
+| Results a second, 16 gateways | 7,000 to 8,300, on a primary of 4 cores | 10,390, on one of 8 |
+| Worst 1% with three failures, estimated | 0.92x, at a quarter of real latencies | 0.98x, at real ones |
+| Median speedup with local work, estimated | 5.8x | 5.7x |
+| Extra model time | 8% | 11% |
+| Memory for a live script, with the warm interpreters | 44 MB | 55 MB |
+| Runs parked by a gateway's death | 1, at a quarter of real latencies | 11 |
+
+The first round also ran the sequential half, which gave 6.0x and 0.999x where the estimate gave 5.8x and 0.993x. That half takes longer than the
+other, so this round left it out. To spare 100 cores, only a quarter of the scripts did their local work. The runners were still too few: they used 79 of 96 cores,
+and runs are placed by count, so some machines were full for most of the load. With a tenth of them dead and work being repeated, the
+median with local work fell to 3.9x for the runs that arrived then, and without it to 5.7x.
+
+The old 0.92x to 0.94x was mostly the method: the calm load had it too, since a fixed delay weighs four times as much at that scale.
+
+The memory is 1.9 MB private for a script's keeper, 8.4 for the script, 7.4 for its agent, 13.6 for its snapshot, and about 1 for passes. The first
+round's 31 MB was counted another way, and what grew was not looked for.
+
+The slowest commits were [a vacuum's doing](saving.md#a-vacuum-after-a-checkpoint). At 10,000 a second, of 14,400 samples of the writing sessions, 3,371 waited for
+a standby, 1,316 for the log, and 373 were computing. The rest were mostly idle. Saves stalled for 1.0 s two or three times in each of those loads, with
+nothing in the primary's log. That is not explained.
