@@ -79,6 +79,10 @@ what 36 tests of single idioms had not:
 | 129 | A call that was cut short, and ended on the next attempt, had its files put back though its result was saved. |
 | 136, 154 | A file that such a call went on to remove was taken for one that had come after the crash, and brought back. |
 
+Those scripts die only at calls. A script with a counter, a database, a rotating log and diskcache was also killed at
+300 random instants over 85 runs. One run could not be resumed: the kill had left SQLite's `3-wal` among the copies,
+whose names were all taken for numbers.
+
 ## What a check from outside found
 
 About 100 everyday scripts were each run whole, replayed, and killed at every call, and held against plain Python.
@@ -146,11 +150,23 @@ and wrong files or output. The first version had treated each file as the script
 A settlement was for one file and one attempt, so a run with two such files went back and forth between them for ever.
 It now covers all of them.
 
+The time of each operation in a loop on a cluster, in µs, as the range of three runs in turn on two cores that also
+ran the cluster. Only a new folder costs clearly more, as its name is sent at once.
+
+| | Plain | Before | Now |
+|---|---|---|---|
+| Open, append and close | 11 to 12 | 38 to 50 | 38 to 46 |
+| Overwrite | 280 to 377 | 297 to 393 | 353 to 420 |
+| Make a file | 37 to 47 | 147 to 217 | 170 to 207 |
+| Make a folder | 33 to 43 | 97 to 147 | 207 to 300 |
+| A tool that runs `true` | 900 to 1,200 | 10,250 to 12,300 | 9,250 to 14,050 |
+
 ### A paused runner
 
 A runner that woke after a takeover passed on the store's old answer, and its script appended a line that the new attempt
 had also written: 6 of 39 resumed runs. A check in the runner would miss a frozen machine, whose script wakes with an open
-intent and asks nobody. So the script holds a lease of 2 s from the start of its last wait for the store.
+intent and asks nobody. So the script holds a lease of 2 s from the start of its last wait for the store. Under the same
+faults, none of 32 resumed runs then had a line or row twice, and one parked on a commit in doubt.
 
 ## A power cut
 

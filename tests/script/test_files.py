@@ -438,6 +438,13 @@ call(1)
     assert (attempts.cwd / "counter").read_text() == "5+"
 
 
+def test_a_crash_while_a_database_is_being_copied_does_not_stop_the_resume(attempts):
+    crashed(attempts, DATABASE.format("db.execute") + 'print(db.execute("select n from rows").fetchall())')
+    for name in "2", "2-wal", "2-shm", "3-journal":
+        (attempts.scripts.state / "runs/r/blobs" / name).write_text("cut short")
+    assert attempts.finish() == "[(99,), (0,), (1,), (2,)]\n"
+
+
 def test_a_named_pipe_that_the_run_removed_is_there_again_for_replay(attempts):
     os.mkfifo(attempts.cwd / "pipe")
     crashed(attempts, 'print(Path("pipe").is_fifo()), os.remove("pipe"), call(1)')

@@ -108,7 +108,7 @@ class Blobs:
         self._bytes = self._count = 0
         with suppress(FileNotFoundError), os.scandir(self._folder) as entries:
             for entry in entries:
-                self._count = max(self._count, int(entry.name))
+                self._count = max(self._count, int(entry.name.partition(b"-")[0]))  # As in SQLite's `3-wal`.
                 self._note(entry.name)
 
     def before_change(self, path: str, in_place: bool, whole: bool, was_read: bool, end: int | None = None) -> Image:
