@@ -246,3 +246,27 @@ A loop that only reads a clock is still **not** within 5%.
 | Record less | A hot loop already records almost nothing. The cost is the Python call that stands in for the built-in. |
 | Serve a run of readings from `itertools` objects, with no Python frame | Not built. An exception or a second thread inside the chain would break it, and it would still be about twice plain. |
 | A native module | Not built. Installing from source would need a compiler, or else a second copy of the logic, for loops that do under 8 µs of work a reading. |
+
+A later round kept the Python stand-in and made it do less: floats in place of long integers, no audited look at the caller's
+frame, and one BLAKE2 block for a short draw. It also put the modules that every run imports into one file of bytecode.
+Commits `259c3d5` and `8099004` in turn, one pair each time, on a 32-core EPYC whose host has other tenants:
+
+| Added | Old | New |
+|---|---|---|
+| `time.time()`, µs | 0.67, 0.39, 0.42 | 0.28, 0.42, 0.27 |
+| `time.monotonic()`, µs | 0.99, 1.01, 1.05 | 0.33, 0.36, 0.32 |
+| `datetime.now()`, µs | 1.00, 0.67, 1.00 | 0.81, 0.90, 0.79 |
+| `uuid4()`, µs | 3.2, 3.7, 3.4 | 1.8, 2.3, 1.8 |
+| `os.urandom(16)`, µs | 2.7, 3.0, 3.0 | 1.5, 2.5, 1.6 |
+| Twenty chains of sleeps on two cores, over plain | 1.13x, 1.09x, 1.06x | 1.08x, 1.10x, 1.03x |
+
+The loops gained, and are still 1.8 to 5 times plain. The crowd's gain is within the noise. Starting the waiting shell only
+when a file is first changed would save a crowd one more process for each run; that was begun, and dropped unmeasured.
+
+## Long texts and shell commands
+
+Two costs grew with a payload. The search for hosted tools made fifteen passes over a request's body, at 6 ms a megabyte, and
+now makes one. Compressing a result took 16 ms a megabyte while the script waited, so rows over 128 KiB are stored as they are.
+
+A tool that runs a subprocess took one sync for its intent and another for the mark that says it does more than HTTP. They now go
+together. A command of 25 ms still takes 1.10 to 1.14 times as long, since its intent and its result must each reach the disk.
