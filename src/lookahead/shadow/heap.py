@@ -12,7 +12,7 @@ from collections import defaultdict, deque
 from collections.abc import Callable
 from typing import Any
 
-from lookahead.shadow import undo
+from lookahead.shadow import entries, totals, undo
 from lookahead.shadow.chance import MOST_OPTIONS, one_of, sample
 from lookahead.shadow.source import has_own, is_users_class
 from lookahead.shadow.state import MADE_UP, S
@@ -77,7 +77,7 @@ def merged(new: Any, old: Any, scope: int) -> Any:
     if type(old) is Split:
         old = Split(old.cases, 0)  # Else a variable of a loop would wait for the branches of every earlier turn.
     if S.murky is not None:
-        new = Unknown(S.murky.deps | deps_of(new))
+        new = totals.repeated(old, new, Unknown(S.murky.deps | deps_of(new)))
         others = scope & ~S.murky.mask
         return new if old is MISSING or not others else choice([(S.murky.mask, new), (others, old)], S.doubt)
     return new if old is MISSING else choice([(S.guard, new), (others, old)], S.doubt)
@@ -223,10 +223,11 @@ def unnamed(target: Any) -> Rest | None:
     return found
 
 
-def note_lookup(target: Any, key: Unknown) -> None:
-    """What is found under an unknown key may be changed, or stored again. Then no entry can be trusted."""
-    key.part((note_lookup, identity(target)))
-    if unnamed(target) is not None and not (ATOMS | {Unknown, Rest}).issuperset(map(type, target.values())):
+def note_lookup(target: Any, key: Unknown, is_probe: bool = False) -> None:
+    """What is found under an unknown key may be changed, or stored again, unless a memo is being probed."""
+    if not is_probe:
+        key.part((note_lookup, identity(target)))
+    if unnamed(target) is not None and not (ATOMS | ABSTRACT).issuperset(map(type, target.values())):
         spoil(target, key.deps, done=False)
 
 
@@ -235,8 +236,12 @@ def is_new_entry(target: Any, key: Unknown, value: Any) -> bool:
     is_group = type(value) in (list, set, deque) or (type(value) is dict and not value)
     if type(target) is not dict or is_group or (note_lookup, identity(target)) in (key.derived or ()):
         return False
-    first = next(iter(target), MADE_UP)
-    return type(first) is str and len(first) > _LONGEST_FIELD
+    return is_data(next(iter(target), MADE_UP))
+
+
+def is_data(key: Any) -> bool:
+    """Whether this key is such as a prompt, a digest or a URL, and not the name of a field."""
+    return type(key) is tuple or (type(key) is str and len(key) > _LONGEST_FIELD)
 
 
 def remove(target: Any, place: Any) -> Any:
@@ -263,6 +268,8 @@ def get_attribute(target: Any, name: str) -> Any:
     if kind is Unknown:
         if target.valid is not None and (type(target.about.target), name) in despite_spoiling:
             return getattr(target.about.target, name)
+        if name in entries.own_methods():
+            S.wakes.add(target.deps)  # It may well make calls.
         is_looking = target.valid is not None and name in _LOOKING and type(target.about.target) in (dict, list)
         return Unknown(target.deps) if is_looking else target.part(name)
     if kind is Split:

@@ -6,7 +6,7 @@ import ast
 from types import CellType
 from typing import Any
 
-from lookahead.shadow import entries, tracebacks
+from lookahead.shadow import tracebacks
 from lookahead.shadow.calls import call_at, make_function
 from lookahead.shadow.expressions import Expressions, Given
 from lookahead.shadow.iteration import Generator, emit, iterate
@@ -50,12 +50,9 @@ class Invocations(Expressions):
             positional = self.items(own)  # type: ignore[arg-type]
         named = self._keywords(node.keywords) if node.keywords else None
         starred, routine = any(isinstance(arg, ast.Starred) for arg in node.args), self.routine
-        method = getattr(node.func, "attr", None)
 
         def run(f: Frame) -> Any:
             function, args, kwargs = callee(f), positional(f), named(f) if named else {}
-            if type(function) is Unknown and method in entries.own_methods():
-                S.wakes.add(function.deps)  # It may well make calls.
             if type(kwargs) is not dict or (starred and not GAPS.isdisjoint(map(type, args))):
                 return call_with_gaps(site, function, args, kwargs)
             raised = len(S.raised)

@@ -94,6 +94,6 @@ def length(container: Any) -> Any:
         if not worlds_with[-1]:
             worlds_with.pop()
     more = Unknown(deps)
-    more.about, more.truth = AtLeast(certain), ALL if certain else None
+    more.about, more.truth = AtLeast(certain, len(container) - certain), ALL if certain else None
     cases: list[tuple[int, Any]] = [(mask & ~dark, certain + extra) for extra, mask in enumerate(worlds_with)]
     return choice([case for case in [*cases, (dark, more)] if case[0]], deps)

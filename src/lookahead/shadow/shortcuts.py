@@ -25,7 +25,8 @@ Invoke = Callable[[Args, Kwargs], Any]
 Kept = tuple[Callable[[], Any], list[Change]]
 _FEW_CASES = 4
 _firsts: dict[Any, Reached] = {}
-_waiting: dict[Any, list[Change]] = {}  # Those that give an Unknown while their call has no result.
+_waiting: dict[Any, tuple[bool, list[Change]]] = {}
+"""Those that give an Unknown while their call has no result, and if that may lead to another call, such as a retry."""
 _values: dict[Any, Kept] = {}
 _blocked: dict[Any, tuple[bool, list[Change]]] = {}
 """Those that cannot make their call for an unknown argument, and if it has a quota."""
@@ -73,7 +74,9 @@ def through(routine: str, function: Any, invoke: Invoke, args: Args, kwargs: Kwa
         return _observe(name, 0, run)
     reached = reach(first.asked, first.call, first.reads, place=first.place)
     if reached.key is None and name in _waiting:
-        redo.again(_waiting[name], reached.deps)
+        may_ask_again, changes = _waiting[name]
+        S.wakes.update([reached.deps] * may_ask_again)
+        redo.again(changes, reached.deps)
         return Unknown(reached.deps)
     if kept := _values.get((name, reached.key)):
         redo.again(kept[1], 0)
@@ -159,7 +162,7 @@ def _observe(name: Any, deps: int, run: Callable[[], Any]) -> Any:
     elif not deps and len(calls) == 1 and not blocked:
         first = _firsts[name] = _examples[name[0], place_here()] = calls[0]
         if first.key is None and type(value) is Unknown and value.deps == first.deps:
-            _waiting[name] = changes
+            _waiting[name] = first.deps in S.wakes, changes
             if not changes:
                 _storeless.add(name[:2])
         elif first.key and type(value) not in ABSTRACT:

@@ -12,13 +12,13 @@ from typing import Any, NamedTuple
 
 from lookahead.shadow.chance import sample
 from lookahead.shadow.state import S
-from lookahead.shadow.values import ABSTRACT, ALL, Maybe, Split, Unknown
+from lookahead.shadow.values import ABSTRACT, ALL, AtLeast, Maybe, Split, Unknown
 
 _CROSSED = ((3.0, 0.0), (1.5, 0.03), (1.1, 0.15), (0.9, 0.5), (0.6, 0.85), (0.0, 0.97))
 """The odds that a total has passed a limit, by how many times its likely growth that would take."""
 _UNMEASURED = 0.03
 """Those odds if the limit seems far, but no step has been seen."""
-_USUAL_LENGTH = 100
+_USUAL_LENGTH, _USUAL_ITEMS = 100, 4
 _ARITHMETIC = (operator.add, operator.sub, operator.mul, operator.truediv, operator.floordiv)
 _ORDERINGS = (operator.lt, operator.le, operator.gt, operator.ge)
 _NUMBERS = (int, float, bool)
@@ -38,6 +38,8 @@ def _total_of(value: Any) -> Total | None:
         value = max(value.cases, key=lambda case: (case[0] & S.guard).bit_count())[1]
     if type(value) in _NUMBERS:
         return Total(value, value, True)
+    if type(value) is Unknown and type(value.about) is AtLeast:
+        return Total(value.about.least, value.about.least + _USUAL_ITEMS * value.about.gaps, False)
     return value.about if type(value) is Unknown and type(value.about) is Total else None
 
 
@@ -58,6 +60,13 @@ def stepped(place: str, operation: Callable[[Any, Any], Any], old: Any, step: An
         step = Unknown(step.deps)
         step.about = Total(0, _steps.get(place, usual), place in _steps)
     return worked_out(operation, old, step, new)
+
+
+def repeated(old: Any, new: Any, value: Unknown) -> Unknown:
+    """`value`, which a loop of unknown length makes of `old` if one turn makes `new` of it, with its estimate."""
+    if (before := _total_of(old)) and (after := _total_of(new)):
+        value.about = Total(before.known, before.likely + _USUAL_ITEMS * (after.likely - before.likely), False)
+    return value
 
 
 def length(value: Unknown) -> Unknown:

@@ -83,6 +83,7 @@ class AtLeast(NamedTuple):
     """About the length of a list that may have more items."""
 
     least: int
+    gaps: int
 
 
 class Spoilt:

@@ -28,6 +28,7 @@ MOST_VARIANTS = 2_000
 """A pass that has worked out so many variants of values takes further ones as unknown, unless they are just two."""
 _SEQUENCES: tuple[type, ...] = (list, tuple, deque, type({}.values()), type({}.items()))
 _DEEPEST, _WIDEST, _MOST = 8, 20_000, 1_000
+_USUAL = 0.75
 openers: dict[type, Callable[[Any], Collection[Any]] | None] = {}
 
 
@@ -84,6 +85,7 @@ class Survey:
             if kind is Rest and dark != mask:
                 self.cuts.append(value.mask)
             return
+        before, usual = self.deps, None
         for worlds, one in value.cases if kind is Split else [(value.mask, value.value)]:
             self.cuts.append(worlds)
             if worlds & mask:
@@ -91,6 +93,10 @@ class Survey:
                     self.deps |= value.deps
                 if type(one) not in ATOMS:
                     self._visit(one, worlds & mask, depth)
+                if type(one) is Unknown and (worlds & mask).bit_count() > _USUAL * mask.bit_count():
+                    usual = one
+        if usual is not None:  # Once that has arrived, a guess can go ahead without the others.
+            self.deps = before | usual.deps
 
     def groups(self) -> list[int] | None:
         """The sets of worlds that each see one known value, unless there are too many."""

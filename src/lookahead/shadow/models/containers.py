@@ -11,6 +11,7 @@ from typing import Any
 
 from lookahead.shadow import heap, members, undo
 from lookahead.shadow.calls import call, drained, try_call
+from lookahead.shadow.chance import sample
 from lookahead.shadow.expressions import as_dict
 from lookahead.shadow.heap import MISSING, fresh, has_gaps, item_for, scope_of, spoil, view
 from lookahead.shadow.iteration import Generator, drain
@@ -18,6 +19,9 @@ from lookahead.shadow.models.registry import model, natively, tolerate, tolerate
 from lookahead.shadow.state import S
 from lookahead.shadow.values import ABSTRACT, ALL, ATOMS, GAPS, Maybe, Rest, Split, Unknown, choice, identity
 from lookahead.shadow.worlds import apply, by_case, deps_of, is_known
+
+IN_MEMO = 0.05
+"""The odds that a prompt is among a memo's keys that have not arrived."""
 
 tolerate(defaultdict, OrderedDict)
 tolerate_methods(list, "copy")
@@ -219,9 +223,10 @@ def _get(target: dict[Any, Any], key: Any, default: Any = None) -> Any:
     if type(key) is Split:
         return by_case(key.cases, key.deps, lambda one: _get(target, one, default))
     if type(key) is Unknown:
-        heap.note_lookup(target, key)
+        heap.note_lookup(target, key, is_probe=default is None)
     elif default is not MISSING and (others := heap.unnamed(target)) is not None:
-        default = Unknown(others.deps)
+        held = others.mask & (sample(IN_MEMO, "entry") if heap.is_data(key) else ALL)
+        default = choice([(held, Unknown(others.deps)), (ALL & ~held, default)], others.deps)
     value = apply(lambda key: dict.get(target, key, default), key)
     if type(value) is Maybe:
         value = choice([(value.mask, value.value), (ALL & ~value.mask, default)], value.deps)

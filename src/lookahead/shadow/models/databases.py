@@ -160,13 +160,15 @@ def _execute(name: str, receiver: Any, sql: Any, values: Any = ()) -> Any:
 
     unsettled, waits = database.unsettled(sql)
     if text.is_query(sql):
-        if not is_known(values) or (unsettled and receiver is not connection):
-            return _unknown(receiver, deps | waits)
         if unsettled and text.is_lookup(sql):
             unsettled &= ~sample(STILL_MISSING, "row")
-        if not S.guard & ~unsettled:
-            return Unknown(waits)
-        return view(choice([(ALL & ~unsettled, fresh(run(values))), (unsettled, Unknown(waits))], waits))
+        if not is_known(values) or not S.guard & ~unsettled:
+            return _unknown(receiver, deps | waits)
+        cursor = run(values) if receiver is not connection else fresh(run(values))
+        if unsettled:
+            spoil(cursor, waits, done=False)
+            S.spoilt[identity(cursor)].valid = ALL & ~unsettled
+        return view(cursor)
     undo.before_change(connection)
     database.writer = connection
     guard, waits = S.guard, waits | S.doubt * (S.guard != ALL)
@@ -213,6 +215,15 @@ def _unknown(receiver: Any, deps: int) -> Unknown:
     return Unknown(deps)
 
 
+def _fetch(name: str, cursor: Any) -> Any:
+    """The rows of a lookup that is probably right are there in most worlds."""
+    doubt = view(cursor)
+    if type(doubt) is not Unknown:
+        return natively(getattr(cursor, name))
+    cases = [(ALL & ~(doubt.valid or 0), Unknown(doubt.deps))]
+    return view(choice([*cases, (doubt.valid, getattr(cursor, name)())] if doubt.valid else cases, doubt.deps))
+
+
 def _manage(name: str, connection: Any, *args: Any, **kwargs: Any) -> Any:
     """For the methods that look at no row."""
     _database(connection)
@@ -238,6 +249,10 @@ def model_sqlite(sqlite3: Any) -> None:
     for kind in connections + cursors:
         for name in ("execute", "executemany", "executescript"):
             model((kind, name))(functools.partial(_execute, name))
+            heap.despite_spoiling.add((kind, name))
+    for kind in cursors:
+        for name in ("fetchone", "fetchall"):
+            model((kind, name))(functools.partial(_fetch, name))
             heap.despite_spoiling.add((kind, name))
     for kind in connections:
         for name in ("commit", "rollback", "cursor", "__enter__", "__exit__"):

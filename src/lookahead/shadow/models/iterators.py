@@ -181,7 +181,8 @@ def _combine(function: Any, /, *args: Any, **kwargs: Any) -> Any:
     sources = [drain(arg) if type(arg) is not int else arg for arg in args]
     if any(map(has_gaps, sources)):
         if function in (itertools.combinations, itertools.permutations, itertools.product) and is_known(kwargs):
-            return fresh(map(_together, function(*sources, **kwargs)))
+            within = [item for source in sources if type(source) is list for item in source if type(item) is Rest]
+            return fresh(itertools.chain(map(_together, function(*sources, **kwargs)), within))
         return natively(lambda *known: list(function(*known, **kwargs)), *sources)
     return fresh(try_call(function, *sources, **kwargs))
 
