@@ -107,7 +107,18 @@ RESTORED = {  # What the script has, what its tool does, and what is then compar
         "data.cache_info(), data(3), data(2), data.cache_info()",
     ),
     "a cached lock": ("@functools.cache\ndef data(): return threading.Lock()", "data()", "data().locked()"),
-    "a resized array": ("data = [np.arange(3)]", "data[0].resize(3 + k); data[0][-1] = k", "data[0].tolist()"),
+    "a resized array": (  # From 3.14 on, numpy's check passes only for a local variable.
+        "data = [np.arange(3)]",
+        f"data[0].resize(3 + k, refcheck={sys.version_info < (3, 14)}); data[0][-1] = k",
+        "data[0].tolist()",
+    ),
+    "finalizers that are held out of sight": (
+        "import contextvars\nclass Box:\n    def __del__(self): pass\n"
+        "own, variable, cached = threading.local(), contextvars.ContextVar('v'), functools.cache(lambda: [Box()])\n"
+        "own.boxes = [Box()]; variable.set([Box()]); cached()",
+        "own.boxes.append(k); variable.get().append(k); cached().append(k)",
+        "own.boxes[1:], variable.get()[1:], cached()[1:]",
+    ),
     "a list of open files": (
         "data = {'open': [(open(__file__), [])]}",
         "data['open'][0][1].append(k); data[k] = data['open']",

@@ -120,7 +120,8 @@ Box.__del__ = lambda box: None
     "an array can be resized": """
 import numpy
 table, held = numpy.arange(3), {"a": [numpy.arange(2)]}
-grow = tool(lambda size: (table.resize(size), held["a"][0].resize(size)))
+check = sys.version_info < (3, 14)  # From then on, numpy's check passes only for a local variable.
+grow = tool(lambda size: (table.resize(size, refcheck=check), held["a"][0].resize(size, refcheck=check)))
 grow(4), grow(9), print(table, held)
 """,
     "a trace callback hears nothing": """

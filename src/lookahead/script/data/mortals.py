@@ -12,7 +12,7 @@ from itertools import compress, count, islice
 from operator import not_
 
 from lookahead.script.data.images import Image
-from lookahead.script.data.paths import ATOMS, is_a, is_array, peek
+from lookahead.script.data.paths import ATOMS, cache_entries, is_a, is_array, peek
 from lookahead.script.data.roles import role_of
 from lookahead.script.data.streams import is_standard
 
@@ -102,6 +102,12 @@ def _strong(thing: Any) -> Any:
 def _parts(thing: Any) -> list[Any]:
     if is_a(thing, type):
         return list(thing.__dict__.values())
+    if (name := role_of(type(thing)).name) == "_thread._local":  # These do not refer straight to what they hold.
+        return [thing.__getattribute__("__dict__")]
+    if name == "_contextvars.ContextVar":
+        return [thing.get(None)]
+    if name == "functools._lru_cache_wrapper":
+        return [part for entry in cache_entries(thing) for part in entry]
     return [*gc.get_referents(thing), *[peek(thing, "__dict__")] * role_of(type(thing)).has_dict]
 
 

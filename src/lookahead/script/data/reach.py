@@ -3,7 +3,7 @@
 from __future__ import annotations
 
 import sys
-from types import BuiltinFunctionType, CellType, FunctionType, MemberDescriptorType, ModuleType
+from types import BuiltinFunctionType, CellType, FunctionType, GetSetDescriptorType, MemberDescriptorType, ModuleType
 
 from lookahead.script.arguments import is_credential
 from lookahead.script.data import listeners, roles, state
@@ -37,6 +37,7 @@ _THREADS = frozenset({"threading", "concurrent", "concurrent.futures"})
 _IMPORTERS = ANY_GLOBAL | {"importlib", "pkgutil", "runpy"}
 _LISTS_OF_SYS = frozenset({"argv", "meta_path", "path", "path_hooks"})
 _OF_DATABASES = "create_aggregate", "create_collation", "create_function", "deserialize", "load_extension"
+_MEMBERS = MemberDescriptorType, GetSetDescriptorType
 _PARTS = ("__self__", "__func__", "fget", "fset", "fdel", "func", "args", "keywords")
 
 
@@ -253,7 +254,7 @@ class Reach(Walk):
         kind, fields = type(handle), peek(handle, "__dict__")
         for name in self.stored:
             for field in name, f"_{name}":  # A property may keep it there.
-                is_member = any(type(vars(base).get(field)) is MemberDescriptorType for base in kind.__mro__)
+                is_member = any(type(vars(base).get(field)) in _MEMBERS for base in kind.__mro__)
                 if is_member or (type(fields) is dict and field in fields):
                     self._take_stored(handle, field)
         if defines(kind, "total_changes"):
