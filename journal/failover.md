@@ -70,7 +70,7 @@ Both come from starting the server ourselves, at the gate, and handing it to Pat
 and finds a change. So each standby's settings were rewritten and reloaded every second, with two lines of log. Nothing failed, so no test
 saw it; a look at the logs under load did. The password is now in a file.
 
-**The start time.** Patroni disowns a server whose pid file is over 3 s off the process's start time. On a busy machine a standby took 3.1 s to
-reach its first line. Patroni then tried for ever to start a second server, and the replica never became ready, though it was streaming. A step of the clock while a
+**The start time.** Patroni disowns a server whose pid file is over 3 s off the process's start time. On a busy machine a standby was slow to
+start, and came out 3.1 s off. Patroni then tried for ever to start a second server, and the replica never became ready, though it was streaming. A step of the clock while a
 replica waits at the gate would do the same. The node now writes the kernel's time into that file before it starts Patroni. Restarting
 the server was the other way, but a slow machine could be slow every time.

@@ -54,7 +54,7 @@ Both timers start with the server, so the vacuum tends to come just after the ch
 
 | Option | |
 |---|---|
-| **`vacuum_cost_page_hit = 20`** | Chosen. Vacuum over dirty pages fell from 350 MB a second to under 25 on one machine. Pages that it reads from disk are charged for too, through the free space map. By our estimate, 160,000 scripts an hour need 12 MB a second. |
+| **`vacuum_cost_page_hit = 20`** | Chosen. Vacuum over dirty pages fell from 350 MB a second to under 25 on one machine. By our estimate, 160,000 scripts an hour need 12 MB a second. |
 | Compress the log | Pages of results shrink only to 70% with lz4, and 81% with pglz. |
 | No vacuum for inserts | Not run. It puts the same pages off until runs expire, where no short benchmark would see them. |
 | No checksums | They are what catches a flipped bit, and `pg_rewind` needs the same pages. |

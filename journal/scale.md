@@ -211,7 +211,8 @@ other, so this round left it out. To spare 100 cores, only a quarter of the scri
 and runs are placed by count, so some machines were full for most of the load. With a tenth of them dead and work being repeated, the
 median with local work fell to 3.9x for the runs that arrived then, and without it to 5.7x.
 
-The old 0.92x to 0.94x was mostly the method: the calm load had it too, since a fixed delay weighs four times as much at that scale.
+The second load began 500 s after the first, so the first's longest runs ended beside it, and had ended or nearly so by the first failure. The vacuum's new
+setting was put in between, with `ALTER SYSTEM`. The old 0.92x to 0.94x was probably the method: the calm load had it too, and a fixed delay weighs four times as much at that scale.
 
 The memory is 1.9 MB private for a script's keeper, 8.4 for the script, 7.4 for its agent, 13.6 for its snapshot, and about 1 for passes. The first
 round's 31 MB was counted another way, and what grew was not looked for.
