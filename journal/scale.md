@@ -178,7 +178,7 @@ that code on each pass. Only side effects write it now.
 
 ## The third round, whose figures were lost
 
-It ran on real machines. All that is left is in its commits' messages, so no change has a before and after.
+It ran on real machines. All that is left is in its commits' messages, so no change has a before and after from those machines.
 
 | Commit | What was seen | Change |
 |---|---|---|
@@ -188,7 +188,7 @@ It ran on real machines. All that is left is in its commits' messages, so no cha
 | `3d6c06c` | A share of a core overstates a run's cost, because work batches as load rises. New runs queued for seconds at gateways that could have served them with 30 ms added to a call. | A gateway is full when its timers are 10 ms late. |
 | `ac73ab5` | With 300 runners and no load, beats took 0.15 of each gateway's core. | A runner skips every other beat to a gateway that has nothing on it. |
 | `5795268` | With commits of a second, sixteen gateways lined up for the shares' lock for longer than a lease. | After 0.5 s a beat renews the lease and takes no more share. |
-| `70bf228` | A guess that only waited in the gateway's queue counted as time saved, so under overload a script earned passes without end: 5.3 s of CPU a script, against 0.5 s in order. | The gateway says how long each call ran early, and the shadow rests while its sure calls find no room. |
+| `70bf228` | A guess that only waited in the gateway's queue counted as time saved, so under overload a script earned passes without end: 5.3 s of CPU a script, against 0.5 s in order. | The gateway says how long each call ran early, and the shadow rests while its sure calls find no room. The same load on one machine later gave 1.2 s, against 0.4 s. |
 | `23027b4` | A gateway's death parked runs whose side effect had never left. | The runner's go-ahead, in [ownership.md](ownership.md). A few slots of a lost share also wait for calls far longer than any before. |
 
 ## The fourth round
