@@ -12,7 +12,7 @@ from os import dup2 as plain_dup2
 from os import write as plain_write
 
 from lookahead.script import spawns
-from lookahead.script.files.handles import Handle, is_followed
+from lookahead.script.files.handles import Handle, buffer_of, is_followed
 from lookahead.script.inputs_hooks import replace
 
 TYPE_CHECKING = False
@@ -84,7 +84,7 @@ class Streams:
                     stream.write = partial(self._write_text, stream.write, index)
                     stream.flush = partial(self._write_text, stream.flush, index)
                     self._watched.append(stream)
-                    if (buffer := getattr(stream, "buffer", None)) and "write" not in buffer.__dict__:
+                    if (buffer := buffer_of(stream)) and "write" not in buffer.__dict__:
                         buffer.write = partial(self._write_buffer, buffer.write, index)
                         buffer.flush = partial(self._write_buffer, buffer.flush, index)
                         self._watched.append(buffer)
@@ -96,7 +96,7 @@ class Streams:
         with self._lock:
             self._watchers -= 1
             if self._watchers <= self._is_sampling:
-                kept = (sys.__stdout__, getattr(sys.__stdout__, "buffer", None)) if self._watchers else ()
+                kept = (sys.__stdout__, buffer_of(sys.__stdout__)) if self._watchers else ()
                 watched, self._watched = self._watched, [stream for stream in self._watched if stream in kept]
                 for stream in watched:
                     if stream not in kept:
@@ -171,7 +171,7 @@ class Streams:
         return count
 
     def _is_unbuffered(self, fd: int) -> bool:
-        return not hasattr(getattr(_streams()[fd - 1], "buffer", None), "raw")
+        return not hasattr(buffer_of(_streams()[fd - 1]), "raw")
 
     def _write_descriptor(self, fd: int, data: Any, /) -> int:
         if fd not in (1, 2) or not self._hooked:

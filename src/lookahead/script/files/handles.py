@@ -35,8 +35,15 @@ def is_followed(file: Any) -> bool:
     return type(raw := _raw_of(file)) is io.FileIO and type(raw.__dict__.get("write")) is FunctionType
 
 
+def buffer_of(file: Any) -> Any:
+    try:
+        return getattr(file, "buffer", None)
+    except ValueError:  # Python 3.15's answer once it has been detached.
+        return None
+
+
 def _raw_of(file: Any) -> Any:
-    buffer = getattr(file, "buffer", file)
+    buffer = buffer_of(file) or file
     return getattr(buffer, "raw", buffer)
 
 

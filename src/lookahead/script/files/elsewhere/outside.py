@@ -12,7 +12,6 @@ from lookahead.script.files import images
 from lookahead.script.files.elsewhere.logs import Log
 from lookahead.script.files.elsewhere.notes import Noted, Notes
 from lookahead.script.files.elsewhere.rewrites import Rewrites
-from lookahead.script.files.lines import LARGEST
 from lookahead.script.trail import Elsewhere
 
 TYPE_CHECKING = False
@@ -100,8 +99,8 @@ class Outside:
         self.rewrites.reading(path)
         turn, log = self.turn(path), self._logs.get(path)
         size = log.length_at(turn, self.runtime.folder.place()) if log else None
-        if size is not None and size < min(status.st_size, LARGEST) and hasattr(os, "memfd_create"):
-            _cut_short(fd, path, size)
+        if size is not None and size < status.st_size:
+            _cut_short(fd, path, size, self.runtime.folder.root)
         elif len(reads := self._reads.setdefault(path, [])) < _MOST_READS:
             reads.append((turn, status.st_size))
 
@@ -122,10 +121,9 @@ class Outside:
         self.runtime.release()
 
 
-def _cut_short(fd: int, path: str, size: int) -> None:
-    """Put a copy of the file's start behind the descriptor."""
-    with io.FileIO(os.memfd_create("log"), "r+") as copy:
-        for data in images.chunks(path, 0, size):
-            copy.write(data)
-        copy.seek(0)
+def _cut_short(fd: int, path: str, size: int, folder: str) -> None:
+    """Put a copy of the file's start behind the descriptor. It is made in `folder`, and loses its name at once."""
+    images.fill(name := os.path.join(folder, ".lookahead-copy"), images.chunks(path, 0, size))
+    with io.FileIO(name) as copy:
+        os.remove(name)
         os.dup2(copy.fileno(), fd, inheritable=False)
