@@ -180,3 +180,5 @@ answer and no word of it. The page had listed only some of them. 7 still do, and
 Seed 63 of the generated tools found one more. An attribute that was set to part of large data came back as its old value,
 because a change to the object was not matched with the way through its `__dict__`. The small test written for that found
 another: a change that two copies both showed was counted twice, so what it put there looked unshared, and came back as a copy.
+After both fixes, 996 further cases on CPython 3.11 and 1,085 on 3.13 gave no wrong data. One parks, as the limits say: seed 541,
+with large data among threads, moves the row that it returns part of, and four objects equal that part.
