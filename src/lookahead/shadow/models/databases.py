@@ -71,7 +71,7 @@ def _open_questions(connection: Any) -> list[Any]:
 
 def _database(connection: Any) -> Database:
     if identity(connection) not in _files:
-        _files[identity(connection)] = connection, _move_to_memory(connection) or identity(connection)
+        _files[identity(connection)] = connection, move_to_memory(connection) or identity(connection)
     database: Database = S.databases.setdefault(_files[identity(connection)][1], Database())
     if database.writer not in (None, connection):
         undo.before_change(connection)
@@ -83,7 +83,7 @@ def _database(connection: Any) -> Database:
     return database
 
 
-def _move_to_memory(connection: Any) -> str:
+def move_to_memory(connection: Any) -> str:
     """The sandbox lets SQLite neither lock nor write its file, so go on with a copy. Returns the file's path."""
     path = ""
     with contextlib.suppress(OSError, connection.Error):

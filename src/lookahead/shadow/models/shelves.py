@@ -38,7 +38,7 @@ def model_shelve(shelve: Any) -> None:
         with contextlib.suppress(*dbm.error, Blocked):
             shelf.dict = {} if flag == "n" else dbm.open(path, "r")  # noqa: SIM115
             if connection := getattr(shelf.dict, "_cx", None):  # From Python 3.13, it is SQLite.
-                databases._move_to_memory(connection)
+                databases.move_to_memory(connection)
 
     def keys(shelf: Any) -> Iterator[str]:
         return iter({**dict.fromkeys(key.decode() for key in shelf.dict.keys()), **_stored(shelf)})  # noqa: SIM118
