@@ -312,8 +312,15 @@ def _before_gaps(items: Any, index: Any) -> bool:
     return GAPS.isdisjoint(map(type, passed))
 
 
+def whole_key(target: Any, key: Any) -> Any:
+    """A dict's key with a part that is unknown, or differs between worlds, is so as a whole."""
+    if type(key) is not tuple or type(target) is not dict or is_known(key):
+        return key
+    return view(spread(lambda known: known, key, Survey(key)))
+
+
 def get_item(target: Any, key: Any) -> Any:
-    kind = type(target)
+    kind, key = type(target), whole_key(target, key)
     if kind is Unknown:
         if type(key) is slice and (order := shuffled(target)):
             return _leaders(order, key, target.deps)
@@ -416,7 +423,7 @@ def _unknown(*values: Any) -> Unknown:
 
 
 def set_item(target: Any, key: Any, value: Any) -> None:
-    kind = type(target)
+    kind, key = type(target), whole_key(target, key)
     if type(key) is Unknown:
         key = option_in(target, key, assume=False)
     if kind is Split:

@@ -218,7 +218,7 @@ model((deque, "popleft"))(lambda target: _pop(target, 0))
 
 @model((dict, "get"))
 def _get(target: dict[Any, Any], key: Any, default: Any = None) -> Any:
-    if type(key) is Unknown:
+    if type(key := heap.whole_key(target, key)) is Unknown:
         key = view(heap.option_in(target, key))
     if type(key) is Split:
         return by_case(key.cases, key.deps, lambda one: _get(target, one, default))
