@@ -71,3 +71,6 @@ wrappers keep a count of tokens, nothing was skipped and passes took three times
 The first version redid a store on any object that the pass had not made itself. But an instance's `__dict__` is made by
 CPython, so the store went to the last pass's object, and product_listings sent 13 calls twice. Every answer was right and
 every test passed; a sweep for wrong calls with odds of 100% showed it. An object now has to be met by two passes first.
+
+## Later steps
+[cpu.md](cpu.md) has the CPU of the whole product, and the skipping that was added for it.
