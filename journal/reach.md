@@ -100,9 +100,54 @@ next prompt quotes, which ideal takes as foreseen. The formula was left as it is
 world. Running each to its end at once makes `await` the identity and `gather` a list. It fails for workers that wait on a
 queue, so such queues are unknown, and an error in the outermost coroutine does not end the pass.
 
+## A bound with no guesses, and batches 8 to 10
+Ideal could not tell a weak shadow from a true chain. `speedup.py --sure` runs a script again with one result changed, to find
+what each call really depends on. At 8099004, the 96 scripts of batches 1 to 9 and the 12 workloads stood at 81% of ideal and
+97% of that bound, with each share capped. So nearly all of the gap to ideal can be closed only by guessing, which costs model
+time. A batch's share of ideal says more about its scripts than about the shadow: batch 9 has few prompts that quote a label.
+
+| Batch | Commit | Each script on its first try: speedup, share of ideal, extra model time |
+|---|---|---|
+| 8 | 8960c8a | advisory_audit 5.6x, 96%, 10%; curriculum_tree 5.5x, 99%, 0%; incident_review 5.0x, 76%, 4%; lead_finder 7.2x, 80%, 1%; lease_abstracts 11.2x, 96%, 0%; ledger_categories 10.4x, 73%, 2%; prompt_evolution 5.7x, 41%, 3%; subtitle_localizer 9.3x, 99%, 0%; survey_coding 10.0x, 70%, 3%; text_to_sql_eval 4.2x, 32%, 0% |
+| 9 | 3ac9478 | arena_ratings 14.6x, 97%, 0%; catalogue_dedupe 8.7x, 89%, 34%; dbt_model_port 6.7x, 376%, 0%; docstring_backfill 9.8x, 86%, 0%; earnings_tone 15.6x, 96%, 1%; pr_reviewer 7.7x, 99%, 0%; regulation_watch 16.7x, 84%, 14%; supply_chain_map 4.8x, 99%, 14%; synthetic_dialogues 4.5x, 99%, 0%; trial_matcher 10.5x, 90%, 10% |
+| 10 | 24e7d70 | context_recall_eval 8.8x, 93%, 37%; crossword_clues 4.4x, 93%, 15%; feed_accessibility 4.8x, 198%, 3%; macro_refresh 4.5x, 78%, 9%; meta_analysis 5.5x, 61%, 6%; placement_test 2.2x, 34%, 13%; privilege_log 5.5x, 218%, 0%; substitute_cover 3.6x, 206%, 25%; terraform_drift 1.2x, 91%, 13%; water_leaks 3.3x, 72%, 0% |
+
+The figures first taken for batches 8 and 9 were lost, and these were measured again at those commits. Batch 10 was timed once,
+unread. The fixes that came with batches 8 and 9 are in 6aa72b3, cc82e88, 353a9f7 and 2d8577c: estimates for totals under a
+budget, wakes for retries, heaps that are drained, shelves, temporary files, `except*` and `unittest`.
+
+## One slow call among many
+The tests answered whole waves, so they could not see a call that waited for an unrelated result. I wrote 257 probes that hold
+one answer back. Of the first 93, 52 missed a call, and 18 still do. The fixed kinds are in `tests/shadow/stragglers` and
+`keeping.txt`.
+
+| Kind | Fix |
+|---|---|
+| A loop's variable, set in a branch or from a list of unknown length, took on the waits of every earlier turn | A store drops the old value's waits. Waking too early costs a pass; waking too late costs a call's time. |
+| A wrapper that passes skip lost the wake for its retry | It is kept with the shortcut. With answers up to 0.12 s apart, 24 of 80 runs of two tests had failed. |
+| A method of an object that has not arrived woke nothing | Wake if one of the script's classes has that name. |
+| A set, a dict or a sort gave up on all its items for one | The known items stay, with a gap for the others. |
+| One unknown value spoilt a whole SQLite connection | A placeholder in the cell. Otherwise only that table or column is in doubt. |
+| Saving a row inside a query crashed the pass | `deserialize` freed the pages under the cursor. It is first given its remaining rows. |
+| A memo made a pass count a call twice | compliance_rules: 27% extra model time became 1%. |
+| Finding a write cancelled the sure calls on later reads | The read that has arrived serves as the early copy. inbox_assistant: 18% extra became none. |
+| The fork collected the script's garbage before it had a sandbox | Collection is off across the fork. |
+
+**These did not move the mean either.** Old and new ran side by side on all 108 scripts, once, on six cores of a busy machine:
+4.87x and 4.89x, 79% of ideal each, and 11% extra model time each. In a large script, some other result soon wakes a pass, and
+trials cover part of the rest. log_templates was slower in both runs of the new code: 62 s for 100% extra, against 53 s and
+57 s for 62% and 84%.
+
+**A wrong guess.** I first took every entry with an unknown key to be a new one. A reply parsed into a dict of defaults then sent
+the defaults as sure calls. Now only a dict with long keys or tuples, or an empty one, is treated so.
+
+**SQL by its words.** SQLite's authorizer names the columns that a statement reads, but cannot tell a column that is handed out
+from one that is compared. A few patterns can, and a mistake only costs a guess.
+
 ## Left
-- Batch 7's kinds: a loop that peeks at a heap with doubtful entries (dunning_run, 35%), and a file that is read back while
-  it is still open for writing (security_questionnaire).
+- placement_test updates 61 weights after each mark, and gets 49% of the bound for 7 s of CPU. Its calls come in bursts about
+  5 s apart, which fits passes that run out of time and are then put off. I did not confirm that.
 - A branch with no outcome yet stands at even odds for all its items. In log_templates that starts 23 wrong calls at once,
   and uses up the allowance for waste.
-- `except*`, `shelve`, a named temporary file that is read back, and the test methods of `unittest`.
+- Calls for each member of a group whose labels are still arriving; a work list that is a set; `clear` on a container that has
+  missed a change; a store into `os.environ` or a `ConfigParser`; a file that is read back while it is still open for writing.
