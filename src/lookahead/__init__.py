@@ -14,7 +14,7 @@ def _find_run() -> None:
     import sys
 
     if sys.platform == "linux":
-        from lookahead.script.programs import join
+        from lookahead.script.children.programs import join
 
         join()
 

@@ -8,7 +8,7 @@ from lookahead.agent.guesses import Guesses
 from lookahead.agent.knowledge import Knowledge
 from lookahead.agent.odds import BranchCounts
 from lookahead.core.messages import Call, Head, Part, Request
-from lookahead.shadow.protocol import Facts, Findings
+from lookahead.shadow.processes.protocol import Facts, Findings
 
 MODEL, SEARCH = Call("ask", "model", "a.py:1"), Call("search", None, "a.py:2")
 

@@ -5,8 +5,9 @@ from types import ModuleType
 
 import pytest
 
-from lookahead.script import drivers, outcome
+from lookahead.script import drivers
 from lookahead.script.data import watch
+from lookahead.script.record import outcome
 
 
 class Twins:

@@ -8,8 +8,8 @@ import sys
 import pytest
 
 from lookahead.core.errors import Unsaveable
-from lookahead.script import outcome
 from lookahead.script.data import watch
+from lookahead.script.record import outcome
 
 IMPORTS = """
 import array, collections, copy, csv, dataclasses, enum, functools, hashlib, heapq, io, itertools, json, logging

@@ -4,7 +4,7 @@ import random
 
 import pytest
 
-from lookahead.script import outcome
+from lookahead.script.record import outcome
 
 
 def member(chance):

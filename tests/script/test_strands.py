@@ -7,7 +7,7 @@ from types import SimpleNamespace
 import pytest
 from support.waiting import wait_until
 
-from lookahead.script import strands
+from lookahead.script.threads import strands
 
 
 @pytest.mark.parametrize(

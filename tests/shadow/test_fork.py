@@ -4,7 +4,7 @@ import pytest
 
 SCRIPT = """
 import _thread, functools, os, signal, sys
-from lookahead.shadow import fork
+from lookahead.shadow.processes import fork
 
 def time_out(*_):
     raise TimeoutError
@@ -33,7 +33,7 @@ def test_a_fork_handler_does_not_swallow_it(scripts, name, error):
 
 GARBAGE = """
 import gc, os
-from lookahead.shadow import fork
+from lookahead.shadow.processes import fork
 
 class Receipt:
     def __del__(self):

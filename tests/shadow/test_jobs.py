@@ -1,9 +1,9 @@
 """Local work is repeated in the shadow only where it brings enough forward."""
 
 from lookahead.core.identity import Ledger
-from lookahead.shadow import jobs
 from lookahead.shadow.native import note_blocked_call
-from lookahead.shadow.protocol import Facts, Step
+from lookahead.shadow.processes import jobs
+from lookahead.shadow.processes.protocol import Facts, Step
 from lookahead.shadow.state import S
 
 

@@ -4,7 +4,7 @@ from support.waves import TOOLS, Waves, _Handler
 
 from lookahead.agent.trials import TRIALS, Trials
 from lookahead.core.messages import Call, Head, Part
-from lookahead.shadow.protocol import Facts, Findings
+from lookahead.shadow.processes.protocol import Facts, Findings
 
 SCRIPT = """
 import os, time, httpx

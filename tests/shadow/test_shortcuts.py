@@ -6,11 +6,11 @@ from lookahead.core.identity import Ledger
 from lookahead.core.messages import Call
 from lookahead.shadow import redo, shortcuts, undo
 from lookahead.shadow.occurrences import reach
-from lookahead.shadow.protocol import Facts, Step
+from lookahead.shadow.processes.protocol import Facts, Step
 from lookahead.shadow.state import S, Site
+from lookahead.shadow.syntax.variables import set_global
 from lookahead.shadow.tools import WORTH_CALLING, unlikely_call
 from lookahead.shadow.values import ALL, WORLDS, Unknown, choice
-from lookahead.shadow.variables import set_global
 
 HALF, FEW = ALL >> WORLDS // 2, ALL >> WORLDS - 8
 

@@ -8,7 +8,7 @@ from lookahead.core.identity import Ledger
 from lookahead.core.marks import Tool
 from lookahead.shadow import heap, members, undo
 from lookahead.shadow.chance import partition, sample
-from lookahead.shadow.protocol import Facts, Step
+from lookahead.shadow.processes.protocol import Facts, Step
 from lookahead.shadow.state import S
 from lookahead.shadow.tools import resources
 from lookahead.shadow.values import ALL, MAX_CASES, WORLDS, Blocked, Split, Unknown, choice

@@ -8,7 +8,7 @@ from lookahead.agent.guesses import Guesses
 from lookahead.agent.peers import Peer, Send
 from lookahead.core.identity import fences_of
 from lookahead.core.messages import Leave, Offered, Part, Put
-from lookahead.shadow.protocol import RunClosed, StopClosed
+from lookahead.shadow.processes.protocol import RunClosed, StopClosed
 
 
 class ClosedCalls:

@@ -16,8 +16,8 @@ from lookahead.agent.passes import LocalWork, Passes
 from lookahead.agent.peers import Door, Peer, Send
 from lookahead.agent.trials import Trials
 from lookahead.core.messages import Call, Notice, Part, Snapshot, Wrote
-from lookahead.shadow.filters import compile_filters
-from lookahead.shadow.protocol import Computed, Failed, Findings, Joined, Recipe, Sure
+from lookahead.shadow.processes.filters import compile_filters
+from lookahead.shadow.processes.protocol import Computed, Failed, Findings, Joined, Recipe, Sure
 
 FIRST_WINDOW, WIDEST_WINDOW = 256, 512
 REFRESH_AFTER = 96

@@ -12,7 +12,7 @@ from lookahead.agent.policy import SURE, Policy
 from lookahead.agent.scouts import Scouts
 from lookahead.core.identity import fences_of, follows_job
 from lookahead.core.messages import Call, Guess, Part, Plan, Request
-from lookahead.shadow.protocol import Findings
+from lookahead.shadow.processes.protocol import Findings
 
 _MOST_CLOSED = 64
 """Closed functions at once. Each is a process."""

@@ -7,7 +7,7 @@ from pathlib import Path
 
 from lookahead.agent.odds import BranchCounts
 from lookahead.core.messages import Part
-from lookahead.shadow.protocol import Facts, Findings
+from lookahead.shadow.processes.protocol import Facts, Findings
 
 _MOST_VALUES = 4000
 _MOVED = 0.15

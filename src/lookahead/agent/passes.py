@@ -7,7 +7,7 @@ from collections import defaultdict
 
 from lookahead.agent.knowledge import Knowledge
 from lookahead.agent.peers import Peer
-from lookahead.shadow.protocol import Computed, Facts, Findings, Renew, StandIns, Step
+from lookahead.shadow.processes.protocol import Computed, Facts, Findings, Renew, StandIns, Step
 
 _MOST_WORKERS = 16
 

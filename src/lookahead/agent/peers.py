@@ -10,7 +10,7 @@ from collections.abc import Callable
 from typing import Any
 
 from lookahead.core import wire
-from lookahead.shadow.protocol import Joined
+from lookahead.shadow.processes.protocol import Joined
 
 Send = Callable[[Any], None]
 """Passes a message to the script, the gateway or a shadow's process."""

@@ -13,7 +13,7 @@ from lookahead.agent.forks import Forks
 from lookahead.agent.peers import Send
 from lookahead.core.identity import follows_job, may_be_early
 from lookahead.core.messages import Arrived, Began, Granted, Kept, Leave, Need, Part, Put, Rest, Revoked, Wrote
-from lookahead.shadow.fork import unsupported
+from lookahead.shadow.processes.fork import unsupported
 
 _QUICK = 0.1  # Relaying a longer call adds under 3% to it.
 _STREAK = 16

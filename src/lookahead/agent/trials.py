@@ -11,7 +11,7 @@ from collections import Counter, defaultdict
 from collections.abc import Container, Mapping
 
 from lookahead.core.messages import Call, Part
-from lookahead.shadow.protocol import Findings, StandIns
+from lookahead.shadow.processes.protocol import Findings, StandIns
 
 ODDS = (0.0, 0.0, 0.4, 0.65, 0.8)
 """Of a call, by how many trials of a round have found it."""

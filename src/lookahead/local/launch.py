@@ -14,7 +14,8 @@ from lookahead.core.errors import UsageError, say
 from lookahead.core.settings import Settings, run_folder, state_folder
 from lookahead.local import dormant
 from lookahead.local.crowd import Crowd
-from lookahead.script import link, spool, trail
+from lookahead.script import link
+from lookahead.script.record import spool, trail
 
 TYPE_CHECKING = False
 if TYPE_CHECKING:
@@ -56,7 +57,7 @@ def launch(script: str, args: Sequence[str], settings: Settings) -> NoReturn:
     may_wait = is_new and not (limited or os.isatty(2)) and crowd.is_here()
     fd = _start_sidecar(folder, lock, settings, os.path.abspath(script), tuple(args), crowd, may_wait)
     if not settings.sequential and (sys.platform != "linux" or sys.version_info >= (3, 16) or sys.abiflags):
-        from lookahead.shadow.fork import unsupported
+        from lookahead.shadow.processes.fork import unsupported
 
         if reason := unsupported():
             say(reason)

@@ -23,8 +23,8 @@ from lookahead.core.settings import Settings, run_folder, state_folder
 from lookahead.gateway.hub import Hub
 from lookahead.gateway.session import Session
 from lookahead.quota.limit import limits_of
-from lookahead.shadow.filters import compile_filters
-from lookahead.shadow.fork import unsupported
+from lookahead.shadow.processes.filters import compile_filters
+from lookahead.shadow.processes.fork import unsupported
 from lookahead.store import sqlite
 
 _EFFECT_SECONDS = 600.0  # The longest that a side effect in flight keeps this process alive after the script.

@@ -51,7 +51,7 @@ def _warm(modules: list[str], at_start: set[str]) -> Warmed:
     gc.disable()  # What it freed would leave holes in shared pages for the forks to fill.
     with _variables_read() as variables:
         boot.preload()
-        for name in ("?lookahead.shadow.snapshot", *modules):
+        for name in ("?lookahead.shadow.processes.snapshot", *modules):
             try:
                 importlib.import_module(name.removeprefix("?"))
             except Exception:

@@ -5,10 +5,12 @@ from __future__ import annotations
 import os
 
 from lookahead.core.identity import digest
-from lookahead.script import audit, origin, programs, trail
+from lookahead.script import audit, origin
+from lookahead.script.children import programs
 from lookahead.script.files.paths import absolute
+from lookahead.script.record import trail
+from lookahead.script.record.trail import Spent, Step
 from lookahead.script.scope import Diverged, Scope
-from lookahead.script.trail import Spent, Step
 from lookahead.script.writes import has_children, is_open
 from lookahead.transport.imports import when_imported
 

@@ -13,14 +13,15 @@ from lookahead.core import chance, closed
 from lookahead.core.errors import Unsaveable
 from lookahead.core.marks import Tool
 from lookahead.core.messages import Began, Call, Made, Wrote
-from lookahead.script import alarms, audit, origin, outcome, trail
-from lookahead.script.arguments import fingerprint
+from lookahead.script import alarms, audit, origin
 from lookahead.script.legs import Legs
-from lookahead.script.outcome import RAISED, RETURNED, YIELDED
+from lookahead.script.record import outcome, trail
+from lookahead.script.record.arguments import fingerprint
+from lookahead.script.record.outcome import RAISED, RETURNED, YIELDED
+from lookahead.script.record.trail import LOST, RERUN, SKIP, End, Leg, Spent, Step, Touch
 from lookahead.script.scope import Diverged, Scope
 from lookahead.script.slot import Slot
 from lookahead.script.tools import QUICK, STREAK
-from lookahead.script.trail import LOST, RERUN, SKIP, End, Leg, Spent, Step, Touch
 from lookahead.script.writes import has_children
 
 TYPE_CHECKING = False
@@ -28,9 +29,9 @@ if TYPE_CHECKING:
     from collections.abc import Iterator
     from typing import Any, NoReturn
 
-    from lookahead.script.rivals import Rivals
     from lookahead.script.runtime import Runtime
-    from lookahead.script.strands import Strand
+    from lookahead.script.threads.rivals import Rivals
+    from lookahead.script.threads.strands import Strand
 
 LAZY = (GeneratorType, CoroutineType, AsyncGeneratorType)
 
@@ -374,7 +375,7 @@ class Body:
         running = self._runtime.strands.running
         if len(running) < 2 or not self.legs.is_watched:
             return None
-        from lookahead.script.rivals import Rivals
+        from lookahead.script.threads.rivals import Rivals
 
         return Rivals(running, self, self._runtime.employers(self.scope))
 

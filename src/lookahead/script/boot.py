@@ -15,11 +15,13 @@ from types import ModuleType, TracebackType
 from lookahead import transport
 from lookahead.core import hashing, marks
 from lookahead.core.settings import Settings
-from lookahead.script import handoffs, inputs, trail
-from lookahead.script.past import Past
+from lookahead.script import inputs
+from lookahead.script.record import trail
+from lookahead.script.record.past import Past
+from lookahead.script.record.spool import Spool
 from lookahead.script.runtime import Runtime
 from lookahead.script.sleeps import Sleep
-from lookahead.script.spool import Spool
+from lookahead.script.threads import handoffs
 from lookahead.transport.imports import when_imported
 
 TYPE_CHECKING = False
@@ -33,9 +35,9 @@ _FILE_INPUT = 257
 
 def preload() -> None:
     """Import now what would be imported on demand, for an interpreter that will be forked for each script."""
-    for name in "ast", "json", "shutil", "lookahead.script.options", "lookahead.shadow.fork":
+    for name in "ast", "json", "shutil", "lookahead.script.options", "lookahead.shadow.processes.fork":
         __import__(name)
-    for name in "data.watch", "exchanges", "races", "files.elsewhere.outside":
+    for name in "data.watch", "exchanges", "threads.races", "files.elsewhere.outside":
         __import__(f"lookahead.script.{name}")
 
 
@@ -90,7 +92,7 @@ def execute(
 
 
 def _record_races(runtime: Runtime, module: ModuleType) -> None:
-    from lookahead.script.races import Races
+    from lookahead.script.threads.races import Races
 
     Races(runtime).hook(module)
 
@@ -101,7 +103,7 @@ def _follow_forks(runtime: Runtime) -> None:
 
     def before() -> None:
         if limited and not (runtime.detached or runtime.audit.overlooks()):
-            from lookahead.script import child
+            from lookahead.script.children import child
 
             listeners[get_ident()] = child.offer(runtime.link)
 
@@ -112,12 +114,12 @@ def _follow_forks(runtime: Runtime) -> None:
     def in_child() -> None:
         runtime.ends.detach()
         if listener := listeners.pop(get_ident(), None):
-            from lookahead.script.child import ChildRuntime, held_in
+            from lookahead.script.children.child import ChildRuntime, held_in
 
             marks.runtime = ChildRuntime(listener, limited, held_in(runtime), runtime.routes)
 
     def follow_spawns(spawn: ModuleType) -> None:
-        from lookahead.script import spawned
+        from lookahead.script.children import spawned
 
         spawned.follow(spawn, limited, tuple(runtime.settings.routes))
 

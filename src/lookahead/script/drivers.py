@@ -8,7 +8,7 @@ from types import CoroutineType, GeneratorType
 
 from lookahead.core.marks import without_runtime_frames
 from lookahead.script.body import Body
-from lookahead.script.outcome import RAISED, RETURNED, YIELDED
+from lookahead.script.record.outcome import RAISED, RETURNED, YIELDED
 from lookahead.script.scope import Diverged
 
 TYPE_CHECKING = False

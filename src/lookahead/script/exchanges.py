@@ -9,11 +9,12 @@ from lookahead import transport
 from lookahead.core.identity import OUTSIDE, effect_key
 from lookahead.core.marks import ANYTHING
 from lookahead.core.messages import Call, Granted, Head, Leave, Need, Part, Put, Request, Wrote
-from lookahead.script import origin, trail
+from lookahead.script import origin
 from lookahead.script.drivers import sit_out
 from lookahead.script.polls import Polls
+from lookahead.script.record import trail
+from lookahead.script.record.trail import Step
 from lookahead.script.scope import Scope
-from lookahead.script.trail import Step
 from lookahead.transport.routes import has_side_effects, is_lookup
 
 TYPE_CHECKING = False

@@ -36,7 +36,7 @@ def is_chore(frame: FrameType | None) -> bool:
 
 def other_threads() -> int:
     """How many there are, not counting those that only relay what a subprocess prints."""
-    relay = sys.modules.get("lookahead.script.relay")
+    relay = sys.modules.get("lookahead.script.children.relay")
     if relay is None or not _count():
         return _count()
     count = -1

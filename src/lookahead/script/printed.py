@@ -14,7 +14,7 @@ from collections import deque
 from contextlib import suppress
 from zlib import crc32
 
-from lookahead.script.trail import Printed
+from lookahead.script.record.trail import Printed
 
 TYPE_CHECKING = False
 if TYPE_CHECKING:
@@ -116,7 +116,8 @@ def _is_alone() -> bool:
     for thread, frame in sys._current_frames().items():
         module = frame.f_globals.get("__name__")
         is_idle = (module, frame.f_code.co_name) == ("concurrent.futures.thread", "_worker")
-        if not (thread == get_ident() or is_idle or module in ("lookahead.transport.bridge", "lookahead.script.relay")):
+        is_ours = module in ("lookahead.transport.bridge", "lookahead.script.children.relay")
+        if not (thread == get_ident() or is_idle or is_ours):
             return False
     asyncio = sys.modules.get("asyncio")
     if asyncio and asyncio._get_running_loop():

@@ -10,23 +10,24 @@ from lookahead.core.identity import digest
 from lookahead.core.marks import Tool
 from lookahead.core.messages import Need, Request, Wrote
 from lookahead.core.settings import Settings, run_folder
-from lookahead.script import alarms, audit, drivers, inputs, sleeps, trail
+from lookahead.script import alarms, audit, drivers, inputs, sleeps
 from lookahead.script.actions import Actions
 from lookahead.script.alone import Alone
-from lookahead.script.arguments import Describer
 from lookahead.script.body import LAZY, Body
 from lookahead.script.ends import Ends
 from lookahead.script.files.folder import Folder
-from lookahead.script.journal import Journal
 from lookahead.script.link import Link
-from lookahead.script.past import Earlier, Past
 from lookahead.script.polls import WAIT, Polls
 from lookahead.script.printed import Prefix
+from lookahead.script.record import trail
+from lookahead.script.record.arguments import Describer
+from lookahead.script.record.journal import Journal
+from lookahead.script.record.past import Earlier, Past
+from lookahead.script.record.spool import Spool
+from lookahead.script.record.trail import Input
 from lookahead.script.scope import Diverged, Scope
-from lookahead.script.spool import Spool
 from lookahead.script.streams import Streams
 from lookahead.script.tools import QUICK, STREAK, Tools
-from lookahead.script.trail import Input
 from lookahead.script.trifles import Trifles
 from lookahead.script.waits import Waits
 from lookahead.script.writes import Writes
@@ -232,7 +233,7 @@ class Runtime:
             self.shadowed = True
             self.alone.end()
             with self.audit:
-                from lookahead.shadow import fork
+                from lookahead.shadow.processes import fork
 
                 scene = fork.Scene(
                     self.journal.ledger, self.effects, key, self.settings.routes, self._become_shadow, inputs.draws()

@@ -4,10 +4,10 @@ from __future__ import annotations
 
 from _thread import get_ident
 
-from lookahead.script import trail
-from lookahead.script.past import Diverged as Diverged
-from lookahead.script.past import Earlier
-from lookahead.script.strands import Strands
+from lookahead.script.record import trail
+from lookahead.script.record.past import Diverged as Diverged
+from lookahead.script.record.past import Earlier
+from lookahead.script.threads.strands import Strands
 
 TYPE_CHECKING = False
 if TYPE_CHECKING:
@@ -15,7 +15,7 @@ if TYPE_CHECKING:
     from typing import Any
 
     from lookahead.script.body import Body
-    from lookahead.script.turns import Turns
+    from lookahead.script.threads.turns import Turns
 
 
 class Scope:
@@ -31,7 +31,7 @@ class Scope:
         self.strands: Strands = parent.strands if parent else Strands(self)
         self.turns: Turns | None = None
         if earlier and (earlier.loose or earlier.disowned):
-            from lookahead.script import turns
+            from lookahead.script.threads import turns
 
             self.turns = turns.Turns(earlier, self.strands)
 

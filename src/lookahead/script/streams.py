@@ -11,17 +11,17 @@ from functools import partial
 from os import dup2 as plain_dup2
 from os import write as plain_write
 
-from lookahead.script import spawns
+from lookahead.script.children import spawns
 from lookahead.script.files.handles import Handle, buffer_of, is_followed
-from lookahead.script.inputs_hooks import replace
+from lookahead.script.inputs.hooks import replace
 
 TYPE_CHECKING = False
 if TYPE_CHECKING:
     from collections.abc import Callable, Iterable
     from typing import Any
 
+    from lookahead.script.children.relay import Relay
     from lookahead.script.printed import Prefix
-    from lookahead.script.relay import Relay
     from lookahead.script.runtime import Runtime
 
 _LOGGED = 64 << 20
@@ -212,7 +212,7 @@ class Streams:
             target = 1 if os.path.sameopenfile(1, fd) else fd
             if (key := (target, id(sinks[0]))) not in self._relays:
                 with runtime.audit:
-                    from lookahead.script.relay import Relay
+                    from lookahead.script.children.relay import Relay
 
                     self._relays[key] = Relay(target, partial(self._relayed, sinks))
         except (OSError, RuntimeError):  # There is no such stream, or no room for another descriptor or thread.

@@ -3,12 +3,12 @@
 from __future__ import annotations
 
 from lookahead.core import closed
-from lookahead.script.trail import Passed
+from lookahead.script.record.trail import Passed
 
 TYPE_CHECKING = False
 if TYPE_CHECKING:
     from lookahead.core.marks import Tool
-    from lookahead.script.journal import Journal
+    from lookahead.script.record.journal import Journal
     from lookahead.script.scope import Scope
 
 

@@ -14,9 +14,9 @@ from lookahead.shadow.heap import fresh, has_gaps, spoil
 from lookahead.shadow.iteration import Generator, drain, takeovers
 from lookahead.shadow.loops import murky_turn
 from lookahead.shadow.native import BUILT_IN, call_native, receiver_of
-from lookahead.shadow.routines import MOST_FUNCTIONS, Routine, routine_of
 from lookahead.shadow.source import is_users_class
 from lookahead.shadow.state import Dead, Frame, Heavy, S, Site
+from lookahead.shadow.syntax.routines import MOST_FUNCTIONS, Routine, routine_of
 from lookahead.shadow.tools import call_tool
 from lookahead.shadow.values import ABSTRACT, ATOMS, NEVER, Args, Blocked, Kwargs, Split, Unknown, choice, identity
 from lookahead.shadow.worlds import Survey, apply, by_case, deps_of, spread

@@ -10,10 +10,10 @@ from typing import Any
 
 from lookahead.shadow import heap
 from lookahead.shadow.calls import local_work
-from lookahead.shadow.expressions import Expressions, Given
 from lookahead.shadow.shapes import changes_things
 from lookahead.shadow.source import COMPREHENSIONS, Emit, bound_by, nested_code
 from lookahead.shadow.state import Frame
+from lookahead.shadow.syntax.expressions import Expressions, Given
 
 _TIED_TO_FRAME: tuple[type, ...]
 _TIED_TO_FRAME = (ast.Return, ast.Yield, ast.YieldFrom, ast.Global, ast.Nonlocal, ast.FunctionDef, Emit, Given)

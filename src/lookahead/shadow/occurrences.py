@@ -5,7 +5,7 @@ from __future__ import annotations
 from lookahead.core.identity import digest, fences_of, follows_job, scout_of
 from lookahead.core.messages import Call, Request
 from lookahead.shadow import stand_ins
-from lookahead.shadow.protocol import Recipe, Sure
+from lookahead.shadow.processes.protocol import Recipe, Sure
 from lookahead.shadow.state import UNLIKELY, Reached, S
 from lookahead.shadow.values import ALL, NEVER, WORLDS
 

@@ -10,8 +10,8 @@ from typing import Any, NamedTuple, NoReturn
 from lookahead.core.identity import Ledger
 from lookahead.core.marks import Tool
 from lookahead.core.messages import Call
-from lookahead.shadow.links import describe
-from lookahead.shadow.protocol import Facts, StandIns, Step
+from lookahead.shadow.processes.links import describe
+from lookahead.shadow.processes.protocol import Facts, StandIns, Step
 from lookahead.shadow.values import ALL, NEVER, WORLDS, Rest, Unknown
 
 SCRIPT_ERRORS = (Exception, SystemExit, KeyboardInterrupt)

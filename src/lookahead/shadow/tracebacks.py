@@ -9,8 +9,8 @@ from typing import Any
 
 from lookahead.core.marks import without_runtime_frames
 from lookahead.shadow import entries
-from lookahead.shadow.routines import Routine
 from lookahead.shadow.state import Dead, S
+from lookahead.shadow.syntax.routines import Routine
 
 
 def note(error: BaseException, raised: int, routine: Routine, node: Any) -> None:

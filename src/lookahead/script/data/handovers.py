@@ -15,7 +15,7 @@ from lookahead.script.data import state
 from lookahead.script.data.images import repeat_steps
 from lookahead.script.data.paths import ATOMS, peek
 from lookahead.script.data.roles import role_of
-from lookahead.script.strands import wrap
+from lookahead.script.threads.strands import wrap
 
 TYPE_CHECKING = False
 if TYPE_CHECKING:

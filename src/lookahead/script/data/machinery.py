@@ -5,10 +5,10 @@ from __future__ import annotations
 from types import FunctionType
 
 from lookahead.core.errors import Unsaveable
-from lookahead.script.arguments import is_credential
 from lookahead.script.data.images import keys_of, update
 from lookahead.script.data.roles import role_of
 from lookahead.script.origin import is_users
+from lookahead.script.record.arguments import is_credential
 
 TYPE_CHECKING = False
 if TYPE_CHECKING:

@@ -5,7 +5,6 @@ from __future__ import annotations
 import sys
 from types import BuiltinFunctionType, CellType, FunctionType, GetSetDescriptorType, MemberDescriptorType, ModuleType
 
-from lookahead.script.arguments import is_credential
 from lookahead.script.data import listeners, roles, state
 from lookahead.script.data.bytecode import names_in, stored_by, stored_on_globals, uses
 from lookahead.script.data.paths import (
@@ -27,6 +26,7 @@ from lookahead.script.data.paths import (
 from lookahead.script.data.roles import role_of
 from lookahead.script.data.walk import ANY_GLOBAL, Walk
 from lookahead.script.origin import is_users
+from lookahead.script.record.arguments import is_credential
 
 TYPE_CHECKING = False
 if TYPE_CHECKING:

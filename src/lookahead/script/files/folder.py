@@ -31,7 +31,7 @@ from lookahead.script.files.changes import (
 )
 from lookahead.script.files.handles import Handle, Handles, path_of
 from lookahead.script.files.paths import Paths, absolute, is_file, names_below, working_folder
-from lookahead.script.trail import Spent
+from lookahead.script.record.trail import Spent
 
 TYPE_CHECKING = False
 if TYPE_CHECKING:
@@ -41,7 +41,7 @@ if TYPE_CHECKING:
     from lookahead.script.files.elsewhere.outside import Outside
     from lookahead.script.files.outcomes import Outcomes
     from lookahead.script.files.undo import Undo
-    from lookahead.script.past import Earlier, Past
+    from lookahead.script.record.past import Earlier, Past
     from lookahead.script.runtime import Runtime
     from lookahead.script.scope import Scope
 

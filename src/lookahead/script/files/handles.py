@@ -13,7 +13,7 @@ from functools import partial
 from types import FunctionType
 
 from lookahead.core.marks import without_runtime_frames
-from lookahead.script.inputs_hooks import replace
+from lookahead.script.inputs.hooks import replace
 
 TYPE_CHECKING = False
 if TYPE_CHECKING:

@@ -12,15 +12,15 @@ import stat
 import time
 from contextlib import closing, suppress
 
-from lookahead.script import trail
 from lookahead.script.files import images, lines
 from lookahead.script.files.appends import Appender, Mark
 from lookahead.script.files.history import File, History
 from lookahead.script.files.images import ABSENT, LOST, PREFIX, TREE, Image
+from lookahead.script.record import trail
 
 TYPE_CHECKING = False
 if TYPE_CHECKING:
-    from lookahead.script.past import Past
+    from lookahead.script.record.past import Past
 
 _SIGURG = 23
 

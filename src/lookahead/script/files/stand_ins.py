@@ -10,7 +10,7 @@ from functools import cache
 from lookahead.core.marks import without_runtime_frames
 from lookahead.script import origin
 from lookahead.script.files.changes import CONNECT, EDIT
-from lookahead.script.inputs_hooks import replace
+from lookahead.script.inputs.hooks import replace
 from lookahead.transport.imports import when_imported
 
 TYPE_CHECKING = False

@@ -12,11 +12,11 @@ from typing import Any
 from lookahead.shadow import heap, members, undo
 from lookahead.shadow.calls import call, drained, try_call
 from lookahead.shadow.chance import sample
-from lookahead.shadow.expressions import as_dict
 from lookahead.shadow.heap import MISSING, fresh, has_gaps, item_for, scope_of, spoil, view
 from lookahead.shadow.iteration import Generator, drain
 from lookahead.shadow.models.registry import model, natively, tolerate, tolerate_methods
 from lookahead.shadow.state import S
+from lookahead.shadow.syntax.expressions import as_dict
 from lookahead.shadow.values import ABSTRACT, ALL, ATOMS, GAPS, Maybe, Rest, Split, Unknown, choice, identity
 from lookahead.shadow.worlds import apply, by_case, deps_of, is_known
 

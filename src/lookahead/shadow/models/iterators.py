@@ -11,12 +11,12 @@ from typing import Any
 from lookahead.shadow import heap
 from lookahead.shadow.branches import truth
 from lookahead.shadow.calls import call, is_followed, try_call
-from lookahead.shadow.expressions import as_bool
 from lookahead.shadow.heap import MISSING, fresh, has_gaps, view
 from lookahead.shadow.iteration import Generator, drain, emit, iterate, iterate_for_calls
 from lookahead.shadow.models import recipes
 from lookahead.shadow.models.registry import each, here, model, natively
 from lookahead.shadow.state import Frame, S
+from lookahead.shadow.syntax.expressions import as_bool
 from lookahead.shadow.values import ABSTRACT, ALL, GAPS, AtLeast, Maybe, Rest, Unknown, choice
 from lookahead.shadow.worlds import apply, deps_of, is_known
 

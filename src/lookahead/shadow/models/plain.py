@@ -18,12 +18,12 @@ from typing import Any
 from lookahead.shadow import heap, members, totals
 from lookahead.shadow.branches import truth
 from lookahead.shadow.calls import drained, try_call
-from lookahead.shadow.expressions import as_bool
 from lookahead.shadow.heap import get_attribute, get_item, has_gaps, view
 from lookahead.shadow.iteration import Generator, drain, iterate
 from lookahead.shadow.models.registry import here, model, natively, tolerate
 from lookahead.shadow.source import is_users_class
 from lookahead.shadow.state import Dead, S
+from lookahead.shadow.syntax.expressions import as_bool
 from lookahead.shadow.values import ATOMS, Split, Unknown
 from lookahead.shadow.worlds import apply, by_case
 

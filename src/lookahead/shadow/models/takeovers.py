@@ -8,9 +8,9 @@ from collections.abc import Callable, Iterator
 from typing import Any
 
 from lookahead.shadow.calls import call
-from lookahead.shadow.frames import fields
 from lookahead.shadow.heap import MISSING, fresh
 from lookahead.shadow.iteration import iterate, takeovers
+from lookahead.shadow.live.frames import fields
 from lookahead.shadow.models import iterators, recipes
 from lookahead.shadow.models.registry import model
 from lookahead.shadow.state import S

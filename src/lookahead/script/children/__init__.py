@@ -1,0 +1,1 @@
+"""The processes that a script starts: their quotas, and what they print."""

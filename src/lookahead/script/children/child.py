@@ -1,0 +1,183 @@
+"""A child of the script, such as a pool's worker. Its calls keep to the quotas, but are not recorded."""
+
+from __future__ import annotations
+
+import _socket
+import os
+import sys
+from _thread import allocate_lock
+from collections import deque
+from contextvars import ContextVar
+
+from lookahead.core import marks, proc
+from lookahead.core.errors import say
+from lookahead.core.messages import Call, Forked, Leave, Need
+from lookahead.script import origin, sleeps
+from lookahead.script.children import programs
+from lookahead.script.link import Link
+from lookahead.script.threads.strands import wrap
+from lookahead.transport.imports import when_imported
+
+TYPE_CHECKING = False
+if TYPE_CHECKING:
+    from collections.abc import Callable
+    from typing import Any, NoReturn
+
+    from lookahead.core.marks import Exchange, Tool
+    from lookahead.core.messages import Part, Request
+    from lookahead.script.runtime import Runtime
+    from lookahead.transport.routes import Routes
+
+
+def offer(link: Link) -> _socket.socket | None:
+    """Before a child starts: have the agent connect to a socket that the child will inherit."""
+    if sys.platform != "linux":
+        return None
+    address = f"\0lookahead-{os.urandom(12).hex()}"
+    listener = _socket.socket(_socket.AF_UNIX)
+    listener.bind(address)
+    listener.listen()
+    link.send(Forked(address))
+    link.drain()
+    return listener
+
+
+def held_in(runtime: Runtime) -> frozenset[str]:
+    """The quotas of which the tool calls in progress on this thread of the script have a slot."""
+    return frozenset(body.call.quota or "" for body in runtime.scope.get().bodies() if body.holds_slot)
+
+
+def _orphaned(*_: object) -> NoReturn:
+    say("the run has ended, so this process can get no quota")
+    os._exit(1)
+
+
+class _Ended(Exception):
+    pass
+
+
+def _ended(*_: object) -> NoReturn:
+    raise _Ended
+
+
+class ChildRuntime:
+    def __init__(
+        self, listener: _socket.socket, limited: set[str] | None, held: frozenset[str], routes: Routes
+    ) -> None:
+        """`held` names the quotas of which the forking tool call has a slot already.
+
+        Another program does not know which are `limited`, has a connected `listener`, and may outlive the run.
+        """
+        self._listener, self._limited, self._routes = listener, limited, routes
+        self.inherit(held)
+        self._link = Link(listener.detach(), _ended, _ended) if limited is None else None
+        self._connecting = allocate_lock()
+        self._next: _socket.socket | None = None
+        self._slots: ContextVar[tuple[tuple[str, str], ...]] = ContextVar("lookahead.slots", default=())
+        self._delegated: set[tuple[str, str]] = set()  # The quota and key of each slot whose tool has used a thread.
+        when_imported("threading", lambda module: wrap(module.Thread, "start")(self._delegate))
+        when_imported(
+            "concurrent.futures.thread", lambda pools: wrap(pools.ThreadPoolExecutor, "submit")(self._delegate)
+        )
+        os.register_at_fork(before=self._before_fork, after_in_parent=self._in_parent, after_in_child=self._in_child)
+
+    def inherit(self, held: frozenset[str]) -> None:
+        self._held = ContextVar("lookahead.held", default=held)
+
+    def held(self) -> frozenset[str]:
+        return self._held.get()
+
+    def offer(self) -> _socket.socket | None:
+        return offer(self._connect())
+
+    def call(self, tool: Tool, args: tuple[Any, ...], kwargs: dict[str, Any]) -> Any:
+        key = self._take(tool.name, tool.quota)
+        slot = (tool.quota or "", key or "")
+        held, slots = self._held.set(self._held.get() | {slot[0]}), self._slots.set((*self._slots.get(), slot))
+        try:
+            return tool.function(*args, **kwargs)
+        finally:
+            self._held.reset(held)
+            self._slots.reset(slots)
+            self._delegated.discard(slot)
+            self._give_back(key)
+
+    def exchange(self, request: Request, direct: Callable[[], Exchange]) -> Exchange:
+        route = self._routes.find(request)
+        key = self._take(route.pattern, route.quota) if route else None
+        return _Direct(direct, lambda: self._give_back(key))
+
+    def sleep(self, seconds: float) -> None:
+        sleeps.plain(seconds)
+
+    def call_id(self) -> str | None:
+        return None
+
+    def _delegate(self, plain: Callable[..., Any], /, *args: Any, **kwargs: Any) -> Any:
+        """A tool may wait for its threads, so it gives up its slot once another thread asks for one."""
+        self._delegated.update(self._slots.get())
+        return plain(*args, **kwargs)
+
+    def _take(self, name: str, quota: str | None) -> str | None:
+        if not quota or quota in self._held.get() or (self._limited is not None and quota not in self._limited):
+            return None
+        for slot in self._delegated.copy():
+            if slot[0] == quota:
+                self._give_back(slot[1])
+        link, key = self._connect(), f"slot.{os.urandom(8).hex()}-{os.getpid()}"
+        inbox = link.inboxes[key] = deque()
+        link.send(Need(key, Call(name, quota, origin.line()), None))
+        try:
+            link.wait(inbox.__len__)
+        except _Ended:
+            marks.runtime = None
+        except BaseException:
+            self._give_back(key)
+            raise
+        return key
+
+    def _give_back(self, key: str | None) -> None:
+        if key and self._link and self._link.inboxes.pop(key, None) is not None:
+            self._link.send(Leave(key))
+
+    def _connect(self) -> Link:
+        with self._connecting:
+            while self._link is None:
+                self._listener.settimeout(None)
+                peer = _socket.socket(fileno=self._listener._accept()[0])  # type: ignore[attr-defined]
+                if proc.own_peer(peer):
+                    self._link = Link(peer.detach(), _orphaned, _orphaned)
+                peer.close()
+            return self._link
+
+    def _before_fork(self) -> None:
+        self._next = self.offer() if marks.runtime is self and self._limited is not None else None
+
+    def _in_parent(self) -> None:
+        if self._next:
+            self._next.close()
+
+    def _in_child(self) -> None:
+        if self._limited is None and self._link and marks.runtime is self:
+            self._link.close()
+            marks.runtime = None
+            programs.join()
+        elif self._next and self._link:
+            self._listener.close()
+            self._link.close()
+            self._listener, self._link, self._connecting = self._next, None, allocate_lock()
+
+
+class _Direct:
+    def __init__(self, direct: Callable[[], Exchange], on_close: Callable[[], None]) -> None:
+        self._direct, self._on_close = direct, on_close
+        self._exchange: Exchange | None = None
+
+    def __next__(self) -> Part:
+        self._exchange = self._exchange or self._direct()
+        return next(self._exchange)
+
+    def close(self) -> None:
+        self._on_close()
+        if self._exchange:
+            self._exchange.close()

@@ -1,0 +1,66 @@
+"""Quotas for the other Python programs that a script starts, such as `python worker.py` or joblib's workers.
+
+Nothing is put in their way or their environment. One that marks a tool with a quota looks for a socket that is named
+after one of its ancestors, where that script's agent listens.
+"""
+
+from __future__ import annotations
+
+import _socket
+import os
+import sys
+
+from lookahead.core import marks, proc
+
+TYPE_CHECKING = False
+if TYPE_CHECKING:
+    from typing import Any
+
+    from lookahead.script.link import Link
+
+LOKY = "joblib.externals.loky.backend.fork_exec", "loky.backend.fork_exec"
+
+
+def _address(pid: int) -> str:
+    return f"\0lookahead-slots-{pid}-{b''.join(proc.status(pid)[19:20]).decode()}"  # With its time of birth.
+
+
+def expect(link: Link) -> None:
+    """Before each subprocess of the script, on any thread: return once the agent listens."""
+    from collections import deque
+
+    from lookahead.core.messages import Forked
+
+    if sys.platform == "linux":
+        new: deque[Any] = deque()
+        if (inbox := link.inboxes.setdefault(address := _address(os.getpid()), new)) is new:
+            link.send(Forked(address, listen=True))
+        link.wait(inbox.__len__)
+
+
+def join() -> None:
+    """In a process with no runtime: keep to the quotas of the run that started it, if one did."""
+    for pid in proc.ancestors(os.getpid()):
+        try:
+            peer = _socket.socket(_socket.AF_UNIX)
+        except OSError:
+            return
+        peer.setblocking(True)
+        if not peer.connect_ex(_address(pid)) and proc.own_peer(peer):
+            from lookahead.script.children.child import ChildRuntime
+            from lookahead.transport.routes import Routes
+
+            marks.runtime = ChildRuntime(peer, None, frozenset(), Routes(()))
+            return
+        peer.close()
+
+
+def follow_loky(module: Any) -> None:
+    """It starts its workers with no audit event."""
+    plain = module.fork_exec
+
+    def fork_exec(command: Any, *args: Any, **kwargs: Any) -> Any:
+        sys.audit("os.spawn", os.P_NOWAIT, sys.executable, command, None)
+        return plain(command, *args, **kwargs)
+
+    module.fork_exec = fork_exec

@@ -1,0 +1,115 @@
+"""Passes on what a tool's subprocesses print, so that it can be saved with the tool's result.
+
+They get a terminal where the script has one, and one channel where its stdout and stderr are one.
+"""
+
+from __future__ import annotations
+
+import os
+import select
+from _thread import RLock, allocate_lock, start_new_thread
+from contextlib import suppress
+
+TYPE_CHECKING = False
+if TYPE_CHECKING:
+    from collections.abc import Callable
+
+    from lookahead.script.children.terminal import Terminal
+
+_READ = 1 << 16
+_MOST_READS = 32  # More than a pipe or a terminal can hold. A process that goes on printing must not hold us up.
+_MODES_EVERY_MS = 20
+_HEIR = "exec 2>/dev/null; (read line <&4; exec cat <&3) &"
+
+
+class Relay:
+    """One channel to the descriptor `target`."""
+
+    def __init__(self, target: int, emit: Callable[[int, bytes], None]) -> None:
+        self.emit = emit
+        self.is_done = False
+        self._target, self._lock, self._ended = target, RLock(), allocate_lock()
+        self._terminal: Terminal | None = None
+        self._lifeline = -1
+        if os.isatty(target):
+            from lookahead.script.children.terminal import Terminal
+
+            self._terminal = Terminal(target)
+            self._source, self.fd = self._terminal.master, self._terminal.slave
+        else:
+            self._source, self.fd = os.pipe()
+        self._ended.acquire()
+        start_new_thread(self._pump, ())
+
+    def drain(self) -> None:
+        """Pass on all that has been written so far."""
+        with self._lock:
+            poller = select.poll()
+            poller.register(self._source, select.POLLIN)
+            for _ in range(_MOST_READS):
+                if self.is_done:
+                    return
+                ready = poller.poll(0)
+                if self._terminal:
+                    self._terminal.follow()
+                if not ready:
+                    return
+                try:
+                    if data := os.read(self._source, _READ):
+                        self.emit(self._target, data)
+                except OSError:  # A terminal has lost its last writer, or the script's output its reader.
+                    data = b""
+                self.is_done = not data
+
+    def release(self) -> None:
+        """The tool has returned. A process that it has left running has to keep its output, even after a crash."""
+        fd, self.fd = self.fd, -1
+        os.close(fd)
+        with self._lock:
+            self.drain()
+            if not self.is_done:
+                return self._appoint_heir()
+        self._ended.acquire(timeout=1)  # It is woken by the channel's end, unless it was the target that broke.
+        return None
+
+    def abandon(self) -> None:
+        """In a forked child, or as the script ends. It takes no lock."""
+        if not self.is_done:
+            self.is_done = True
+            for fd in self.fd, self._lifeline:
+                with suppress(OSError):
+                    os.close(fd)
+            self.fd = self._lifeline = -1
+
+    def stop(self) -> None:
+        with self._lock:
+            self.drain()
+            self.abandon()
+
+    def _pump(self) -> None:
+        poller = select.poll()
+        poller.register(self._source, select.POLLIN)
+        try:
+            while not self.is_done:
+                poller.poll(_MODES_EVERY_MS if self._terminal else None)
+                self.drain()
+        finally:
+            with self._lock:
+                self.is_done = True
+                os.close(self._source)
+                if self._lifeline >= 0:
+                    os.close(self._lifeline)
+            self._ended.release()
+
+    def _appoint_heir(self) -> None:
+        """Start a process, no child of the script's, that takes over when the script's end of a pipe closes."""
+        import fcntl
+
+        waiting, self._lifeline = os.pipe()
+        copies = {to: fcntl.fcntl(fd, fcntl.F_DUPFD_CLOEXEC, 5) for to, fd in ((3, self._source), (4, waiting))}
+        actions = [(os.POSIX_SPAWN_DUP2, fd, to) for to, fd in {1: self._target, **copies}.items()]
+        with suppress(OSError):
+            command = ["sh", "-c", _HEIR]
+            os.waitpid(os.posix_spawn("/bin/sh", command, {"PATH": os.defpath}, file_actions=actions), 0)
+        for fd in waiting, *copies.values():
+            os.close(fd)

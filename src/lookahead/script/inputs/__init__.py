@@ -1,0 +1,72 @@
+"""Makes the script's other inputs repeatable: clocks and stdin are recorded, and randomness is seeded."""
+
+from __future__ import annotations
+
+import os
+import sys
+
+from lookahead.script.inputs.clocks import Clocks
+from lookahead.script.inputs.entropy import Entropy
+from lookahead.script.inputs.stdin import Stdin
+
+TYPE_CHECKING = False
+if TYPE_CHECKING:
+    from lookahead.script.inputs.hooks import Recorder
+
+__all__ = ["detach", "draws", "flush", "install", "step"]
+
+
+class _Inputs:
+    def __init__(self, recorder: Recorder, seed: bytes) -> None:
+        self.clocks, self.entropy, self.stdin = Clocks(recorder), Entropy(recorder, seed), Stdin(recorder)
+        self._scripts_fork = False
+        self.entropy.after_each_fork(self._in_child)
+        os.register_at_fork(before=self._before_fork)
+
+    def _before_fork(self) -> None:
+        forker = sys._getframe().f_back
+        ours = forker is not None and forker.f_globals.get("__name__", "").startswith("lookahead.")
+        self._scripts_fork = not (ours or self.stdin.detached)
+        self.entropy.before_fork(self._scripts_fork)
+
+    def _in_child(self) -> None:
+        self.clocks.run_free()
+        self.entropy.in_child(self._scripts_fork)
+
+
+_inputs: _Inputs | None = None
+
+
+def install(recorder: Recorder, seed: bytes) -> None:
+    """Call once, on the main thread, before the script starts. `seed` is secret, and the same on every resume."""
+    global _inputs
+    _inputs = _Inputs(recorder, seed)
+
+
+def step(scope: str = "", stamp: bool = True) -> None:
+    """Call on the main thread just before the recorder moves to another stretch of the script, and after a sleep.
+
+    `scope` names the body that runs next if a replay may skip it, so that its draws do not shift the script's.
+    `stamp` saves the time, from which monotonic clocks go on after a resume.
+    """
+    if _inputs:
+        _inputs.clocks.step(stamp)
+        _inputs.entropy.scope = scope
+
+
+def draws() -> dict[tuple[str, str], int]:
+    """The live counters of the seeded streams, to restore when a replay skips a body that has no scope of its own."""
+    return _inputs.entropy.counts if _inputs else {}
+
+
+def flush() -> None:
+    """Call just before the trail is saved."""
+    if _inputs:
+        _inputs.clocks.flush()
+
+
+def detach() -> None:
+    """In a shadow: record nothing more, and leave stdin to the real thread. Seeded draws go on."""
+    if _inputs:
+        _inputs.clocks.run_free()
+        _inputs.stdin.detached = True

@@ -1,0 +1,96 @@
+"""Adds to a run's trail, and keeps the ledger in step with it."""
+
+from __future__ import annotations
+
+from _thread import RLock
+
+from lookahead.core.identity import Ledger, Place
+from lookahead.core.messages import Trail
+from lookahead.script.link import Link
+from lookahead.script.record import trail
+from lookahead.script.record.spool import Spool
+
+TYPE_CHECKING = False
+if TYPE_CHECKING:
+    from collections.abc import Callable
+    from typing import Any, NoReturn
+
+_BATCH = 512
+
+
+class Journal:
+    """Entries go to the spool of a local run, else over the link.
+
+    Every change to the ledger is an entry too. So a resume rebuilds the ledger at once, whatever order its
+    threads took, and replay takes its keys from the record instead of counting again.
+    """
+
+    def __init__(
+        self, link: Link, spool: Spool | None, length: int, ledger: Ledger, fail: Callable[[str], NoReturn]
+    ) -> None:
+        self.ledger = ledger
+        self.lock = RLock()
+        self._link, self._spool, self._length, self._fail = link, spool, length, fail
+        self._pending: list[bytes] = []
+
+    def add(self, entry: object) -> None:
+        with self.lock:
+            self._pending.append(trail.encode(entry))
+            if len(self._pending) >= _BATCH:
+                self.flush()
+
+    def flush(self, sync: bool = False) -> None:
+        """Put the entries ahead of whatever the script does next. It does not wait."""
+        with self.lock:
+            entries, self._pending = self._pending, []
+            if not (entries or (sync and self._spool)):
+                return
+            first, self._length = self._length, self._length + len(entries)
+            if self._spool is None:
+                self._link.send(Trail(first, tuple(entries), False))
+                return
+            try:
+                self._spool.write(entries)
+                if sync:
+                    self._spool.sync()
+            except OSError as error:
+                self._fail(f"cannot save the run's record ({error}); make room in the state folder")
+
+    def save(self, sync: bool = True) -> None:
+        """Return once every entry is saved. Locally, they outlast a power cut only with `sync`."""
+        if self._spool is not None:
+            return self.flush(sync)
+        with self.lock:
+            entries, self._pending = self._pending, []
+            first = self._length
+            length = self._length = first + len(entries)
+            if self._link.trail_kept < length:
+                self._link.send(Trail(first, tuple(entries), True))
+        self._link.wait(lambda: self._link.trail_kept >= length)
+
+    def pause(self) -> None:
+        if not self.ledger.is_paused:
+            self._tally("pause")
+
+    def news(self) -> None:
+        self._tally("news")
+
+    def wait(self, blocked: bool, surprise: bool = False) -> None:
+        self._tally("wait", blocked, surprise)
+
+    def write(self, resources: tuple[str, ...], is_file: bool) -> int:
+        number: int = self._tally("write" if is_file else "act", resources)
+        return number
+
+    def next_key(self, asked: str, reads: tuple[str, ...], place: Place) -> str:
+        key: str = self._tally("next_key", asked, reads, place)
+        return key
+
+    def close(self) -> None:
+        if self._spool:
+            self._spool.close()
+
+    def _tally(self, method: str, *args: object) -> Any:
+        with self.lock:
+            self.add(trail.Tally(method, args))
+            return getattr(self.ledger, method)(*args)

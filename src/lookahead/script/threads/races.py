@@ -1,0 +1,203 @@
+"""Waits whose outcome depends on how fast other threads are. Each outcome is recorded, and replay arranges it again."""
+
+from __future__ import annotations
+
+import sys
+from _thread import get_ident
+from functools import wraps
+from time import monotonic
+
+from lookahead.core.marks import without_runtime_frames
+from lookahead.script import origin, sleeps
+from lookahead.script.record.trail import Input
+from lookahead.script.threads.strands import is_for_script, wrap
+
+TYPE_CHECKING = False
+if TYPE_CHECKING:
+    from collections.abc import Callable, Iterator
+    from typing import Any, NoReturn
+
+    from lookahead.script.runtime import Runtime
+
+_PATIENCE = 60.0  # Beyond a wait's own timeout, for what had happened by then to happen again.
+_TICK = 0.001
+
+
+class Races:
+    def __init__(self, runtime: Runtime) -> None:
+        self._runtime = runtime
+
+    def hook(self, module: Any) -> None:
+        """Call with `threading`, `queue` or `concurrent.futures._base`, once it has been imported."""
+        {"threading": self._threads, "queue": self._queues}.get(module.__name__, self._futures)(module)
+
+    def _met(self, kind: str, wait: Callable[[float], object], timeout: float) -> bool:
+        """Whether `wait` succeeded in time. If it once did, replay waits for as long as that takes."""
+        live: list[bool] = []
+        met = self._runtime.recorded(kind, lambda: live.append(bool(wait(timeout))) or live[0])  # type: ignore[func-returns-value]
+        if met and not live and not wait(max(timeout, 0) + _PATIENCE):
+            self._park()
+        return met
+
+    def _park(self) -> NoReturn:
+        self._runtime.ends.park(
+            "replay waited here for a thread to do what it had done before, and it did not. Restore the script and its "
+            "inputs, then resume; or start afresh under a new run id.",
+            origin.line(),
+        )
+
+    def _threads(self, threading: Any) -> None:
+        is_alive, join = threading.Thread.is_alive, threading.Thread.join
+
+        def has_ended(thread: Any, timeout: float) -> bool:
+            if timeout and thread.ident not in (None, get_ident()):
+                join(thread, timeout)
+            return not is_alive(thread)
+
+        @wrap(threading.Thread, "join")
+        def _(join: Any, thread: Any, timeout: float | None = None) -> None:
+            if timeout is None or thread.ident in (None, get_ident()) or not is_for_script():
+                return join(thread, timeout)  # type: ignore[no-any-return]
+            self._met("joined", lambda seconds: has_ended(thread, seconds), timeout)
+
+        @wrap(threading.Thread, "is_alive")
+        def _(is_alive: Any, thread: Any) -> Any:
+            if not is_for_script():
+                return is_alive(thread)
+            return not self._met("ended", lambda seconds: has_ended(thread, seconds), 0)
+
+        @wrap(threading.Event, "wait")
+        def _(wait: Any, event: Any, timeout: float | None = None) -> Any:
+            if timeout is None or not is_for_script():
+                return wait(event, timeout)
+            return self._met("event", lambda seconds: wait(event, seconds), timeout)
+
+    def _queues(self, queues: Any) -> None:
+        plain = queues.Queue.get
+
+        def get(queue: Any, block: bool = True, timeout: float | None = None) -> Any:
+            """Only the main thread's are recorded, as a worker's next item is chance."""
+            try:
+                if timeout is None or not block or timeout < 0 or get_ident() != self._runtime.main_thread:
+                    return plain(queue, block, timeout)
+                items: list[Any] = []
+
+                def take(seconds: float) -> bool:
+                    try:
+                        items.append(plain(queue, True, seconds))
+                    except queues.Empty:
+                        return False
+                    return True
+
+                if not origin.is_users(sys._getframe(1).f_code.co_filename):
+                    return plain(queue, block, timeout)
+                return items[0] if self._met("item", take, timeout) else plain(queues.Queue(), True, 0)
+            except BaseException as error:
+                error.__traceback__ = without_runtime_frames(error.__traceback__)
+                raise
+
+        queues.Queue.get = wraps(plain)(get)
+
+    def _futures(self, futures: Any) -> None:
+        exception, runtime = futures.Future.exception, self._runtime
+
+        def finishes(future: Any, timeout: float | None) -> bool:
+            try:
+                exception(future, timeout)
+            except TimeoutError:
+                return False
+            except futures.CancelledError:
+                pass
+            return True
+
+        def outcome(get: Any, future: Any, timeout: float | None = None) -> Any:
+            if timeout is None or not (is_for_script() or sys._getframe(2).f_code.co_name == "_result_or_cancel"):
+                return get(future, timeout)
+            in_time = self._met("future", lambda seconds: finishes(future, seconds), timeout)
+            return get(future) if in_time else get(futures.Future(), 0)
+
+        wrap(futures.Future, "result")(outcome)
+        wrap(futures.Future, "exception")(outcome)
+
+        @wrap(futures.Future, "done")
+        def _(done: Any, future: Any) -> Any:
+            return self._met("done", lambda seconds: finishes(future, seconds), 0) if is_for_script() else done(future)
+
+        @wrap(futures.Future, "cancel")
+        def _(cancel: Any, future: Any) -> Any:
+            if not (strand := runtime.strands.of(future)) or runtime.detached:
+                return cancel(future)
+            if self._was_cancelled(strand.name) is False:
+                self._until(lambda: future.running() or future.done())
+            is_over = future.done()
+            cancelled = cancel(future)
+            if not is_over:
+                runtime.journal.add(Input(0, -1, f"cancelled.{strand.name}", cancelled))
+            return cancelled
+
+        @wrap(futures.Future, "set_running_or_notify_cancel")
+        def _(begin: Any, future: Any) -> Any:
+            if (strand := runtime.strands.of(future)) and self._was_cancelled(strand.name):
+                self._until(future.cancelled)
+            return begin(future)
+
+        @wrap(futures, "as_completed")
+        def _(as_completed: Any, fs: Any, timeout: float | None = None) -> Any:
+            if not is_for_script() or runtime.detached:
+                return as_completed(fs, timeout)
+            made: Any = self._in_order(as_completed, finishes, fs, timeout)
+            made.__name__ = made.__qualname__ = "as_completed"
+            return made
+
+        @wrap(futures, "wait")
+        def _(wait: Any, fs: Any, timeout: float | None = None, return_when: str = futures.ALL_COMPLETED) -> Any:
+            if not is_for_script() or runtime.detached:
+                return wait(fs, timeout, return_when)
+            named = {hash(future): future for future in fs}
+            names = runtime.recorded("wait", lambda: sorted(map(hash, wait(named.values(), timeout, return_when).done)))
+            if not named.keys() >= set(names):
+                self._park()
+            done = [named.pop(name) for name in names]
+            wait([future for future in done if not future.cancelled()])
+            return futures.DoneAndNotDoneFutures(set(done), {named[name] for name in sorted(named)})
+
+        if hasattr(package := sys.modules.get("concurrent.futures"), "wait"):  # A runner imported it in advance.
+            vars(package).update(wait=futures.wait, as_completed=futures.as_completed)
+
+    def _in_order(self, as_completed: Any, finishes: Any, fs: Any, timeout: float | None) -> Iterator[Any]:
+        pending = {hash(future): future for future in fs}
+        total, live = len(pending), None
+
+        def next_name() -> int | None:
+            nonlocal live
+            live = live or as_completed(list(pending.values()), timeout)
+            try:
+                return hash(next(live))
+            except TimeoutError:
+                return None
+
+        try:
+            while pending:
+                name = self._runtime.recorded("completed", next_name)
+                if name is None:
+                    raise TimeoutError(f"{len(pending)} (of {total}) futures unfinished")
+                if name not in pending:
+                    self._park()
+                finishes(pending[name], None)
+                yield pending.pop(name)
+        except BaseException as error:
+            error.__traceback__ = without_runtime_frames(error.__traceback__)
+            raise
+
+    def _was_cancelled(self, name: int) -> bool | None:
+        """None if nothing tried to cancel it before it had ended."""
+        earlier = self._runtime.root.earlier
+        outcomes = earlier.inputs.get((-1, f"cancelled.{name}")) if earlier else None
+        return bool(outcomes[0]) if outcomes else None
+
+    def _until(self, happened: Callable[[], object]) -> None:
+        deadline = monotonic() + _PATIENCE
+        while not happened():
+            if monotonic() > deadline:
+                self._park()
+            sleeps.plain(_TICK)

@@ -1,0 +1,1 @@
+"""Turns the real thread's live frames into code that a pass can continue."""

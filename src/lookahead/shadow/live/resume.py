@@ -1,0 +1,105 @@
+"""Turns the live frames into a function that runs what is left of the script."""
+
+from __future__ import annotations
+
+import functools
+import sys
+from types import AsyncGeneratorType, FrameType, GeneratorType
+from typing import Any
+
+from lookahead.core import closed
+from lookahead.core.marks import Tool
+from lookahead.shadow import entries, source
+from lookahead.shadow.iteration import Generator, library_generators, takeovers
+from lookahead.shadow.live.callees import Callee, Finish, take
+from lookahead.shadow.live.residual import Residual
+from lookahead.shadow.state import Body, S
+from lookahead.shadow.syntax.routines import routine_of
+from lookahead.shadow.tools import closed_value, effect_value, resources, run_body
+
+_generators: dict[FrameType, Finish] = {}  # What is left of each of the script's generators.
+
+
+def remainder(innermost: FrameType, in_flight: str | None) -> Finish:
+    """A function that runs the rest of the script, from the call that the real thread waits on."""
+    frames: list[FrameType] = []
+    frame: FrameType | None = innermost
+    while frame:
+        frames.append(frame)
+        frame = frame.f_back
+    source.adopted.update(filter(None, (source.package_of(frame.f_code.co_filename) for frame in frames)))
+    callee, roots = Callee(), [sys.modules["__main__"]]
+    for frame in frames:
+        code = frame.f_code
+        if routine := routine_of(code):
+            residual = Residual(routine, frame, callee)
+            finish = residual.compile()
+            if routine.is_generator:
+                _generators[frame] = finish
+            callee = Callee(finish, frame, (code,), True, routine.is_generator, residual.arguments())
+            roots += [sys.modules.get(frame.f_globals.get("__name__", ""), sys), *residual.variables.values()]
+            if code.co_name == "<module>" and frame.f_globals is vars(sys.modules["__main__"]):
+                break
+        elif marked := _tool_in(frame):
+            callee = _through_tool(callee, in_flight, frame, *marked)
+        elif not frame.f_globals.get("__name__", "").startswith("lookahead."):
+            callee = callee._replace(direct=False, library=frame)
+    if not callee.finish:
+        raise RuntimeError("the script's source was not found")
+    entries.found[:] = entries.discover(roots)
+    return callee.finish
+
+
+def _tool_in(frame: FrameType) -> tuple[Tool, tuple[Any, ...], dict[str, Any]] | None:
+    if frame.f_globals.get("__name__") == "lookahead.script.drivers" and frame.f_code.co_name == "_await":
+        body = frame.f_locals["body"]
+        return body.tool, body._args, body._kwargs
+    if frame.f_globals.get("__name__") != Tool.__module__ or frame.f_code.co_name != "wrapper":
+        return None
+    variables = frame.f_locals
+    return variables["marked"], variables["args"], variables["kwargs"]
+
+
+def _through_tool(
+    callee: Callee, in_flight: str | None, wrapper: FrameType, tool: Tool, args: tuple[Any, ...], kwargs: dict[str, Any]
+) -> Callee:
+    codes = (getattr(tool.function, "__code__", None), *callee.codes)
+    if not tool.prefetch:
+        return Callee(_arrival(lambda: effect_value(tool)), None, codes, arguments=args)
+    if in_flight and closed.is_closed(tool):
+        return Callee(_arrival(functools.partial(_closed_in_flight, in_flight)), None, codes, arguments=args)
+    if finish := callee.finish:
+        return Callee(lambda: run_body(Body(tool, resources(tool, args, kwargs)), finish), None, codes, arguments=args)
+    return Callee(library=wrapper)  # The tool is a library's function: call it again.
+
+
+def _closed_in_flight(key: str) -> Any:
+    S.reached.append(key)
+    return closed_value(key)
+
+
+def _arrival(value: Finish) -> Finish:
+    """From here on the shadow is ahead of the real thread."""
+
+    def arrive() -> Any:
+        S.replaying = False
+        return value()
+
+    return arrive
+
+
+def _take_over(generator: Any) -> Generator | None:
+    """Go on with one of the script's generators in the interpreter."""
+    is_async = type(generator) is AsyncGeneratorType
+    code, frame = (generator.ag_code, generator.ag_frame) if is_async else (generator.gi_code, generator.gi_frame)
+    routine = routine_of(code)
+    if frame and (go_on := library_generators.get(code)):
+        return go_on(frame.f_locals)
+    if routine is None or frame is None:
+        return None
+    if frame not in _generators:
+        _generators[frame] = Residual(routine, frame, Callee()).compile()
+    return take(frame, _generators[frame])
+
+
+takeovers[GeneratorType] = takeovers[AsyncGeneratorType] = _take_over

@@ -1,0 +1,147 @@
+"""The system calls that shadows may make. The agent compiles these lists, and each shadow process loads its own."""
+
+from __future__ import annotations
+
+import errno
+import fcntl
+import functools
+import os
+
+from lookahead.shadow.processes.protocol import Filters
+
+_COMPUTING = [
+    "access",
+    "arch_prctl",
+    "brk",
+    "clock_getres",
+    "clock_gettime",
+    "clock_nanosleep",
+    "clone",
+    "close",
+    "close_range",
+    "dup",
+    "dup2",
+    "dup3",
+    "exit",
+    "exit_group",
+    "faccessat",
+    "faccessat2",
+    "fadvise64",
+    "fstat",
+    "fstatfs",
+    "futex",
+    "get_mempolicy",
+    "getcpu",
+    "getcwd",
+    "getdents64",
+    "getegid",
+    "geteuid",
+    "getgid",
+    "getitimer",
+    "getpid",
+    "getppid",
+    "getrandom",
+    "getrusage",
+    "gettid",
+    "gettimeofday",
+    "getuid",
+    "lseek",
+    "lstat",
+    "madvise",
+    "mbind",
+    "membarrier",
+    "mmap",
+    "mprotect",
+    "mremap",
+    "munmap",
+    "nanosleep",
+    "newfstatat",
+    "pipe2",
+    "poll",
+    "ppoll",
+    "prctl",
+    "pread64",
+    "pselect6",
+    "read",
+    "readlink",
+    "readlinkat",
+    "readv",
+    "restart_syscall",
+    "rseq",
+    "rt_sigaction",
+    "rt_sigprocmask",
+    "rt_sigreturn",
+    "sched_getaffinity",
+    "sched_yield",
+    "select",
+    "set_robust_list",
+    "setitimer",
+    "sigaltstack",
+    "stat",
+    "statfs",
+    "statx",
+    "sysinfo",
+    "time",
+    "times",
+    "uname",
+    "wait4",
+    "waitid",
+    "write",
+    "writev",
+]
+_NETWORK = [
+    "bind",
+    "connect",
+    "epoll_create1",
+    "epoll_ctl",
+    "epoll_pwait",
+    "epoll_wait",
+    "eventfd2",
+    "getpeername",
+    "getsockname",
+    "getsockopt",
+    "ioctl",
+    "recvfrom",
+    "recvmsg",
+    "sendmmsg",
+    "sendmsg",
+    "sendto",
+    "setsockopt",
+    "shutdown",
+    "socket",
+    "socketpair",
+]
+_WRITING = os.O_WRONLY | os.O_RDWR | os.O_CREAT | os.O_TRUNC | os.O_APPEND
+
+
+@functools.cache
+def compile_filters() -> Filters:
+    """Raises RuntimeError or OSError if libseccomp is missing."""
+    import pyseccomp as seccomp
+
+    def program(otherwise: int, names: list[str]) -> bytes:
+        rules = seccomp.SyscallFilter(otherwise)
+        for name in names:
+            rules.add_rule(seccomp.ALLOW, name)
+        rules.add_rule(seccomp.ALLOW, "openat", seccomp.Arg(2, seccomp.MASKED_EQ, _WRITING, 0))
+        for name in "prlimit64", "sched_setscheduler":  # For the process itself alone.
+            rules.add_rule(seccomp.ALLOW, name, seccomp.Arg(0, seccomp.EQ, 0))
+        for command in (fcntl.F_GETFD, fcntl.F_SETFD, fcntl.F_GETFL, fcntl.F_SETFL, fcntl.F_DUPFD_CLOEXEC):
+            rules.add_rule(seccomp.ALLOW, "fcntl", seccomp.Arg(1, seccomp.EQ, command))
+        # A real lock on a database file would hold up the script. Pretend, so that it can still be read.
+        rules.add_rule(seccomp.ERRNO(0), "fcntl", seccomp.Arg(1, seccomp.EQ, fcntl.F_SETLK))
+        rules.add_rule(seccomp.ERRNO(errno.ENOSYS), "clone3")
+        if "ioctl" not in names:
+            rules.add_rule(seccomp.ERRNO(errno.ENOTTY), "ioctl")
+        source, sink = os.pipe()
+        with open(sink, "wb") as file:
+            rules.export_bpf(file)
+        with open(source, "rb") as file:
+            return file.read()
+
+    refuse = seccomp.ERRNO(errno.EPERM)
+    return Filters(
+        snapshot=program(refuse, [*_COMPUTING, *_NETWORK, "kill"]),
+        passes=program(refuse, _COMPUTING),
+        closed=program(seccomp.KILL_PROCESS, [*_COMPUTING, *_NETWORK]),  # A refusal must not shape its result.
+    )

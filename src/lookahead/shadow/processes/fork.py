@@ -1,0 +1,165 @@
+"""The only part of the shadow that runs on the real thread: forking a snapshot."""
+
+from __future__ import annotations
+
+import _signal
+import _socket
+import contextlib
+import fcntl
+import gc
+import os
+import stat
+import sys
+from _thread import get_ident
+
+from lookahead.core import wire
+from lookahead.core.identity import Ledger
+from lookahead.core.tuples import NamedTuple
+
+TYPE_CHECKING = False
+if TYPE_CHECKING:
+    from collections.abc import Callable
+    from typing import Any
+
+_QUIET: Any = ("ignore", None, DeprecationWarning, None, 0)  # Python warns of a fork in a process with threads.
+
+
+class Scene(NamedTuple):
+    """Where the real thread stands, beyond what its frames say."""
+
+    ledger: Ledger  # With the call in progress counted, be it a side effect or not.
+    effects: dict[str, int]  # Calls begun of each side-effecting tool, by name.
+    key: str | None  # The key of the exchange or closed function that it waits on, if any.
+    routes: tuple[str, ...]  # The --prefetch patterns.
+    detach: Callable[[], None]  # Called first in the fork: stop recording, auditing and talking to the agent.
+    draws: dict[Any, int]  # The counters of the script's seeded randomness.
+
+
+def unsupported() -> str | None:
+    """Why scripts have to run in order here, if they do."""
+    if sys.platform != "linux":
+        return "running in order, because looking ahead needs Linux"
+    if sys.implementation.name != "cpython" or sys.version_info >= (3, 16) or "t" in sys.abiflags:
+        return "running in order, because looking ahead needs a standard build of CPython 3.11 to 3.15"
+    return None
+
+
+def snapshot(address: str, scene: Scene) -> None:
+    """Fork a snapshot, which is no child of this process.
+
+    `address` is the agent's socket, then a space and the most megabytes of memory that are worth forking now.
+    """
+    address, _, most = address.partition(" ")
+    interrupts: list[BaseException] = []
+    with contextlib.suppress(OSError):
+        with open("/proc/self/statm") as sizes:
+            _, resident, shared, *_ = map(int, sizes.read().split())
+        megabytes = (resident - shared) * os.sysconf("SC_PAGE_SIZE") / 1e6
+        if megabytes > float(most):
+            from lookahead.shadow.processes.protocol import Joined
+
+            os.close(connect(address, Joined("declined", 0.0, megabytes)))
+            return
+        mask = _signal.pthread_sigmask(_signal.SIG_BLOCK, ())
+        try:
+            _signal.pthread_sigmask(_signal.SIG_BLOCK, _signal.valid_signals())  # A fork handler would swallow Ctrl-C.
+            if not (child := _fork_quietly(interrupts)):
+                _become_snapshot(address, scene, megabytes)
+            os.waitpid(child, 0)
+        finally:
+            _signal.pthread_sigmask(_signal.SIG_SETMASK, mask)
+    if interrupts:
+        raise interrupts[0]
+
+
+def _fork_quietly(interrupts: list[BaseException]) -> int:
+    """Another thread may still take a signal. If its handler raises inside a fork handler, that joins `interrupts`."""
+    plain_hook, thread = sys.unraisablehook, get_ident()
+
+    def hook(unraisable: Any) -> None:
+        if get_ident() != thread or not _is_from_signal(unraisable.exc_value):
+            plain_hook(unraisable)
+            return
+        interrupts.append(unraisable.exc_value)
+        first = unraisable.exc_traceback
+        if callable(unraisable.object) and first and first.tb_lineno == first.tb_frame.f_code.co_firstlineno:
+            unraisable.object()  # It had not begun, and may have a lock to release.
+
+    filters = getattr(sys.modules.get("warnings"), "filters", [])
+    filters.insert(0, _QUIET)
+    child, collects = -1, gc.isenabled()
+    try:
+        gc.disable()  # Else the fork could finalize the script's garbage too, with no sandbox yet.
+        sys.unraisablehook = hook
+        return (child := os.fork())
+    finally:
+        if child and collects:
+            gc.enable()
+        sys.unraisablehook = plain_hook
+        filters.remove(_QUIET)
+
+
+def _is_from_signal(error: BaseException) -> bool:
+    handlers = [getattr(_signal.getsignal(number), "__code__", None) for number in _signal.valid_signals()]
+    traceback = error.__traceback__
+    while traceback and traceback.tb_frame.f_code not in handlers:
+        traceback = traceback.tb_next
+    return bool(traceback) or not isinstance(error, Exception)
+
+
+def connect(address: str, first: object) -> int:
+    link = _socket.socket(_socket.AF_UNIX)
+    link.setblocking(True)
+    link.connect(address)
+    link.sendall(wire.pack(first))
+    return link.detach()
+
+
+def _become_snapshot(address: str, scene: Scene, megabytes: float) -> None:
+    try:
+        os.setpgid(0, 0)  # Out of reach of Ctrl-C. A session would get a CPU share of its own, whatever its priority.
+        scene.detach()
+        reading = _cut_descriptors()  # The real thread is still waiting, so the offsets are those of this moment.
+        sys.addaudithook(_no_threads)
+        if not os.fork():
+            folder = sys.path.pop(0)  # The script's own files may have the names of standard modules.
+            from lookahead.shadow.processes import snapshot
+
+            sys.path.insert(0, folder)
+            snapshot.serve(address, scene, reading, megabytes)
+    finally:
+        os._exit(0)
+
+
+def _no_threads(event: str, args: object) -> None:
+    """Libraries restart their threads after a fork, and those would be outside the sandbox."""
+    if event.startswith("_thread.start"):
+        from lookahead.core.errors import Blocked
+
+        raise Blocked
+
+
+def _cut_descriptors() -> dict[int, int]:
+    """Leave nothing that is shared with the script. Returns the files that can still be read, with their offsets."""
+    nothing = os.open(os.devnull, os.O_RDWR)
+    reading = {}
+    for fd in map(int, os.listdir("/proc/self/fd")):
+        with contextlib.suppress(OSError):
+            is_read = fcntl.fcntl(fd, fcntl.F_GETFL) & os.O_ACCMODE != os.O_WRONLY
+            offset = os.lseek(fd, 0, os.SEEK_CUR) if is_read and stat.S_ISREG(os.fstat(fd).st_mode) else None
+            try:
+                if offset is not None:
+                    reopen(fd, offset)
+                    reading[fd] = offset
+            finally:
+                if fd not in reading:
+                    os.dup2(nothing, fd)
+    return reading
+
+
+def reopen(fd: int, offset: int) -> None:
+    """An inherited descriptor shares its offset and its locks, so open the file afresh, to read only."""
+    private = os.open(f"/proc/self/fd/{fd}", os.O_RDONLY)
+    os.lseek(private, offset, os.SEEK_SET)
+    os.dup2(private, fd)
+    os.close(private)

@@ -1,0 +1,145 @@
+"""The process that runs passes: the rest of the script with what is known, a report, then the heap put back."""
+
+from __future__ import annotations
+
+import contextvars
+import gc
+import os
+import random
+import resource
+import signal
+import sys
+from collections.abc import Callable, Iterator
+from typing import Any, NoReturn
+
+from greenlet import getcurrent, greenlet
+
+from lookahead.shadow import entries, undo
+from lookahead.shadow.processes import jobs, sandbox
+from lookahead.shadow.processes.fork import Scene
+from lookahead.shadow.processes.links import describe, send
+from lookahead.shadow.processes.protocol import Findings, Step
+from lookahead.shadow.source import is_library
+from lookahead.shadow.state import Dead, S, Site, cpu_time
+from lookahead.shadow.syntax import routines
+from lookahead.shadow.tracebacks import line_of
+from lookahead.shadow.values import NEVER
+
+_WALL_SECONDS = 10
+_TICK = 0.5
+_CPU_SECONDS = 20
+
+
+def serve(rest: Callable[[], Any], scene: Scene, steps: Iterator[Step], link: int, job_link: int) -> None:
+    """`job_link` is for the values of local work."""
+    gc.freeze()
+    entries.arm(entries.found)
+    if trust := sys.modules.get("lookahead.transport.trust"):
+        trust.only_take_notes()
+    S.send = lambda message: send(link, message)
+    S.draws, spent = scene.draws, 0.0
+    for step in steps:
+        S.facts.absorb(step.facts)
+        S.begin(scene.ledger, scene.effects, scene.key, step)
+        S.stand_ins = step.stand_ins
+        undo.before_change(scene.draws)
+        undo.before_change(random._inst)
+        routines.compiled.clear()
+        modules = len(sys.modules)
+        sandbox.limit_cpu(int(spent) + _CPU_SECONDS)
+        cut_short = _run(rest)
+        wanted = jobs.wanted(step.busy, step.least_share)
+        workers = min(step.workers, len(wanted))
+        send(link, _report(cut_short, wanted, workers, list(sys.modules.items())[modules:], cpu_time() - spent))
+        spent = cpu_time()
+        jobs.start(wanted, workers, job_link)
+        if S.is_last:
+            break
+        while S.stacks:
+            if stack := S.stacks.pop():
+                stack.parent = getcurrent()
+                stack.throw()
+        undo.roll_back()
+        gc.collect(1)
+    jobs.wait()
+
+
+def _run(rest: Callable[[], Any]) -> bool:
+    """Returns whether the pass was cut short. It has its own stack, so it can be left from anywhere."""
+    home = getcurrent()
+
+    def finish(cut_short: bool) -> NoReturn:
+        S.watching = S.natively = False
+        signal.setitimer(signal.ITIMER_REAL, 0)
+        signal.setitimer(signal.ITIMER_VIRTUAL, 0)
+        home.switch(cut_short)
+        os._exit(0)
+
+    def stuck(*_: object) -> None:
+        if not next(signs):
+            return
+        S.is_last = True
+        S.stop("the shadow waited for something that only the real script can provide")
+        finish(False)
+
+    def whole() -> None:
+        S.stack.append(Site("", "", False))
+        S.watching = True
+        try:
+            rest()
+        except Dead:
+            for _, error in S.raised[-1:]:
+                _note_end(error)
+        except BaseException as error:
+            if not S.watching:
+                return
+            _note_end(error)
+        finish(False)
+
+    S.finish, signs = finish, _is_stuck()
+    signal.signal(signal.SIGALRM, stuck)
+    signal.setitimer(signal.ITIMER_REAL, _TICK, _TICK)
+    stack = greenlet(whole)
+    stack.gr_context = contextvars.copy_context()
+    S.stacks.append(stack)
+    return bool(stack.switch())
+
+
+def _is_stuck() -> Iterator[bool]:
+    """At each tick: whether the pass has slept since the last, as opposed to working or waiting for a core."""
+    before = None
+    for _ in range(int(_WALL_SECONDS / _TICK)):
+        now = cpu_time(), resource.getrusage(resource.RUSAGE_SELF).ru_nvcsw
+        yield before is not None and now[0] - before[0] < 0.001 and now[1] > before[1]
+        before = now
+    while True:
+        yield True
+
+
+def _note_end(error: BaseException) -> None:
+    if not isinstance(error, SystemExit):
+        S.stops.add((line_of(error), f"the shadow ended with {describe(error)}", ""))
+
+
+def _report(cut_short: bool, wanted: list[str], workers: int, imported: list[tuple[str, Any]], cpu: float) -> Findings:
+    return Findings(
+        wanted=S.wanted,
+        reached=tuple(S.reached),
+        places=S.places,
+        foreseen=S.foreseen,
+        names=tuple(S.names),
+        wakes=tuple(deps.to_bytes(deps.bit_length() // 8 + 1) for deps in S.wakes if deps and not deps & NEVER),
+        learnt=S.learnt,
+        outcomes=tuple(S.outcomes),
+        probes=tuple(S.probes),
+        jobs=tuple(wanted),
+        workers=workers,
+        functions=tuple(routines.compiled),
+        modules=tuple(name for name, module in imported if is_library(module)),
+        stops=tuple(S.stops),
+        cut_short=cut_short,
+        is_last=S.is_last,
+        cpu=cpu,
+        deferred=S.deferred,
+        is_trial=S.stand_ins is not None,
+    )

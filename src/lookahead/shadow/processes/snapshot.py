@@ -1,0 +1,108 @@
+"""A frozen copy of the script, which forks a process for passes whenever the agent needs a fresh one.
+
+It never runs the script's code. It keeps what those processes would otherwise each work out again: facts,
+compiled functions and imported libraries.
+"""
+
+from __future__ import annotations
+
+import contextlib
+import importlib
+import os
+import signal
+import sys
+
+from lookahead.core import closed, marks
+from lookahead.core.identity import fences_of
+from lookahead.shadow import outside
+from lookahead.shadow.calls import call_back
+from lookahead.shadow.live.resume import remainder
+from lookahead.shadow.processes import passes, sandbox
+from lookahead.shadow.processes.fork import Scene, connect, reopen
+from lookahead.shadow.processes.links import describe, receive, send
+from lookahead.shadow.processes.protocol import Computed, Failed, Filters, Joined, Renew, RunClosed, StopClosed
+from lookahead.shadow.state import S, cpu_time
+from lookahead.shadow.syntax import routines
+from lookahead.shadow.tools import ShadowRuntime
+
+
+def serve(address: str, scene: Scene, reading: dict[int, int], megabytes: float) -> None:
+    """`reading` has the offset of each file that the script has open."""
+    sys.settrace(None)
+    sys.setprofile(None)
+    sys.dont_write_bytecode = True
+    sys.setrecursionlimit(10_000)
+    link = connect(address, Joined("snapshot", cpu_time(), megabytes, os.getpid()))
+    messages = receive(link)
+    filters: Filters = next(messages)
+    try:
+        sandbox.confine_snapshot()
+        sandbox.load(filters.snapshot)
+    except OSError as error:
+        return send(link, Failed(f"the sandbox is not available ({error})", for_good=True))
+    if scene.key and scene.key.startswith("effect."):
+        scene = scene._replace(key=None)
+    try:
+        rest = remainder(sys._getframe(), scene.key)
+    except Exception as error:
+        return send(link, Failed(f"the shadow cannot start here ({describe(error)})", for_good=False))
+    marks.runtime = ShadowRuntime(scene.routes, call_back)
+    outside.model_loaded_libraries()
+    sys.addaudithook(outside.audit)
+
+    children: dict[int, str] = {}
+    try:
+        for message in messages:
+            _reap(children, os.WNOHANG)
+            if type(message) is StopClosed:
+                _kill({pid: key for pid, key in children.items() if key == message.key})
+                continue
+            if type(message) is Renew:
+                _learn(message)
+            roles = ["passes", "jobs"] if type(message) is Renew else [message.key]
+            links = [connect(address, Joined(role, cpu_time(), 0.0, os.getpid())) for role in roles]
+            if child := sandbox.fork():
+                children[child] = roles[0]
+                for own in links:
+                    os.close(own)
+                continue
+            try:
+                os.close(link)
+                if type(message) is RunClosed:
+                    _run_closed(message, links[0], filters)
+                else:
+                    for fd, offset in reading.items():
+                        reopen(fd, offset)
+                    sandbox.load(filters.passes)
+                    passes.serve(rest, scene, receive(links[0]), *links)
+            except BaseException as error:
+                send(links[0], Failed(f"the shadow failed ({describe(error)})", for_good=False))
+            finally:
+                os._exit(0)
+    finally:
+        _kill(children)
+        _reap(children, 0)
+
+
+def _learn(renew: Renew) -> None:
+    S.facts.absorb(renew.facts)
+    for name in renew.modules:
+        with contextlib.suppress(BaseException):
+            importlib.import_module(name)
+    routines.warm(renew.functions)
+
+
+def _run_closed(order: RunClosed, link: int, filters: Filters) -> None:
+    marks.runtime = None
+    sandbox.load(filters.closed)
+    send(link, Computed(order.key, closed.run_packed(order.call, fences_of(order.key)[0]), 0.0))
+
+
+def _kill(children: dict[int, str]) -> None:
+    for pid in children:
+        os.kill(pid, signal.SIGKILL)
+
+
+def _reap(children: dict[int, str], how: int) -> None:
+    while children and (pid := os.waitpid(-1, how)[0]):
+        children.pop(pid, None)

@@ -1,0 +1,1 @@
+"""Compiles the script's syntax trees to closures, which a pass runs."""
