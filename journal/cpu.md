@@ -66,6 +66,14 @@ Three runs of the twelve then took 64, 72 and 71 s, against
 | Let trials remember what wrappers did | Not built. A wrapper may read a global that a stand-in has set, and then all trials would agree by mistake. |
 | Redo only what a new result changes | Not built. It is the one way to remove most of a pass, but every store, count and sampled branch would need a record of what it depends on. |
 
+## Extra model time with branch counts
+The aim is 10%, and two tasks had given 11.8% and 9.4%. Nothing was tuned. At `8099004`, a first task gave 7.4% and the next
+three 10.9%, 8.6% and 7.9%. At `8fbfdd2`, five tasks gave 7.1% to 9.5%. The mean of those eight is 8.4%. Screening decides it:
+it wasted 26 to 78 s, of about 1,100 s that the twelve need. Runs with no counts wasted no more, though on other tasks.
+
+One run through a cluster with 5% of calls failing had fact_check waste 20%. Three local runs with the same failures gave
+0% to 4%, and the cause was not found.
+
 ## A wrong guess
 That screening had become slower: 14.2 s against 11.0 s on the default task, again and again. That task has a fast and a
 slow outcome, and the old code met the slow one too. Over twelve seeds it had become faster.
