@@ -52,6 +52,49 @@ runs. `usurp` arranges each: two scripts wait for a cue, the runner is cut off f
 heartbeats. That lock is the one place where a fault knows the store's tables. Planting a larger bug, with the heartbeat's check
 removed too, would have been simpler, and would have shown less.
 
+## A witness that the runtime blinded
+
+"Consume before save" later went unfound again. The first guess was the runner's go-ahead for side effects, which had just
+come in, or the pause of 1 s in `usurp`. It was neither. Appends outside a run's folder had begun to save an intent first,
+and the witness appended to its trace. So a script that was cut off from the store stopped at its trace, two lines in, and
+could never write down a result that it had been given too soon. The checker had lost its sight of promise 3, and only the
+planted bug said so.
+
+| Code | Trials that caught the bug |
+|---|---|
+| Appends wait for the store (`ebea239`) | 5 of 6 |
+| And nothing is left in doubt during a call (`8099004`) | 0 of 6 |
+| The trace is a new file, opened with `"w"` | 20 of 20, on cores kept busy |
+
+Writing through `io.FileIO`, which the runtime does not follow, was the other way. It rests on a blind spot that may be closed.
+`usurp` now also waits for its stale scripts to write a line with no store, so a blind witness is an error that names itself.
+
+The pause stood for "the gateway is not about to read which runs it owns". Now the fault wakes the gateway's review, sees it
+wait for the lock, cuts the link, and ends the gateway's sessions, so that TCP cannot deliver an old answer later. One time limit
+is left, the lease of 30 s, of which the fault takes about 11. If the stale write gets no answer, the fault is staged again.
+
+## A second recorder
+
+The load of `lookahead chaos` has few side effects, short calls and no files. So the go-ahead, the slots for stragglers, lease
+renewal and files elsewhere were checked once with a throwaway server, script and checker on the same namespaces. The server never
+refused or hung up, and gave every request a random receipt, which the script printed and put into its next request.
+
+| Aimed at | Faults | Seen |
+|---|---|---|
+| The go-ahead | Intents held up by a trigger, then the gateway killed, unplugged, frozen or cut off | 48 runs, 38 resumed, none parked, each side effect once |
+| Side effects back to back: marked, unmarked, retried on a timeout of 2 s, and on a raw socket | 14 steps of gateway, runner and store faults, some in pairs | 4,632, each once and in order. 4 runs parked, all after a gateway's death, and each side effect had happened |
+| Stragglers | A gateway killed or frozen with two calls of 110 s, under a full quota of 8 | 6 in flight for about a minute, then 8, never more |
+| The same, when the resumed calls are as long | Killed | 5 in flight throughout. A call in flight counts by its age, so the share was not freed while they lasted |
+| Leases | Ten gateways, a full quota of 12, and commits of up to 1 s for 90 s | Never over 12, and no gap over 2.0 s. Gateways lost their runs twice, which cost only time |
+| 600 requests a minute | A gateway killed, frozen, or cut off from the store, for 40 to 70 s | At most 538 in any minute |
+| Slower beats | Six idle runners for 60 s | None was taken for silent |
+| Drains | 12 nodes stopped and started under load | 132 runs, 28 resumed, none parked |
+| A shared log, and a SQLite file for each run | Runners paused or frozen for 11 to 14 s | **6 of 39 resumed runs had a line or a row twice**, all after a pause. After the fix, 0 of 65 |
+| The same | Partitions, power loss and a paused gateway | None wrong. 7 of 21 resumed runs parked on a commit in doubt |
+
+A paused runner's scripts are not paused. One that waited for its intent to be saved went on when the runner woke, long after
+the run had finished elsewhere.
+
 ## What the checks found
 
 | Found by | Fault | State |
@@ -60,8 +103,10 @@ removed too, would have been simpler, and would have shown less.
 | `kill:gateway` | A run parked by a gateway named no call id. The checker's operator could not find the side effect, settled it as not done, and it ran twice | Fixed. The operator no longer guesses |
 | The flood, under tokens a minute | 256 tokens were charged for good for each short answer. Chains took 2.7x plain, with gaps of 34 s | Fixed: 1.003x |
 | The flood at full size | A gate's timer raised under uvloop | Fixed |
+| The second recorder | A paused runner repeated an append or an insert when it woke | Fixed |
 | Full size on 8 cores | Starved simulators, and a storm of restarts | Open: see docs/promises.md |
 
 Wrong guesses of the checker's own: that an unreachable cluster exits 2 (it is 69); that exactly 6,000 guesses would be
 in flight at once (under load, runners fell silent and 82 were dropped); and that a tool which appends to an outside
-file "only makes HTTP requests". That test parked, rightly, and now watches the server's log instead.
+file "only makes HTTP requests". That test parked, rightly, and now watches the server's log instead. The mass death also took each
+guess to be sent once. A few are pre-empted to seat new runs and come again, which used up the server's holds, and the wait never ended.
