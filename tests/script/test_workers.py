@@ -148,6 +148,33 @@ if __name__ == "__main__":
     assert (len(calls), most_at_once(calls)) == (6, 1)
 
 
+@pytest.mark.parametrize("start", ["subprocess.run([sys.executable, __file__, 'daemon'])", "os.fork() or daemon()"])
+def test_a_child_may_close_all_its_descriptors(scripts, start):
+    path = scripts.write(
+        f"""
+        import contextlib, os, socket, subprocess, sys
+        from lookahead import tool
+
+        double = tool(quota="model")(lambda number: 2 * number)
+
+        def daemon():
+            before = double(1)
+            os.closerange(3, 256)
+            ends = [end for _ in range(20) for end in socket.socketpair()]
+            after = double(2)
+            for end in ends:
+                end.send(b".")
+            print(before, after, {{end.recv(100) for end in ends}}, flush=True)
+            os._exit(0)
+
+        daemon() if sys.argv[1:] else ({start})
+        with contextlib.suppress(ChildProcessError):
+            os.wait()
+        """
+    )
+    assert scripts.same(path, options=["--quota", "model=1"]).stdout == "2 4 {b'.'}\n"
+
+
 def test_a_program_that_outlives_the_run_goes_on(scripts):
     scripts.write(WORKER, "worker.py")
     path = scripts.write(

@@ -134,6 +134,10 @@ class Link:
     def close(self) -> None:
         self._socket.close()
 
+    def detach(self) -> None:
+        """Its descriptor has been closed by others, and may be theirs now."""
+        self._socket.detach()
+
     def _longest_poll(self) -> float:
         return _DORMANT_POLL if self._dormant else _LONGEST_POLL
 

@@ -7,6 +7,7 @@ import os
 import sys
 from _thread import allocate_lock
 from collections import deque
+from contextlib import suppress
 from contextvars import ContextVar
 
 from lookahead.core import marks, proc
@@ -70,6 +71,7 @@ class ChildRuntime:
         """
         self._listener, self._limited, self._routes = listener, limited, routes
         self.inherit(held)
+        self._note_socket(listener)
         self._link = Link(listener.detach(), _ended, _ended) if limited is None else None
         self._connecting = allocate_lock()
         self._next: _socket.socket | None = None
@@ -91,6 +93,8 @@ class ChildRuntime:
         return offer(self._connect())
 
     def call(self, tool: Tool, args: tuple[Any, ...], kwargs: dict[str, Any]) -> Any:
+        if self._is_cut_off():
+            return marks.runtime.call(tool, args, kwargs) if marks.runtime else tool.function(*args, **kwargs)
         key = self._take(tool.name, tool.quota)
         slot = (tool.quota or "", key or "")
         held, slots = self._held.set(self._held.get() | {slot[0]}), self._slots.set((*self._slots.get(), slot))
@@ -104,7 +108,7 @@ class ChildRuntime:
 
     def exchange(self, request: Request, direct: Callable[[], Exchange]) -> Exchange:
         route = self._routes.find(request)
-        key = self._take(route.pattern, route.quota) if route else None
+        key = self._take(route.pattern, route.quota) if route and not self._is_cut_off() else None
         return _Direct(direct, lambda: self._give_back(key))
 
     def sleep(self, seconds: float) -> None:
@@ -137,7 +141,7 @@ class ChildRuntime:
         return key
 
     def _give_back(self, key: str | None) -> None:
-        if key and self._link and self._link.inboxes.pop(key, None) is not None:
+        if key and self._link and self._link.inboxes.pop(key, None) is not None and not self._is_cut_off():
             self._link.send(Leave(key))
 
     def _connect(self) -> Link:
@@ -146,12 +150,30 @@ class ChildRuntime:
                 self._listener.settimeout(None)
                 peer = _socket.socket(fileno=self._listener._accept()[0])  # type: ignore[attr-defined]
                 if proc.own_peer(peer):
+                    self._note_socket(peer)
                     self._link = Link(peer.detach(), _orphaned, _orphaned)
                 peer.close()
             return self._link
 
+    def _note_socket(self, socket: _socket.socket) -> None:
+        self._fd, self._inode = socket.fileno(), os.fstat(socket.fileno()).st_ino
+
+    def _is_cut_off(self) -> bool:
+        """A daemon closes all its descriptors. It then looks for the run as any other program would."""
+        with suppress(OSError):
+            if os.fstat(self._fd).st_ino == self._inode:
+                return False
+        if marks.runtime is self:
+            self._listener.detach()
+            if self._link:
+                self._link.detach()
+            marks.runtime, self._fd = None, -1
+            programs.join()
+        return True
+
     def _before_fork(self) -> None:
-        self._next = self.offer() if marks.runtime is self and self._limited is not None else None
+        is_joined = marks.runtime is self and not self._is_cut_off()
+        self._next = self.offer() if is_joined and self._limited is not None else None
 
     def _in_parent(self) -> None:
         if self._next:
@@ -166,6 +188,7 @@ class ChildRuntime:
             self._listener.close()
             self._link.close()
             self._listener, self._link, self._connecting = self._next, None, allocate_lock()
+            self._note_socket(self._listener)
 
 
 class _Direct:
