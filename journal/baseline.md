@@ -32,3 +32,16 @@ The same method, with new seeds but for the first.
 Now every pair shows a gain, of 6% to 9%. Nearly all of it is on screening and the beam search. Contract extraction is 2% to
 16% slower than at the baseline, probably as the shadow no longer repeats 23 checksums to start its last call early. That saving
 did not pay for the trials: CPU over plain Python went from 1.95x to 2.26x ([passes.md](passes.md)).
+
+## With cheaper trials
+
+| Seed | `baseline` | 8099004 | `baseline` again | 0e89beb | asyncio by hand, in those four runs |
+|---|---|---|---|---|---|
+| 0 | 4.33x | 4.86x | 4.74x | 5.03x | 4.47x, 4.40x, 4.53x, 4.62x |
+| 1 | 4.94x | 5.13x | 4.86x | 5.18x | 4.89x, 4.74x, 4.93x, 4.84x |
+| 2 | 4.73x | 5.06x | 4.75x | 5.20x | 4.38x, 4.36x, 4.39x, 4.46x |
+
+At 8099004 screening was slower than at c814864 on all three seeds, and I took that for a regression. It was not. Twelve seeds,
+three times in turn, gave it 14.0, 13.7 and 13.7 s at 259c3d5, and 13.5, 13.1 and 13.2 s at 8099004. The same runs showed a
+real loss of 5% on the beam search, which the three seeds had hidden, and which was then won back ([trials.md](trials.md)).
+One seed of screening took from 20 to 30 s on the same code, so three runs say little about a script that guesses.
