@@ -77,3 +77,14 @@ One run through a cluster with 5% of calls failing had fact_check waste 20%. Thr
 ## A wrong guess
 That screening had become slower: 14.2 s against 11.0 s on the default task, again and again. That task has a fast and a
 slow outcome, and the old code met the slow one too. Over twelve seeds it had become faster.
+
+## On an idle machine
+`speedup.py --paired --no-twins` with CPython 3.13 on 32 idle cores, the two commits in turn.
+
+| | 259c3d5 | 35ab17e |
+|---|---|---|
+| CPU over plain Python | 2.54x, 2.36x, 2.28x | 2.01x, 2.11x, 1.97x |
+| Speedup | 4.80x, 5.06x, 4.94x | 4.86x, 5.00x, 5.05x |
+| Extra model time | 5.6%, 6.7%, 6.6% | 7.7%, 7.0%, 6.8% |
+
+So 15% of the CPU went, at the same speed. The aim of 1.75x is still missed.
