@@ -193,7 +193,7 @@ It ran on real machines. All that is left is in its commits' messages, so no cha
 
 ## The fourth round
 
-One cluster of 132 cores, and 172 at the end, took 85 core-hours. Its cores ran `crunch` in 0.44 s, against 1.57 s in the first round, and
+One cluster had 132 cores, and 172 at the end. Its cores ran `crunch` in 0.44 s, against 1.57 s in the first round, and
 its tunnels were quicker. **So the better figures are not the code's doing alone**, and the old code was not run beside it.
 
 | | First round | Now |

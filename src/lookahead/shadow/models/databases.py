@@ -9,6 +9,7 @@ import contextlib
 import functools
 import gc
 import os
+import sys
 import weakref
 from typing import Any
 
@@ -120,15 +121,23 @@ def _content(path: str) -> bytearray:
 
 def _load(connection: Any, content: bytes | bytearray) -> None:
     """A query in progress would crash SQLite, so its cursor is given a list of the rows that it has left."""
-    lists = [held for held in gc.get_referents(connection) if type(held) is list]
-    cursors = [cursor for held in lists for one in held if type(one) is weakref.ref and (cursor := one())]
-    queries = [(cursor, *left) for cursor in cursors if (left := _rows_left(cursor))]
+    queries = [(cursor, *left) for cursor in _cursors(connection) if (left := _rows_left(cursor))]
     with contextlib.suppress(connection.Error):
         connection.rollback()
     if content:
         connection.deserialize(content[:18] + b"\1\1" + content[20:])  # No write-ahead log.
     for cursor, sql, values in queries:
         cursor.execute(sql, values)
+
+
+def _cursors(connection: Any) -> list[Any]:
+    if sys.version_info >= (3, 15):  # A connection no longer lists them.
+        gc.unfreeze()
+        holders = gc.get_referrers(connection)
+        gc.freeze()
+        return [holder for holder in holders if issubclass(type(holder), sys.modules["_sqlite3"].Cursor)]
+    lists = [held for held in gc.get_referents(connection) if type(held) is list]
+    return [cursor for held in lists for one in held if type(one) is weakref.ref and (cursor := one())]
 
 
 def _rows_left(cursor: Any) -> tuple[str, list[Any]] | None:
