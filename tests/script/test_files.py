@@ -400,8 +400,11 @@ def test_files_that_came_into_a_folder_in_a_files_place_outlive_the_resume(attem
 
 @pytest.mark.parametrize("behind", ["record", "files"])
 def test_a_power_cut_may_leave_either_the_record_or_the_files_behind(attempts, behind):
-    """The two are kept from different crashes, and made older than this machine's start."""
-    source = APPENDS.replace(
+    """The two are kept from different crashes, and made older than this machine's start.
+
+    Every change is synced, however slow the disk. The next test has the case in which some were not.
+    """
+    source = "from lookahead.script.files import history\nhistory._SYNC_SHARE = 1e9\n" + APPENDS.replace(
         "    call(n)", """    Path("counter").write_text(Path("counter").read_text() + "+"), call(n)"""
     )
     crashed(attempts, source, 0)
