@@ -9,6 +9,7 @@ import _socket
 import os
 import sys
 
+import lookahead
 from lookahead import transport
 from lookahead.core import marks
 from lookahead.script.children import child
@@ -20,7 +21,7 @@ if TYPE_CHECKING:
     from typing import Any
 
 _STARTS = "from multiprocessing.spawn import", "from multiprocessing.forkserver import"
-_ROOT = os.path.dirname(os.path.dirname(os.path.dirname(os.path.dirname(__file__))))
+_ROOT = os.path.dirname(lookahead.__path__[0])
 
 
 def follow(spawn: Any, limited: set[str], routes: tuple[str, ...]) -> None:
