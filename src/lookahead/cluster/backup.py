@@ -1,30 +1,44 @@
-"""Copies the store to a file while the cluster runs, and puts such a copy back, with PostgreSQL's own programs."""
+"""Copies the store to a file while the cluster runs, and puts such a copy back, with PostgreSQL's own programs.
+
+A backup is a dump in PostgreSQL's custom format, followed by a trailer that `pg_restore` never reaches: the dump's
+SHA-256, a value that tells which secret its contents need, and `_MARK`. Releases up to 0.2.0 wrote no trailer.
+"""
 
 from __future__ import annotations
 
+import asyncio
+import fcntl
+import hashlib
 import os
+import re
 import subprocess
-from contextlib import suppress
+import time
+from collections.abc import Iterator
+from contextlib import contextmanager, suppress
+from io import FileIO
 from pathlib import Path
 from typing import Any
 
 from psycopg.conninfo import conninfo_to_dict, make_conninfo
 
-from lookahead.cluster import control, programs
+from lookahead.cluster import programs
 from lookahead.core.config import Config
-from lookahead.core.errors import PARKED, UsageError
-from lookahead.core.messages import Park
-from lookahead.core.wire import pack
-from lookahead.store.base import Ending
+from lookahead.core.errors import UsageError
+from lookahead.store import rollback
+from lookahead.store.primary import Lane, Primary
+from lookahead.store.schema import Schema
 
-_RESTORED = Park(
-    "it was unfinished in the backup that the store was restored from. Whatever it did after that backup is not in "
-    "its record, and a resume would do it again",
-    "",
-)
+_MARK = b"lookahead backup 2\n"
+_TRAILER = 32 + 32 + len(_MARK)
+_STEPS_WITHOUT_TRAILER = 6  # The migrations of 0.2.0.
+_FIRST_TABLES = {b"version", b"bundles", b"runs", b"records", b"gateways"}
+_PRIMARY_SECONDS, _STANDBY_SECONDS = 60.0, 5.0
+_RESTORED = "was restored from a backup"
+
 _BEFORE = """
 BEGIN;
 SET LOCAL client_min_messages = warning;
+CREATE TEMPORARY TABLE replaced (id text COLLATE "C") ON COMMIT DROP;
 DO $$ BEGIN
     IF to_regclass('lookahead.runs') IS NULL THEN RETURN; END IF;
     IF EXISTS (SELECT FROM lookahead.gateways JOIN pg_stat_activity ON application_name = boot) THEN
@@ -32,66 +46,184 @@ DO $$ BEGIN
     ELSIF NOT {replace} AND EXISTS (SELECT FROM lookahead.runs) THEN
         RAISE 'the store has runs, which a restore would delete: add --replace to do so';
     END IF;
+    BEGIN
+        INSERT INTO replaced SELECT id FROM lookahead.runs;
+        IF to_regclass('lookahead.forgotten') IS NOT NULL THEN
+            INSERT INTO replaced SELECT id FROM lookahead.forgotten;
+        END IF;
+    EXCEPTION WHEN data_corrupted OR index_corrupted THEN  -- That may be the reason for the restore.
+    END;
 END $$;
 DROP SCHEMA IF EXISTS lookahead CASCADE;
+CREATE SCHEMA lookahead;
+"""
+_NEEDS_TRAILER = f"""
+DO $$ BEGIN
+    IF (SELECT (to_jsonb(v) ->> 'applied')::int FROM lookahead.version v) > {_STEPS_WITHOUT_TRAILER} THEN
+        RAISE 'the file is not a whole backup, so nothing was changed: it has lost its checksum';
+    END IF;
+END $$;
 """
 # A side effect that was made after the backup would be made twice, so no run goes on by itself.
 _AFTER = f"""
-DELETE FROM lookahead.gateways;
-UPDATE lookahead.runs SET state = 'parked', ended = now(), doubt = NULL,
-    ending = decode('{pack(Ending(PARKED, _RESTORED, {})).hex()}', 'hex')
-WHERE state IN ('queued', 'running', 'parked');
-SELECT lookahead.barrier();
+DELETE FROM gateways;
+{rollback.park_unfinished(_RESTORED)};
+{rollback.remember_lost(_RESTORED, "SELECT id FROM replaced")};
+SELECT barrier();
 COMMIT;
 """
 
 
 def backup(config: Config, path: Path) -> None:
-    """The file appears whole or not at all, and only its owner may read it."""
-    nodes = control.ps(config) if config.postgres is None else []
-    standbys = [node["name"] for node in nodes if node["role"] == "store" and node["ready"] and not node["primary"]]
-    source = _login(config, *standbys[:1])
-    partial = path.with_name(f"{path.name}.partial")
+    """The file has all that was confirmed before the call. It appears whole or not at all, for its owner alone."""
     try:
-        with open(os.open(partial, os.O_WRONLY | os.O_CREAT | os.O_TRUNC, 0o600), "wb") as file:
+        with _replacing(path) as file:
+            source = _login(config, **asyncio.run(_complete_server(config)))
             options = ["--format=custom", "--compress=1", "--schema=lookahead"]
             with _start("pg_dump", *options, stdout=file, **source) as dump:
                 _finish(dump)
-            os.fsync(file.fileno())
-        partial.replace(path)
+            trailer = _digest(file, file.seek(0, os.SEEK_END)) + config.key("backup check") + _MARK
+            while trailer:
+                trailer = trailer[file.write(trailer) :]
     except OSError as error:
         raise UsageError(f"cannot write {path} ({error.strerror}): choose another file") from None
-    finally:
-        partial.unlink(missing_ok=True)
 
 
 def restore(config: Config, path: Path, replace: bool) -> None:
-    """In one transaction, so a damaged file changes nothing. Runs that were unfinished are parked."""
-    options = ["--no-psqlrc", "--quiet", "--set=ON_ERROR_STOP=1", "--set=VERBOSITY=terse"]
-    with _start("psql", *options, stdin=subprocess.PIPE, stdout=subprocess.DEVNULL, bufsize=0, **_login(config)) as sql:
-        assert sql.stdin
-        with suppress(BrokenPipeError):
-            sql.stdin.write(_BEFORE.format(replace=replace).encode())
-        reading = ["--no-owner", "--no-privileges", "--file=-", "--", str(path)]
-        with _start("pg_restore", *reading, stdout=sql.stdin) as reader:
-            complaint = reader.communicate()[1]
-        if not reader.returncode:
+    """The file is proved first, and then loaded in one transaction. Runs that could be resumed are parked."""
+    with FileIO(path) as file:
+        has_trailer = _check_trailer(config, path, file)
+        _check_tables(path, file)
+        after = f"SET search_path = lookahead; {'' if has_trailer else _NEEDS_TRAILER} {Schema().program}; {_AFTER}"
+        options = ["--no-psqlrc", "--quiet", "--set=ON_ERROR_STOP=1", "--set=VERBOSITY=terse"]
+        login = _login(config, target_session_attrs="read-write")
+        with _start("psql", *options, stdin=subprocess.PIPE, stdout=subprocess.DEVNULL, bufsize=0, **login) as sql:
+            assert sql.stdin
             with suppress(BrokenPipeError):
-                sql.stdin.write(_AFTER.encode())
-        if reader.returncode > 0 and b"Broken pipe" not in complaint:
-            raise UsageError(f"{path} is not a whole backup, so nothing was changed: {complaint.decode().strip()}")
-        _finish(sql)
-        if reader.returncode:
-            raise UsageError("pg_restore was ended early, so nothing was changed: try again")
+                sql.stdin.write(_BEFORE.format(replace=replace).encode())
+            with _read(file, sql.stdin) as reader:
+                complaint = reader.communicate()[1]
+            if not reader.returncode:
+                with suppress(BrokenPipeError):
+                    sql.stdin.write(after.encode())
+            if reader.returncode > 0 and b"Broken pipe" not in complaint:
+                raise _not_whole(path, complaint.decode(errors="replace"))
+            _finish(sql)
+            if reader.returncode:
+                raise UsageError("pg_restore was ended early, so nothing was changed: try again")
 
 
-def _login(config: Config, *standby: str) -> dict[str, Any]:
-    """For the given standby, or else the primary. A command line is public, so the password is kept off it."""
+@contextmanager
+def _replacing(path: Path) -> Iterator[FileIO]:
+    """Only one backup at a time may write a file, or the one that began first could replace a later one."""
+    partial = path.with_name(f"{path.name}.partial")
+    with FileIO(os.open(partial, os.O_RDWR | os.O_CREAT | os.O_NOFOLLOW, 0o600), "r+") as file:
+        try:
+            fcntl.flock(file, fcntl.LOCK_EX | fcntl.LOCK_NB)
+            is_mine = os.path.samestat(os.fstat(file.fileno()), partial.stat())
+        except (BlockingIOError, FileNotFoundError):
+            is_mine = False
+        if not is_mine:
+            raise UsageError(f"another backup is writing {path}: wait for it, or choose another file")
+        try:
+            os.fchmod(file.fileno(), 0o600)
+            file.truncate(0)
+            yield file
+            os.fsync(file.fileno())
+            partial.replace(path)
+        except BaseException:
+            partial.unlink(missing_ok=True)
+            raise
+    folder = os.open(path.parent, os.O_RDONLY)
+    try:
+        os.fsync(folder)
+    finally:
+        os.close(folder)
+
+
+async def _complete_server(config: Config) -> dict[str, str]:
+    """The address of a server with every commit so far: a standby that the primary vouches for, or else the primary."""
     if config.postgres is None:
         programs.forget_outside_settings()
-    login = conninfo_to_dict(config.conninfo(*map(config.node, standby)))
+    primary = Primary(config.conninfo(), "backup")
+    lane = Lane(primary)
+    try:
+        async with asyncio.timeout(_PRIMARY_SECONDS):
+            [(position,)] = await lane.run("SELECT pg_current_wal_lsn()::text")
+            deadline = time.monotonic() + _STANDBY_SECONDS
+            standbys = {node.name: node for node in config.of_role("store")}
+            while standbys and time.monotonic() < deadline:
+                query = "SELECT application_name FROM pg_stat_replication WHERE replay_lsn >= %s::pg_lsn ORDER BY 1"
+                for (name,) in await lane.run(query, [position]):
+                    if name in standbys:
+                        return {"host": standbys[name].host, "port": str(standbys[name].ports["sql"])}
+                await asyncio.sleep(0.1)
+            assert primary.address
+            return primary.address._asdict()
+    except TimeoutError:
+        raise UsageError("the store has no primary that can commit: see `lookahead cluster ps`") from None
+    finally:
+        await primary.close()
+
+
+def _digest(file: FileIO, length: int) -> bytes:
+    digest = hashlib.sha256()
+    for start in range(0, length, 1 << 20):
+        digest.update(os.pread(file.fileno(), min(1 << 20, length - start), start))
+    return digest.digest()
+
+
+def _check_trailer(config: Config, path: Path, file: FileIO) -> bool:
+    """Whether it has one."""
+    if not file.seekable():
+        raise UsageError(f"{path} is a pipe, and a backup is read twice: save it to a file first")
+    length = file.seek(max(0, file.seek(0, os.SEEK_END) - _TRAILER))
+    trailer = file.readall()
+    if not trailer.endswith(_MARK):
+        return False
+    if trailer[:32] != _digest(file, length):
+        raise _not_whole(path, "its checksum is wrong")
+    if trailer[32:64] != config.key("backup check"):
+        raise UsageError(
+            f"{path} was taken under another secret, so nothing was changed: use the cluster.toml that belongs to it"
+        )
+    return True
+
+
+def _check_tables(path: Path, file: FileIO) -> None:
+    """Read it to its end, and see that it has a store's tables, each with its rows."""
+    seen: dict[bytes, set[bytes]] = {b"CREATE TABLE": set(), b"COPY": set()}
+    with _read(file, subprocess.PIPE) as reader:
+        assert reader.stdout
+        for line in reader.stdout:
+            if found := re.match(rb"(CREATE TABLE|COPY) lookahead\.(\w+) ", line):
+                seen[found[1]].add(found[2])
+        complaint = reader.communicate()[1]
+    if reader.returncode:
+        raise _not_whole(path, complaint.decode(errors="replace"))
+    if lacking := (seen[b"CREATE TABLE"] | _FIRST_TABLES) - seen[b"COPY"]:
+        raise _not_whole(path, f"it lacks the store's tables {b', '.join(sorted(lacking)).decode()}")
+
+
+def _read(file: FileIO, into: Any) -> subprocess.Popen[bytes]:
+    """Turns the part of a dump that is the store's into SQL."""
+    file.seek(0)
+    options = ["--no-owner", "--no-privileges", "--schema=lookahead", "--file=-"]
+    return _start("pg_restore", *options, stdin=file, stdout=into)
+
+
+def _not_whole(path: Path, why: str) -> UsageError:
+    return UsageError(f"{path} is not a whole backup, so nothing was changed: {why.strip()}")
+
+
+def _login(config: Config, target_session_attrs: str = "any", **server: str) -> dict[str, Any]:
+    """A command line is public, so the password is kept off it."""
+    if config.postgres is None:
+        programs.forget_outside_settings()
+    login = conninfo_to_dict(config.conninfo())
     secret = {"PGPASSWORD": str(login.pop("password"))} if "password" in login else {}
-    login |= {"target_session_attrs": "any" if standby else "read-write", "connect_timeout": 10}
+    login |= {key: value for key, value in server.items() if value or key in login}
+    login |= {"target_session_attrs": target_session_attrs, "connect_timeout": 10}
     return {"database": make_conninfo("", **login), "env": os.environ | secret}
 
 

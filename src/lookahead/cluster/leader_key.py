@@ -63,8 +63,13 @@ class LeaderKey:
             await self._write_if("leader", revision, key=_key("leader"), value=encode(name), lease=lease["ID"])
 
     async def announce_database(self, system: int) -> None:
-        """Patroni adopts a running replica only if etcd already names its database."""
-        await self._write_if("initialize", "0", key=_key("initialize"), value=encode(str(system)))
+        """Patroni adopts a running replica only if etcd already names its database.
+
+        The gate has found this one to be the cluster's, so another name is of a database whose disks are all gone.
+        """
+        named, revision = await self._read("initialize")
+        if named != str(system):
+            await self._write_if("initialize", revision, key=_key("initialize"), value=encode(str(system)))
 
     async def announce_timeline(self, timeline: int) -> None:
         """Patroni does not let a primary take the key back once the history has passed its timeline."""

@@ -37,11 +37,16 @@ class Schema:
     def __init__(self) -> None:
         self._steps = migrations.steps("postgres")
 
+    @property
+    def program(self) -> str:
+        """The SQL that runs the steps which a store has not had."""
+        return _program(self._steps)
+
     async def upgrade(self, primary: Primary) -> None:
         """Run the steps that the store has not had. Raises `UsageError` if this release cannot use it."""
         lane = Lane(primary, seconds=_LONGEST_SECONDS)
         try:
-            await lane.run(_program(self._steps), None)
+            await lane.run(self.program, None)
             [(needed,)] = await lane.run("SELECT version FROM version")
         except psycopg.errors.InsufficientPrivilege as error:
             raise UsageError(

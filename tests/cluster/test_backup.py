@@ -1,0 +1,125 @@
+"""A backup has all that was confirmed, and a restore changes nothing until it has proved its file."""
+
+import fcntl
+import gzip
+import subprocess
+from contextlib import closing
+from pathlib import Path
+
+import psutil
+import pytest
+from support.clusters import running_cluster
+from support.replicas import Replicas
+from support.store_nodes import STORES, StoreNodes
+from support.waiting import wait_until
+
+from lookahead import Client
+from lookahead.cluster import layout
+from lookahead.cluster.backup import backup, restore
+from lookahead.cluster.programs import postgres_folder
+from lookahead.core.config import load
+from lookahead.core.errors import UsageError
+
+RELEASED = gzip.decompress((Path(__file__).with_name("released") / "0.1.0.sql.gz").read_bytes()).decode()
+MARKS = """
+import os, sys, time
+with open(sys.argv[1], "a") as file:
+    print("ran", file=file)
+print("marked", flush=True)
+while sys.argv[2:] and not os.path.exists(sys.argv[2]):
+    time.sleep(0.1)
+"""
+
+
+@pytest.fixture(scope="module")
+def replicas():
+    with closing(Replicas()) as running:
+        yield running
+
+
+def dump(replicas, database, *options):
+    command = [postgres_folder() / "pg_dump", "--format=custom", *options, replicas.conninfo(database, "primary")]
+    return subprocess.check_output(command)
+
+
+def test_a_file_that_is_damaged_or_not_this_clusters_changes_nothing(replicas, tmp_path):
+    store, shop, file = replicas.new_database(), replicas.new_database(), tmp_path / "store.backup"
+    replicas.sql(RELEASED, store)
+    replicas.sql("CREATE TABLE public.scans AS SELECT lo_from_bytea(0, 'a page') AS scan", shop)
+    config = layout.create(tmp_path / "cluster", postgres=replicas.conninfo(store))
+    released = dump(replicas, store, "--schema=lookahead")
+    file.write_bytes(released)
+    restore(config, file, True)  # Earlier releases' backups have no checksum.
+    backup(config, file)
+    whole = file.read_bytes()
+    backup(config._replace(secret="another cluster's"), file)
+    wrong = [file.read_bytes(), dump(replicas, shop), whole[:-1], whole[:-83], b"", released[:-200]]
+    wrong.append(dump(replicas, store, "--schema=lookahead", "--exclude-table-data=lookahead.records"))
+    for place in range(0, len(whole), len(whole) // 40):
+        wrong.append(whole[:place] + bytes([whole[place] ^ 1]) + whole[place + 1 :])
+    replicas.sql("DELETE FROM records WHERE run = 'exited'", store)
+    before = sorted(replicas.sql("SELECT * FROM records", store))
+    for data in wrong:
+        file.write_bytes(data)
+        with pytest.raises(UsageError, match="nothing was changed"):
+            restore(config, file, True)
+        assert sorted(replicas.sql("SELECT * FROM records", store)) == before
+    file.write_bytes(whole)
+    restore(config, file, True)
+    assert len(replicas.sql("SELECT * FROM records", store)) > len(before) > 0
+    states = dict(replicas.sql("SELECT id, state FROM runs", store))
+    assert {run for run in states if states[run] == "parked"} == {"running", "queued", "cancelled", "parked"}
+
+
+def test_a_second_backup_to_one_file_is_refused(replicas, tmp_path):
+    config, file = layout.create(tmp_path / "cluster", postgres=replicas.conninfo("postgres")), tmp_path / "b"
+    file.write_text("the last one")
+    (partial := tmp_path / "b.partial").write_text("the first half")
+    with partial.open() as first:
+        fcntl.flock(first, fcntl.LOCK_EX)
+        with pytest.raises(UsageError, match="another backup"):
+            backup(config, file)
+    assert (file.read_text(), partial.read_text()) == ("the last one", "the first half")
+
+
+def test_a_lagging_standby_is_not_copied_and_a_restore_runs_nothing_again(scripts, tmp_path):
+    script, marks, go, file = scripts.write(MARKS), tmp_path / "marks", tmp_path / "go", tmp_path / "store.backup"
+    with running_cluster(tmp_path / "cluster", "--gateways=1", "--runners=1") as cluster:
+        client = Client(load(cluster.dir))
+        standby = next(node for node in cluster.nodes("store") if not node["primary"])
+
+        def find_receiver():
+            children = psutil.Process(standby["pid"]).children(recursive=True)
+            return next((child for child in children if "walreceiver" in "".join(child.cmdline())), None)
+
+        (receiver := wait_until(find_receiver)).suspend()
+        try:
+            client.run(script, [str(marks)], run_id="before")
+            client.submit(script, [str(marks), str(go)], run_id="cancelled")
+            wait_until(lambda: client.logs("cancelled")[0])
+            client.cancel("cancelled")
+            cluster.command("backup", file)
+        finally:
+            receiver.resume()
+        client.run(script, [str(marks)], run_id="after")
+        cluster.command("stop", "gateway1")
+        cluster.command("restore", file, "--replace")
+        cluster.command("start", "gateway1")
+
+        assert {run.id: run.state for run in client.list()} == {"before": "finished", "cancelled": "parked"}
+        again = client.run(script, [str(marks)], run_id="after")
+        assert again.code == 75 and "lost an earlier run" in again.run.ending.park.reason
+        assert marks.read_text() == "ran\n" * 3
+        client.resume("after")
+        assert client.wait("after").code == client.run(script, [str(marks)], run_id="new").code == 0
+
+
+def test_three_empty_disks_start_while_etcd_remembers_the_old_database(tmp_path):
+    with StoreNodes(tmp_path / "cluster") as nodes:
+        nodes.kill(*STORES)
+        for name in STORES:
+            nodes.swap_disk(name)
+        nodes.start(*STORES)
+        nodes.wait_until_ready()
+        with nodes.connect(nodes.primary()) as connection:
+            connection.execute("create table marks (number int primary key)")
