@@ -1,4 +1,7 @@
 import json
+import shutil
+import sqlite3
+from contextlib import closing
 
 import pytest
 
@@ -83,3 +86,49 @@ def test_a_cluster_run_replays_in_a_fresh_folder(scripts, cluster, tmp_path):
     outcome = scripts.cli("verify", "--cluster", cluster.config, tmp_path.name, run=ran.run)
     assert outcome.code == 0, outcome.stdout + outcome.stderr
     assert log.read_text() == "ran\n"
+
+
+CHANGES = {
+    "C code overwrites": "io.FileIO('kept', 'w').write(b'old')",
+    "C code appends": "io.FileIO('kept', 'a').write(b'old')",
+    "C code makes": "io.FileIO('new', 'x').write(b'old')",
+    "C code renames": "io.FileIO('new', 'w').write(b'old'); assert libc.rename(b'new', b'kept') == 0",
+    "C code removes": "assert libc.unlink(b'kept') == 0",
+    "C code makes a folder": "assert libc.mkdir(b'made', 0o700) == 0; io.FileIO('made/new', 'w')",
+    "C code truncates": "assert libc.truncate(b'kept', 0) == libc.chmod(b'kept', 0o600) == 0",
+    "a temporary folder": "d = tempfile.TemporaryDirectory(); io.FileIO(d.name + '/f', 'w').write(b'x'); "
+    "print(io.FileIO(d.name + '/f').read()); d.cleanup()",
+    "a temporary file": "f = tempfile.NamedTemporaryFile(); f.write(b'x'); f.flush(); "
+    "print(io.FileIO(f.name).read()); f.close()",
+    "its output by name": "print('by name', file=open('/dev/stderr', 'w'), flush=True)",
+    "SQLite": "db = sqlite3.connect('rows.db'); db.execute('insert into t values (2)'); db.commit()",
+}
+
+
+def lay_out(folder):
+    for path in folder.iterdir():
+        shutil.rmtree(path) if path.is_dir() else path.unlink()
+    (folder / "kept").write_text("later")
+    with closing(sqlite3.connect(folder / "rows.db")) as db:
+        db.executescript("pragma journal_mode = wal; create table t (n); insert into t values (1)")
+
+
+def state(folder):
+    return {path: (path.is_file() and path.read_bytes(), path.stat().st_ctime_ns) for path in folder.rglob("*")}
+
+
+@pytest.mark.parametrize("change", CHANGES.values(), ids=CHANGES)
+@pytest.mark.parametrize("is_added_later", [False, True])
+def test_a_verify_changes_no_file(attempts, change, is_added_later):
+    start = "import ctypes, io, sqlite3, tempfile\nlibc = ctypes.CDLL(None)\n"
+    lay_out(attempts.cwd)
+    attempts.write(start + change * (not is_added_later))
+    attempts.finish()
+    lay_out(attempts.cwd)
+    before = state(attempts.cwd)
+    attempts.write(start + change)
+    outcome = attempts.cli("verify", "r")
+    assert state(attempts.cwd) == before
+    assert outcome.code in (0, 1) and not outcome.stderr
+    if not is_added_later and "libc" not in change and "'a'" not in change and "'x')." not in change:
+        assert outcome.code == 0, outcome.stdout

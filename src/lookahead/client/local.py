@@ -2,6 +2,7 @@
 
 from __future__ import annotations
 
+import fcntl
 import os
 import signal
 import subprocess
@@ -9,7 +10,7 @@ import sys
 import time
 from collections import Counter
 from collections.abc import Collection, Iterator, Sequence
-from contextlib import suppress
+from contextlib import contextmanager, suppress
 from pathlib import Path
 
 from lookahead.client.backend import Origin
@@ -19,7 +20,7 @@ from lookahead.core.errors import UsageError
 from lookahead.core.job import MIB
 from lookahead.core.messages import Output
 from lookahead.core.polling import holds_within
-from lookahead.core.settings import MODULE, run_folder, state_folder
+from lookahead.core.settings import MODULE, WHOLE_STDOUT, run_folder, state_folder
 from lookahead.script.journal import spool
 from lookahead.store import sqlite
 from lookahead.store.base import Kind, Run
@@ -28,10 +29,6 @@ from lookahead.store.record import Record
 _POLL_SECONDS = 0.05
 _STOP_SECONDS = 5.0
 _STREAMS = {1: "stdout", 2: "stderr"}
-_AGAIN = (
-    "import sys; from lookahead.client.local import started_as; from lookahead.local.launch import launch;"
-    "launch(*started_as(sys.argv[1])[0])"
-)
 
 
 def started_as(run: str) -> tuple[Origin, str]:
@@ -75,7 +72,7 @@ class Local:
         raise UnknownRun(f"there is no run {run} in {state_folder()}: see `lookahead list`, or add --cluster")
 
     def record(self, run: str, kinds: Collection[Kind]) -> Record:
-        self.run(run)
+        holds_within(_STOP_SECONDS, lambda: self.run(run).state in ACTIVE or not _is_being_written(run))
         record = sqlite.read_record(run, kinds) if set(kinds) - {Kind.TRAIL, Kind.OUTPUT} else Record()
         if Kind.TRAIL in kinds:
             record.trail = spool.read(spool.trail_of(run))
@@ -92,8 +89,9 @@ class Local:
         seen = {1: 0, 2: 0}
         while True:
             now = self.run(run)
+            is_over = now.state not in ACTIVE and not _is_being_written(run)
             yield from _output_after(run, seen)
-            if now.state not in ACTIVE:
+            if is_over:
                 yield now
                 return
             time.sleep(_POLL_SECONDS)
@@ -103,8 +101,9 @@ class Local:
         with open(os.open(_file(run, "cancelled"), os.O_WRONLY | os.O_CREAT | os.O_TRUNC, 0o600), "w") as mark:
             mark.write(str(now.epoch))
         if now.state == "running" and (pid := sqlite.script_pid(run_folder(run))):
-            with suppress(ProcessLookupError):
-                os.kill(pid, signal.SIGKILL)  # As on a cluster. A handler could make the run count as finished.
+            from lookahead.client.strays import kill_family
+
+            kill_family(pid)  # As on a cluster. A handler could make the run count as finished.
             holds_within(_STOP_SECONDS, lambda: getattr(sqlite.read_run(run), "state", None) != "running")
 
     def cancel_all(self, state: str | None, submitter: str | None, script: str | None) -> Sequence[str]:
@@ -133,31 +132,67 @@ class Local:
 
     def resume(self, run: Run, entry: bytes | None, force: bool = False) -> None:
         """The new process has this one's environment, since a run's own is never stored."""
-        if self.run(run.id).epoch != run.epoch:
-            return
-        origin, folder = started_as(run.id)
-        for path in (origin.script, folder):
-            if path != MODULE and not os.path.exists(path):
-                raise Conflict(f"run {run.id} cannot start again without {path}: put it back")
-        if entry is not None:
+        with _locked(_file(run.id, "resuming")):
+            if self.run(run.id).epoch != run.epoch:
+                if entry is not None:
+                    raise Conflict(f"run {run.id} has been settled or resumed meanwhile: see `lookahead show`")
+                return
+            origin, folder = started_as(run.id)
+            for path in (origin.script, folder):
+                if path != MODULE and not os.path.exists(path):
+                    raise Conflict(f"run {run.id} cannot start again without {path}: put it back")
+            if entry is not None:
+                self._settle(run, entry, force)
+            nothing = subprocess.DEVNULL
+            process = subprocess.Popen(
+                [sys.executable, "-P", "-m", "lookahead.local.again", run.id],
+                env=os.environ | {"LOOKAHEAD_STATE": state_folder()},
+                cwd=folder,
+                stdin=nothing,
+                stdout=nothing,
+                stderr=nothing,
+                start_new_session=True,
+            )
+            holds_within(float("inf"), lambda: self.run(run.id).epoch > run.epoch or process.poll())
+            if process.returncode and not holds_within(_STOP_SECONDS, lambda: self.run(run.id).epoch > run.epoch):
+                raise Conflict(f"run {run.id} did not start: see why with `lookahead run --run-id {run.id} SCRIPT`")
+
+    def _settle(self, run: Run, entry: bytes, force: bool) -> None:
+        from lookahead.client import strays
+        from lookahead.script.journal.trail import decode
+
+        settled, saved = decode(entry), spool.read(spool.trail_of(run.id))
+        if not (force or settled.done) and (pids := strays.still_at(settled.key, saved)):
+            raise Conflict(
+                f"the command that parked run {run.id} is still running, as process {', '.join(map(str, pids))}: wait "
+                "for it or end it, and look again at what it did. If that is another process, add --force"
+            )
+        with _locked(_file(run.id, "lock")):  # No attempt writes the trail meanwhile.
+            if len(spool.read(spool.trail_of(run.id))) != len(saved):
+                raise Conflict(f"run {run.id} has been started again meanwhile: see `lookahead show`")
             spool.append(run.id, entry)
-        nothing = subprocess.DEVNULL
-        process = subprocess.Popen(
-            [sys.executable, "-c", _AGAIN, run.id],
-            env=os.environ | {"LOOKAHEAD_STATE": state_folder()},
-            cwd=folder,
-            stdin=nothing,
-            stdout=nothing,
-            stderr=nothing,
-            start_new_session=True,
-        )
-        holds_within(float("inf"), lambda: self.run(run.id).epoch > run.epoch or process.poll())
-        if process.returncode and not holds_within(_STOP_SECONDS, lambda: self.run(run.id).epoch > run.epoch):
-            raise Conflict(f"run {run.id} did not start: see why with `lookahead run --run-id {run.id} SCRIPT`")
+
+
+@contextmanager
+def _locked(path: Path) -> Iterator[None]:
+    with open(os.open(path, os.O_RDONLY | os.O_CREAT, 0o600), "rb") as file:
+        fcntl.flock(file, fcntl.LOCK_EX)
+        yield
+
+
+def _is_being_written(run: str) -> bool:
+    """Whether what a resumed script has printed may still be on its way to the log."""
+    with suppress(FileNotFoundError), _file(run, WHOLE_STDOUT).open("rb") as log:
+        try:
+            fcntl.flock(log, fcntl.LOCK_SH | fcntl.LOCK_NB)
+        except BlockingIOError:
+            return True
+    return False
 
 
 def _output_after(run: str, seen: dict[int, int]) -> Iterator[Output]:
     for number, name in _STREAMS.items():
+        name = WHOLE_STDOUT if number == 1 and _file(run, WHOLE_STDOUT).exists() else name
         with suppress(FileNotFoundError), _file(run, name).open("rb") as file:
             file.seek(seen[number])
             while data := file.read(MIB):

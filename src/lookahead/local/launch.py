@@ -5,13 +5,14 @@ from __future__ import annotations
 import _socket
 import fcntl
 import os
+import stat
 import sys
 import time
 from contextlib import suppress
 
 from lookahead.core import descriptors, hashing, unrecorded, wire
 from lookahead.core.errors import UsageError, say
-from lookahead.core.settings import MODULE, Settings, run_folder, state_folder
+from lookahead.core.settings import MODULE, WHOLE_STDOUT, Settings, run_folder, state_folder
 from lookahead.local import dormant
 from lookahead.local.crowd import Crowd
 from lookahead.script import link
@@ -25,7 +26,7 @@ if TYPE_CHECKING:
 _LAUNCH_VERSION = 1
 
 
-def launch(script: str, args: Sequence[str], settings: Settings) -> NoReturn:
+def launch(script: str, args: Sequence[str], settings: Settings, is_again: bool = False) -> NoReturn:
     """It may start the whole program again first, to fix string hashing, and it ends as `boot.execute` does."""
     hashing.settle(portable=False)
     if script == MODULE and not args:
@@ -56,6 +57,8 @@ def launch(script: str, args: Sequence[str], settings: Settings) -> NoReturn:
             _restore_hashing(trail.decode(record.saved[0]).hash_seed)
         with open(os.open(os.path.join(folder, "launch"), os.O_WRONLY | os.O_CREAT | os.O_TRUNC, 0o600), "wb") as file:
             file.write(wire.pack((_LAUNCH_VERSION, path, tuple(args), os.getcwd(), settings)))
+        if not is_again:
+            _note_streams(folder)
     except OSError as error:
         raise UsageError(f"cannot keep the run's state ({error}): set LOOKAHEAD_STATE to a writable folder") from None
     crowd, is_new = Crowd(), not (record.saved or os.path.exists(unrecorded.path_in(folder)))
@@ -87,6 +90,19 @@ def launch(script: str, args: Sequence[str], settings: Settings) -> NoReturn:
 
             atexit.register(packages.suggest, path)  # After the traceback.
         raise
+
+
+def _note_streams(folder: str) -> None:
+    """Note where the input is, if `resume` could open it again: a file, or nothing at all."""
+    for name in WHOLE_STDOUT, "stdin":
+        with suppress(FileNotFoundError):
+            os.unlink(os.path.join(folder, name))
+    with suppress(OSError):
+        given = os.fstat(0)
+        path = os.readlink("/proc/self/fd/0") if stat.S_ISREG(given.st_mode) else os.devnull
+        if os.path.samestat(given, os.stat(path)):
+            with open(os.open(os.path.join(folder, "stdin"), os.O_WRONLY | os.O_CREAT, 0o600), "wb") as note:
+                note.write(b"%d %s" % (os.lseek(0, 0, os.SEEK_CUR), os.fsencode(path)))
 
 
 def _restore_hashing(seed: str | None) -> None:

@@ -35,10 +35,20 @@ def birth(pid: int) -> int | None:
     return int(fields[19]) if fields and fields[0] != b"Z" else None
 
 
+def _mark_of(run: bytes) -> int:
+    return 1 << 40 | crc32(run)
+
+
+def is_marked(pid: int, run: bytes) -> bool:
+    import resource
+
+    return resource.prlimit(pid, _RLIMIT_LOCKS)[0] == _mark_of(run)
+
+
 class Leftovers:
     def __init__(self, runtime: Runtime, run: bytes) -> None:
         self._runtime, self._files, recorder = runtime, runtime.files, runtime.files.recorder
-        self._recorder, self._mark, self._is_marked = recorder, 1 << 40 | crc32(run), False
+        self._recorder, self._mark, self._is_marked = recorder, _mark_of(run), False
         self._running: dict[int, tuple[int, str]] = {}  # By process id: its birth, and the command that left it.
         self._earlier: dict[int, tuple[int, str]] = {}
         for pid, born, command in recorder.earlier.rest.get(notes.LEFT, ()):

@@ -1,0 +1,50 @@
+"""The processes of a local run's commands, which outlive a script that is killed."""
+
+from __future__ import annotations
+
+import os
+import signal
+import sys
+import time
+from collections.abc import Sequence
+from contextlib import suppress
+from pathlib import Path
+
+from lookahead.core import proc
+from lookahead.script.children import leftovers
+from lookahead.script.journal import trail
+
+
+def kill_family(script: int) -> None:
+    """Kill a script and all below it. Each is stopped first, or it could start another unseen."""
+    family: set[int] = set()
+    fresh = {script}
+    while fresh:
+        _signal(fresh, signal.SIGSTOP)
+        family |= fresh
+        everyone = proc.pids() if sys.platform == "linux" else ()
+        fresh = {pid for pid in everyone if (fields := proc.status(pid)) and int(fields[1]) in family} - family
+        fresh.discard(os.getpid())
+    _signal(family, signal.SIGKILL)
+
+
+def still_at(key: str, saved: Sequence[bytes]) -> list[int]:
+    """If `key` names a command, the run's processes that began with it or later, and still run."""
+    entries = [trail.decode(entry) for entry in saved]
+    steps = [entry for entry in entries if type(entry) is trail.Step and trail.name_of(entry) == key]
+    if sys.platform != "linux" or not steps or steps[-1].name != "subprocess":
+        return []
+    booted, found = time.time() - time.clock_gettime(time.CLOCK_BOOTTIME), []
+    for pid in proc.pids():
+        with suppress(OSError):
+            if leftovers.is_marked(pid, entries[0].seed) and (born := leftovers.birth(pid)):
+                is_ours = b"LOOKAHEAD_HEIR=" in Path(f"/proc/{pid}/environ").read_bytes()
+                if not is_ours and booted + (born + 1) / os.sysconf("SC_CLK_TCK") >= steps[-1].time:
+                    found.append(pid)
+    return found
+
+
+def _signal(pids: set[int], number: signal.Signals) -> None:
+    for pid in pids:
+        with suppress(ProcessLookupError, PermissionError):
+            os.kill(pid, number)
