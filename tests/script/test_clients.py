@@ -163,3 +163,53 @@ def test_a_tool_that_made_an_unrecorded_grpc_call_is_skipped(attempts):
     """
     with grpc_server() as (port, heard):
         resume(attempts, port, source, [1], emptied(heard))
+
+
+def test_a_watch_guards_what_the_client_reads(attempts, cache):
+    source = """
+    import redis
+    client = redis.Redis("127.0.0.1", PORT)
+    def take(pipe):
+        n = int(client.get("n"))
+        stop()
+        pipe.multi(), pipe.set("n", n + 1)
+    client.transaction(take, "n")
+    """
+    attempts.write(HEAD + textwrap.dedent(source))
+    env = {"PORT": str(cache.port)}
+    cache.set("n", 1)
+    assert attempts.run(env=env | {"CRASH": ""}).code == -9
+    cache.set("n", 10)
+    assert attempts.run(env=env).code == 75 and cache.get("n") == b"10"
+    cache.set("n", 1)
+    assert attempts.run(env=env).code == 0 and cache.get("n") == b"2"
+
+
+@pytest.mark.parametrize("select", ["pipeline().select(1).execute()", "execute_command('SELECT 1')"])
+def test_the_database_that_was_selected_is_selected_again(attempts, cache, select):
+    source = f"""
+    import redis
+    client = redis.Redis("127.0.0.1", PORT)
+    client.rpush("log", 0), client.{select}
+    stop()
+    client.rpush("log", 1)
+    """
+    resume(attempts, cache.port, source, [""], cache.drain)
+
+
+def test_a_grpc_upload_may_fill_one_message_again_and_a_replayed_stream_is_a_future(attempts):
+    source = """
+    import grpc
+    channel = grpc.insecure_channel(f"127.0.0.1:{PORT}")
+    def chunks():
+        chunk = bytearray(1)
+        for chunk[0] in b"abc":
+            yield chunk
+    channel.stream_unary("/test/join", bytes)(chunks())
+    stream = channel.unary_stream("/test/spell")(b"abc")
+    print(list(stream), stream.done(), stream.cancelled(), stream.exception(), isinstance(stream, grpc.Future))
+    stream.add_done_callback(lambda ended: print(ended.code()))
+    stop()
+    """
+    with grpc_server() as (port, heard):
+        resume(attempts, port, source, [""], emptied(heard))

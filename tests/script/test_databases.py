@@ -470,3 +470,250 @@ def test_an_insert_that_was_cut_short_in_a_transaction_does_not_get_a_later_id_u
     assert "later ids from ids_id_seq" in run.parks()
     assert run.attempts.settle("--not-done", env=run.env).code == 0
     assert run.sql(f"select n from {run.env['NAME']}.ids") == [(7,)]
+
+
+TRANSPARENT = {
+    "a generator that fills one row again": """
+        def rows():
+            row = {}
+            for row["n"] in range(3):
+                yield row
+        cursor.executemany("insert into t values (%(n)s)", rows())
+        print(cursor.rowcount)
+        """,
+    "a generator that fails": """
+        db.autocommit = True
+        try:
+            cursor.executemany("insert into t values (%s)", ([6 // n] for n in (2, 1, 0)))
+        except ZeroDivisionError:
+            print("failed")
+        """,
+    "a row that cannot be converted": """
+        cursor.execute("select make_date(y, 1, 1) from unnest(array[2001, 2002, 20226, 2004]) y")
+        for fetch in cursor.fetchone, cursor.fetchall, cursor.fetchone:
+            try:
+                print(fetch())
+            except Exception as error:
+                print(type(error), error)
+        """,
+    "batches from a cursor on the server": """
+        from itertools import islice
+        with db, db.cursor("rows") as named:
+            named.itersize = 4
+            named.execute("select generate_series(1, 9)")
+            while batch := list(islice(named, 3)):
+                print(batch)
+                stop(batch[0][0] // 3 * "never")
+            sys.exit()
+        """,
+    "settings that the driver shows": """
+        cursor.execute("set time zone 'Asia/Tokyo'"), db.commit()
+        cursor.execute("set local datestyle = 'ISO, DMY'")
+        seen = db.info.parameter_status("TimeZone"), db.info.parameter_status("DateStyle")
+        stop()
+        db.commit()
+        print(seen, db.info.parameter_status("TimeZone"), db.info.parameter_status("DateStyle"))
+        """,
+    "notices": """
+        if hasattr(db, "notices"):
+            heard = db.notices
+        else:
+            db.add_notice_handler(lambda notice, add=(heard := []).append: add(notice.message_primary))
+        cursor.execute("do $$ begin raise warning 'skipped'; end $$"), db.commit()
+        stop()
+        print(heard)
+        """,
+    "a column named temp, and functions that leave nothing": """
+        cursor.execute("create function add(int) returns void as 'insert into t values ($1)' language sql")
+        db.commit()
+        cursor.execute("select 1 as temp, add(1), random() < 2")
+        """,
+    "a read under a lock that has been let go": """
+        for statement in "pg_advisory_lock(3)", "count(*) from t", "pg_advisory_unlock(3)":
+            cursor.execute("select " + statement)
+        cursor.execute("insert into t values (1)"), db.commit()
+        """,
+}
+OF_PSYCOPG2 = {
+    "a generator that reads what it has inserted": """
+        def rows():
+            for _ in range(3):
+                (other := db.cursor()).execute("select count(*) from t")
+                yield other.fetchone()
+        cursor.executemany("insert into t values (%s)", rows())
+        """,
+    "an export that names stdin": """
+        import io
+        cursor.copy_expert("copy (select 1 as stdin from generate_series(1, 2) stdin) to stdout", out := io.StringIO())
+        print(out.getvalue())
+        """,
+    "a commit by statement": """
+        cursor.execute("commit")
+        stop()
+        cursor.execute("insert into t values (1)")
+        sys.exit()
+        """,
+}
+OF_MYSQL = {
+    "settings behind comments": """
+        cursor.execute("# Tokyo\\nset time_zone = '+09:00'"), cursor.execute("/*!40101 set @a = 8 */"), db.commit()
+        stop()
+        cursor.execute("select @@time_zone, @a")
+        print(cursor.fetchall())
+        """,
+    "a setting for the next transaction": """
+        cursor.execute("set transaction read only"), db.begin()
+        stop()
+        try:
+            cursor.execute("insert into t values (1, 1)")
+        except driver.Error:
+            print("refused")
+        db.commit()
+        """,
+    "a setting for one statement": """
+        if "MariaDB" in db.get_server_info():
+            cursor.execute("set statement max_statement_time = 600 for insert into t (n) values (1)"), db.commit()
+        """,
+}
+CASES = {(driver, name): source for driver in ("psycopg", "psycopg2") for name, source in TRANSPARENT.items()}
+CASES |= {("psycopg2", name): source for name, source in OF_PSYCOPG2.items()}
+CASES |= {("pymysql", name): source for name, source in OF_MYSQL.items()}
+
+
+@pytest.mark.parametrize("driver, case", CASES)
+def test_a_driver_does_what_it_does_under_python(trial, driver, case):
+    end = "stop()\ncursor.execute('insert into t (n) values (99)')\ndb.commit()"
+    trial(driver, "cursor = (db := connect()).cursor()" + textwrap.dedent(CASES[driver, case]) + end).resumes()
+
+
+FUNCTION = "create function f() returns {} language plpgsql as $$ begin {}; return null; end $$"
+TENANT = "perform set_config('app.tenant', 'a', false)"
+ID = "create table ids (id int primary key auto_increment)", "insert into ids values ()", "commit"
+DOUBTS = {  # The driver, what it does before the crash, what another client does then, and what it does afterwards.
+    "a function's setting": ("psycopg", [FUNCTION.format("int", TENANT), "select f()", "commit"], "", []),
+    "a trigger's setting": (
+        "psycopg2",
+        [
+            FUNCTION.format("trigger", TENANT),
+            "create table watched (); create trigger g after delete on watched execute function f()",
+            "delete from watched",
+            "commit",
+        ],
+        "",
+        [],
+    ),
+    "what no rollback undoes": ("pg8000", ["select pg_reload_conf()"], "", []),
+    "a read under a lost lock": (
+        "psycopg",
+        ["select pg_advisory_lock(2)", "select count(*) from t", "commit"],
+        "insert into {}.t values (5)",
+        [],
+    ),
+    "a read under a row lock": (
+        "psycopg",
+        ["select 1 from t for update limit 0", "select count(*) from t"],
+        "insert into {}.t values (5)",
+        [],
+    ),
+    "a snapshot": ("pymysql", ["select count(*) from t"], "insert into {}.t (n) values (5)", []),
+    "a computed variable": ("pymysql", ["set @id = uuid()", "commit"], "", []),
+    "the last id": ("pymysql", ID, "", ["update t set n = 0", "select last_insert_id()"]),
+    "the last id, in a redo": ("pymysql", [*ID, "update t set n = last_insert_id()"], "", []),
+    "a copy of rows that were then changed": (
+        "psycopg",
+        ["insert into t select n from t", "other: create table later ()"],
+        "",
+        [],
+    ),
+}
+
+
+@pytest.mark.parametrize("case", DOUBTS)
+def test_what_cannot_be_restored_parks_until_it_is_settled(trial, case):
+    driver, before, meanwhile, after = DOUBTS[case]
+    source = f"""
+    def make(statement, own=connect()):
+        db = connect() if statement.startswith("other: ") else own
+        if statement != "commit":
+            db.cursor().execute(statement.removeprefix("other: "))
+        if statement == "commit" or db is not own:
+            db.commit()
+        if db is not own:
+            db.close()
+    list(map(make, {before!r}))
+    stop()
+    list(map(make, {[*after, "insert into t (n) values (1)", "commit"]!r}))
+    """
+    run = trial(driver, source)
+    run.crash()
+    if meanwhile:
+        run.sql(meanwhile.format(run.env["NAME"]))
+    assert "--not-done" in (reason := run.parks()) and 1 not in run.rows()
+    outcome = run.attempts.settle("--not-done", env=run.env)
+    assert outcome.code == 0 and run.rows().count(1) == 1, reason + outcome.stderr
+
+
+def test_a_write_that_no_rollback_undid_can_be_left_out(trial):
+    source = """
+    cursor = (db := connect()).cursor()
+    cursor.execute("create table kept (n int) engine = MyISAM")
+    cursor.execute("insert into t values (1, 1)"), cursor.execute("insert into kept values (1)")
+    stop()
+    db.commit()
+    """
+    run = trial("pymysql", source)
+    run.crash()
+    assert "cannot roll back" in run.parks()
+    assert run.attempts.settle("--done", env=run.env).code == 0
+    assert run.rows() == [1] and run.sql(f"select * from {run.env['NAME']}.kept") == [(1,)]
+
+
+def killed_at(run, is_there):
+    process = run.attempts.scripts.start("run", "--run-id=r", run.attempts.path, **run.attempts.how(run.env))
+    wait_until(is_there)
+    process.kill(), process.wait()
+
+
+def test_a_query_that_was_cut_short_in_one_thread_repeats_no_commit_of_another(trial, postgres):
+    source = """
+    import threading
+    def report():
+        connect().execute("select count(*) from gate")
+    def pay():
+        db = connect()
+        for n in range(4):
+            db.execute("insert into t values (%s)", [n]), db.commit(), pause(n)
+        db.execute("select 1 from gate")
+        db.execute("insert into t values (4)"), db.commit()
+    threads = [threading.Thread(target=work) for work in (report, pay)]
+    [thread.start() for thread in threads], [thread.join() for thread in threads]
+    """
+    run = trial("psycopg", source)
+    run.sql(f"create table {(gate := run.env['NAME'] + '.gate')} ()")
+    with psycopg.connect(postgres.info.dsn) as keeper:
+        keeper.execute(f"lock table {gate}")
+        killed_at(run, lambda: len(run.sql(f"select 1 from pg_locks where relation = '{gate}'::regclass")) == 3)
+    run.attempts.finish(env=run.env)
+    assert run.rows() == [0, 1, 2, 3, 4]
+
+
+def test_a_resume_ends_the_session_of_an_attempt_whose_connection_was_never_closed(trial):
+    """The script's socket stays open in the test, so the server hears nothing of the crash, as after a power cut."""
+    source = """
+    import ctypes
+    (db := connect()).execute("insert into t values (1, 1)")
+    if "CRASH" in os.environ:  # sendmsg, with the descriptor.
+        words = ctypes.c_size_t * 7
+        byte, rights = ctypes.c_char(), words(20, 1 | 1 << 32, db.fileno())
+        pieces = words(ctypes.addressof(byte), 1)
+        ctypes.CDLL(None).sendmsg(0, words(0, 0, ctypes.addressof(pieces), 1, ctypes.addressof(rights), 24), 0)
+    stop()
+    db.commit()
+    """
+    run, (ours, theirs) = trial("psycopg", source), socket.socketpair()
+    with ours, theirs:
+        how = run.attempts.how(run.env | {"CRASH": ""})
+        assert run.attempts.scripts.start("run", "--run-id=r", run.attempts.path, stdin=theirs, **how).wait(120) == -9
+        assert run.sql("select 1 from pg_stat_activity where state = 'idle in transaction' and query like '%(1, 1)'")
+        run.attempts.finish(env=run.env)
+    assert run.rows() == [1]

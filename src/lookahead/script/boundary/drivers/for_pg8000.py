@@ -3,6 +3,9 @@
 from __future__ import annotations
 
 import socket
+from collections import deque
+from collections.abc import Iterator
+from contextlib import contextmanager
 from functools import partial
 from inspect import signature
 from typing import Any
@@ -21,8 +24,21 @@ class _Session(sql.Database):
     def autocommits(self) -> bool:
         return True
 
-    def ask(self, sql: str) -> Any:
-        return self.connection.execute_simple(sql).rows[0][0]
+    def rows(self, sql: str) -> list[Any]:
+        return self.connection.execute_simple(sql).rows or []
+
+    @contextmanager
+    def listening(self, news: list[Any]) -> Iterator[None]:
+        notices, self.connection.notices = self.connection.notices, deque()
+        try:
+            yield
+        finally:
+            news += self.connection.notices
+            self.connection.notices = notices
+
+    def deliver(self, news: list[Any], is_replayed: bool) -> None:
+        for notice in news:
+            self.connection.notices.append(notice)
 
     def end(self, commit: bool) -> None:
         self.connection.execute_simple("commit" if commit else "rollback")
@@ -44,6 +60,7 @@ def adapt(port: Port, core: Any) -> None:
 
         connect = partial(real, connection, *args, **kwargs)
         sql.log_in(port, connect, lambda _: dict(connection.parameter_statuses), stand_in)
+        session_of(connection).note_login(int.from_bytes(connection._backend_key_data[:4]), connection._usock.fileno())
 
     @port.around(kind, "execute_simple", "execute_unnamed")
     def _(real: Hook, connection: Any, statement: str, *args: Any, **kwargs: Any) -> Any:

@@ -7,7 +7,7 @@ from typing import Any
 
 from lookahead.script.boundary.drivers import values
 from lookahead.script.boundary.drivers.port import Call, Hook, Port
-from lookahead.script.boundary.drivers.sessions import Owed, Session, summary
+from lookahead.script.boundary.drivers.sessions import Owed, Session
 
 _ATTRIBUTE = "_lookahead_session"
 _GREETING = "helo_resp", "ehlo_resp", "esmtp_features", "does_esmtp"
@@ -64,9 +64,9 @@ def adapt(port: Port, smtplib: Any) -> None:
                 vars(smtp).update(zip(_GREETING, outcome.state[0], strict=True))
             again = call._replace(act=partial(act, values.frozen(args), kwargs))
             if name in _OPENING:
-                session.owe(again, outcome, lambda: True)  # A greeting tells the time.
+                session.owe(Owed.of(again, outcome, lambda: True))  # A greeting tells the time.
             elif name in _ENVELOPE:
-                session.envelope.append(Owed(again, summary(outcome)))
+                session.envelope.append(Owed.of(again, outcome))
             elif name in (*_DELIVERIES, "rset"):
                 session.envelope.clear()
         if name == "quit" or (outcome.is_replayed and outcome.state and not outcome.state[1]):

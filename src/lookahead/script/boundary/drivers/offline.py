@@ -2,6 +2,7 @@
 
 from __future__ import annotations
 
+import re
 import socket
 import struct
 from contextlib import suppress
@@ -49,5 +50,6 @@ def _serve(listener: socket.socket, parameters: dict[str, str | None]) -> None:
             told = [_message(b"S", f"{name}\0{value}\0".encode()) for name, value in parameters.items() if value]
             client.sendall(b"".join([_message(b"R", bytes(4)), *told, _message(b"K", bytes(8)), _READY]))
             while heard.read(1) == b"Q":  # Only settings come here.
-                heard.read(int.from_bytes(heard.read(4)) - 4)
-                client.sendall(_message(b"C", b"SET\0") + _READY)
+                found = re.findall(rb"set (\w+) to E'(.*)'", heard.read(int.from_bytes(heard.read(4)) - 4))
+                told = [_message(b"S", b"%s\0%s\0" % pair) for pair in found]
+                client.sendall(b"".join([*told, _message(b"C", b"SET\0"), _READY]))

@@ -15,10 +15,16 @@ class Owed(NamedTuple):
 
     call: Call
     gave: bytes
+    number: int  # Of its step.
     may_differ: Callable[[], bool] = lambda: False
+    prepare: Callable[[], None] = lambda: None  # It may park the run.
+
+    @classmethod
+    def of(cls, call: Call, outcome: Outcome, may_differ: Callable[[], bool] = lambda: False) -> Owed:
+        return cls(call, _summary(outcome), outcome.number, may_differ)
 
 
-def summary(outcome: Outcome) -> bytes:
+def _summary(outcome: Outcome) -> bytes:
     """An error is told by its class alone, since its text may name the connection."""
     return values.digest(type(outcome.error).__name__ if outcome.error else (outcome.value,))
 
@@ -29,15 +35,15 @@ class Session:
     def __init__(self, port: Port) -> None:
         self.port = port
         self.owed: list[Owed] = []
-        self.lost: str | None = None  # Why it cannot be restored.
+        self.lost: dict[str, int] = {}  # What cannot be restored, and the last step that has to do with it.
 
-    def owe(self, call: Call, outcome: Outcome, may_differ: Callable[[], bool] = lambda: False) -> Owed:
-        self.owed.append(owed := Owed(call, summary(outcome), may_differ))
+    def owe(self, owed: Owed) -> Owed:
+        self.owed.append(owed)
         self.port.fence.behind.add(self)
         return owed
 
-    def lose(self, why: str) -> None:
-        self.lost = self.lost or why
+    def lose(self, what: str, number: int) -> None:
+        self.lost[what] = max(number, self.lost.get(what, 0))
         self.port.fence.behind.add(self)
 
     def on_caught_up(self) -> None:
@@ -46,26 +52,50 @@ class Session:
 
     def restore(self) -> None:
         """Call this before anything is done live."""
-        if self.lost:
-            self.port.park(self.lost)
+        self.check_lost()
         owed, self.owed = self.owed, []
         self.redo(owed)
 
-    def redo(self, calls: list[Owed]) -> None:
-        for call, gave, may_differ in calls:
-            with self.port.aside():
-                outcome = call.make()
-                if summary(outcome) == gave or (not outcome.error and may_differ()):
-                    continue
-                with suppress(Exception):
-                    self.abandon()
-            got = f"raised {type(outcome.error).__name__}" if outcome.error else "gave another result"
-            self.port.park(
-                f"a {self.port.library} connection was lost with the crash in the middle of its work, which its server "
-                f"has undone. That work was tried again, but {call.shown} {got}, so it has been undone again. Resume "
-                "once the server is as it was, or start afresh under a new run id. To avoid this, commit before the "
-                "next slow call."
+    def check_lost(self) -> None:
+        if self.lost:
+            latest = sorted(self.lost, key=self.lost.__getitem__, reverse=True)
+            what = "; ".join(latest[:3]) + "; and more" * (len(latest) > 3)
+            self.doubt(
+                f"a {self.port.library} session was lost with the crash, and with it {what}. If the script can go on "
+                "without that, settle it as not done.",
+                f"session.{self.lost[latest[0]]}",
             )
+            self.lost = {}
+
+    def doubt(self, reason: str, key: str) -> None:
+        """Park, unless the operator has answered this very doubt."""
+        if not self.port.is_allowed(key):
+            self._park(reason, key)
+
+    def redo(self, calls: list[Owed]) -> None:
+        for owed in calls:
+            owed.prepare()
+            with self.port.aside():
+                outcome = owed.call.make()
+                if _summary(outcome) == owed.gave or (not outcome.error and owed.may_differ()):
+                    continue
+            got = f"raised {type(outcome.error).__name__}" if outcome.error else "gave another result"
+            reason = (
+                f"a {self.port.library} connection was lost with the crash in the middle of its work, which its server "
+                f"has undone. That work was tried again, but {owed.call.shown} {got}, so it has been undone again. To "
+                "avoid this, commit and unlock before the next slow call. Resume once the server is as it was"
+            )
+            if outcome.error:  # The transaction may have failed, and its commit would then save nothing.
+                self._park(f"{reason}.")
+            self.doubt(
+                f"{reason}, or settle it as not done to let the script go on with the results that it had.",
+                f"redo.{calls[-1].number}",
+            )
+
+    def _park(self, reason: str, key: str | None = None) -> None:
+        with self.port.aside(), suppress(Exception):
+            self.abandon()
+        self.port.park(reason, key)
 
     def abandon(self) -> None:
         """Undo what `redo` has done, at once."""

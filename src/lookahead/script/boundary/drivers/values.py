@@ -8,6 +8,7 @@ import pickle
 import re
 import sys
 from collections import namedtuple
+from collections.abc import Iterable, Iterator
 from contextlib import suppress
 from copy import deepcopy
 from hashlib import blake2b
@@ -77,6 +78,24 @@ def digest(value: Any) -> bytes:
     except Exception:  # It holds a cycle, or an object that refuses.
         file = io.BytesIO(_ADDRESS.sub("", repr(value)).encode(errors="replace"))
     return blake2b(file.getbuffer(), digest_size=16).digest()
+
+
+def drawn(items: Iterable[Any], failures: list[Exception]) -> list[Any]:
+    """Each as it was when it was given, since a generator may fill one object again. Its error goes to `failures`."""
+    copies = []
+    try:
+        for item in items:
+            copies.append(frozen(item))
+    except Exception as error:
+        failures.append(error)
+    return copies
+
+
+def failing(items: Iterable[Any], failure: Exception | None) -> Iterator[Any]:
+    """For the driver, in place of what was `drawn`."""
+    yield from items
+    if failure:
+        raise failure
 
 
 def frozen(value: Any) -> Any:

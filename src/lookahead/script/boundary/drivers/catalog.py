@@ -1,0 +1,124 @@
+"""Follows a statement into the functions, views and triggers that its server has, to see what else it may have done.
+
+The server is asked once, when a resumed run is about to use a connection, so a run that never crashes pays nothing.
+Names are matched in every schema, and code that cannot be read may have done anything.
+"""
+
+from __future__ import annotations
+
+import re
+from collections import defaultdict
+from collections.abc import Iterable
+from typing import Any, NamedTuple
+
+from lookahead.script.boundary.drivers import statements
+from lookahead.script.boundary.drivers.statements import MYSQL, POSTGRES
+
+# Each row is a name, when it counts, and code. It counts if it is called, named, or named by a write.
+# In place of code, "?" may do anything, and "!" does something that a rollback does not undo.
+QUERIES = {
+    POSTGRES: [
+        """
+        select proname::text, 'called', case
+            when nspname = 'pg_catalog' then '!' when lanname not in ('sql', 'plpgsql') then '?'
+            when prosrc = '' then pg_catalog.pg_get_functiondef(p.oid) else prosrc end
+        from pg_catalog.pg_proc p join pg_catalog.pg_namespace n on n.oid = pronamespace
+            join pg_catalog.pg_language l on l.oid = prolang
+        where nspname <> 'information_schema' and (lanname not in ('c', 'internal') or prorettype <> 'trigger'::regtype)
+            and (provolatile = 'v' or (nspname <> 'pg_catalog' and lanname in ('sql', 'plpgsql')))
+        union all select relname::text, 'named', pg_catalog.pg_get_ruledef(r.oid)
+        from pg_catalog.pg_rewrite r join pg_catalog.pg_class c on c.oid = ev_class
+            join pg_catalog.pg_namespace n on n.oid = relnamespace
+        where nspname not in ('pg_catalog', 'information_schema')
+        union all select relname::text, 'written', pg_catalog.quote_ident(proname) || '()'
+        from pg_catalog.pg_trigger join pg_catalog.pg_class c on c.oid = tgrelid
+            join pg_catalog.pg_proc p on p.oid = tgfoid
+        where not tgisinternal
+        """
+    ],
+    MYSQL: [
+        """
+        select table_name, 'written', '!'
+        from information_schema.tables join information_schema.engines using (engine)
+        where transactions <> 'YES' and table_schema not in ('mysql', 'information_schema', 'performance_schema', 'sys')
+        """,
+        "select table_name, 'named', view_definition from information_schema.views where table_schema <> 'sys'",
+        "select event_object_table, 'written', action_statement from information_schema.triggers",
+        "select routine_name, 'called', routine_definition from information_schema.routines",
+    ],
+}
+_UNDONE_BY_ROLLBACK = re.compile(
+    r"random\w*|gen_random_\w+|gen_salt|pgp_\w+|uuid_generate_\w+|uuidv\d|clock_timestamp|timeofday|(next|curr|last)val"
+    r"|pg_sleep\w*|pg_notify|pg_(try_)?advisory_\w+|set_config|setseed|pg_\w+_size|lo_(?!export)\w+|lo(read|write)"
+    r"|system|bernoulli|pg_is_in_recovery|pg_(current|last|stat_get|blocking)_\w+|current_query|array_(shuffle|sample)"
+)
+_NEXT_STATEMENT = re.compile(r";|\b(?:begin|then|else|loop|do)\b")
+_SETS = {
+    POSTGRES: re.compile(
+        r"^(set(?! (local|constraints|transaction)\b)|reset|listen|load|prepare|discard)\b"
+        r"|\bset_config\b(?!.*true ?\)$)"
+    ),
+    MYSQL: re.compile(r"^(set(?! new ?\.)|prepare|handler)\b|@"),
+}
+_DYNAMIC = re.compile(r"\bexecute\b")
+_OUTLASTS = re.compile(r"\bcopy\b.*\b(program|to) ''|\binto (outfile|dumpfile)\b|\b(setval|next value)\b")
+_WRITES = re.compile(r"\b(insert|update|delete|merge|replace|truncate|copy|load)\b")
+_DOLLARS = re.compile(r"[^$']*(\$\w*\$)(.*)\1\s*(language plpgsql)?[\s;]*", re.S | re.I)
+
+
+class Use(NamedTuple):
+    """What some code mentions, and what it does by itself."""
+
+    names: frozenset[str] = frozenset()
+    calls: frozenset[str] = frozenset()
+    writes: bool = False
+    leaves: bool = False  # Something in the session.
+    outlasts: bool = False  # A rollback.
+
+
+_ANYTHING = Use(leaves=True, outlasts=True)
+
+
+def use_of(text: str, dialect: str) -> Use:
+    """For a statement of the script's. `classify` tells what that leaves by itself."""
+    words = statements.bare(text, dialect)
+    if dialect == POSTGRES and re.search(r"(^|; ?)do\b", words):
+        block = words.rstrip("; ") in ("do ''", "do '' language plpgsql") and _DOLLARS.fullmatch(text)
+        return _use_of_code(block[2], dialect) if block else _ANYTHING
+    return _mentions(words)
+
+
+def _mentions(words: str) -> Use:
+    calls = {*statements.CALLED.findall(words), *re.findall(r"\bcall (?:\w+ ?\. ?)?(\w+)", words)}
+    names = frozenset(re.findall(r"\b[^\W\d]\w*", words))
+    return Use(names, frozenset(calls), bool(_WRITES.search(words)), False, bool(_OUTLASTS.search(words)))
+
+
+def _use_of_code(code: str | None, dialect: str) -> Use:
+    if code == "!":
+        return Use(outlasts=True)
+    if not code or code == "?" or _DYNAMIC.search(words := statements.bare(code, dialect)):
+        return _ANYTHING
+    parts = [part.strip() for part in _NEXT_STATEMENT.split(words)]
+    leaves = any(_SETS[dialect].search(part) or statements.UNIQUE[dialect].search(part) for part in parts)
+    return _mentions(words)._replace(leaves=leaves)
+
+
+class Catalog:
+    def __init__(self, rows: Iterable[Any], dialect: str) -> None:
+        self._dialect = dialect
+        self._code: dict[tuple[str, str], list[str | None]] = defaultdict(list)
+        for name, when, code in rows:
+            if not (when == "called" and code in ("!", "?") and _UNDONE_BY_ROLLBACK.fullmatch(name)):
+                self._code[statements.as_word(name), when].append(code)
+
+    def reach(self, use: Use) -> Use:
+        """With `leaves` and `outlasts` of all the code that it may run."""
+        found, seen = [use], set[tuple[str, str]]()
+        for one in found:
+            keys = {(name, "called") for name in one.calls} | {(name, "named") for name in one.names}
+            keys |= {(name, "written") for name in one.names if one.writes or use.writes}
+            for key in keys & self._code.keys() - seen:
+                seen.add(key)
+                found += [_use_of_code(code, self._dialect) for code in self._code[key]]
+        return use._replace(leaves=any(one.leaves for one in found), outlasts=any(one.outlasts for one in found))

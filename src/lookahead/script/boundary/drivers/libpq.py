@@ -1,0 +1,59 @@
+"""What the sessions of psycopg and psycopg2 share: libpq shows some settings, and the drivers compute with them."""
+
+from __future__ import annotations
+
+from collections.abc import Iterator
+from contextlib import contextmanager, suppress
+from typing import Any
+
+from lookahead.script.boundary.drivers import sql
+from lookahead.script.boundary.drivers.port import Port
+
+_SHOWN = "TimeZone", "DateStyle", "IntervalStyle", "client_encoding", "standard_conforming_strings", "application_name"
+
+
+class Session(sql.Database):
+    """Its news are notices, and pairs of a setting's name and its new value."""
+
+    def __init__(self, port: Port, connection: Any) -> None:
+        super().__init__(port, connection)
+        self._before_replay: dict[str, str] = {}  # The real values of the settings that replay has changed.
+
+    def parameter(self, name: str) -> str:
+        raise NotImplementedError
+
+    def holding_notices(self, news: list[Any]) -> Any:
+        raise NotImplementedError
+
+    def notify(self, notice: Any) -> None:
+        raise NotImplementedError
+
+    @contextmanager
+    def listening(self, news: list[Any]) -> Iterator[None]:
+        before = self._parameters()
+        try:
+            with self.holding_notices(news):
+                yield
+        finally:
+            news += [pair for pair in self._parameters() if pair not in before]
+
+    def deliver(self, news: list[Any], is_replayed: bool) -> None:
+        for one in news:
+            if type(one) is not tuple:
+                self.notify(one)
+            elif is_replayed and not self.state.is_closed:
+                self._before_replay.setdefault(one[0], self.parameter(one[0]))
+                self._set(*one)
+
+    def restore(self) -> None:
+        while self._before_replay and not self.is_offline:
+            self._set(*self._before_replay.popitem())
+        super().restore()
+
+    def _parameters(self) -> list[tuple[str, str]]:
+        return [] if self.connection.closed else [(name, self.parameter(name)) for name in _SHOWN]
+
+    def _set(self, name: str, value: str) -> None:
+        quoted = value.replace("\\", "\\\\").replace("'", "''")
+        with self.port.aside(), self.listening([]), self.apart(), suppress(Exception):  # A live call tells of that.
+            self.rows(f"set {name} to E'{quoted}'")
