@@ -94,7 +94,8 @@ def test_times_modes_and_links_inside_the_folder_are_kept(tmp_path):
     for name in ("keys/id", "keys", "main.py", "latest"):
         here, there = (root / name).lstat(), (copy / name).lstat()
         assert (here.st_mode, here.st_mtime_ns) == (there.st_mode, there.st_mtime_ns)
-    assert [path.name for path in copy.iterdir() if path.is_symlink()] == ["latest"]
+    links = {path.name: os.readlink(path) for path in copy.iterdir() if path.is_symlink()}
+    assert links == {"latest": "keys", "absolute": "main.py", "roundabout": "main.py"}
     assert (copy / "to-ignored").read_text() == "b"
 
 
@@ -161,6 +162,17 @@ def test_a_missing_script_is_named(tmp_path):
         ("name = input()", True),
         ("from helpers.io import ask_user", True),
         ("client.responses.create(input='hello')", False),
+        ("city = block.input.get('city')  # Not from stdin.", False),
+        ("ask('Sum up the input. Take input (below) as text')", False),
+        ("def run(input): return input.get('city')", False),
+        ("child = Popen(['cat'], stdin=PIPE)\nchild.stdin.write(b'')", False),
+        ("for line in iter(input, ''): pass", True),
+        ("from sys import stdin as lines", True),
+        ("import fileinput", True),
+        ("sys.path.insert(0, 'helpers')\nfrom io import ask_user", True),
+        ("runpy.run_path('other.py')", True),
+        ("open(0).read()", True),
+        ("open('/dev/stdin').read()", True),
     ],
 )
 def test_standard_input_is_wanted_only_by_scripts_that_mention_it(tmp_path, source, reads):

@@ -13,6 +13,7 @@ import click
 from lookahead.client import Client, Conflict, UnknownRun
 from lookahead.client.command import attend, output_printer, print_json, print_output
 from lookahead.client.describe import (
+    FAILED,
     STATES,
     STOPPABLE,
     STOPPED,
@@ -27,8 +28,8 @@ from lookahead.client.describe import (
     trouble,
 )
 from lookahead.core import limits
-from lookahead.core.errors import UsageError
-from lookahead.core.kept import KEPT, LEFT_OUT, File
+from lookahead.core.errors import UsageError, say
+from lookahead.core.kept import ENVIRONMENT, KEPT, LEFT_OUT, File
 from lookahead.core.messages import Output
 from lookahead.report.summary import printable
 from lookahead.store.base import Run
@@ -109,15 +110,19 @@ def files(client: Client, run_id: str, into: str | None, force: bool, as_json: b
     """List or fetch the files that a cluster run made or changed."""
     made = client.files(run_id, into, force)
     if as_json:
-        return print_json([*map(describe_file, made)])
-    if not made:
-        return click.echo("The run made and changed no files.")
-    _print_files(made)
-    tally = tally_of(client.show(run_id))
-    if unnamed := tally and tally.left_out - sum(file.fate == LEFT_OUT for file in made):
-        click.echo(f"{unnamed:,} more were left out.")
-    if into is not None:
-        click.echo(f"Wrote {sum(file.fate == KEPT for file in made):,} into {printable(into)}.")
+        print_json([*map(describe_file, made)])
+    elif not made:
+        click.echo("The run made and changed no files.")
+    else:
+        _print_files(made)
+        tally = tally_of(client.show(run_id))
+        if unnamed := tally and tally.left_out - sum(file.fate == LEFT_OUT for file in made):
+            click.echo(f"{unnamed:,} more were left out.")
+        if into is not None:
+            click.echo(f"Wrote {sum(file.fate == KEPT for file in made):,} into {printable(into)}.")
+    if into is not None and (lost := [file for file in made if file.fate == LEFT_OUT and file.reason != ENVIRONMENT]):
+        say(f"not all that the run wrote could be fetched: {lost[0].path!r} was left out, since {lost[0].reason}")
+        sys.exit(FAILED)
 
 
 def _print_files(made: Sequence[File]) -> None:

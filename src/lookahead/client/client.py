@@ -54,8 +54,11 @@ class Client:
         """Read a script's folder now, to submit it many times. The cluster's own files are left out."""
         private = [state_folder()]
         if self.config:
-            own = (os.path.join(self.config.folder, name) for name in ("logs", "run", "data"))
-            private += [self.config.path, self.config.folder, *own, *(node.data for node in self.config.nodes)]
+            nodes, place = self.config.nodes, self.config.folder
+            private += [self.config.path, *(node.data for node in nodes)]
+            # Beside a submitter's copy of cluster.toml, folders of these names are the project's own.
+            if any(os.path.exists(os.path.join(place, "run", f"{node.name}.lock")) for node in nodes):
+                private += [place, *(os.path.join(place, name) for name in ("logs", "run"))]
         return folder.pack(script, private, self.config.key("folder names")[:16] if self.config else b"")
 
     def submit(

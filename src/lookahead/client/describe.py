@@ -24,8 +24,10 @@ CANCELLED, FAILED = 130, 70
 
 
 def exit_code(run: Run) -> int | None:
-    """As a shell would report it. None while the run is active."""
+    """As a shell would report it. None while the run is active. A run that has lost files has not succeeded."""
     if run.state == "finished" and run.ending:
+        if run.ending.code == 0 and (tally := tally_of(run)) and tally.lost:
+            return FAILED
         return run.ending.code if run.ending.code >= 0 else 128 - run.ending.code
     return None if run.state in ACTIVE else {"parked": PARKED, "failed": FAILED}.get(run.state, CANCELLED)
 

@@ -7,25 +7,21 @@ import os
 import re
 import stat
 from collections.abc import Collection, Iterator
-from typing import TYPE_CHECKING, NamedTuple
+from typing import NamedTuple
 
+from lookahead.client import ignores
+from lookahead.client.stdin_use import reads_stdin
 from lookahead.core import bundle
 from lookahead.core.api import Refused
 from lookahead.core.bundle import MAX_CONTENT, MAX_FILES, Entry
 from lookahead.core.errors import UsageError
 from lookahead.core.job import MIB
 
-if TYPE_CHECKING:
-    from pathspec import GitIgnoreSpec
-
-    Rules = tuple[tuple[str, GitIgnoreSpec], ...]  # Each with the path of its file. Later ones win.
-
-IGNORE_FILES = (".gitignore", ".lookaheadignore")
 _REPOSITORIES = frozenset({".git", ".hg", ".svn"})  # Shipped only if a .lookaheadignore says so, and then whole.
 _DOTENV = re.compile(rb"(^|/)(\.env(rc|\.(?!example$|sample$|template$)[^/]+)?|[^/]+\.env)$")
 _POINTER = re.compile(rb"(?mi)^\s*(?:gitdir:|worktree\s*=)\s*\"?(.*?)\"?\s*$")
+_RUNS_BY_NAME = rb"(?m)^.*(?:run_path|run_module|exec).*$"
 _MARKS_OF_INSTALLATIONS = ("pyvenv.cfg", "conda-meta", "run/gateway1.lock", "run/store1.lock", "run/runner1.lock")
-_READS_STDIN = re.compile(rb"\bstdin\b|__stdin__|\b(input|fileinput|FileType)\b\s*[(.]|\b(open|fdopen|read)\(\s*0\b")
 
 
 class Shipment(NamedTuple):
@@ -51,14 +47,17 @@ class Shipment(NamedTuple):
         return [os.fsdecode(entry.path) for entry in self.entries if entry.data and _DOTENV.search(entry.path)]
 
     def reads_stdin(self) -> bool:
-        """Whether the script, or a module of its folder that it names, mentions standard input."""
+        """Whether the script, or a module of its folder that it names, may read standard input."""
         unseen = {path: data for path, data, *_ in self.entries if data and path.endswith(b".py")}
         sources = [data or b"" for path, data, *_ in self.entries if path == os.fsencode(self.script)]
         for source in sources:
-            if _READS_STDIN.search(source):
+            if reads_stdin(source):
                 return True
             words = set(re.findall(rb"[\w\x80-\xff]+", b" ".join(re.findall(rb"(?m)^.*import.*$", source))))
-            sources += [unseen.pop(path) for path in list(unseen) if re.split(rb"[/.]", path)[0] in words]
+            # Any folder may be on the search path, and a module may be named in a string, as for `runpy`.
+            words.update(re.findall(rb"""(\w+)(?:\.py)?["']""", b" ".join(re.findall(_RUNS_BY_NAME, source))))
+            named = [path for path in unseen if not words.isdisjoint(path.removesuffix(b".py").split(b"/"))]
+            sources += map(unseen.pop, named)
         return False
 
 
@@ -75,7 +74,8 @@ def pack(script: str | os.PathLike[str], private: Collection[str] = (), salt: by
             size += status.st_size if stat.S_ISREG(status.st_mode) else 0
             if len(found) > MAX_FILES or size > MAX_CONTENT:
                 raise _too_large(root, found)
-        entries = tuple(_entry(root, path, status) for path, status in found)
+        twins = _hard_links(found)
+        entries = tuple(_entry(root, path, status)._replace(inode=twins.get(path, 0)) for path, status in found)
     except OSError as error:
         raise UsageError(
             f"cannot ship {error.filename} ({error.strerror}): make it readable, or list it in {root}/.lookaheadignore"
@@ -88,9 +88,20 @@ def pack(script: str | os.PathLike[str], private: Collection[str] = (), salt: by
 class _Place(NamedTuple):
     """Where the walk is."""
 
-    rules: Rules
+    gits: ignores.Patterns = ()
+    ours: ignores.Patterns = ()  # From .lookaheadignore files, which come after all of git's.
     above: tuple[object, ...] = ()  # The folders that led here, so that a link back to one of them is left out.
     in_repository: bool = False  # Inside a `.git`, which patterns such as `logs/` must not damage.
+    in_ignored: bool = False  # Inside a folder that git ignores, for the sake of something that `ours` bring back.
+
+    def with_rules_of(self, folder: str) -> _Place:
+        gits, ours = (ignores.read(os.path.join(folder, name), folder) for name in (".gitignore", ".lookaheadignore"))
+        return self._replace(gits=self.gits + gits, ours=self.ours + ours)
+
+    def is_ignored(self, path: str, is_folder: bool) -> bool:
+        if (verdict := ignores.verdict(self.ours, path, is_folder)) is not None:
+            return verdict
+        return self.in_ignored or bool(ignores.verdict(self.gits, path, is_folder))
 
 
 class _Walk:
@@ -101,27 +112,26 @@ class _Walk:
 
     def everything(self, root: str) -> Iterator[tuple[str, os.stat_result]]:
         shipped = {root}
-        for path, status in self._below(root, _Place(_rules_above(root))):
+        for path, status in self._below(root, _place_above(root)):
             shipped.add(path)
             yield path, status
         links, self._links = self._links or [], None
         for path, place in links:
-            target = os.readlink(path)
-            inside = os.path.normpath(os.path.join(os.path.dirname(os.path.relpath(path, root)), target))
-            stays_inside = not os.path.isabs(inside) and inside.partition("/")[0] != ".."
-            if stays_inside and os.path.realpath(path) == os.path.normpath(os.path.join(root, inside)) in shipped:
+            if os.path.realpath(path) in shipped or not os.path.exists(path):
                 yield path, os.lstat(path)
             else:
                 yield from self._at(path, os.stat(path), place)
 
     def _below(self, folder: str, place: _Place) -> Iterator[tuple[str, os.stat_result]]:
-        names = os.listdir(folder)
-        rules = place.rules + _rules([os.path.join(folder, name) for name in IGNORE_FILES if name in names])
         in_repository = place.in_repository or (os.path.basename(folder) in _REPOSITORIES and bool(place.above))
-        place = _Place(rules, (*place.above, _inode(os.stat(folder))), in_repository)
-        for name in names:
+        in_ignored = bool(place.above) and place.is_ignored(folder, True)
+        above = (*place.above, _inode(os.stat(folder)))
+        place = place.with_rules_of(folder)._replace(above=above, in_repository=in_repository, in_ignored=in_ignored)
+        for name in os.listdir(folder):
             path = os.path.join(folder, name)
-            if not os.path.exists(path) or self._stays_behind(path, status := os.stat(path), place):
+            if not os.path.lexists(path):
+                continue
+            if self._stays_behind(path, status := os.stat(path, follow_symlinks=os.path.exists(path)), place):
                 continue
             if self._links is not None and os.path.islink(path):
                 self._links.append((path, place))
@@ -143,9 +153,10 @@ class _Walk:
         if place.in_repository:  # Through `worktrees`, git would act on the user's other checkouts.
             return name == "worktrees" and os.path.exists(os.path.join(folder, "HEAD"))
         if name in _REPOSITORIES:
-            ours = tuple(rule for rule in place.rules if rule[0].endswith(IGNORE_FILES[1]))
-            return _verdict(path, is_folder, ours) is not False
-        return path != self._script and bool(_verdict(path, is_folder, place.rules))
+            return ignores.verdict(place.ours, path, is_folder) is not False
+        if is_folder and ignores.verdict(place.ours, path, True) is None and ignores.reaches_into(place.ours, path):
+            return False
+        return path != self._script and place.is_ignored(path, is_folder)
 
 
 def _check_pointers(root: str, entries: tuple[Entry, ...]) -> None:
@@ -162,6 +173,15 @@ def _check_pointers(root: str, entries: tuple[Entry, ...]) -> None:
                     )
 
 
+def _hard_links(found: list[tuple[str, os.stat_result]]) -> dict[str, int]:
+    """A number for each file that is shipped under several names, by path."""
+    names: dict[tuple[int, int], list[str]] = {}
+    for path, status in sorted(item for item in found if item[1].st_nlink > 1 and stat.S_ISREG(item[1].st_mode)):
+        names.setdefault(_inode(status), []).append(path)
+    shared = (paths for paths in names.values() if paths[1:])
+    return {path: number for number, paths in enumerate(shared, 1) for path in paths}
+
+
 def _inode(status: os.stat_result) -> tuple[int, int]:
     return status.st_dev, status.st_ino
 
@@ -171,49 +191,19 @@ def _is_installation(folder: str) -> bool:
     return any(os.path.exists(os.path.join(folder, mark)) for mark in _MARKS_OF_INSTALLATIONS)
 
 
-def _rules(files: list[str]) -> Rules:
-    """Each file's patterns apply to the folder that it is in."""
-    return tuple((path, spec) for path in files if (spec := _patterns(path)))
-
-
-def _patterns(path: str) -> GitIgnoreSpec | None:
-    if not os.path.isfile(path):
-        return None
-    with open(path, encoding="utf-8-sig", errors="surrogateescape") as file:
-        lines = [line for line in file.read().splitlines() if line.strip() and not line.startswith("#")]
-    if not lines:
-        return None
-    from pathspec import GitIgnoreSpec
-
-    try:
-        return GitIgnoreSpec.from_lines(lines)
-    except ValueError as error:
-        raise UsageError(f"{path} has a pattern that is not valid: {error}") from None
-
-
-def _rules_above(root: str) -> Rules:
-    """Those of the git repository that the folder is in, unless that repository ignores the folder altogether."""
+def _place_above(root: str) -> _Place:
+    """The rules of the git repository that the folder is in, unless that repository ignores the folder altogether."""
     folders = [root]
     while not os.path.exists(os.path.join(folders[0], ".git")):
         if folders[0] == os.path.dirname(folders[0]):
-            return ()
+            return _Place()
         folders.insert(0, os.path.dirname(folders[0]))
-    excluded = _patterns(os.path.join(folders[0], ".git", "info", "exclude"))
-    rules: Rules = ((os.path.join(folders[0], IGNORE_FILES[0]), excluded),) if excluded else ()
+    place = _Place(ignores.of_repository(folders[0]))
     for parent, child in itertools.pairwise(folders):
-        rules += _rules([os.path.join(parent, name) for name in IGNORE_FILES])
-        if _verdict(child, True, rules):
-            return ()
-    return rules
-
-
-def _verdict(path: str, is_folder: bool, rules: Rules) -> bool | None:
-    """True if it is ignored, False if a pattern that begins with "!" brings it back, and None if none names it."""
-    for file, spec in reversed(rules):
-        verdict = spec.check_file(path[len(os.path.dirname(file)) :].lstrip("/") + "/" * is_folder).include
-        if verdict is not None:
-            return verdict
-    return None
+        place = place.with_rules_of(parent)
+        if ignores.verdict(place.gits + place.ours, child, True):
+            return _Place()
+    return place
 
 
 def _entry(root: str, path: str, status: os.stat_result) -> Entry:
@@ -221,9 +211,19 @@ def _entry(root: str, path: str, status: os.stat_result) -> Entry:
     if stat.S_ISDIR(status.st_mode):
         return entry
     if stat.S_ISLNK(status.st_mode):
-        return entry._replace(data=os.fsencode(os.readlink(path)), is_link=True)
+        return entry._replace(data=os.fsencode(_link(root, path)), is_link=True)
     with open(path, "rb") as file:
         return entry._replace(data=file.read())
+
+
+def _link(root: str, path: str) -> str:
+    """What a link has to say to reach the same file of the folder, wherever that is unpacked."""
+    target, real = os.readlink(path), os.path.realpath(path)
+    inside = os.path.normpath(os.path.join(os.path.dirname(os.path.relpath(path, root)), target))
+    leaves = inside.partition("/")[0] in ("", "..")
+    is_direct = not leaves and real == os.path.normpath(os.path.join(root, inside))
+    is_outside = os.path.commonpath([root, real]) != root
+    return target if is_direct or is_outside else os.path.relpath(real, os.path.dirname(path))
 
 
 def _too_large(root: str, found: list[tuple[str, os.stat_result]]) -> Refused:

@@ -28,6 +28,7 @@ class Entry(NamedTuple):
     mode: int | None = None  # Its permission bits. None leaves them to the umask.
     modified: int | None = None  # In nanoseconds.
     is_link: bool = False  # `data` is then what it points to.
+    inode: int = 0  # Files with the same number, other than 0, are hard links to each other.
 
 
 class BadBundle(UsageError):
@@ -37,7 +38,9 @@ class BadBundle(UsageError):
 
 def serialise(entries: Iterable[Entry], salt: bytes = b"") -> bytes:
     """A cluster's `salt` keeps the hash from telling anything about a secret in the folder."""
-    return wire.pack((VERSION, tuple(tuple(entry) for entry in sorted(entries)), salt))
+    entries = sorted(entries)
+    inodes = {entry.path: entry.inode for entry in entries if entry.inode}  # Apart, where older readers pass over it.
+    return wire.pack((VERSION, tuple(entry[:5] for entry in entries), salt, *[inodes] * bool(inodes)))
 
 
 def code_hash(entries: Iterable[Entry]) -> str:
@@ -68,12 +71,14 @@ def read(bundle: bytes, expected_hash: str) -> list[Entry]:
     if hash_of(serialised) != expected_hash:
         raise BadBundle("its content does not match its hash")
     try:
-        version, rows, *_ = wire.unpack(serialised)
+        version, rows, *rest = wire.unpack(serialised)
         if version not in (1, VERSION):
             raise BadBundle(f"its format is {version!r}, not {VERSION}; use one version of lookahead everywhere")
         if len(rows) > MAX_FILES:
             raise BadBundle(f"it has more than {MAX_FILES:,} files")
         entries = [_from_format_1(*row) if version == 1 else Entry(*row) for row in rows]
+        inodes = dict(*rest[1:2])
+        entries = [entry._replace(inode=int(inodes.get(entry.path, 0))) for entry in entries]
     except (ValueError, TypeError, LookupError):
         raise BadBundle("it is malformed") from None
     _check(entries)
@@ -86,7 +91,7 @@ def _from_format_1(path: bytes, data: bytes | None, executable: bool) -> Entry:
 
 def _check(entries: list[Entry]) -> None:
     folders, seen = {b""}, set()
-    for path, data, mode, modified, is_link in entries:
+    for path, data, mode, modified, is_link, _ in entries:
         if type(path) is not bytes or not isinstance(data, bytes | None):
             raise BadBundle("it is malformed")
         if not all(number is None or type(number) is int for number in (mode, modified)):
@@ -107,11 +112,14 @@ def unpack(entries: list[Entry], folder: str) -> None:
     """Make `folder`, private to this user, and write what `read` returned into it."""
     os.mkdir(folder, 0o700)
     targets = [os.path.join(os.fsencode(folder), entry.path) for entry in entries]
+    firsts: dict[int, bytes] = {}
     for target, entry in zip(targets, entries, strict=True):
         if entry.data is None:
             os.mkdir(target)
         elif entry.is_link:
             os.symlink(entry.data, target)
+        elif entry.inode and firsts.setdefault(entry.inode, target) != target:
+            os.link(firsts[entry.inode], target)
         else:
             with open(target, "xb") as file:
                 file.write(entry.data)

@@ -19,6 +19,8 @@ MAX_KEPT_BYTES = 256 * MIB
 MAX_KEPT_FILES = 10_000
 PIECE = MIB
 KEPT, DELETED, LEFT_OUT = "kept", "deleted", "left out"
+ABOVE = "../"  # Begins the path of what the run wrote beside its folder.
+ENVIRONMENT = "it is a Python environment"  # The one reason to leave something out that loses nothing.
 
 
 class File(NamedTuple):
@@ -28,7 +30,7 @@ class File(NamedTuple):
     mode: int = 0
     modified: int = 0  # In nanoseconds.
     link: str | None = None  # What a symbolic link points to.
-    shipped: tuple[int, int] | None = None  # The size and time of the shipped file that it replaces.
+    shipped: tuple[int, int] | None = None  # The size and time of the shipped file that it replaces or deletes.
     reason: str = ""  # Why it was left out.
 
 
@@ -40,9 +42,10 @@ class Tally(NamedTuple):
     kept: int
     deleted: int
     left_out: int  # The index names at most `MAX_KEPT_FILES` of them.
+    lost: int = 0  # Those of them that cannot be installed again.
 
     def as_notes(self) -> dict[str, Any]:
-        return {"files": tuple(self)}
+        return {"files": tuple(self if self.lost else self[:-1])}
 
 
 def piece_name(run: str, attempt: int, number: int) -> str:

@@ -31,9 +31,9 @@ def _signature(status: os.stat_result) -> tuple[int, ...]:
     return status.st_size, status.st_mtime_ns, status.st_ctime_ns, status.st_ino, status.st_mode
 
 
-def _walk(root: Path) -> Iterator[tuple[str, os.stat_result | str]]:
+def _walk(root: Path, above: bool = False) -> Iterator[tuple[str, os.stat_result | str]]:
     """Each path with its status, or with the reason why a folder was not looked into. It follows no link."""
-    folders = [""]
+    folders = ["", kept.ABOVE] if above else [""]
     for folder in folders:
         try:
             entries = list(os.scandir(root / folder))
@@ -44,11 +44,13 @@ def _walk(root: Path) -> Iterator[tuple[str, os.stat_result | str]]:
                 raise
             yield folder, f"it could not be read ({error.strerror})"
             continue
-        if folder and any(entry.name in _ENVIRONMENT_MARKS for entry in entries):
-            yield folder, "it is a Python environment"
+        if folder not in ("", kept.ABOVE) and any(entry.name in _ENVIRONMENT_MARKS for entry in entries):
+            yield folder, kept.ENVIRONMENT
             continue
         for entry in entries:
             path = folder + entry.name
+            if path == kept.ABOVE + root.name:
+                continue
             try:
                 status = entry.stat(follow_symlinks=False)
             except FileNotFoundError:
@@ -68,26 +70,33 @@ def inventory(root: Path) -> Inventory:
     return {path: _signature(status) for path, status in _walk(root) if not isinstance(status, str)}
 
 
-def changes(root: Path, before: Inventory) -> list[File]:
+def changes(root: Path, before: Inventory, above: bool = False) -> list[File]:
     """What differs from `before`, and which of it fits the limits: shallow files first, then small ones. It blocks."""
     found, unseen, parents = [], dict(before), set()
-    for path, status in _walk(root):
+    for path, status in _walk(root, above):
         was = unseen.pop(path, None)
         parents.add(path.rstrip("/").rpartition("/")[0] + "/")
         if isinstance(status, str):
             found.append(File(path, LEFT_OUT, reason=status))
-        elif was is None or (was != _signature(status) and not path.endswith("/")):
+        elif was is None or (was[-1] != status.st_mode if path.endswith("/") else was != _signature(status)):
             size = status.st_size if stat.S_ISREG(status.st_mode) else 0
             shipped = (was[0], was[1]) if was else None
             file = File(path, KEPT, size, status.st_mode & 0o777, status.st_mtime_ns, None, shipped)
             with suppress(FileNotFoundError):
-                found.append(file._replace(link=os.readlink(root / path)) if stat.S_ISLNK(status.st_mode) else file)
+                found.append(file._replace(link=_link(root, path)) if stat.S_ISLNK(status.st_mode) else file)
     closed = {file.path for file in found if file.fate == LEFT_OUT}
-    # A folder is named only if nothing in it is.
-    found = [file for file in found if file.fate != KEPT or not (file.path in parents or file.path in closed)]
+    # A folder is named only if it is private, or if nothing in it is named.
+    unnamed = closed | {file.path for file in found if file.path in parents and file.mode & 0o077}
+    found = [file for file in found if file.fate != KEPT or file.path not in unnamed]
     found.sort(key=lambda file: (file.path.rstrip("/").count("/"), file.size, file.path))
-    gone = [File(path, DELETED) for path in sorted(unseen) if not path.startswith(tuple(closed))]
-    return [*_within_limits(found), *gone]
+    gone = [File(path, DELETED, shipped=(was[0], was[1])) for path, was in sorted(unseen.items())]
+    return [*_within_limits(found), *(file for file in gone if not file.path.startswith(tuple(closed)))]
+
+
+def _link(root: Path, path: str) -> str:
+    """A link into the run's folder has to work wherever the files are fetched to."""
+    target = os.readlink(root / path)
+    return os.path.relpath(target, (root / path).parent) if Path(target).is_relative_to(root) else target
 
 
 def _within_limits(files: Sequence[File]) -> Iterator[File]:
@@ -144,8 +153,11 @@ class Harvester:
         self._awaited: dict[FilePieceKept, asyncio.Event] = {}
 
     async def keep(self, run: str, attempt: int, root: Path, before: Inventory) -> Tally | None:
-        """Returns once a quorum of the store has the files, or with None if there are none."""
-        if not (files := await asyncio.to_thread(changes, root, before)):
+        """Returns once a quorum of the store has the files, or with None if there are none.
+
+        The folder above `root` is looked through too, since it is deleted with the attempt.
+        """
+        if not (files := await asyncio.to_thread(changes, root, before, above=True)):
             return None
         pieces, count = _contents(root, files), 0
         piece = await asyncio.to_thread(next, pieces, None)
@@ -158,7 +170,8 @@ class Harvester:
         named = [file for file in files if file.fate != LEFT_OUT] + left_out[:MAX_KEPT_FILES]
         await self._save(run, attempt, 0, await asyncio.to_thread(kept.write_index, named))
         deleted = sum(file.fate == DELETED for file in files)
-        return Tally(attempt, count, len(files) - deleted - len(left_out), deleted, len(left_out))
+        lost = sum(file.reason != kept.ENVIRONMENT for file in left_out)
+        return Tally(attempt, count, len(files) - deleted - len(left_out), deleted, len(left_out), lost)
 
     def hear(self, receipt: FilePieceKept) -> None:
         if saved := self._awaited.get(receipt):

@@ -1,0 +1,45 @@
+"""Tells from a module's code whether it may read standard input. Comments and prompts do not count."""
+
+from __future__ import annotations
+
+import re
+import warnings
+
+_MENTION = re.compile(rb"stdin|\b(input|fileinput|FileType)\b|\b(open|fdopen|read|FileIO)\(\s*0\b")
+_NAMES = frozenset({"stdin", "__stdin__", "fileinput", "FileType"})
+_OF_A_CHILD = frozenset({"write", "writelines", "flush", "close", "drain", "write_eof", "send"})
+
+
+def reads_stdin(source: bytes) -> bool:
+    if not _MENTION.search(source):
+        return False
+    import ast
+
+    try:
+        with warnings.catch_warnings(action="ignore"):
+            nodes = list(ast.walk(ast.parse(source)))
+    except (SyntaxError, ValueError, RecursionError):  # The runners' Python may be a later one.
+        return True
+    written = {node.value for node in nodes if isinstance(node, ast.Attribute) and node.attr in _OF_A_CHILD}
+    is_variable = any(
+        (isinstance(node, ast.arg) and node.arg == "input")
+        or (isinstance(node, ast.Name) and node.id == "input" and isinstance(node.ctx, ast.Store))
+        for node in nodes
+    )
+    for node in nodes:
+        match node:
+            case ast.Call(func=ast.Name(id="input") | ast.Attribute(attr="input")):
+                return True
+            case ast.Name(id="input") if not is_variable:
+                return True
+            case ast.Name(id=name) | ast.Attribute(attr=name) | ast.alias(name=name) | ast.ImportFrom(module=name) if (
+                name in _NAMES and node not in written
+            ):
+                return True
+            case ast.Call(func=ast.Name(id=name) | ast.Attribute(attr=name), args=[ast.Constant(value=0), *_]) if (
+                name in ("open", "fdopen", "read", "FileIO")
+            ):
+                return True
+            case ast.Constant(value=str(text)) if text == "stdin" or "/dev/stdin" in text:
+                return True
+    return False
