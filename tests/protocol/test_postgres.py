@@ -39,7 +39,7 @@ async def pending(*tasks, seconds=1.5):
 
 async def test_a_takeover_fences_all_but_outcomes(a, b):
     await a.queue.submit("run", JOB, {}, take=True)
-    assert not await a.write([Batch("run", 1, [RESULT])])
+    assert not await a.write([Batch("run", 1, [RESULT, intent := Row(Kind.INTENT, "earlier", 1, b"")])])
     await b.members.depose("a", 1, dead=False)
     late = [Row(Kind.INTENT, "effect", 1, b""), Row(Kind.OUTCOME, "earlier", 0, b"sent")]
     assert await a.write([Batch("run", 1, late)]) == {("run", 1)}
@@ -49,7 +49,7 @@ async def test_a_takeover_fences_all_but_outcomes(a, b):
         ("run", 1),
         ("gone", 1),
     }
-    assert set(await b.rows("run")) == {RESULT, late[1]}
+    assert set(await b.rows("run")) == {RESULT, intent, late[1]}
     assert (await b.run("run")).state == "running"
     assert not await b.rows("gone")
 

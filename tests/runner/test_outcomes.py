@@ -25,7 +25,7 @@ async def test_an_outcome_that_the_lost_gateway_had_not_saved_goes_to_the_next(g
     assert await saved.output() == "went on\n"
     gateway.channel.abort()
     await gateway.until(lambda: len(gateway.messages[Hello]) == 2 and len(gateway.messages[Outcome]) >= 2)
-    assert set(gateway.messages[Outcome]) == {Outcome(unsaved.assign.run, parts)}
+    assert set(gateway.messages[Outcome]) == {Outcome(unsaved.assign.run, parts, unsaved.assign.epoch)}
     assert not unsaved.text()
 
 

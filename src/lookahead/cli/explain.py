@@ -49,7 +49,7 @@ def _findings(client: Client, run: Run, spans: Sequence[Span]) -> tuple[list[Fin
     """With the code at each line, where its file can still be found."""
     notes, whole = run.ending.notes if run.ending else {}, exit_code(run) in (0, None)
     times = run.submitted, run.ended or 0.0
-    explained = partial(findings, spans, notes, whole=whole, resumed=run.epoch > 1, times=times)
+    explained = partial(findings, spans, notes, whole=whole, resumed=run.own_epochs > 1, times=times)
     found, sources = explained(), {}
     with tempfile.TemporaryDirectory() as scratch, suppress(OSError, UsageError):
         origin = client.checkout(run.id, Path(scratch, "code"))

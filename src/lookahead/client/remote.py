@@ -26,10 +26,15 @@ class Remote:
 
     def submit(self, run: str, job: Job, env: dict[str, str], shipment: Shipment) -> None:
         try:
-            self._gateways.ask("submit", run, job, env)
+            self._submit(run, job, env)
         except NoBundle:
             self._gateways.ask("upload", shipment.hash, shipment.bundle())
-            self._gateways.ask("submit", run, job, env)
+            self._submit(run, job, env)
+
+    def _submit(self, run: str, job: Job, env: dict[str, str]) -> None:
+        base = 0  # That of an id which no deleted run has had. A gateway answers with the right one otherwise.
+        while base is not None:
+            base = self._gateways.ask("submit", run, job, env, base)
 
     def runs(self, limit: int, state: str | None) -> Sequence[Run]:
         return cast("Sequence[Run]", self._gateways.ask("runs", limit, state))
@@ -53,9 +58,11 @@ class Remote:
         return Origin(os.path.join(folder, job.script), job.args, job.settings(run, self.config.quotas))
 
     def follow(self, run: str) -> Iterator[Output | Run]:
-        seen = {1: 0, 2: 0}
-        for item in self._gateways.stream("follow", lambda: (run, (seen[1], seen[2]))):
-            if type(item) is Answer:
+        seen, base = {1: 0, 2: 0}, [-1]
+        for item in self._gateways.stream("follow", lambda: (run, (seen[1], seen[2]), *base)):
+            if type(item) is int:
+                base[0] = item
+            elif type(item) is Answer:
                 yield item.value
             elif data := item.data[seen[item.stream] - item.offset :]:
                 seen[item.stream] += len(data)
@@ -70,19 +77,22 @@ class Remote:
                 yield piece
 
     def cancel(self, run: str) -> None:
-        self._gateways.ask("cancel", run)
+        self._gateways.ask("cancel", run, self.run(run).turn)
 
     def cancel_all(self, state: str | None, submitter: str | None, script: str | None) -> Sequence[str]:
-        return cast("Sequence[str]", self._gateways.ask("cancel_all", state, submitter, script))
+        return cast("Sequence[str]", self._gateways.ask("cancel_all", state, submitter, script, self._now()))
 
     def delete(self, run: str) -> None:
-        self._gateways.ask("delete", run)
+        self._gateways.ask("delete", run, self.run(run).turn)
 
     def prune(self, seconds: float, states: Sequence[str], submitter: str | None, dry: bool) -> dict[str, int]:
-        return cast("dict[str, int]", self._gateways.ask("prune", seconds, tuple(states), submitter, dry))
+        return cast("dict[str, int]", self._gateways.ask("prune", seconds, tuple(states), submitter, dry, self._now()))
 
     def place(self, run: str) -> int | None:
         return cast("int | None", self._gateways.ask("place", run))
 
     def resume(self, run: Run, entry: bytes | None, force: bool = False) -> None:
-        self._gateways.ask("resume", run.id, run.epoch, entry, force)
+        self._gateways.ask("resume", run.id, run.epoch, entry, force, run.turn, os.urandom(16))
+
+    def _now(self) -> float:
+        return cast(float, self._gateways.ask("now", ""))

@@ -4,7 +4,8 @@ A request is `POST /api/vN/OPERATION` with `Authorization: Bearer SECRET`, and i
 operation's arguments. A status other than 200 refuses it, with the reason as text. Otherwise the body is a stream of
 packed values. `None` comes every `PULSE_SECONDS` while there is nothing to say, so that a client can tell a waiting
 gateway from one that is frozen or cut off from the store. The last value is an `Answer` or a `Fault`. Silence, or a
-stream that ends without one, means "ask another gateway": every operation may be asked twice.
+stream that ends without one, means "ask another gateway": every operation may be asked twice. The first copy may
+still reach the store later, so one that changes anything names the run, or the time, that it is meant for.
 
 N is the client's `wire.PROTOCOL`. A later release may add operations, and add arguments with defaults at the end, so
 gateways are upgraded before clients.

@@ -80,10 +80,11 @@ class Ended(NamedTuple):
 
 @record
 class Outcome(NamedTuple):
-    """The whole result of a granted side effect whose attempt was cut off. Any gateway takes it, at any epoch."""
+    """The whole result of a granted side effect whose attempt was cut off. Any gateway takes it."""
 
     run: str
     parts: tuple[Part, ...]
+    epoch: int = 0  # That attempt's. The outcome counts only if the call has had no intent since.
 
 
 @record
@@ -182,13 +183,15 @@ class Revoke(NamedTuple):
 class OutcomeKept(NamedTuple):
     run: str
     key: str
-    epoch: int = 0  # That of an `Unsent`, or the `born` of a `Gone`.
+    epoch: int = 0  # That of an `Unsent`, minus that of an `Outcome`, or the `born` of a `Gone`.
 
 
 def receipt_for(news: Outcome | Unsent | Gone) -> OutcomeKept:
     if isinstance(news, Gone):
         return OutcomeKept(news.run, "", news.born)
-    return OutcomeKept(*news) if isinstance(news, Unsent) else OutcomeKept(news.run, news.parts[0].key)
+    if isinstance(news, Unsent):
+        return OutcomeKept(*news)
+    return OutcomeKept(news.run, news.parts[0].key, -news.epoch)
 
 
 # Both ways.

@@ -23,7 +23,7 @@ if TYPE_CHECKING:
     _R = TypeVar("_R", bound=type)
     _T = TypeVar("_T", bound=tuple[Any, ...])
 
-PROTOCOL = 2
+PROTOCOL = 3
 OLDEST_PROTOCOL = 2
 
 _TAG = b""

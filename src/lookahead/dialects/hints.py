@@ -3,7 +3,6 @@
 from __future__ import annotations
 
 import contextlib
-import math
 import re
 from typing import NamedTuple
 
@@ -14,8 +13,9 @@ _PATTERNS = {*(pattern for each in known() for pattern in each.limit_headers), "
 _REMAINING = {pattern.format("remaining"): pattern for pattern in _PATTERNS}
 _RETRY_AFTER = {"retry-after-ms": 1e-3, "x-ms-retry-after-ms": 1e-3, "retry-after": 1.0}
 _RETRY_DELAY = re.compile(rb'"retryDelay"\s*:\s*"([\d.]+s)"')  # Google puts it in the body.
-_DURATION = re.compile(r"(\d+(?:\.\d+)?)(ms|h|m|s)")
+_DURATION = re.compile(r"(\d{1,9}(?:\.\d+)?)(ms|h|m|s)")
 _UNITS = {"h": 3600.0, "m": 60.0, "s": 1.0, "ms": 1e-3}
+_LARGEST = 1e15  # Above any real count, and any date in milliseconds.
 _EPOCH = 1e9  # A number of seconds above this is a date.
 
 
@@ -51,9 +51,9 @@ def hints_of(head: Head, body: bytes, now: float) -> Hints:
             reset = _seconds(headers.get(pattern.format("reset"), ""), 1.0, headers, now)
             budgets.append(Budget(name, remaining, limit, reset))
     terms = dict(re.findall(r"\b(r|t|remaining|reset|limit)=(\d+)", headers.get("ratelimit", "")))  # The IETF's drafts.
-    if left := terms.get("r") or terms.get("remaining"):
+    if (left := _number(terms.get("r") or terms.get("remaining", ""))) is not None:
         reset = _number(terms.get("t") or terms.get("reset", ""))
-        budgets.append(Budget("ratelimit", float(left), _number(terms.get("limit", "")), reset))
+        budgets.append(Budget("ratelimit", left, _number(terms.get("limit", "")), reset))
     seconds = (_seconds(text, unit, headers, now) for text, unit in waits)
     return Hints(next((each for each in seconds if each is not None), None), tuple(budgets))
 
@@ -61,7 +61,7 @@ def hints_of(head: Head, body: bytes, now: float) -> Hints:
 def _number(text: str) -> float | None:
     """Azure says -1 for a limit that it does not have."""
     with contextlib.suppress(ValueError):
-        if 0 <= (number := float(text)) < math.inf:
+        if 0 <= (number := float(text)) < _LARGEST:
             return number
     return None
 

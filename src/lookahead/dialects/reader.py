@@ -68,7 +68,7 @@ class Reader:
         self._type = headers.get("content-type", "").partition(";")[0].strip().lower()
         self._is_read = head.status < 400 and (self._is_read or self.is_stream)
         for name in bedrock.INVOKE.usage:
-            if headers.get(name, "").isdecimal():
+            if re.fullmatch(r"[0-9]{1,9}", headers.get(name, "")):
                 self._counts[bedrock.INVOKE.usage[name]] = int(headers[name])
         if self._is_read and (encoding := headers.get("content-encoding", "identity").lower()) != "identity":
             self._decode = decoder(encoding)

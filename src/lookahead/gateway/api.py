@@ -24,6 +24,7 @@ from lookahead.core.job import MIB, Job
 from lookahead.core.messages import Output
 from lookahead.gateway.desk import Desk
 from lookahead.store.base import Kind
+from lookahead.store.queue import Superseded
 
 log = logging.getLogger(__name__)
 
@@ -47,13 +48,24 @@ class Operations:
         await self._desk.bundles.put(name, data)
         yield Answer(None)
 
-    async def submit(self, run: str, asked: Job, env: dict[str, str]) -> Values:
+    async def submit(self, run: str, asked: Job, env: dict[str, str], base: int | None = None) -> Values:
+        """If the id has another `base`, that is the answer, and a client that is still there asks again with it."""
         job.check(run, asked, env)
-        await asyncio.shield(self._desk.submit(run, asked, env))
-        yield Answer(None)
+        try:
+            await self._desk.submit(run, asked, env, base)
+        except Superseded as superseded:
+            yield Answer(superseded.base)
+        else:
+            yield Answer(None)
 
-    async def follow(self, run: str, offsets: tuple[int, int]) -> Values:
-        async with aclosing(self._desk.follow(run, offsets)) as items:
+    async def now(self, _: str) -> Values:
+        yield Answer(await self._desk.cleanup.now())
+
+    async def follow(self, run: str, offsets: tuple[int, int], base: int | None = None) -> Values:
+        """A client that gives a negative `base` is first told the run's."""
+        if base is not None and base < 0:
+            yield (base := (await self._desk.run(run)).base)
+        async with aclosing(self._desk.follow(run, offsets, base)) as items:
             async for item in items:
                 yield item if isinstance(item, Output) else Answer(item)
 
@@ -86,29 +98,41 @@ class Operations:
     async def quota(self, name: str) -> Values:
         yield Answer([pool for pool in self._desk.quotas() if pool["name"] == name])
 
-    async def cancel(self, run: str) -> Values:
-        await self._desk.cancel(run)
+    async def cancel(self, run: str, turn: str | None = None) -> Values:
+        await self._desk.cancel(run, turn)
         yield Answer(None)
 
-    async def cancel_all(self, state: str | None, submitter: str | None, script: str | None) -> Values:
+    async def cancel_all(
+        self, state: str | None, submitter: str | None, script: str | None, asked: float | None = None
+    ) -> Values:
         if not (submitter or "").isprintable():
             raise Refused("a submitter's name has only printable characters")
-        yield Answer(await self._desk.cancel_all(state, submitter, script))
+        yield Answer(await self._desk.cancel_all(state, submitter, script, asked))
 
-    async def delete(self, run: str) -> Values:
-        await self._desk.delete(run)
+    async def delete(self, run: str, turn: str | None = None) -> Values:
+        await self._desk.delete(run, turn)
         yield Answer(None)
 
-    async def prune(self, seconds: float, states: tuple[str, ...], submitter: str | None, dry: bool) -> Values:
+    async def prune(
+        self, seconds: float, states: tuple[str, ...], submitter: str | None, dry: bool, asked: float | None = None
+    ) -> Values:
         if not (seconds >= 0 and "".join([*states, submitter or ""]).isprintable()):
             raise Refused("pruning takes an age of 0 or more, and names with only printable characters")
-        yield Answer(await self._desk.cleanup.prune(seconds, states, submitter, dry))
+        yield Answer(await self._desk.cleanup.prune(seconds, states, submitter, dry, asked))
 
     async def place(self, run: str) -> Values:
         yield Answer(await self._desk.place(run))
 
-    async def resume(self, run: str, epoch: int, entry: bytes | None, force: bool = False) -> Values:
-        await self._desk.resume(run, epoch, entry, force)
+    async def resume(
+        self,
+        run: str,
+        epoch: int,
+        entry: bytes | None,
+        force: bool = False,
+        turn: str | None = None,
+        ticket: bytes | None = None,
+    ) -> Values:
+        await self._desk.resume(run, epoch, entry, force, turn, ticket)
         yield Answer(None)
 
 

@@ -6,6 +6,7 @@ The script is either started for this attempt, or adopted alive from an earlier 
 from __future__ import annotations
 
 import asyncio
+import logging
 import time
 from collections.abc import Awaitable, Callable
 from hashlib import sha256
@@ -21,6 +22,8 @@ from lookahead.gateway.witness import Witness
 from lookahead.quota.fairness import Owner
 from lookahead.store.queue import Claim
 from lookahead.store.record import Place, Record, place_row
+
+log = logging.getLogger(__name__)
 
 # Seconds from the first wish to hand a run over.
 NEWS_SECONDS = 1.5  # Until then, the other gateways may be stopping too without this one's knowing.
@@ -51,7 +54,7 @@ class Attempt:
         self._alone = False
         self._pulled_at = -FINISH_SECONDS
         owner = Owner(claim.job.submitter, claim.job.program, claim.job.priority)
-        self.session = Session(hub, claim.run, claim.epoch, self._send, claim.job.max_waste, orphan, owner)
+        self.session = Session(hub, claim.run, claim.epoch, self._send, claim.job.max_waste, orphan, owner, claim.base)
         self.cut: asyncio.Future[Cut] = asyncio.get_running_loop().create_future()
         if claim.job.time_limit:
             self.session.on_queued = lambda waiting: self._send(Queued(waiting))
@@ -65,7 +68,7 @@ class Attempt:
         return self._runner is not None and self._adopting is None
 
     def start(self, runner: Runner, record: Record, quotas: dict[str, tuple[Any, ...]]) -> None:
-        run, epoch, job, env, _ = self._claim
+        run, epoch, job, env = self._claim[:4]
         written = tuple((len(stream), sha256(stream).hexdigest()) for stream in (record.output[1], record.output[2]))
         unfinished = tuple(key for key in record.parts if not record.whole(key))
         self.session.recorder.row(place_row(epoch, Place(runner.name, runner.boot, *runner.home, unfinished)))
@@ -94,8 +97,15 @@ class Attempt:
     # From the runner.
 
     def hear(self, epoch: int, message: Any) -> None:
-        if epoch != self._claim.epoch:
-            return
+        """A fault in one attempt must not close the connection that the runner's others share."""
+        try:
+            if epoch == self._claim.epoch:
+                self._hear(message)
+        except Exception as error:
+            log.exception("attempt %s at run %r failed", epoch, self._claim.run)
+            self.stop(Cut(f"its gateway failed with {type(error).__name__}: see its log", 2))
+
+    def _hear(self, message: Any) -> None:
         if self.witness.heard(message):
             self._send(Cleared())
         kind = type(message)

@@ -23,6 +23,11 @@ from lookahead.store.queue import Queue
 from lookahead.store.record import Record, trail_row
 
 _DELETE_TRIES = 12
+_LAST_TRY_SECONDS = 1.0
+
+
+def _overtaken(run: str, verb: str) -> Conflict:
+    return Conflict(f"run {run} was not {verb}, since another command changed it first: see `lookahead show`")
 
 
 class Desk:
@@ -56,17 +61,23 @@ class Desk:
         seconds = {"running_seconds": self._host.running_seconds(), "queue_wait_seconds": self._queue.waited}
         return {**self.counters, **seconds}
 
-    async def submit(self, run: str, job: Job, env: Mapping[str, str]) -> bool:
-        """Whether the run is new. It is safe to repeat, at any gateway. Raises `Conflict` or `NoBundle`."""
-        # If the client hangs up, a run that was saved must still be started.
-        new: bool = await asyncio.shield(self.store.primary.spawn(self._host.submit(run, job, env)))
+    async def submit(self, run: str, job: Job, env: Mapping[str, str], base: int | None = None) -> bool:
+        """Whether the run is new. It is safe to repeat, at any gateway. Raises as `Queue.submit` does."""
+        submitting = self.store.primary.spawn(self._host.submit(run, job, env, base))
+        try:
+            new: bool = await asyncio.shield(submitting)
+        except asyncio.CancelledError:  # The client has hung up. A run that is being saved is still started at once.
+            asyncio.get_running_loop().call_later(_LAST_TRY_SECONDS, submitting.cancel)
+            raise
         if run not in self._host.owned:
             self._peers.hurry()
         return new
 
-    def follow(self, run: str, offsets: Sequence[int] = (0, 0)) -> AsyncGenerator[Output | Run, None]:
+    def follow(
+        self, run: str, offsets: Sequence[int] = (0, 0), base: int | None = None
+    ) -> AsyncGenerator[Output | Run, None]:
         """Saved output from these offsets on, and then the run, once it has ended or parked."""
-        return self._followers.follow(run, offsets)
+        return self._followers.follow(run, offsets, base)
 
     async def run(self, run: str) -> Run:
         if found := await self.store.run(run):
@@ -87,23 +98,30 @@ class Desk:
             return found
         raise unknown(run)
 
-    async def cancel(self, run: str) -> None:
-        await self._queue.cancel(run)
+    async def cancel(self, run: str, turn: str | None = None) -> None:
+        await self._queue.cancel(run, turn)
         self._host.check_soon()
-        if (state := (await self.run(run)).state) in ("finished", "failed"):
-            raise Conflict(f"run {run} has already {state}, so there is nothing to cancel")
+        found = await self.run(run)
+        if found.state in ("finished", "failed"):
+            raise Conflict(f"run {run} has already {found.state}, so there is nothing to cancel")
+        if found.state != "cancelled":
+            raise _overtaken(run, "cancelled")
 
-    async def cancel_all(self, state: str | None, submitter: str | None, script: str | None) -> list[str]:
-        cancelled = await self._queue.cancel_all(state, submitter, script)
+    async def cancel_all(
+        self, state: str | None, submitter: str | None, script: str | None, asked: float | None = None
+    ) -> list[str]:
+        cancelled = await self._queue.cancel_all(state, submitter, script, asked)
         self._host.check_soon()
         return cancelled
 
-    async def delete(self, run: str) -> None:
+    async def delete(self, run: str, turn: str | None = None) -> None:
         """A run that is not there counts as deleted, since a request may come twice."""
         for _ in range(_DELETE_TRIES):
-            await self.cleanup.delete(run)
+            await self.cleanup.delete(run, turn)
             if (left := await self.store.run(run)) is None:
                 return
+            if turn not in (None, left.turn):
+                raise _overtaken(run, "deleted")
             if left.state in ("queued", "running"):
                 raise Conflict(f"run {run} is {left.state}: stop it with `lookahead cancel`, then delete it")
             await asyncio.sleep(STOPPING_SECONDS / 4)
@@ -115,8 +133,19 @@ class Desk:
     async def place(self, run: str) -> int | None:
         return await self._queue.place(run)
 
-    async def resume(self, run: str, epoch: int, entry: bytes | None = None, force: bool = False) -> None:
-        """Queue a run if it is still stopped at `epoch`. An `entry` for its trail settles the call that parked it."""
+    async def resume(
+        self,
+        run: str,
+        epoch: int,
+        entry: bytes | None = None,
+        force: bool = False,
+        turn: str | None = None,
+        ticket: bytes | None = None,
+    ) -> None:
+        """Queue a run if it is still stopped at `epoch`. An `entry` for its trail settles the call that parked it.
+
+        `ticket` tells a repeat of this request from another's, which has to be refused if it came second.
+        """
         found = await self.run(run)
         row = printed = None
         if entry is not None and (found.state, found.epoch) == ("parked", epoch):
@@ -124,8 +153,12 @@ class Desk:
             printed = await self._printed_before_cut_stream(found)
         if entry is not None:
             row = trail_row(Trail(len(Record(await self.store.rows(run, [Kind.TRAIL])).trail), (entry,)))
-        await self._queue.reopen(run, epoch, row, printed)
+        await self._queue.reopen(run, epoch, row, printed, turn, ticket)
         self._peers.hurry()
+        if ticket is None or (found := await self.run(run)).turn == ticket.hex():
+            return
+        if entry is not None or found.state not in ("queued", "running", "finished") or found.base > epoch:
+            raise _overtaken(run, "resumed" if entry is None else "settled")
 
     async def _printed_before_cut_stream(self, run: Run) -> int | None:
         """If the run is parked on half an answer, how much of its output cannot have come from that."""

@@ -44,7 +44,8 @@ class Followers:
         self._followers: defaultdict[str, set[_Follower]] = defaultdict(set)
         store.on_saved = self._saved
 
-    async def follow(self, run: str, offsets: Sequence[int]) -> AsyncGenerator[Output | Run, None]:
+    async def follow(self, run: str, offsets: Sequence[int], base: int | None) -> AsyncGenerator[Output | Run, None]:
+        """`base` is that of the run which the offsets are from. Another with its id is not followed in its place."""
         follower, sent = _Follower(), list(offsets)
         self._followers[run].add(follower)
         try:
@@ -55,8 +56,9 @@ class Followers:
                 if follower.stale and not pieces:
                     follower.stale = False
                     found, pieces, more = await self._store.output(run, sent)
-                    if found is None:
+                    if found is None or base not in (None, found.base):
                         raise unknown(run)
+                    base = found.base
                     if more:
                         follower.look_again()
                     elif found.state not in ("queued", "running"):
@@ -100,7 +102,7 @@ class Followers:
 
     def _saved(self, batch: Batch) -> None:
         for follower in self._followers.get(batch.run, ()):
-            for row in batch.rows:
+            for row in () if follower.stale else batch.rows:
                 if row.kind == Kind.OUTPUT and follower.size < _BUFFER_BYTES:
                     follower.pieces.append(Output(int(row.key), row.number, row.data))
                     follower.size += len(row.data)

@@ -59,6 +59,8 @@ class Host:
         orphan: Callable[[str, str, int], Awaitable[None]],
         spawn: Callable[[Coroutine[Any, Any, None]], asyncio.Task[None]],
     ) -> None:
+        """`spawn` starts work on one run, whose failure must not end the gateway."""
+        hub.saver.on_unsavable = self._give_up_saving
         self._queue, self._hub, self._fleet, self._quotas = queue, hub, fleet, quotas
         self._orphan, self._spawn = orphan, spawn
         self._admission = admission
@@ -100,12 +102,12 @@ class Host:
         self._reconcile_at = 0.0
         self._work.set()
 
-    async def submit(self, run: str, job: Job, env: Mapping[str, str]) -> bool:
+    async def submit(self, run: str, job: Job, env: Mapping[str, str], base: int | None = None) -> bool:
         job = job._replace(imports=tuple(sorted(self._admission.programs[job.program].imports)))
         take = not self._queued and self._room(1) > 0 and self._admission.has_room(job.program, len(self._arriving))
         self._arriving[run] += 1
         try:
-            new, claim = await self._queue.submit(run, job, env, take)
+            new, claim = await self._queue.submit(run, job, env, take, base)
         finally:
             _count_down(self._arriving, run)
         if claim is not None:
@@ -117,7 +119,6 @@ class Host:
 
     async def run(self) -> None:
         loop = asyncio.get_running_loop()
-        self._spawn(self.strain.watch(self.owned.__len__))
         while True:
             await self._work.wait()
             self._work.clear()
@@ -206,6 +207,9 @@ class Host:
             self.running_seconds()
             del self.owned[owned.claim.run]
 
+    def _give_up_saving(self, run: str, epoch: int, reason: str) -> Awaitable[None]:
+        return self._queue.fail(run, epoch, f"the store refused part of its record ({reason}): see its gateway's log")
+
     async def _keep(self, owned: _Owned) -> None:
         run = owned.claim.run
         try:
@@ -286,7 +290,7 @@ class Host:
             return "its environment was encrypted under another secret: restore the cluster's secret, and resume it"
         self._unplaced += 1
         try:
-            record = await attempt.session.open(fresh=claim.epoch == 1)
+            record = await attempt.session.open(fresh=claim.epoch == claim.base + 1)
             if alive_on := await attempt.adopt(self._fleet, record):
                 owned.runner = alive_on
                 self._admission.started(owned, attempt.witness.quotas)
@@ -314,7 +318,8 @@ class Host:
 
     async def _find_runner(self, owned: _Owned) -> Runner | None:
         claim, avoid = owned.claim, owned.runner.name if owned.runner else None
-        cores, resumed = self._admission.programs[claim.job.program].cores, claim.job.program * (claim.epoch > 1)
+        cores = self._admission.programs[claim.job.program].cores
+        resumed = claim.job.program * (claim.epoch > claim.base + 1)
         for _ in range(round(ROOM_WAIT_SECONDS / 0.25)):
             if runner := self._fleet.choose(avoid, cores, resumed, claim.crashes.suspicions):
                 return runner
@@ -322,12 +327,16 @@ class Host:
         return None
 
     async def _finish(self, run: str, attempt: Attempt) -> None:
-        await attempt.answered()
-        _count_down(self._finishing, run)
-        if self._queued:
-            self._work.set()
-        await attempt.session.idle()
-        self._lingering -= 1
+        try:
+            try:
+                await attempt.answered()
+            finally:
+                _count_down(self._finishing, run)
+            if self._queued:
+                self._work.set()
+            await attempt.session.idle()
+        finally:
+            self._lingering -= 1
 
     async def _advance(self) -> None:
         waiting, self._advancing = self._advancing, []

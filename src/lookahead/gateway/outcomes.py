@@ -57,7 +57,7 @@ class Outcomes:
         if which in self._saving:
             return
         self._saving.add(which)
-        draft = self._peers.hub.saver.draft(news.run, 0)
+        draft = self._peers.hub.saver.draft(news.run, -abs(which.epoch))
         if isinstance(news, Outcome):
             rows = [part_row(part, True) for part in news.parts]
         else:
@@ -81,7 +81,9 @@ class Outcomes:
                 if sender and (self._gateway_is_silent(sender) or self._gateway_is_at_work(run.id)):
                     alive.append(sender.partition("/")[0])
             if force or not alive:
-                await self._store.write([Batch(run.id, 0, [Row(Kind.GONE, "", born, b"") for born in unheard])])
+                await self._store.write(
+                    [Batch(run.id, -run.epoch, [Row(Kind.GONE, "", born, b"") for born in unheard])]
+                )
                 return
             await asyncio.sleep(_POLL_SECONDS)
         raise Conflict(
@@ -94,7 +96,12 @@ class Outcomes:
         while True:
             await asyncio.sleep(_UNPARK_SECONDS)
             for run, epoch, key, rows in await self._queue.doubts():
-                record = await self._read(run, key)
+                try:
+                    record = await self._read(run, key)
+                except Exception:
+                    log.exception("run %s stays parked, since its record cannot be read", run)
+                    await self._queue.judge_doubt(run, epoch, rows, False)
+                    continue
                 parts = record.whole(key)
                 resolved = key not in record.intents if parts is None else parts[-1].failure is None
                 if resolved:

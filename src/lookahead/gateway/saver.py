@@ -10,18 +10,19 @@ import asyncio
 import logging
 import time
 from collections import Counter
-from collections.abc import Awaitable, Callable
+from collections.abc import Awaitable, Callable, Iterator, Sequence
 from dataclasses import dataclass, field
 from typing import TypeVar
 
-from lookahead.store.base import Batch, Ending, Row, Store
+from lookahead.store.base import Batch, Ending, Row, Store, Unsavable
 
 T = TypeVar("T")
 _log = logging.getLogger(__name__)
 _GAP_SECONDS = 0.005  # Between the starts of a busy gateway's writes,
 _BURST_SECONDS = 0.1  # once it has used up those that it did not make in this long.
 HOLD_SECONDS = 0.1  # The longest that rows gather if nobody waits for them.
-_WRITE_BYTES = 1 << 20  # No run joins a write that it would take past this. One run's rows always go together.
+_WRITE_BYTES = 1 << 20  # No run joins a write that it would take past this.
+_MOST_BYTES = 16 << 20  # One run's rows go together up to this, and beyond it in several writes, in order.
 
 
 @dataclass(slots=True)
@@ -48,6 +49,9 @@ class Saver:
         self._gap_ends = 0.0
         self._shared = self._closed = False  # Whether the last write had several runs.
         self.trouble: tuple[float, Exception] | None = None  # Since when the store has been failing, and how.
+        self.on_unsavable: Callable[[str, int, str], Awaitable[None]] | None = (
+            None  # Its attempt then counts as fenced.
+        )
 
     def draft(self, run: str, epoch: int) -> Draft:
         """Add to the result before the event loop next runs, and it will be saved."""
@@ -69,6 +73,8 @@ class Saver:
         while True:
             try:
                 result = await action()
+            except Unsavable:
+                raise
             except Exception as error:
                 self._counters["store_errors"] += 1
                 if self.trouble is None:
@@ -129,7 +135,9 @@ class Saver:
 
     async def _write(self, drafts: dict[tuple[str, int], Draft]) -> None:
         batches = [Batch(*attempt, draft.rows, draft.forget, draft.ending) for attempt, draft in drafts.items()]
-        fenced = set(await self.persist(lambda: self._store.write(batches)))
+        fenced: set[tuple[str, int]] = set()
+        for write in [batches] if len(batches) > 1 else ([piece] for piece in _pieces(batches[0])):
+            fenced |= await self._write_or_refuse(write)
         self._counters["writes"] += 1
         for attempt, draft in drafts.items():
             self._counters["rows_saved"] += len(draft.rows)
@@ -139,3 +147,27 @@ class Saver:
                 except Exception:  # One run's fault must not stop the saving of all the others.
                     _log.exception("run %r failed after a save", attempt[0])
             draft.waiters.clear()  # They refer to the draft, and the cycle would keep its rows until a collection.
+
+    async def _write_or_refuse(self, batches: Sequence[Batch]) -> set[tuple[str, int]]:
+        """Returns the attempts that were fenced. A batch that can never be saved holds up no other."""
+        try:
+            return set(await self.persist(lambda: self._store.write(batches)))
+        except Unsavable as error:
+            if len(batches) > 1:
+                return {attempt for batch in batches for attempt in await self._write_or_refuse([batch])}
+            run, epoch = batches[0][:2]
+            _log.exception("the store refuses a write of run %r", run)
+            if self.on_unsavable:
+                await self.on_unsavable(run, epoch, str(error))
+            return {(run, epoch)}
+
+
+def _pieces(batch: Batch) -> Iterator[Batch]:
+    """A crash between two of these leaves what it would have left if the later rows had come later."""
+    start = size = 0
+    for place, row in enumerate(batch.rows):
+        if size and size + len(row.data) > _MOST_BYTES:
+            yield batch._replace(rows=batch.rows[start:place], forget=(), ending=None)
+            start, size = place, 0
+        size += len(row.data)
+    yield batch._replace(rows=batch.rows[start:]) if start else batch

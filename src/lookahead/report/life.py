@@ -45,14 +45,17 @@ def phases(life: Life, places: Mapping[int, Place], now: float) -> list[Phase]:
         changes = [resumed._replace(state="parked" if resumed.detail.park else "failed", cause=""), *changes]
     # A run that finds room is running from its submit, so no change says that it began.
     first = changes[0] if changes else None
-    was_queued = (first.state == "running" and not first.cause) or not first.epoch if first else run.state == "queued"
+    was_queued = run.state == "queued"
+    if first:
+        was_queued = (first.state == "running" and not first.cause) or first.epoch == run.base
     state, start = "queued" if was_queued else "running", run.submitted
     epoch = first.epoch - (first.state == "running") if first else run.epoch
 
     def where() -> str:
-        if state != "running" or not 0 < epoch <= len(life.gateways):
+        if state != "running" or not 0 < epoch - run.base <= len(life.gateways):
             return ""
-        return life.gateways[epoch - 1] + (f", started on {places[epoch].runner}" if epoch in places else "")
+        started = f", started on {places[epoch].runner}" if epoch in places else ""
+        return life.gateways[epoch - run.base - 1] + started
 
     found = []
     for change, following in zip(changes, [*changes[1:], None], strict=False):

@@ -16,7 +16,7 @@ if TYPE_CHECKING:
 
 def timeline_rows(run: Run) -> list[Kind]:
     """The rows that `timeline_of` needs."""
-    return [Kind.TIMELINE, Kind.TRAIL] if run.epoch > 1 else [Kind.TIMELINE]
+    return [Kind.TIMELINE, Kind.TRAIL] if run.own_epochs > 1 else [Kind.TIMELINE]
 
 
 def timeline_of(record: Record) -> list[Span]:

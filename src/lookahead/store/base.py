@@ -25,7 +25,11 @@ class Kind(IntEnum):
 
 
 UNFENCED = frozenset({Kind.OUTCOME, Kind.UNSENT, Kind.GONE})
-"""The epoch does not fence the network, so what became of an intent or a script is accepted at any epoch."""
+"""The epoch does not fence the network, so what became of an intent or a script is accepted from an earlier one."""
+
+
+class Unsavable(Exception):
+    """The store refuses something in these batches, and always will."""
 
 
 class Row(NamedTuple):
@@ -49,7 +53,8 @@ class Ending(NamedTuple):
 class Batch(NamedTuple):
     """One run's writes, to be made all at once or not at all. Making them twice does no harm.
 
-    If `epoch` is no longer the run's, only rows of the `UNFENCED` kinds are written.
+    If `epoch` is no longer the run's, only rows of the `UNFENCED` kinds are written: none if it is a deleted run's, and
+    no outcome whose intent has been taken back or followed by another. A writer that never owned it negates `epoch`.
     """
 
     run: str
@@ -74,18 +79,24 @@ class Run(NamedTuple):
     submitter: str = ""
     priority: int = 0
     starts: int = 0  # How often a runner has started its script, if that is recorded.
+    base: int = 0  # Epochs up to this one belonged to deleted runs with the same id.
+    turn: str = ""  # On a cluster, changes whenever an operator resumes it, and differs between runs with one id.
 
     @property
     def attempts(self) -> int:
         """On a cluster, the epoch also rises when a live script moves to another gateway."""
-        return self.starts or self.epoch
+        return self.starts or self.own_epochs
+
+    @property
+    def own_epochs(self) -> int:
+        return self.epoch - self.base
 
 
 class Store(Protocol):
     async def write(self, batches: Sequence[Batch]) -> Collection[tuple[str, int]]:
         """Save these for good, and return the (run, epoch) of those that were fenced.
 
-        No two have the same run and epoch. After an exception, the same batches are written again.
+        No two have the same run and epoch. After any exception but `Unsavable`, the same batches are written again.
         """
 
     async def rows(self, run: str, kinds: Collection[Kind] = tuple(Kind)) -> Sequence[Row]:

@@ -7,7 +7,7 @@ import time
 from collections import Counter
 from collections.abc import Callable, Collection, Sequence
 
-from lookahead.store.postgres import PostgresStore
+from lookahead.store.postgres import TURN, PostgresStore
 from lookahead.store.primary import Lane
 
 STOPPING_SECONDS = 2.0  # By then, a gateway that still works for a stopped run has told the others so.
@@ -15,10 +15,10 @@ _PAGE = 200
 _REST = 1.0  # Times as long as a page took, so that saves do not queue behind the deletes.
 _UPLOAD_SECONDS = 60.0  # A younger folder may be waiting for its submit.
 
-# An id can be used again once its run is deleted, so nothing may still be writing under it.
+# A call that is still in flight has an outcome that the operator may want.
 _QUIET = f"""
     state NOT IN ('queued', 'running') AND id <> ALL (%(busy)b::text[]) AND (
-        state = 'finished' OR epoch = 0 OR ended < now() - interval '{STOPPING_SECONDS} s'
+        state = 'finished' OR epoch = base OR ended < now() - interval '{STOPPING_SECONDS} s'
         AND NOT EXISTS (SELECT FROM gateways WHERE boot = owners[epoch] AND gateways.state = 'deposed')
     )
 """
@@ -43,14 +43,22 @@ class Cleanup:
         """`busy` gives the stopped runs for which some gateway may still save an outcome."""
         self._store, self._lane, self._busy = store, Lane(store.primary, 2), busy
 
-    async def delete(self, run: str) -> None:
-        """Does nothing to a run that is active or still stopping."""
-        await self._lane.run(_deleting("id = %(run)s"), {"run": run, "busy": list(self._busy())})
+    async def delete(self, run: str, turn: str | None = None) -> None:
+        """Does nothing to a run that is active, still stopping, or no longer in this turn."""
+        choice = f"id = %(run)s AND {TURN} = coalesce(%(turn)s, {TURN})"
+        await self._lane.run(_deleting(choice), {"run": run, "turn": turn, "busy": list(self._busy())})
         await self._store.expire_folders(_UPLOAD_SECONDS)
 
-    async def prune(self, seconds: float, states: Sequence[str], submitter: str | None, dry: bool) -> dict[str, int]:
-        """Delete the runs in these states that stopped at least so long ago, and count them by state."""
+    async def now(self) -> float:
+        """By the store's clock."""
         [(now,)] = await self._lane.run("SELECT extract(epoch FROM now())::float8", barrier=False)
+        return float(now)
+
+    async def prune(
+        self, seconds: float, states: Sequence[str], submitter: str | None, dry: bool, asked: float | None = None
+    ) -> dict[str, int]:
+        """Delete the runs in these states that stopped at least so long before it was `asked`. Counts them by state."""
+        now = asked or await self.now()
         counts: Counter[str] = Counter()
         for state in dict.fromkeys(states):
             values = {"state": state, "submitter": submitter, "before": max(0.0, now - seconds)}

@@ -18,8 +18,11 @@ class Files:
         with contextlib.suppress(psycopg.errors.ForeignKeyViolation):  # The run has been deleted.
             await self._lane.run(
                 """
-                WITH stale AS (DELETE FROM files WHERE %(number)s = 0 AND run = %(run)s AND attempt < %(attempt)s)
-                INSERT INTO files (run, attempt, number, data) VALUES (%(run)s, %(attempt)s, %(number)s, %(data)b)
+                WITH own AS (SELECT id FROM runs WHERE id = %(run)s AND base < %(attempt)s FOR KEY SHARE),
+                stale AS (
+                    DELETE FROM files WHERE %(number)s = 0 AND run IN (SELECT id FROM own) AND attempt < %(attempt)s
+                )
+                INSERT INTO files (run, attempt, number, data) SELECT id, %(attempt)s, %(number)s, %(data)b FROM own
                 ON CONFLICT DO NOTHING
                 """,
                 {"run": run, "attempt": attempt, "number": number, "data": data},

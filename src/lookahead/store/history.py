@@ -31,7 +31,7 @@ class Change(NamedTuple):
 class Life(NamedTuple):
     run: Run
     changes: list[Change]  # Since its submit. A run that an older release stored lacks those before the upgrade.
-    gateways: list[str]  # The name of the gateway of each epoch.
+    gateways: list[str]  # The name of the gateway of each of its own epochs.
 
 
 class Backlog(NamedTuple):
@@ -49,7 +49,7 @@ class History:
         self._reads, self._writes = Lane(primary, 2), Lane(primary)
 
     async def life(self, run: str) -> Life | None:
-        statement = f"SELECT {RUN_COLUMNS}, changes, owners FROM runs WHERE id = %s"
+        statement = f"SELECT {RUN_COLUMNS}, changes, owners[base + 1:] FROM runs WHERE id = %s"
         if not (found := await self._reads.run(statement, [run])):
             return None
         changes, owners = found[0][-2:]

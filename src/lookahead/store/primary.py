@@ -208,12 +208,15 @@ class Lane:
     async def run(self, statement: str, values: Any = (), *, barrier: bool = True) -> Rows:
         """Waits out any failure of the store. The statement may be run more than once.
 
+        Once the caller is cancelled, it is not sent again.
         Turn `barrier` off only if the statement calls the schema's `barrier()`, or nothing rests on the answer.
         """
         link = await self._free.get()
         # The driver answers a cancellation by asking the server to stop, and waits for a server that may be gone.
-        rows: Rows = await asyncio.shield(self._primary.spawn(self._run(link, statement, values, barrier)))
-        return rows
+        answer: asyncio.Future[Rows] = asyncio.shield(
+            self._primary.spawn(self._run(link, statement, values, barrier, lambda: answer.cancelled()))
+        )
+        return await answer
 
     async def close(self) -> None:
         """Hang up the connections that are idle. The lane cannot be used again."""
@@ -221,17 +224,23 @@ class Lane:
             if link := self._free.get_nowait():
                 await self._primary.hang_up(link)
 
-    async def _run(self, link: _Link | None, statement: str, values: Any, barrier: bool) -> Rows:
+    async def _run(
+        self, link: _Link | None, statement: str, values: Any, barrier: bool, is_abandoned: Callable[[], bool]
+    ) -> Rows:
         delay = 0.0
         try:
             while True:
                 try:
                     link = link or await self._primary.connect()
+                    if is_abandoned():
+                        return []
                     rows = await link.execute(statement, values, self._seconds)
                     if barrier:
                         await link.barrier(self._seconds)
                     return rows
                 except _PASSING as error:
+                    if isinstance(error, psycopg.errors.ProgramLimitExceeded):  # No server would take it.
+                        raise
                     if _cancelling():
                         raise asyncio.CancelledError from error
                     link, broken = None, link

@@ -3,7 +3,11 @@
     queued ──claim──> running ──> finished | parked | failed | cancelled
        ^─────────────────┘                     └─────────┴─────────┴──> queued
 
-Only `submit`, `claim` and `advance` make a gateway the owner, and each raises the epoch.
+Only `submit`, `claim` and `advance` make a gateway the owner, and each raises the epoch. A run under a deleted
+run's id goes on from that run's last epoch, so no write of the one can pass for the other's.
+
+A client's request may reach the store late, through a gateway that the client has given up on. So each names the run as
+the client saw it, by its `base` or its `turn`, and changes nothing else.
 """
 
 from __future__ import annotations
@@ -16,9 +20,11 @@ import psycopg
 
 from lookahead.core.api import Conflict, NoBundle
 from lookahead.core.job import Job
+from lookahead.core.limits import PASSED
 from lookahead.core.sealing import Seal
 from lookahead.core.wire import pack, record, unpack
 from lookahead.store.base import UNFENCED, Ending, Kind, Row
+from lookahead.store.postgres import TURN
 from lookahead.store.primary import Lane, Primary
 from lookahead.store.search import words_of
 from lookahead.store.turns import Line, Turns, place
@@ -26,8 +32,10 @@ from lookahead.store.turns import Line, Turns, place
 _LIVE = "EXISTS (SELECT FROM gateways WHERE boot = %(me)s AND state = 'live')"
 _TAKE = "state = 'running', admitted = true, epoch = epoch + 1, owners = owners || %(me)s::text"
 _QUEUED_AT = "coalesce((changes -> -2 -> 0)::numeric, extract(epoch FROM submitted))"  # The last change is the claim.
-_CLAIMED = f"submitted, id, epoch, job, env, crashes, (extract(epoch FROM now()) - {_QUEUED_AT})::float8"
+_CLAIMED = f"submitted, id, epoch, job, env, crashes, base, (extract(epoch FROM now()) - {_QUEUED_AT})::float8"
 _REOPEN = "state = 'queued', admitted = false, crashes = NULL, ending = NULL, ended = NULL"
+_OPEN = f"{_REOPEN}, opening = %(ticket)b, opened = now()"
+_IN_TURN = f"{TURN} = coalesce(%(turn)s, {TURN})"
 _CANCEL = "UPDATE runs SET state = 'cancelled', ending = NULL, ended = now()"
 _STOPPABLE = ["queued", "running", "parked"]
 _CANCEL_PAGE = 2000
@@ -66,6 +74,14 @@ class Claim(NamedTuple):
     job: Job
     env: dict[str, str] | None  # None if it was encrypted under another secret.
     crashes: Crashes
+    base: int = 0  # As in `Run`.
+
+
+class Superseded(Exception):
+    """A submit has named another base than its id now has."""
+
+    def __init__(self, base: int) -> None:
+        self.base = base
 
 
 def _essence(job: Job) -> Job:
@@ -73,6 +89,14 @@ def _essence(job: Job) -> Job:
     return job._replace(
         bundle="" if job.code else job.bundle, line_buffered=False, submitter="", priority=0, imports=()
     )
+
+
+def _allows_more(job: Job, before: Job, limit: str | None) -> bool:
+    """Whether `job` is the same but for its limits, and has raised the one that was passed."""
+    if _essence(job._replace(time_limit=before.time_limit, memory_limit=before.memory_limit)) != _essence(before):
+        return False
+    now, was = (job.time_limit, before.time_limit) if limit == "time" else (job.memory_limit, before.memory_limit)
+    return bool(limit and was and (now is None or now > was))
 
 
 class Queue:
@@ -83,45 +107,61 @@ class Queue:
         self._boot, self._seal = boot, Seal(key)
         self.waited = 0.0  # Seconds that the runs which this gateway has claimed had spent in the queue.
 
-    async def submit(self, run: str, job: Job, env: Mapping[str, str], take: bool) -> tuple[bool, Claim | None]:
-        """Whether the run is new, and with `take`, perhaps its first claim."""
+    async def submit(
+        self, run: str, job: Job, env: Mapping[str, str], take: bool, base: int | None = None
+    ) -> tuple[bool, Claim | None]:
+        """Whether the run is new, and with `take`, perhaps its first claim. Raises `Superseded` for a wrong `base`."""
         ticket, packed = os.urandom(16), pack(job)
         values = {"run": run, "ticket": ticket, "job": packed, "me": self._boot, "take": take, "bundle": job.bundle}
         values |= {"title": pack((job.script, job.args)), "env": self._seal.close(run, pack(dict(env)))}
         values |= {"submitter": job.submitter, "priority": job.priority, "program": job.program}
-        values |= {"words": words_of(run, job.script, job.args, job.submitter)}
+        values |= {"words": words_of(run, job.script, job.args, job.submitter), "base": base}
         try:
-            [(made_by, other, state, epoch)] = await self._submits.run(
+            [(base, made_by, other, state, epoch, ending)] = await self._submits.run(
                 f"""
-                WITH made AS (INSERT INTO runs (
-                    id, ticket, title, job, env, bundle, submitter, priority, program, admitted, state, epoch, owners
+                WITH place AS MATERIALIZED (SELECT base_of(%(run)s) AS base FROM barrier()), made AS (INSERT INTO runs (
+                    id, ticket, title, job, env, bundle, submitter, priority, program, admitted,
+                    state, base, epoch, owners
                 )
                 SELECT %(run)s, %(ticket)b, %(title)b, %(job)b, %(env)b, %(bundle)s,
                     %(submitter)s, %(priority)s, %(program)s, take,
-                    CASE WHEN take THEN 'running' ELSE 'queued' END, take::int,
-                    CASE WHEN take THEN ARRAY[%(me)s::text] ELSE '{{}}' END
-                FROM (SELECT %(take)s AND {_LIVE} AS take) choice, barrier()
+                    CASE WHEN take THEN 'running' ELSE 'queued' END, base, base + take::int,
+                    array_fill(''::text, ARRAY[sign(base)::int], ARRAY[base])
+                        || CASE WHEN take THEN ARRAY[%(me)s::text] ELSE '{{}}' END
+                FROM (SELECT %(take)s AND {_LIVE} AS take) choice, place WHERE base = coalesce(%(base)s, base)
                 ON CONFLICT (id) DO UPDATE SET ticket = runs.ticket
-                RETURNING ticket, nullif(job, %(job)b), state, CASE WHEN owners[1] = %(me)s THEN epoch END),
+                RETURNING ticket, nullif(job, %(job)b), state, CASE WHEN owners[base + 1] = %(me)s THEN epoch END,
+                    ending),
                 indexed AS (
                     INSERT INTO words SELECT %(run)s, array_to_tsvector(%(words)b::text[]) FROM made
                     ON CONFLICT DO NOTHING
                 )
-                SELECT * FROM made
+                SELECT base, made.* FROM place LEFT JOIN made ON true
                 """,
                 values,
                 barrier=False,
             )
         except psycopg.errors.ForeignKeyViolation:
             raise NoBundle(f"the store has no folder with hash {job.bundle}: upload it, then submit again") from None
+        if made_by is None:
+            raise Superseded(base)
+        limit = unpack(ending).notes.get(PASSED) if state == "finished" else None
+        if other is not None and _allows_more(job, before := unpack(other), limit):
+            raised = before._replace(time_limit=job.time_limit, memory_limit=job.memory_limit)
+            await self._submits.run(
+                f"UPDATE runs SET {_OPEN}, job = %(job)b "
+                "WHERE id = %(run)s AND base = %(base)s AND state = 'finished' AND job = %(before)b",
+                {"run": run, "base": base, "ticket": ticket, "job": pack(raised), "before": other},
+            )
+            return await self.submit(run, job, env, False, base)
         if other is not None and _essence(unpack(other)) != _essence(job):
             raise Conflict(
                 f"run {run} was submitted before with other code, arguments or settings: "
                 "choose another --run-id, or submit exactly the same again to follow that run"
             )
         new = made_by == ticket
-        taken = new and take and (state, epoch) == ("running", 1)
-        return new, Claim(run, 1, job, dict(env), Crashes()) if taken else None
+        taken = new and take and (state, epoch) == ("running", base + 1)
+        return new, Claim(run, epoch, job, dict(env), Crashes(), base) if taken else None
 
     async def lines(self) -> list[Line]:
         return [Line(*row) for row in await self._lane.run(_LINES, barrier=False)]
@@ -181,8 +221,8 @@ class Queue:
     def _claims(self, found: Sequence[tuple[Any, ...]]) -> list[Claim]:
         self.waited += sum(max(0.0, row[-1]) for row in found)
         return [
-            Claim(run, epoch, unpack(job), self._unseal(run, env), unpack(crashes) if crashes else Crashes())
-            for _, run, epoch, job, env, crashes, _ in sorted(found)
+            Claim(run, epoch, unpack(job), self._unseal(run, env), unpack(crashes) if crashes else Crashes(), base)
+            for _, run, epoch, job, env, crashes, base, _ in sorted(found)
         ]
 
     async def advance(self, claims: Sequence[Claim]) -> set[str]:
@@ -236,13 +276,20 @@ class Queue:
         found = await self._lane.run("SELECT job FROM runs WHERE id = %s", [run], barrier=False)
         return unpack(found[0][0]) if found else None
 
-    async def cancel(self, run: str) -> None:
+    async def cancel(self, run: str, turn: str | None = None) -> None:
         await self._lane.run(
-            f"{_CANCEL} WHERE id = %s AND state = ANY (%s) RETURNING pg_notify('lookahead', 'runs')", [run, _STOPPABLE]
+            f"{_CANCEL} WHERE id = %(run)s AND state = ANY (%(states)s) AND {_IN_TURN} "
+            "RETURNING pg_notify('lookahead', 'runs')",
+            {"run": run, "states": _STOPPABLE, "turn": turn},
         )
 
-    async def cancel_all(self, state: str | None, submitter: str | None, script: str | None) -> list[str]:
-        """The queued, running and parked runs that match whatever is given. Returns their ids."""
+    async def cancel_all(
+        self, state: str | None, submitter: str | None, script: str | None, asked: float | None = None
+    ) -> list[str]:
+        """The queued, running and parked runs that match whatever is given. Returns their ids.
+
+        Those that were submitted or resumed after it was `asked`, by the store's clock, are left alone.
+        """
         found = await self._submits.run(
             "SELECT id, title FROM runs WHERE state = ANY (%(states)s) AND submitter = coalesce(%(name)s, submitter) "
             "ORDER BY state = 'running', submitted",  # Otherwise queued runs would start in the room that is made.
@@ -254,21 +301,34 @@ class Queue:
             cancelled += await self._submits.run(
                 f"""
                 {_CANCEL} WHERE id = ANY (ARRAY(
-                    SELECT id FROM runs WHERE id = ANY (%b) AND state = ANY (%s) ORDER BY id FOR NO KEY UPDATE
+                    SELECT id FROM runs WHERE id = ANY (%b) AND state = ANY (%s)
+                        AND coalesce(opened, submitted) <= coalesce(to_timestamp(%s), 'infinity')
+                    ORDER BY id FOR NO KEY UPDATE
                 )) RETURNING id, pg_notify('lookahead', 'runs')
                 """,
-                [chosen[start : start + _CANCEL_PAGE], states],
+                [chosen[start : start + _CANCEL_PAGE], states, asked],
             )
         return [run for run, _ in cancelled]
 
-    async def reopen(self, run: str, epoch: int, row: Row | None = None, printed: int | None = None) -> None:
-        """If the run is still at this epoch and stopped short of its end, queue it, and add `row` to its record.
+    async def reopen(
+        self,
+        run: str,
+        epoch: int,
+        row: Row | None = None,
+        printed: int | None = None,
+        turn: str | None = None,
+        ticket: bytes | None = None,
+    ) -> None:
+        """If the run is still at this epoch and turn, and stopped short of its end, queue it with `row` added.
 
-        With that, its standard output can be cut back to the first `printed` bytes.
+        `ticket` becomes its turn. With `row`, its standard output can be cut back to the first `printed` bytes.
         """
-        statement = f"UPDATE runs SET {_REOPEN} WHERE id = %(run)s AND epoch = %(epoch)s AND state = ANY (%(states)s)"
+        statement = f"""
+            UPDATE runs SET {_OPEN} WHERE id = %(run)s AND epoch = %(epoch)s AND state = ANY (%(states)s) AND {_IN_TURN}
+        """
         states = ["parked"] if row else ["parked", "cancelled", "failed"]
-        values: dict[str, Any] = {"run": run, "epoch": epoch, "states": states}
+        values: dict[str, Any] = {"run": run, "epoch": epoch, "states": states, "turn": turn}
+        values["ticket"] = ticket or os.urandom(16)
         if row is not None:
             output = f"run IN (SELECT id FROM reopened) AND kind = {Kind.OUTPUT} AND key = '1'"
             statement = f"""

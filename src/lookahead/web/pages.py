@@ -144,7 +144,7 @@ class Pages:
             run.ending.notes if run.ending else {},
             job.settings(run.id, self._config.quotas),
             whole=exit_code(run) in (0, None),
-            resumed=run.epoch > 1,
+            resumed=run.own_epochs > 1,
             times=(running[0].start if running else run.submitted, run.ended or 0.0),
         )
         return page(

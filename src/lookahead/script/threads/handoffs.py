@@ -14,7 +14,7 @@ from _weakref import ref
 from collections import deque
 
 from lookahead.core.threads import get_ident
-from lookahead.script.origin import is_users
+from lookahead.script.origin import all_frames, is_users
 from lookahead.script.patches import wrap
 from lookahead.transport.imports import when_imported
 
@@ -55,7 +55,9 @@ class Summons:
     def send(self, key: str | None) -> None:
         """On the thread that waits for the call with this key, while the agent wants a snapshot."""
         main = self._runtime.main_thread
-        if _signal.getsignal(_SUMMONS) is self and self._may_fork(key, sys._current_frames().get(main)):
+        with all_frames() as frames:
+            may_fork = self._may_fork(key, frames.get(main))
+        if may_fork and _signal.getsignal(_SUMMONS) is self:
             self._key = key
             _signal.pthread_kill(main, _SUMMONS)
 
