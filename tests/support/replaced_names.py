@@ -38,7 +38,7 @@ def owners():
                     yield f"{value.__module__}.{value.__qualname__}", vars(value)
 
 
-FIRST = "builtins os socket time".split()
+FIRST = "builtins os socket threading time".split()
 for name in MODULES:
     importlib.import_module(name)
 found = {}

@@ -25,9 +25,14 @@ _Ask = tuple[str, Callable[[Any], None]]  # A step for the thread to take, and w
 _BEGIN, _READ = "begin", "read"
 
 
-def successor() -> Callable[[], None]:
-    """Gives what the thread calls first. The runtime replaces this, so that it knows for which task a thread works."""
-    return lambda: None
+class Errand:
+    """The runtime replaces this, so that it knows for which task a thread works, and when that task goes on."""
+
+    def take_over(self) -> None:
+        """The thread calls this first."""
+
+    async def go_on(self) -> None:
+        """The task awaits this whenever the thread has brought something."""
 
 
 class _Loop:
@@ -70,9 +75,10 @@ class AsyncAnswer:
         self.ready: deque[bytes] = deque()  # Pieces that have come, and have not been read.
         self._is_waiting = False
         self._loop = loop = _Loop()
+        self._errand = Errand()
         self._asks: SimpleQueue[_Ask | None] = SimpleQueue()
         arguments = self._asks, lambda: Answer(request, lambda: _blocking(loop, send()), upload, wait=False)
-        _thread.start_new_thread(contextvars.copy_context().run, (_serve, successor(), *arguments))
+        _thread.start_new_thread(contextvars.copy_context().run, (_serve, self._errand.take_over, *arguments))
 
     async def is_direct(self) -> bool:
         """Whether the script's own transport is to send the request. It does so once `head` is awaited."""
@@ -113,6 +119,7 @@ class AsyncAnswer:
             self._is_waiting = True
             await ready.wait()
             self._is_waiting = False
+            await self._errand.go_on()
             if isinstance(outcome[0], BaseException):
                 raise outcome.pop()
         except BaseException:

@@ -13,9 +13,9 @@ from functools import partial
 from lookahead.core.messages import Call, Closed, Granted, Head, Leave, Need, Part, Pull, Put, Request, Wrote
 from lookahead.script import origin
 from lookahead.script.calls.interrupts import PART
-from lookahead.script.calls.wrappers import sit_out
 from lookahead.script.ends import describe
 from lookahead.script.journal.trail import Settled
+from lookahead.script.threads import tasks
 from lookahead.transport import clients, follow_ups, framing
 
 TYPE_CHECKING = False
@@ -85,7 +85,7 @@ class Response:
         self._direct: Exchange | None = None
         self._fetch: Fetch | None = None
         self._inbox: deque[Any] = deque()
-        self._parts = self._repeats = 0
+        self._parts = self._repeats = self._size = 0
         self._start: list[Part] | None = None  # Of an answer whose id a follow-up may name.
         if step.write:
             follow_ups.forget(request)
@@ -116,8 +116,11 @@ class Response:
             self._is_passing = framing.is_cut_for_size(part)
         if self._is_first:
             self._keep_the_time()
-        if (self._is_first or part.last) and (runtime.has_threads or origin.other_threads()):
-            sit_out(runtime.order.wake((self._step.number, part.last), scope.replaying))
+        self._size += len(part.data)
+        if runtime.has_threads or origin.other_threads():
+            is_between = not (self._is_first or part.last)
+            wait = (self._step.number, "part", self._size) if is_between else (self._step.number, part.last)
+            tasks.wake(runtime, wait, scope.replaying, is_between)
         self._is_first = False
         if part.last:
             runtime.files.mark()

@@ -3,25 +3,30 @@
 from __future__ import annotations
 
 import sys
+from _signal import ITIMER_REAL, getitimer, setitimer
 from time import sleep
 from types import CodeType
 
+from lookahead.script import origin
+from lookahead.script.patches import replace
+
+TYPE_CHECKING = False
+if TYPE_CHECKING:
+    from typing import Any
+
+_KEY = "alarm"
+
 
 def is_set() -> bool:
-    signal = sys.modules.get("signal")
-    return bool(signal and hasattr(signal, "getitimer") and signal.getitimer(signal.ITIMER_REAL)[0])
+    return "signal" in sys.modules and bool(getitimer(ITIMER_REAL)[0])
 
 
 def clear() -> None:
-    import signal
-
-    signal.setitimer(signal.ITIMER_REAL, 0)
+    setitimer(ITIMER_REAL, 0)
 
 
 def ring_within(seconds: float) -> None:
-    import signal
-
-    signal.setitimer(signal.ITIMER_REAL, 1e-6, signal.getitimer(signal.ITIMER_REAL)[1])
+    _move(1e-6)
     sleep(seconds)
 
 
@@ -38,3 +43,46 @@ def keep_up(has_rung: bool, has_raised: bool) -> None:
     """After a step during which the timer was set. `has_rung` says whether it had run out by now when recorded."""
     if has_rung and is_set():
         clear() if has_raised else ring_within(0.01)
+
+
+def follow(recorder: Any) -> None:
+    """After a wait during which the timer was set. Replay leaves it the time that it had left then."""
+    now = getitimer(ITIMER_REAL)[0]
+    left = recorder.recorded("alarm left", lambda: now)
+    if left and now and left != now:
+        _move(left)
+
+
+def install(runtime: Any, signal: Any) -> None:
+    """When the script clears or sets its timer, that has to have run out if and only if it had in the recorded run."""
+    is_armed = False
+
+    def check(had_left: float, seconds: float) -> None:
+        nonlocal is_armed
+        was_armed, is_armed = is_armed, bool(seconds)
+        is_same = not was_armed or runtime.recorded("ran out", lambda: not had_left) == (not had_left)
+        if not (is_same or _KEY in runtime.settled):
+            reason = (
+                "the script's own time limit ran out either in the run or on replay, but not in both. Resume again, "
+                "or settle this as not done to go on with what replay has found."
+            )
+            runtime.ends.park(reason, origin.line(), _KEY)
+
+    plain_alarm = signal.alarm
+
+    def alarm(seconds: int, /) -> int:
+        check(left := plain_alarm(seconds), seconds)
+        return int(left)
+
+    def set_timer(which: int, seconds: float, interval: float = 0.0, /) -> tuple[float, float]:
+        was: tuple[float, float] = setitimer(which, seconds, interval)
+        if which == ITIMER_REAL:
+            check(was[0], seconds)
+        return was
+
+    replace(signal, "alarm", alarm)
+    replace(signal, "setitimer", set_timer)
+
+
+def _move(seconds: float) -> None:
+    setitimer(ITIMER_REAL, seconds, getitimer(ITIMER_REAL)[1])

@@ -62,6 +62,7 @@ class Scope:
         self.thread: int | None = get_ident()  # The thread whose steps come in a repeatable order.
         self.stream: str = parent.stream if parent else ""  # Which of the seeded streams it draws from.
         self.strand = 0  # The name of that thread when the call was recorded. Another may have taken over its work.
+        self.draws: dict[str, int] = {}  # By stream: how many random draws that thread has made in it.
         self.stretch = 0  # Ordered steps so far.
         self.is_unrecorded = False  # It lies inside a crossing, which replay does not enter.
         self.is_interrupted = False  # A signal's handler has raised an exception in it.
@@ -108,7 +109,8 @@ class Scope:
         """The record of this step, or None if it is new."""
         earlier, found = self.earlier, None
         strand = self.strands.current()
-        strand.steps += 1
+        strand.steps, strand.takings = strand.steps + 1, 0
+        strand.next("step", self.number)
         if step.ordered:
             self.stretch += 1
             self._waits.clear()
@@ -125,7 +127,7 @@ class Scope:
             raise Diverged(None, step)
         return found
 
-    def await_others(self, step: Any) -> Iterator[None]:
+    def await_others(self, step: Any) -> Iterator[Any]:
         """Yields until it is known whether a step is new, and if it is, until other threads have replayed theirs."""
         if not self.earlier:
             return

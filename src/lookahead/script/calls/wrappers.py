@@ -2,6 +2,7 @@
 
 from __future__ import annotations
 
+import sys
 from types import CoroutineType, GeneratorType
 
 from lookahead.core.marks import without_runtime_frames
@@ -35,17 +36,24 @@ class _Guard:
             error.__traceback__ = without_runtime_frames(error.__traceback__)
 
 
-def sit_out(ticks: Iterator[None]) -> None:
-    for _ in ticks:
-        pause(_TICK)
+def sit_out(ticks: Iterator[Any]) -> None:
+    """A waiter yields a `Bell`, or None to be asked again in a moment."""
+    for bell in ticks:
+        bell.sit() if bell else pause(_TICK)
 
 
-async def await_out(ticks: Iterator[None]) -> None:
+async def await_out(ticks: Iterator[Any]) -> None:
     try:
-        for _ in ticks:
+        for bell in ticks:
             import asyncio
 
-            await asyncio.sleep(_TICK)
+            if not (loop := asyncio._get_running_loop()):
+                await sys.modules["trio"].sleep(_TICK)
+            elif bell:
+                bell.call_back(loop, (rung := asyncio.Event()).set)
+                await rung.wait()
+            else:
+                await asyncio.sleep(_TICK)
     finally:
         ticks.close()  # type: ignore[attr-defined]
 

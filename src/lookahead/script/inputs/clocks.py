@@ -14,10 +14,11 @@ import sys
 import time
 from itertools import repeat, starmap
 
-from lookahead.core.threads import get_ident
+from lookahead.core.threads import RLock, get_ident
 from lookahead.script.inputs import calendar_functions
 from lookahead.script.inputs.hooks import RUNTIME, SCRIPT, package_of
 from lookahead.script.patches import replace
+from lookahead.transport import in_own_transport
 
 TYPE_CHECKING = False
 if TYPE_CHECKING:
@@ -33,14 +34,22 @@ _WAITERS = frozenset({
     RUNTIME, "anyio", "asyncio", "concurrent", "eventlet", "gevent", "importlib", "multiprocessing", "queue",
     "selectors", "socket", "ssl", "subprocess", "threading", "trio",
 })  # fmt: skip
+# These read the time to sign a request. On a thread, one that a resume sends again needs a fresh signature.
+_SIGNERS = frozenset({"aiobotocore", "authlib", "azure", "botocore", "google", "jose", "jwt", "minio", "oauthlib"})
+_LOOP = "asyncio.BaseEventLoop.time"
 _SINGLE_READINGS = 1000
 _BLOCK_READINGS = 1 << 14
 _MOST_BYTES = 16 << 20  # Of one attempt's blocks. Later readings are true, but a replay reads the clock afresh.
 _NOBODY = object()
+_saving = RLock()
 
 
 class _NotSaved(Exception):
     pass
+
+
+def _is_scripts(frame: FrameType | None) -> bool:
+    return frame is not None and package_of(frame) == SCRIPT
 
 
 def _not_saved() -> NoReturn:
@@ -50,10 +59,11 @@ def _not_saved() -> NoReturn:
 class _Series:
     """One caller's readings of one clock, since the last call."""
 
-    __slots__ = ("count", "is_live", "kind", "saved", "unsaved")
+    __slots__ = ("count", "is_live", "keep", "kind", "package", "saved", "unsaved")
 
-    def __init__(self, kind: str) -> None:
-        self.kind = kind
+    def __init__(self, kind: str, package: str = SCRIPT) -> None:
+        self.kind, self.package = kind, package
+        self.keep: Callable[[bytes], None] | None = None  # For another thread's blocks.
         self.count = 0  # Of the readings that are saved one by one.
         self.saved: list[int] = []  # What is left of the block that is being replayed, last reading first.
         self.unsaved: list[int] = []
@@ -72,6 +82,8 @@ class _Clock:
         self._offset = 0  # From this machine's clock to the run's.
         self._callers: dict[int, tuple[_Series | None, CodeType]] = {}  # By address: a code's own hash reads it all.
         self._script = _Series(f"clock.{name}")
+        self._loop = _Series(f"clock.{name}.{_LOOP}")
+        self.elsewhere: dict[object, _Series] = {}  # The busy series of other threads.
         self._users: dict[str, Any] | None = None  # The globals of the user's module that read it last.
         self._busy_caller: object = _NOBODY  # Whose readings go straight into the script's next block.
         self.used: list[_Series] = []
@@ -105,6 +117,8 @@ class _Clock:
             series = self._script if caller is not None and caller is self._users else self._find_series(depth + 1)
         if series is None:
             return self._real()
+        if series is self._loop and not _is_scripts(sys._getframe(depth).f_back):
+            return self._real() + self._offset  # The loop's deadlines have to go by the clock that the script sees.
         if get_ident() != self.thread:
             return self._read_elsewhere(series)
         if series.count == _SINGLE_READINGS:
@@ -144,11 +158,12 @@ class _Clock:
         if series.unsaved:
             from lookahead.script.inputs import readings
 
-            block = readings.pack(series.unsaved) if _Clock.room > 0 else b""
-            series.unsaved.clear()
-            if block:
-                _Clock.room -= len(block)
-                self._recorder.recorded(f"{series.kind}*", lambda: block)
+            with _saving:
+                taken = series.unsaved[:]
+                del series.unsaved[: len(taken)]  # Its own thread may be adding more.
+                if taken and _Clock.room > 0:
+                    _Clock.room -= len(block := readings.pack(taken))
+                    series.keep(block) if series.keep else self._recorder.recorded(f"{series.kind}*", lambda: block)
 
     def _not_before(self, reading: int) -> int:
         """Another machine's wall clock may be behind the last one's, and a new process has used no CPU."""
@@ -157,13 +172,25 @@ class _Clock:
         return reading
 
     def _read_elsewhere(self, series: _Series) -> int:
-        """On another thread, only the first readings after a call are saved: the script's, and its mail's."""
-        if (series is self._script or ".email." in series.kind) and self.thread is not None:
-            strand = self._recorder.strands.current()
+        """Another thread's readings. Those of a library's own thread, or of a transport, are its own affair."""
+        strands, package = self._recorder.strands, series.package
+        strand, call = strands.current(), strands.scope.get().number
+        is_stamp = package in (SCRIPT, "email", "logging")
+        is_scripts = strand.employers is not None and package not in _SIGNERS and not in_own_transport.get()
+        if self.thread is None or not (is_stamp or is_scripts):
+            return self._real() + self._offset
+        if series is self._script or package == "email":
             strand.readings += 1
-            if strand.readings <= _SINGLE_READINGS:
-                return self._read_singly(series)
-        return self._real() + self._offset
+            kind, count = series.kind, strand.readings
+        else:  # As on the main thread, a library that reads more or less often on replay shifts nothing later.
+            kind = f"{series.kind}#{strand.counts.get(('step', call), 0)}"
+            count = strand.next(call, kind)
+        if count <= _SINGLE_READINGS:
+            return self._not_before(self._recorder.recorded(kind, lambda: self._real() + self._offset))
+        if (own := self.elsewhere.get((strand.name, call, kind))) is None:
+            own = self.elsewhere[strand.name, call, kind] = _Series(kind)
+            own.keep = self._recorder.keeper(f"{kind}*")
+        return self._read_in_block(own, _NOBODY)
 
     def step(self) -> None:
         self._busy_caller = _NOBODY
@@ -195,9 +222,11 @@ class _Clock:
         package, function = package_of(frame), frame.f_code.co_qualname
         if package == SCRIPT:
             return self._script
+        if f"{package}.{function}" == _LOOP:
+            return self._loop
         if package in _WAITERS or function == "<module>":  # A runner imports some libraries in advance.
             return None
-        return _Series(f"clock.{self._name}.{package}.{function}")
+        return _Series(f"clock.{self._name}.{package}.{function}", package)
 
 
 class Clocks:
@@ -226,11 +255,12 @@ class Clocks:
                     clock.step()
 
     def flush(self) -> None:
-        """Another thread must not save a block: it would be saved among that thread's inputs."""
-        if self._wall.thread == get_ident():
-            for clock in self._all:
-                for series in clock.used:
-                    clock.save_block(series)
+        """Only the main thread can save its own blocks, since their place in the record moves on with it."""
+        for clock in self._all:
+            for series in clock.used if self._wall.thread == get_ident() else ():
+                clock.save_block(series)
+            for series in list(clock.elsewhere.values()) if clock.elsewhere and clock.thread else ():
+                clock.save_block(series)
 
     def run_free(self) -> None:
         for clock in self._all:

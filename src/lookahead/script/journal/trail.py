@@ -19,7 +19,7 @@ if TYPE_CHECKING:
     from collections.abc import Sequence
     from typing import Any
 
-VERSION = 2
+VERSION = 3
 NO_VALUE: Any = ...  # For a settlement.
 
 TOOL, HTTP, CROSSING, OUTSIDE = "tool", "http", "crossing", "outside"
@@ -101,7 +101,7 @@ class Piece(NamedTuple):
 class Woke(NamedTuple):
     """Among threads or tasks, a wait has ended. Replay ends them in the same order."""
 
-    wait: tuple[object, ...]
+    wait: Any  # A tuple that starts with the step that it lies in, or a step whose `End` takes this place.
     strand: int
 
 

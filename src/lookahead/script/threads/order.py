@@ -1,7 +1,7 @@
 """Ends the waits of threads and tasks in the recorded order, so that they reach shared data in that order too.
 
-A wait is the start or end of a tool call, a crossing, the first or last part of a response, or a sleep of the
-script's. A replayed one takes no time, so without this the quickest thread would always win.
+A wait is the start or end of a tool call, a crossing, a part of a response, or a sleep or lock of the script's. A
+replayed one takes no time, so without this the quickest thread would always win.
 """
 
 from __future__ import annotations
@@ -9,9 +9,9 @@ from __future__ import annotations
 from collections import Counter, deque
 from time import monotonic, process_time, thread_time
 
-from lookahead.core.threads import get_ident
 from lookahead.script import origin
 from lookahead.script.journal.trail import Woke
+from lookahead.script.threads.baton import LATER, Baton, Bell, Consumers
 
 TYPE_CHECKING = False
 if TYPE_CHECKING:
@@ -27,102 +27,159 @@ _PATIENCE, _LESS_PATIENCE = 3.0, 0.3
 _LONGEST_WORK = 600.0  # The same, while the process computes.
 _CPU_OF_A_TICK = 0.0005  # At most. More is the work of another task.
 _MOST_IDLE_WAKES = 200  # Of one strand, between two steps of any. The rest of a heartbeat is not recorded.
-# Live calls take time, in which the script starts its other threads and sees each return. Replayed ones need some too.
-_FIRST_RETURN, _NEXT_RETURN, _BUSY_RETURN = 0.25, 0.01, 0.25
+_LONGEST_LOCK = 60.0  # The patience with a thread that has its turn, and is waiting for the lock itself.
+_FIRST_RETURN = 0.25  # Live calls take time, in which the script starts its other threads. Replayed ones need some too.
+_LIVE_HOLD, _REPLAYED_HOLD = 0.05, 0.25  # Seconds for which one that has woken may keep the others waiting.
 
 
 class Order:
     def __init__(self, past: Past, journal: Journal, strands: Strands) -> None:
         self._journal, self._strands = journal, strands
+        self.baton, self.consumers = Baton(), Consumers()
         self._due = {wait: strand for wait, (_, strand) in past.wakes.items()} if past.has_threads else {}
         self._queue = deque(self._due)
         self._left = Counter(self._due.values())  # By strand.
-        self._last: tuple[Strand, int, int, float] | None = None  # Who woke last, its thread, its waits, and when.
-        self._waiting: set[int] = set()  # The strands that are waiting here.
+        self._lacks_new_waits = past.start.version < 3
+        self._bells: dict[Bell, object] = {}  # Those who are waiting for their turn, and their waits.
+        self._arrived: dict[object, Bell] = {}  # By wait, until it is passed.
         self._first_return, self._patience = 0.0, _PATIENCE
         self._set_until: dict[object, float] = {}  # When each recorded timer that has been set will run out.
         self._spent_waiting = 0.0  # CPU seconds.
         self.idle_wakes: dict[int, int] = {}  # By strand. Each new step clears it.
 
-    def await_turn(
-        self, wait: object, is_replaying: bool, is_optional: bool = False, strand: Strand | None = None
-    ) -> Iterator[None]:
-        """Yields until the waits that ended before this one have done so again, and been seen to."""
-        if not (self._queue or self._last):
-            return
-        strand = strand or self._strands.current()
-        is_recorded = wait in self._due
-        if not is_recorded and (is_optional or is_replaying or self._left[strand.name]):
-            return
-        self._waiting.add(strand.name)
-        try:
-            yield from self._await_head(wait)
-            if not is_recorded and not self._last:
-                return
-            if not (self._first_return or is_optional) and self._due.get(wait, 1):
-                self._first_return = monotonic() + _FIRST_RETURN
-            while monotonic() < self._first_return or self._last_is_unseen(strand):
-                yield
-            self._last = (strand, get_ident(), strand.steps, monotonic()) if is_recorded else None
-        finally:
-            self._waiting.discard(strand.name)
-            self._pass(wait)
-
     @property
     def is_over(self) -> bool:
         return not self._due
 
-    def await_rest(self) -> Iterator[None]:
-        """A new step comes after all that was recorded."""
-        strand = self._strands.current()
-        if self._queue and not self._left[strand.name]:
-            self._waiting.add(strand.name)
-            try:
-                yield from self._await_head(None)
-            finally:
-                self._waiting.discard(strand.name)
+    def is_shared(self, strand: Strand) -> bool:
+        """Whether the script has other threads or tasks than this one. A library's threads do not count."""
+        return bool(strand.name or (self._strands.are_the_scripts and origin.other_threads()))
 
-    def wake(self, wait: tuple[object, ...], is_replaying: bool, strand: Strand | None = None) -> Iterator[None]:
-        """For a wait that has no `End` to give its place. Its name starts with the step that it lies in."""
-        is_recorded = wait in self._due
-        yield from self.await_turn(wait, is_replaying, strand=strand)
-        if not (is_recorded or self._queue or is_replaying) and (strand or origin.other_threads()):
-            name = (strand or self._strands.current()).name
-            if not (name or strand or self._strands.are_the_scripts):  # All other threads are a library's.
-                return
-            self.idle_wakes[name] = count = self.idle_wakes.get(name, 0) + 1
-            if count <= _MOST_IDLE_WAKES:
-                self._journal.add(Woke(wait, name))
+    def await_turn(self, step: int, is_replaying: bool) -> Iterator[Bell]:
+        """A step has ended, and has its `End`. A negative one has begun."""
+        strand, is_recorded = self._strands.current(), step in self._due
+        if is_recorded or step > 0:
+            has_baton = self.baton.is_with(strand)
+            is_live = yield from self._await_turn(step, is_replaying, strand, self.is_shared(strand))
+            if is_live:
+                self._note(None if has_baton else step, strand)
+
+    def await_rest(self) -> Iterator[Bell]:
+        """A new step comes after all that was recorded."""
+        if self._queue and not self._left[self._strands.current().name]:
+            yield from self._await_head(None, Bell())
+
+    def wake(
+        self, wait: tuple[object, ...], is_replaying: bool, is_new: bool = False, is_idle: bool = True
+    ) -> Iterator[Bell]:
+        """For a wait that has no `End` to give its place. Its name starts with the step that it lies in.
+
+        Records before format 3 lack the kinds that are `is_new`. One that `is_idle` may be a heartbeat.
+        """
+        strand = self._strands.current()
+        return self._wake(wait, is_replaying, strand, self.is_shared(strand), is_new, is_idle)
 
     def wake_timer(
-        self, wait: tuple[object, ...], strand: Strand, seconds: float, is_timeout: bool
-    ) -> Generator[None, None, None]:
+        self, wait: tuple[object, ...], strand: Strand, seconds: float, is_timeout: bool, is_new: bool = False
+    ) -> Generator[Bell, None, None]:
         """Call as `strand` sets it, and iterate once it has run out."""
         if wait in self._due:
             self._set_until[wait] = monotonic() + seconds
 
-        def ticks() -> Generator[None, None, None]:
+        def ticks() -> Generator[Bell, None, None]:
             if is_timeout and wait not in self._due:  # It had not run out, so it is only that replay is slow.
-                yield from self._await_head(None)
-            yield from self.wake(wait, False, strand)
+                yield from self._await_head(None, Bell())
+            yield from self._wake(wait, False, strand, True, is_new, is_idle=not is_new)
 
         return ticks()
 
-    def _await_head(self, wait: object) -> Iterator[None]:
+    def await_lock(self, wait: tuple[object, ...], is_replaying: bool) -> Iterator[Bell]:
+        """Yields until this thread may take a lock. It keeps its turn until it calls `leave`."""
+        strand = self._strands.current()
+        if wait in self._due:
+            yield from self._await_head(wait, bell := Bell())
+            yield from self.baton.take(strand, bell, _REPLAYED_HOLD)
+        elif not (self._lacks_new_waits or is_replaying):
+            yield from self.await_rest()
+
+    def note_lock(self, wait: tuple[object, ...], is_replaying: bool) -> None:
+        if not (self._queue or is_replaying):
+            self._note(wait, self._strands.current())
+
+    def leave(self, wait: object) -> None:
+        """The next may go."""
+        with self._journal.lock:
+            self._arrived.pop(wait, None)
+            if wait not in self._due:
+                return
+            self._left[self._due.pop(wait)] -= 1
+            head = self._head()
+            for bell in list(self._bells) if head is None else [self._arrived[head]] if head in self._arrived else ():
+                bell.ring()
+
+    def _wake(
+        self, wait: tuple[object, ...], is_replaying: bool, strand: Strand, is_shared: bool, is_new: bool, is_idle: bool
+    ) -> Iterator[Bell]:
+        is_replaying = is_replaying or (is_new and self._lacks_new_waits and bool(self._queue))
+        if (yield from self._await_turn(wait, is_replaying, strand, is_shared)):
+            self.idle_wakes[strand.name] = count = self.idle_wakes.get(strand.name, 0) + is_idle
+            if count <= _MOST_IDLE_WAKES or not is_idle:
+                self._note(wait, strand)
+
+    def _await_turn(
+        self, wait: object, is_replaying: bool, strand: Strand, is_shared: bool
+    ) -> Generator[Bell, None, bool]:
+        """Yields until the waits that ended before this one have done so again, and been seen to. True if it is new."""
+        if wait not in self._due:
+            if is_replaying or not is_shared or self._left[strand.name] or strand.passed == wait:
+                return False
+            yield from self._await_head(None, bell := Bell())
+            yield from self.baton.take(strand, bell, _LIVE_HOLD)
+            return True
+        try:
+            yield from self._await_head(wait, bell := Bell())
+            if not self._first_return and self._due.get(wait, 1) and not (type(wait) is int and wait < 0):
+                self._first_return = monotonic() + _FIRST_RETURN
+            while (left := self._first_return - monotonic()) > 0:
+                bell.seconds = left
+                yield bell
+            yield from self.baton.take(strand, bell, _REPLAYED_HOLD)
+            yield from self.consumers.await_rest(strand, bell)
+            strand.passed = wait
+        finally:
+            self.leave(wait)
+        return False
+
+    def _note(self, wait: object, strand: Strand) -> None:
+        """What the script does next may reach a file at once, so the order has to be on its way to being saved."""
+        if wait:
+            self._journal.add(Woke(wait, strand.name))
+        self._journal.flush()
+
+    def _await_head(self, wait: object, bell: Bell) -> Iterator[Bell]:
         last, since, idle_since, worked = None, 0.0, 0.0, 0.0
-        while (head := self._head()) is not None and head != wait:
-            now, cpu = monotonic(), process_time() - self._spent_waiting
-            if head is not last or self._due.get(head) in self._strands.asleep or now < self._set_until.get(head, 0):
-                last, since, idle_since, worked = head, now, now, cpu
-            elif now > idle_since + self._patience:
-                if cpu - worked > self._patience / 4 and now < since + _LONGEST_WORK:
-                    idle_since, worked = now, cpu
-                else:
-                    self._patience = _LESS_PATIENCE
-                    self._give_up(head)
-            before = thread_time()
-            yield
-            self._spent_waiting += min(thread_time() - before, _CPU_OF_A_TICK) + _CPU_OF_A_TICK / 10
+        self._bells[bell] = wait
+        self.consumers.leaves()
+        if wait is not None:
+            self._arrived[wait] = bell
+        try:
+            while (head := self._head()) is not None and head != wait and (wait is None or wait in self._due):
+                now, cpu = monotonic(), process_time() - self._spent_waiting
+                is_asleep = self._due.get(head) in self._strands.asleep or now < self._set_until.get(head, 0)
+                if head is not last or is_asleep:
+                    last, since, idle_since, worked = head, now, now, cpu
+                elif now > idle_since + (_LONGEST_LOCK if head in self._arrived else self._patience):
+                    if cpu - worked > self._patience / 4 and now < since + _LONGEST_WORK:
+                        idle_since, worked = now, cpu
+                    else:
+                        self._patience = _LESS_PATIENCE
+                        self._give_up(head)
+                self.baton.rest() if bell.blocks else self.baton.rest_unless_in_loop()
+                before, bell.seconds = thread_time(), LATER
+                yield bell
+                self._spent_waiting += min(thread_time() - before, _CPU_OF_A_TICK) + _CPU_OF_A_TICK / 10
+        finally:
+            del self._bells[bell]
 
     def _head(self) -> object:
         with self._journal.lock:
@@ -130,24 +187,8 @@ class Order:
                 self._queue.popleft()
             return self._queue[0] if self._queue else None
 
-    def _pass(self, wait: object) -> None:
-        with self._journal.lock:
-            if wait in self._due:
-                self._left[self._due.pop(wait)] -= 1
-            self._head()
-
     def _give_up(self, wait: object) -> None:
         """A thread that has not come for one wait will not come for its later ones. The main thread may."""
         strand = self._due.get(wait)
         for other in [other for other, whose in list(self._due.items()) if whose == strand] if strand else [wait]:
-            self._pass(other)
-
-    def _last_is_unseen(self, current: Strand) -> bool:
-        """Whether the last to wake may still be dealing with its result."""
-        if self._last is None or self._last[0] is current:
-            return False
-        strand, thread, steps, when = self._last
-        if strand.steps != steps or strand.name in self._waiting or strand.name in self._strands.asleep:
-            return False
-        is_at_work = strand.is_running() and not strand.is_task and thread != get_ident()
-        return monotonic() < when + (_BUSY_RETURN if is_at_work else _NEXT_RETURN)
+            self.leave(other)

@@ -1,4 +1,4 @@
-"""The script's timers in an event loop: its sleeps and its timeouts. Each fires at its place in the recorded order.
+"""The script's waits in an event loop: sleeps, timeouts and jobs for threads. They end in the recorded order.
 
 Otherwise a replayed call, which takes no time, would beat a timeout that it had missed.
 """
@@ -6,18 +6,20 @@ Otherwise a replayed call, which takes no time, would beat a timeout that it had
 from __future__ import annotations
 
 import sys
+from contextvars import copy_context
+from functools import partial
 
 from lookahead.script.origin import is_users
 from lookahead.script.patches import wrap
+from lookahead.transport import in_own_transport
 
 TYPE_CHECKING = False
 if TYPE_CHECKING:
+    from collections.abc import Callable, Generator
     from types import FrameType
     from typing import Any
 
     from lookahead.script.interfaces import Runtime
-
-_TICK = 0.001
 
 
 def install(runtime: Runtime, asyncio: Any) -> None:
@@ -27,19 +29,38 @@ def install(runtime: Runtime, asyncio: Any) -> None:
         maker = "" if runtime.detached or scope.is_unrecorded else _maker(sys._getframe(2), strand.is_task)
         if not (maker and callable(callback)):
             return call_at(loop, when, callback, *args, context=context)
-        wait = scope.number, strand.name, strand.next("sleep", scope.number)
+        wait = scope.number, strand.name, strand.next("sleep", scope.number, False)
         ticks = runtime.order.wake_timer(wait, strand, when - loop.time(), is_timeout=maker != "sleep")
 
-        def fire() -> None:
-            if handle.cancelled():
-                ticks.close()
-            elif runtime.detached or next(ticks, fire) is fire:
-                callback(*args)
-            else:
-                call_at(loop, loop.time() + _TICK, fire, context=context)
-
-        handle = call_at(loop, when, fire, context=context)
+        fire = partial(_in_turn, runtime, loop, ticks, lambda: handle.cancelled(), partial(callback, *args))
+        handle: Any = call_at(loop, when, fire, context=context)
         return handle
+
+    runtime.strands.keep_originals(asyncio.BaseEventLoop, "run_in_executor")
+
+    @wrap(asyncio.BaseEventLoop, "run_in_executor")
+    def _(run: Any, loop: Any, *args: Any) -> Any:
+        scope, strand, job = runtime.scope.get(), runtime.strands.current(), run(loop, *args)
+        maker = "" if runtime.detached or scope.is_unrecorded else _maker(sys._getframe(2), strand.is_task)
+        if not maker or in_own_transport.get():
+            return job
+        wait = scope.number, strand.name, "job", strand.next("job", scope.number)
+        ticks, given = runtime.order.wake_timer(wait, strand, 0, False, is_new=True), loop.create_future()
+        give = partial(asyncio.futures._copy_future_state, job, given)
+        job.add_done_callback(lambda _: _in_turn(runtime, loop, ticks, given.done, give))
+        given.add_done_callback(lambda _: given.cancelled() and job.cancel())
+        return given
+
+
+def _in_turn(
+    runtime: Runtime, loop: Any, ticks: Generator[Any], is_off: Callable[[], bool], act: Callable[[], object]
+) -> None:
+    if is_off():
+        ticks.close()
+    elif runtime.detached or (bell := next(ticks, None)) is None:
+        act()
+    else:
+        bell.call_back(loop, partial(copy_context().run, _in_turn, runtime, loop, ticks, is_off, act))
 
 
 def _maker(frame: FrameType | None, is_task: bool) -> str:

@@ -15,6 +15,7 @@ import threading
 from types import GeneratorType
 from typing import Any
 
+from lookahead.core import locks
 from lookahead.shadow import heap, members, totals
 from lookahead.shadow.branches import truth
 from lookahead.shadow.calls import drained, try_call
@@ -31,6 +32,7 @@ tolerate(isinstance, hasattr, callable, copy.copy, copy.deepcopy, functools.part
 model(vars)(functools.partial(try_call, vars))
 for _lock in (_thread.LockType, _thread.RLock):
     model((_lock, "acquire"), (_lock, "release"))(lambda *args, **kwargs: True)
+model(locks.Lock.acquire, locks.Lock.release, locks.RLock.acquire)(lambda *args, **kwargs: True)
 model(threading.Semaphore.acquire, threading.Semaphore.release, threading.Condition.notify)(lambda *a, **k: True)
 model(threading.Condition.notify_all)(lambda condition: None)
 model(setattr)(heap.set_attribute)

@@ -10,6 +10,7 @@ import threading
 from collections.abc import Callable
 from typing import Any
 
+from lookahead.core import locks
 from lookahead.shadow import tracebacks
 from lookahead.shadow.calls import call_at
 from lookahead.shadow.heap import get_attribute
@@ -21,7 +22,7 @@ from lookahead.shadow.syntax.bindings import Bindings
 from lookahead.shadow.syntax.variables import Store
 from lookahead.shadow.values import ABSTRACT, Unknown
 
-_LOCKS = (_thread.LockType, _thread.RLock, threading.Semaphore, threading.Condition)
+_LOCKS = (locks.Lock, _thread.LockType, _thread.RLock, threading.Semaphore, threading.Condition)
 _MOST_CALLS_RETRIED = 4
 Handler = tuple[Any, Store | Any, Block]
 

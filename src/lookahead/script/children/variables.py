@@ -1,0 +1,42 @@
+"""The variables that a command is known to depend on. Replay leaves it out only if they are what they were."""
+
+from __future__ import annotations
+
+import os
+import re
+
+from lookahead.core.identity import digest
+from lookahead.script import origin
+
+TYPE_CHECKING = False
+if TYPE_CHECKING:
+    from collections.abc import Mapping
+    from typing import Any
+
+    from lookahead.script.interfaces import Runtime
+
+_KEY = "variables"
+_NAMED = re.compile(r"\$\{?(\w+)")
+
+
+class Variables:
+    def __init__(self, runtime: Runtime, seed: bytes) -> None:
+        self._runtime, self._seed, self._at_start = runtime, seed, dict(os.environ)
+
+    def compare(self, line: str, given: Mapping[Any, Any] | None) -> None:
+        """They are those that its `line` names, and those that the script has set. Secrets go by their names."""
+        runtime, named = self._runtime, set(_NAMED.findall(line)) - {"PWD"}
+        environment = {str(name): str(value) for name, value in (os.environ if given is None else given).items()}
+        now = {
+            name: digest(self._seed + runtime.describer.crossing(value, "")[0].encode())[:8]
+            for name, value in environment.items()
+            if name in named or value != self._at_start.get(name)
+        }
+        then = runtime.recorded(_KEY, lambda: now) if now else {}
+        changed = sorted(name for name in now if then.get(name, now[name]) != now[name])
+        if changed and _KEY not in runtime.settled:
+            reason = (
+                f"`{line[:100]}` had another value of {', '.join(changed)} than replay gives it. Restore that and "
+                "resume. If the difference is harmless, settle this as not done."
+            )
+            runtime.ends.park(reason, origin.line(), _KEY)

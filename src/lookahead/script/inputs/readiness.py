@@ -1,0 +1,67 @@
+"""Whether a pipe was ready in time. Replay has a command's output at once, so it gives the recorded answer."""
+
+from __future__ import annotations
+
+import sys
+from stat import S_ISFIFO
+
+from lookahead.script.files import raw
+from lookahead.script.origin import is_users
+from lookahead.script.patches import replace, wrap
+from lookahead.script.threads.strands import is_for_script
+from lookahead.transport.imports import when_imported
+
+TYPE_CHECKING = False
+if TYPE_CHECKING:
+    from collections.abc import Callable, Iterable
+    from typing import Any
+
+    from lookahead.script.inputs.hooks import Recorder
+
+_PATIENCE = 5.0  # Beyond the script's own timeout, for output that had come by then to come again.
+
+
+def install(recorder: Recorder) -> None:
+    def in_time(look: Callable[[float], Any], is_ready: Callable[[Any], bool], timeout: float) -> Any:
+        """What `look` gives, or None if the wait ran out."""
+        live: list[Any] = []
+
+        def was_ready() -> bool:
+            live.append(look(timeout))
+            return is_ready(live[0])
+
+        if not recorder.recorded("ready", was_ready):
+            return None
+        if live or is_ready(found := look(timeout + _PATIENCE)):
+            return live[0] if live else found
+        while recorder.recorded("ready", bool):  # Replay has read at once what had come in several pieces.
+            pass
+        return None
+
+    def follow_select(module: Any) -> None:
+        real = module.select
+
+        def select(readers: Any, writers: Any, others: Any, timeout: Any = None, /) -> Any:
+            is_timed = isinstance(timeout, int | float) and timeout >= 0 and type(readers) in (list, tuple)
+            if not (is_timed and not writers and is_users(sys._getframe(1).f_code.co_filename) and _are_pipes(readers)):
+                return real(readers, writers, others, timeout)
+            return in_time(lambda seconds: real(readers, writers, others, seconds), any, timeout) or ([], [], [])
+
+        replace(module, "select", select)
+
+    def follow_selectors(module: Any) -> None:
+        @wrap(module.DefaultSelector, "select")
+        def _(select: Any, selector: Any, timeout: float | None = None) -> Any:
+            if timeout is None or not (is_for_script() and _are_pipes(selector.get_map() or ())):
+                return select(selector, timeout)
+            return in_time(lambda seconds: select(selector, seconds), bool, max(timeout, 0)) or []
+
+    when_imported("select", follow_select)
+    when_imported("selectors", follow_selectors)
+
+
+def _are_pipes(files: Iterable[Any]) -> bool:
+    """Standard input does not count, as replay takes that from the record."""
+    fds = [file.fileno() if hasattr(file, "fileno") else file for file in files]
+    found = [raw.status(fd) if type(fd) is int and fd > 0 else None for fd in fds]
+    return bool(found) and all(one and S_ISFIFO(one.st_mode) for one in found)

@@ -1,0 +1,85 @@
+"""The script's own locks and semaphores. Replay gives each to its threads in the recorded order."""
+
+from __future__ import annotations
+
+import _thread
+import sys
+from functools import partial
+
+from lookahead.core import locks, marks
+from lookahead.core.threads import are_green
+from lookahead.script.calls.wrappers import sit_out
+from lookahead.script.origin import is_users
+from lookahead.script.patches import wrap
+from lookahead.script.threads.strands import is_for_script
+
+TYPE_CHECKING = False
+if TYPE_CHECKING:
+    from collections.abc import Callable
+    from typing import Any
+
+_MOST = 1000  # Times that one thread takes a lock between two of its calls. The rest of a busy loop is not recorded.
+
+
+def _take(acquire: Callable[..., bool], blocking: Any, timeout: Any, forever: Any) -> bool:
+    runtime: Any = marks.runtime
+    if not hasattr(runtime, "order") or runtime.detached or (scope := runtime.scope.get()).is_unrecorded:
+        return acquire(blocking, timeout)
+    order, strand = runtime.order, runtime.strands.current()
+    strand.takings += 1
+    if strand.takings > _MOST or not order.is_shared(strand) or (timeout != forever and not blocking):
+        return acquire(blocking, timeout)
+    is_tried = not blocking or timeout != forever
+    recorded = runtime.recall("taken") if is_tried else None
+    if recorded is False:
+        runtime.woke(is_new=True)
+        return False
+    wait = scope.number, strand.name, "lock", strand.next("lock", scope.number, strand.steps), strand.steps
+    if recorded is True:
+        blocking, timeout, is_tried = True, forever, False
+    sit_out(order.await_lock(wait, scope.replaying))
+    try:
+        if not (is_taken := timeout == forever and acquire(False)):
+            order.baton.rest()
+            is_taken = acquire(blocking, timeout)
+    finally:
+        order.leave(wait)
+    if is_tried:
+        runtime.note("taken", is_taken)
+    order.note_lock(wait, scope.replaying) if is_taken else runtime.woke(is_new=True)
+    return is_taken
+
+
+class _Maker(type):
+    """`threading.Lock` is a class from Python 3.13 on, so what takes its place is one too."""
+
+    def __call__(cls) -> Any:
+        return locks.Lock() if _is_wanted() else _thread.allocate_lock()
+
+    def __instancecheck__(cls, instance: object) -> bool:
+        return isinstance(instance, _thread.LockType)
+
+
+def _is_wanted() -> bool:
+    runtime: Any = marks.runtime
+    is_scripts = (frame := sys._getframe(1).f_back) is not None and is_users(frame.f_code.co_filename)
+    return is_scripts and hasattr(runtime, "order") and not (runtime.detached or are_green())
+
+
+def install(threading: Any) -> None:
+    plain, locks.take = threading.RLock, _take
+
+    def make_rlock() -> Any:
+        return locks.RLock() if _is_wanted() else plain()
+
+    make_rlock.__name__ = make_rlock.__qualname__ = "RLock"
+    make_rlock.__module__, make_rlock.__doc__ = "threading", plain.__doc__
+    threading.Lock, threading.RLock = _Maker("Lock", (), {"__module__": "threading"}), make_rlock
+
+    def take_permit(acquire: Any, semaphore: Any, blocking: bool = True, timeout: float | None = None) -> Any:
+        if not is_for_script():
+            return acquire(semaphore, blocking, timeout)
+        return _take(partial(acquire, semaphore), blocking, timeout, None)
+
+    wrap(threading.Semaphore, "acquire")(take_permit)
+    wrap(threading.Semaphore, "__enter__")(take_permit)

@@ -1,0 +1,252 @@
+"""A resume takes the order that threads and tasks took. Each script prints what it has gathered, and crashes."""
+
+import random
+import threading
+import time
+from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
+
+import pytest
+
+PRELUDE = """
+import asyncio, datetime, httpx, logging, select, selectors, subprocess, threading, uuid
+from concurrent.futures import ThreadPoolExecutor
+
+FIRST, URL, seen = "CRASH" in os.environ, os.environ["URL"], []
+gates = [threading.Event() for _ in range(3)]
+
+def side_by_side(*jobs):
+    threads = [threading.Thread(target=job) for job in jobs]
+    [thread.start() for thread in threads], [thread.join() for thread in threads]
+
+async def with_client(work):
+    async with httpx.AsyncClient(timeout=None) as client:
+        await work(client)
+"""
+END = """
+print(seen, flush=True)
+tool(os.getpid)()
+crash()
+"""
+SCRIPTS = {
+    "tasks whose answers come together": """
+async def one(client, n):
+    await client.get(f"{URL}/together/20/{n}")
+    seen.append(n)
+asyncio.run(with_client(lambda client: asyncio.gather(*(one(client, n) for n in range(20)))))
+""",
+    "threads whose answers come together": """
+client = httpx.Client(timeout=None)
+list(ThreadPoolExecutor(12).map(lambda n: (client.get(f"{URL}/together/12/{n}"), seen.append(n)), range(12)))
+""",
+    "streams that tasks read": """
+async def one(client, n):
+    async with client.stream("GET", f"{URL}/lines/{n}") as response:
+        async for line in response.aiter_lines():
+            seen.append(line)
+asyncio.run(with_client(lambda client: asyncio.gather(*(one(client, n) for n in range(3)))))
+""",
+    "streams that threads read": """
+def one(n):
+    with httpx.stream("GET", f"{URL}/lines/{n}", timeout=None) as response:
+        for line in response.iter_lines():
+            seen.append(line)
+list(ThreadPoolExecutor(3).map(one, range(3)))
+""",
+    "asyncio.as_completed": """
+async def one(n):
+    return n, uuid.uuid4().hex
+async def main():
+    junk = [one(n).close() or bytes(200) for n in range(0 if FIRST else 999)]
+    for next_one in asyncio.as_completed([one(n) for n in range(30)]):
+        seen.append(await next_one)
+asyncio.run(main())
+""",
+    "a set of tasks": """
+async def main():
+    done, _ = await asyncio.wait([asyncio.create_task(asyncio.sleep(0, n)) for n in range(30)])
+    seen.extend(task.result() for task in done)
+asyncio.run(main())
+""",
+    "jobs that tasks give to threads": """
+def job(n):
+    if FIRST and not n:
+        gates[0].wait()
+async def one(n):
+    await asyncio.to_thread(job, n)
+    seen.append(n), gates[0].set()
+async def main():
+    await asyncio.gather(one(0), one(1))
+asyncio.run(main())
+""",
+    **{
+        f"threads that race for a {kind}": f"""
+guard = threading.{kind}()
+def take(n):
+    if FIRST and not n:
+        gates[0].wait()
+    with guard:
+        seen.append(n)
+    gates[0].set()
+side_by_side(lambda: take(0), lambda: take(1))
+"""
+        for kind in ("Lock", "RLock", "Semaphore")
+    },
+    "a lock that was not free in time": """
+(lock := threading.Lock()).acquire()
+worker = threading.Thread(target=lambda: (FIRST and gates[0].wait(), lock.release(), gates[1].set(), gates[0].wait()))
+worker.start(), FIRST or gates[1].wait()
+seen.append(lock.acquire(timeout=0.01))
+gates[0].set(), worker.join()
+""",
+    "a thread that reads the clock often": """
+side_by_side(lambda: seen.append(sum(time.time_ns() for _ in range(3000))))
+""",
+    "a library's reading on a thread": "side_by_side(lambda: seen.append(httpx.get(URL + '/together/1/0').elapsed))",
+    "the event loop's clock": """
+async def main():
+    seen.append(asyncio.get_running_loop().time())
+asyncio.run(main())
+""",
+    **{
+        f"a pipe that {name} found empty": f"""
+child = subprocess.Popen(["sh", "-c", "read _; echo late"], stdin=subprocess.PIPE, stdout=subprocess.PIPE)
+(selector := selectors.DefaultSelector()).register(child.stdout, selectors.EVENT_READ)
+seen.append(len({look}))
+child.stdin.close(), seen.append(len({look.replace("0.01", "99")})), seen.append(child.stdout.read()), child.wait()
+"""
+        for name, look in {
+            "select": "select.select([child.stdout], [], [], 0.01)[0]",
+            "a selector": "selector.select(0.01)",
+        }.items()
+    },
+}
+
+
+class Handler(BaseHTTPRequestHandler):
+    def do_GET(self):
+        _, kind, *numbers = self.path.split("/")
+        if kind == "together":
+            self.server.barriers.setdefault(numbers[0], threading.Barrier(int(numbers[0]))).wait(120)
+        self.send_response(200)
+        self.end_headers()
+        for line in range(12 * (kind == "lines")):
+            self.wfile.write(f"{numbers[0]}.{line}\n".encode())
+            time.sleep(random.random() / 50)
+
+    def log_message(self, *_):
+        pass
+
+
+class Server(ThreadingHTTPServer):
+    request_queue_size = 64
+
+
+@pytest.fixture
+def env():
+    with Server(("127.0.0.1", 0), Handler) as server:
+        server.barriers = {}
+        threading.Thread(target=server.serve_forever, daemon=True).start()
+        yield {"URL": f"http://127.0.0.1:{server.server_port}"}
+        server.shutdown()
+
+
+def crash(attempts, env):
+    outcome = attempts.run(env=env | {"CRASH": ""})
+    assert outcome.code == -9, outcome.stderr
+    return outcome.stdout
+
+
+@pytest.mark.parametrize("name", SCRIPTS)
+def test_a_resume_gathers_what_the_first_attempt_did(attempts, env, name):
+    attempts.write(PRELUDE + SCRIPTS[name] + END)
+    before = crash(attempts, env)
+    assert before != "[]\n" and attempts.finish(env=env) == before
+
+
+def test_tasks_in_a_tool_on_a_thread_draw_different_numbers(attempts, env):
+    attempts.write(
+        PRELUDE
+        + """
+async def one():
+    return uuid.uuid4()
+async def both():
+    return await asyncio.gather(one(), one())
+side_by_side(tool(lambda: print(len(set(asyncio.run(both()))))))
+"""
+    )
+    assert attempts.finish(env=env) == "2\n"
+
+
+def test_a_generator_that_a_pool_advances_draws_different_numbers(attempts, env):
+    attempts.write(
+        PRELUDE
+        + """
+@tool
+def ids():
+    while True:
+        yield uuid.uuid4()
+pool, made = ThreadPoolExecutor(1), ids()
+print(len({pool.submit(next, made).result() for _ in range(3)}))
+"""
+    )
+    assert attempts.finish(env=env) == "3\n"
+
+
+@pytest.mark.parametrize(
+    "write",
+    ["print(time.time_ns(), file=log, flush=True)", "side_by_side(lambda: logging.warning('once'))"],
+    ids=["a row", "a thread's log line"],
+)
+def test_a_line_with_the_time_is_not_appended_again(attempts, env, write):
+    setup = "log = open('log', 'a'); logging.basicConfig(stream=log, format='%(created)f %(message)s')\n"
+    end = "import ctypes; FIRST and ctypes.CDLL(None).kill(os.getpid(), 9)"
+    attempts.write(f"{PRELUDE}{setup}tool(os.getpid)()\n{write}\n{end}")
+    crash(attempts, env)
+    before = (attempts.cwd / "log").read_text()
+    attempts.finish(env=env)
+    assert before.count("\n") == 1 and (attempts.cwd / "log").read_text() == before
+
+
+def test_a_time_limit_that_runs_out_in_only_one_attempt_parks(attempts, env):
+    attempts.write(
+        PRELUDE
+        + """
+signal.signal(signal.SIGALRM, lambda *_: seen.append("late"))
+signal.setitimer(signal.ITIMER_REAL, 0.01 if FIRST else 999)
+while FIRST and not seen:
+    pass
+signal.alarm(0)
+tool(lambda: None)()
+crash()
+tool(note)(seen)
+"""
+    )
+    crash(attempts, env)
+    outcome = attempts.run(env=env)
+    assert outcome.code == 75 and "time limit" in outcome.stderr and attempts.notes() == []
+
+
+def test_replay_leaves_a_timer_the_time_that_it_had_left(attempts, env):
+    attempts.write(
+        PRELUDE
+        + """
+signal.setitimer(signal.ITIMER_REAL, 9000)
+FIRST and __import__("_signal").setitimer(signal.ITIMER_REAL, 1000)  # As if the request took that long.
+httpx.get(URL + "/together/1/0")
+seen.append(signal.getitimer(signal.ITIMER_REAL)[0] < 2000)
+"""
+        + END
+    )
+    assert crash(attempts, env) == attempts.finish(env=env) == "[True]\n"
+
+
+@pytest.mark.parametrize(
+    "command",
+    ["os.system('echo $TARGET >> $NOTES')", "subprocess.run(['true'], env=os.environ | {'TO': os.environ['TARGET']})"],
+)
+def test_a_command_is_not_left_out_if_its_variables_have_changed(attempts, env, command):
+    attempts.write(f"{PRELUDE}{command}\ncrash()")
+    crash(attempts, env | {"TARGET": "staging"})
+    outcome = attempts.run(env=env | {"TARGET": "production"})
+    assert outcome.code == 75 and "another value of T" in outcome.stderr
+    assert attempts.finish(env=env | {"TARGET": "staging"}) == ""
