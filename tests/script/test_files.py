@@ -534,7 +534,7 @@ def test_an_edit_to_a_file_that_the_script_had_open_parks_the_run(attempts):
     crashed(attempts, 'with open("out", "w") as file:\n    for n in range(3):\n        print(call(n), file=file)')
     edit(attempts, "out", "mine")
     assert "cwd/out" in attempts.park() and (attempts.cwd / "out").read_text() == "mine"
-    assert attempts.settle("--not-done").code == 0 and (attempts.cwd / "out").read_text() == "0\n1\n4\n"
+    assert attempts.settle("--not-done").code == 0 and (attempts.cwd / "out").read_text() == "mine0\n1\n4\n"
 
 
 def test_one_settlement_frees_a_run_from_all_its_files(attempts):

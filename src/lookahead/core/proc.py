@@ -56,3 +56,8 @@ def _read(task: Task, name: str) -> bytes:
             close(fd)
     except OSError:
         return b""
+
+
+def identity(pid: int) -> tuple[int, int]:
+    """The id, and when the process started, which tells it from others that have had that id."""
+    return pid, sum(map(int, status(pid)[19:20]))

@@ -1,4 +1,7 @@
-"""Tidies up after a local script's process, at the moment when it ends."""
+"""Tidies up after a local script's process, at the moment when it ends.
+
+Should the sidecar die with it, a resume can still tell about when that was, by a file that is touched every second.
+"""
 
 from __future__ import annotations
 
@@ -14,7 +17,7 @@ TYPE_CHECKING = False
 if TYPE_CHECKING:
     from collections.abc import Callable
 
-_PAUSE = 0.02
+_PAUSE, _BEAT = 0.02, 1.0
 
 
 def watch(pid: int, folder: str) -> Callable[[], object]:
@@ -24,8 +27,11 @@ def watch(pid: int, folder: str) -> Callable[[], object]:
 
     def attend() -> None:
         try:
-            _await_end(pid)
+            alive = os.path.join(folder, "alive-{}-{}".format(*proc.identity(pid)))
+            _await_end(pid, lambda: _touch(alive))
             tidy(folder)
+            with suppress(OSError):
+                os.unlink(alive)
         finally:
             done.release()
 
@@ -39,13 +45,21 @@ def tidy(folder: str) -> None:
         os.utime(os.path.join(folder, "ended"))
 
 
-def _await_end(pid: int) -> None:
+def _touch(path: str) -> None:
+    with suppress(OSError):
+        os.close(os.open(path, os.O_WRONLY | os.O_CREAT | os.O_TRUNC, 0o600))
+
+
+def _await_end(pid: int, beat: Callable[[], None]) -> None:
     with suppress(ProcessLookupError):
         try:
-            select.select([os.pidfd_open(pid)], [], [])
+            process = os.pidfd_open(pid)
+            while not select.select([process], [], [], _BEAT)[0]:
+                beat()
         except (AttributeError, OSError):  # There is no such call here.
             while not _is_zombie(pid):
                 os.kill(pid, 0)
+                beat()
                 time.sleep(_PAUSE)
 
 

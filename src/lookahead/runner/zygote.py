@@ -25,6 +25,7 @@ from lookahead.runner import family, keeper, rehearsal
 from lookahead.runner.launch import Descriptors, Launch, Warmed, search_path
 from lookahead.runner.sightings import Sightings
 from lookahead.script import boot
+from lookahead.script.files import stand_ins
 
 
 def main(at_start: set[str]) -> NoReturn:
@@ -62,6 +63,7 @@ def _warm(modules: list[str], at_start: set[str]) -> Warmed:
         rehearsal.rehearse()
     variables.update(name for name in later if not rehearsal.is_read_by_each_client(name))
     transport.install()  # Until a run begins, the hooks do nothing. Setting them would take each script 3 MB.
+    stand_ins.find_copies()
     gc.freeze()
     gc.enable()
     sys.stdout.flush()

@@ -66,6 +66,7 @@ class Scope:
         self.stretch = 0  # Ordered steps so far.
         self.is_unrecorded = False  # It lies inside a crossing, which replay does not enter.
         self.is_interrupted = False  # A signal's handler has raised an exception in it.
+        self.is_cut_short = False  # Ctrl-C has ended one of its commands, so its result is not to be saved.
         self.strands: Strands = parent.strands if parent else Strands(self)
         self.order: Order | None = parent.order if parent else None
         self._waits: dict[int, int] = {}  # By kind, in this stretch.

@@ -38,7 +38,7 @@ class Overwrites:
         name = self._name(path := os.path.realpath(path))
         if os.path.lexists(name + _LINK) and not os.path.lexists(name):
             self.forget(path)
-            with suppress(OSError):
+            with suppress(OSError), raw.permit:
                 posix.unlink(path)
 
     def put_back(self) -> None:
@@ -51,7 +51,9 @@ class Overwrites:
             if found := raw.status(name):
                 if path not in being_written:
                     raw.make(path, found.st_mode, raw.read_file(name), found.st_mtime_ns)
-                self.forget(path)
+            elif path not in being_written and os.path.isfile(path):  # The run had made it, and it has been taken away.
+                raw.remove(path)
+            self.forget(path)
 
     def drop(self) -> None:
         raw.remove(self._folder)

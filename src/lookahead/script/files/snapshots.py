@@ -10,7 +10,6 @@ import os
 import posix
 import stat
 from contextlib import suppress
-from time import time_ns
 
 from lookahead.core.messages import MAX_RESULT
 from lookahead.script.files import notes, raw, trees
@@ -120,7 +119,7 @@ class Snapshots:
         self._mixed.clear()
 
     def _list(self) -> trees.Listing:
-        recent = time_ns() - RECENT
+        recent = raw.now() - RECENT
         self._listing = trees.scan([self._recorder.root[:-1], *self._zones.temporary])
         self._unsure = {
             path

@@ -1,37 +1,65 @@
 """Files that the run had written, and that were gone when it resumed.
 
-Something may have consumed such a file, so it is not made again. But the run parks if it goes on to need the content.
+Something may have consumed such a file, so it is not made again. The user is told, and the run parks if it goes on to
+need the content.
 """
 
 from __future__ import annotations
 
 import errno
 import os
+import posix
 
-from lookahead.script.files import raw
+from lookahead.core.errors import say
+from lookahead.script.files import notes, raw
 
 TYPE_CHECKING = False
 if TYPE_CHECKING:
     from lookahead.script.files.recorder import Recorder
     from lookahead.script.files.zones import Zones
 
-_TICK = 10_000_000  # Nanoseconds. A file's time comes from a coarse clock.
+_MOST_NAMED = 5
+_MOST_LOOKS = 16  # Beyond these, it is quicker to list a folder.
 
 
 class Vanished:
     def __init__(self, recorder: Recorder, zones: Zones) -> None:
         self._recorder, self._zones = recorder, zones
         self._gone: set[str] = set()
+        self._told: set[str] = set()
         self._shortened: set[str] = set()  # An append has begun these anew.
+        self._written: dict[str, set[str]] = {}  # By folder: the names of the files that the script has written.
 
     def find(self) -> None:
         """Call before replay changes anything."""
         earlier = self._recorder.earlier
-        since = max(earlier.times, default=0) - _TICK if earlier.has_commands else 0  # One may have removed it before.
+        is_old = earlier.has_commands and len(earlier.pids) < len(earlier.attempts)  # No notes tell what those removed.
         for short, attempt in earlier.left.items():
             path = self._recorder.full(short)
-            if not (raw.status(path, follow=False) or self._zones.is_rebuilt(path, attempt)) and _time(path) > since:
+            if raw.status(path, follow=False) or self._zones.is_rebuilt(path, attempt):
+                self.written(path)
+            elif not is_old or raw.nearest(path).st_mtime_ns > earlier.last_times[earlier.last_writer]:
                 self._gone.add(path)
+
+    def tell(self) -> None:
+        """Call as replay goes live."""
+        gone = sorted(path for path in self._gone - self._told if not os.path.lexists(path))
+        self._told |= self._gone
+        if gone and not (self._recorder.is_fresh or self._recorder.is_trial):
+            names = ", ".join(gone[:_MOST_NAMED]) + f" and {len(gone) - _MOST_NAMED} more" * (len(gone) > _MOST_NAMED)
+            say(f"the run had written files that something has since removed, and they are not made again: {names}")
+
+    def written(self, path: str) -> None:
+        if not (self._recorder.is_fresh and self._zones.is_own(path)):
+            folder, name = os.path.split(path)
+            self._written.setdefault(folder, set()).add(name)
+
+    def after_command(self) -> None:
+        """Note which of the script's files are gone. The run has gone on without those, so they have not vanished."""
+        for folder, names in self._written.items():
+            if names and (gone := _missing(folder, names)):
+                names -= gone
+                self._recorder.add(notes.REMOVED, *(self._recorder.short(os.path.join(folder, one)) for one in gone))
 
     def opening(self, path: str, flags: int) -> None:
         """Call before an open that is not in the record."""
@@ -59,8 +87,10 @@ class Vanished:
             self._recorder.refuse(f"go on without {path}, which the run had written and something else has removed")
 
 
-def _time(path: str) -> int:
-    """When the nearest folder above it last changed."""
-    while not (found := raw.status(path := os.path.dirname(path))):
-        pass
-    return found.st_mtime_ns
+def _missing(folder: str, names: set[str]) -> set[str]:
+    if len(names) <= _MOST_LOOKS:
+        return {name for name in names if not raw.status(os.path.join(folder, name), follow=False)}
+    try:
+        return names.difference(posix.listdir(folder))
+    except OSError:
+        return set(names)

@@ -82,18 +82,26 @@ class Fence:
         if line := self._fact(_ACCEPTED):
             self._park_unless_settled("accepted a connection, whose requests replay cannot give it again", line)
         allowed = {key for key, settled in runtime.settled.items() if key.startswith(_NATIVE) and not settled.done}
+        with runtime.unrecorded:
+            objection = runtime.files.watch_foreign()
+
+        def on_open(path: str, flags: int) -> None:
+            with runtime.audit:
+                action = objection(path, flags, get_ident() == runtime.main_thread)
+            if action and _key(action) not in allowed:
+                self._trapped(action)
+
         try:
             with runtime.unrecorded:
                 from lookahead.script.boundary.fence.guard import Guard
 
-                self._guard = Guard(
-                    lambda action: _key(action) in allowed, self._trapped, runtime.files.watch_foreign()
-                )
+                self._guard = Guard(lambda action: _key(action) in allowed, self._trapped, objection)
         except (ImportError, OSError) as error:
             if line := self._fact(_NATIVE):
                 self._park_unless_settled(f"sent from C code, which replay cannot watch for here ({error})", line)
             from lookahead.script.boundary.fence import untraced
 
+            untraced.watch_files(lambda: runtime.is_resuming and not runtime.crossings.is_inside(), on_open)
             what = f"loaded C code whose sends replay cannot watch for here ({{}}; {error}; allow ptrace to have that)"
             return untraced.watch(
                 lambda: runtime.is_resuming, lambda name: self._park_unless_settled(what.format(name), origin.line())

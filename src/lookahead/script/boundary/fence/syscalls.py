@@ -73,6 +73,7 @@ class Process:
         self._pipes = os.fstat(ends[0]).st_dev  # A pipe on any other device has a name.
         for end in ends:
             os.close(end)
+        self._inherited = self._find_inherited()
 
     def action(self, name: str, args: Sequence[int], is_accounted: bool, thread: int = 0) -> Action | None:
         """What this call would do, if anything. A socket that `is_accounted` for when it connects may send freely."""
@@ -99,6 +100,18 @@ class Process:
                 return self._open(thread, at[2], at[3], os.O_TRUNC, self._path(at[0], at[1]))
             return self._send(name, args)
         return None
+
+    def _find_inherited(self) -> dict[tuple[int, int], str]:
+        """By device and inode: what the script's parent has given it, besides its standard streams."""
+        found: dict[tuple[int, int], str] = {}
+        for fd in sorted(map(int, os.listdir(f"/proc/{self.pid}/fd")), reverse=True):
+            with suppress(OSError), open(f"/proc/{self.pid}/fdinfo/{fd}") as info:
+                status, flags = os.stat(self._link(fd)), int(info.read().split()[3], 8)
+                if fd <= 2:
+                    found.pop((status.st_dev, status.st_ino), "")
+                elif not (flags & os.O_CLOEXEC or stat.S_ISCHR(status.st_mode)):
+                    found[status.st_dev, status.st_ino] = f"the inherited descriptor {fd}"
+        return found
 
     def holds_allocator(self, name: str, args: Sequence[int]) -> bool:
         """Whether this is the C library's `fork`, during which no memory can be allocated."""
@@ -144,6 +157,7 @@ class Process:
             peer = self._peers.get(status.st_ino) if stat.S_ISSOCK(status.st_mode) else None
             if stat.S_ISFIFO(status.st_mode) and status.st_dev != self._pipes:
                 peer = os.readlink(self._link(fd))
+            peer = peer or self._inherited.get((status.st_dev, status.st_ino))
         return None if peer is None else (SOCKET, f"send to {peer}")
 
     def _peer(self, pointer: int, size: int) -> str | None:

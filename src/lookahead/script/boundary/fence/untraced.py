@@ -2,6 +2,7 @@
 
 from __future__ import annotations
 
+import os
 import sys
 
 from lookahead.script import origin
@@ -41,6 +42,19 @@ def watch(is_resuming: Callable[[], bool], on_native: Callable[[str], None]) -> 
     for name, module in list(sys.modules.items()):
         if str(getattr(module, "__dict__", {}).get("__file__")).endswith(".so"):
             check(name)
+    sys.addaudithook(hear)
+
+
+def watch_files(is_resuming: Callable[[], bool], on_open: Callable[[str, int], None]) -> None:
+    """`io.FileIO` and `posix.open` go past the stand-ins for files, but Python tells of them."""
+
+    def hear(event: str, args: tuple[Any, ...]) -> None:
+        if event == "open" and is_resuming() and not isinstance(args[0], int):
+            caller = sys._getframe().f_back
+            name = str(caller and caller.f_globals.get("__name__"))
+            if not name.startswith(("lookahead.", "importlib.", "_frozen_importlib", "zipimport")):
+                on_open(os.path.abspath(os.fsdecode(args[0])), args[2])
+
     sys.addaudithook(hear)
 
 

@@ -1,0 +1,64 @@
+"""The check, as replay goes live, that it has come to every lasting change in the record.
+
+A change that it has passed by is on the disk, though the script no longer knows of it, and may make it a second time.
+The other half of the account is `Operations.guard`, which keeps replay from making a change that the record lacks.
+"""
+
+from __future__ import annotations
+
+import os
+
+from lookahead.script.files import notes, pids
+from lookahead.script.files.earlier import OPERATION, PATH
+
+TYPE_CHECKING = False
+if TYPE_CHECKING:
+    from lookahead.script.files.earlier import Key
+    from lookahead.script.files.recorder import Recorder
+    from lookahead.script.files.zones import Zones
+    from lookahead.script.journal.past import Past
+
+_HARMLESS = "mkdir", "chmod", "chown", "utime"  # To make one of these again, or never, costs no data.
+
+
+class Accounts:
+    def __init__(self, recorder: Recorder, zones: Zones, past: Past) -> None:
+        """Make it before replay takes any step from `past`."""
+        self._recorder, self._earlier, self._zones = recorder, recorder.earlier, zones
+        self.is_open = bool(self._earlier.attempts) and not recorder.is_trial
+        self._is_main_done = False
+        self._steps, waiting = {0}, past.root.left()  # Those whose work replay repeats.
+        never_run = past.never_run() if self.is_open else set()
+        while waiting:
+            if (earlier := waiting.pop()).step.number not in never_run:
+                self._steps.add(earlier.step.number)
+                waiting += earlier.left()
+        # The threads of a skipped tool do not come, and their changes cannot be told from those of other threads.
+        self._lacks_threads = any(past.steps[number].strayed or past.steps[number].step.write for number in never_run)
+
+    def check(self, has_threads: bool) -> None:
+        """While the script `has_threads`, only the main thread is known to have caught up."""
+        if not self.is_open or (has_threads and self._is_main_done):
+            return
+        recorder, earlier = self._recorder, self._earlier
+        self.is_open, self._is_main_done = has_threads, True
+        left = [(key, answer) for key, answer in earlier.passed_by() if self._is_expected(key, has_threads)]
+        unmade = {key[PATH] for key, _ in left if key[OPERATION] == "open"}
+        for key, answer in left:
+            path = recorder.full(key[PATH])
+            is_temporary = key[PATH] in unmade and not os.path.lexists(path) and earlier.removals[key[PATH]] > 0
+            is_named = pids.is_in(os.fsencode(key[PATH]), earlier.pids)
+            if key[OPERATION] != "rename" and (is_temporary or is_named):
+                continue
+            if not (recorder.is_fresh and self._zones.is_rebuilt(path, answer.attempt)):
+                shown = recorder.full(key[PATH + (key[OPERATION] == "rename")])
+                recorder.refuse(f"go on without coming to a change that the run had made to {shown}")
+                earlier.void(key)
+                recorder.add(notes.VOID, key)
+                self._zones.keep_standing()
+
+    def _is_expected(self, key: Key, has_threads: bool) -> bool:
+        if key[0] not in self._steps or key[OPERATION] in _HARMLESS or key in self._earlier.chores:
+            return False
+        is_mains = key[1] >= 0 and not key[2]
+        return is_mains or not (has_threads or (key[1] < 0 and self._lacks_threads))

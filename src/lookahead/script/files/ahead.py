@@ -1,0 +1,60 @@
+"""Which files are ahead of replay, since the script had gone on to change them. The tracer asks, from its own process.
+
+This goes by the order of the record, so no clock has to tell whether a change came before or after what C code does.
+"""
+
+from __future__ import annotations
+
+import mmap
+import os
+from functools import cache
+
+from lookahead.script.files.earlier import OPERATION, PATH
+
+TYPE_CHECKING = False
+if TYPE_CHECKING:
+    from lookahead.script.files.earlier import Answer
+    from lookahead.script.files.recorder import Recorder
+
+_OF_CONTENT = "open", "truncate", "rename"
+
+
+class Ahead:
+    """Make it before the tracer is forked."""
+
+    def __init__(self, recorder: Recorder) -> None:
+        earlier = recorder.earlier
+        real = cache(os.path.realpath)
+        self._places: dict[str, int] = {}  # By path: where its count is.
+        self._changes: dict[int, int] = {}  # By the id of an answer: the place that it counts in.
+        self._closes: dict[int, int] = {}  # The same, by handle.
+        self._stamps = set(earlier.closed.values())
+        self.folders: set[str] = set()  # Those in which the script has changed something.
+        for key, answer in earlier.changes:
+            if answer.errno == 0 and key[PATH] and key[OPERATION] != "sql":
+                folder, name = os.path.split(recorder.full(key[PATH + (key[OPERATION] == "rename")]))
+                self.folders.add(folder := real(folder))
+                if key[OPERATION] in _OF_CONTENT and (key[OPERATION] != "open" or answer.value):
+                    place = self._places.setdefault(os.path.join(folder, name), len(self._places))
+                    self._changes[id(answer)] = place
+                    if key[OPERATION] == "open" and answer.value[0] in earlier.closed:
+                        self._closes[answer.value[0]] = place
+        self._counts = memoryview(mmap.mmap(-1, 8 * len(self._places) + 8)).cast("q")
+        for place in *self._changes.values(), *self._closes.values():
+            self._counts[place] += 1
+
+    def take(self, answer: Answer) -> None:
+        """Replay has come to this change."""
+        if (place := self._changes.pop(id(answer), None)) is not None:
+            self._counts[place] -= 1
+
+    def close(self, handle: int) -> None:
+        if (place := self._closes.pop(handle, None)) is not None:
+            self._counts[place] -= 1
+
+    def has(self, path: str) -> bool:
+        return path in self._places and self._counts[self._places[path]] > 0
+
+    def is_level(self, path: str, found: os.stat_result) -> bool:
+        """Whether the file is just as the script had written it by the point to which replay has come."""
+        return path in self._places and not self.has(path) and (found.st_size, found.st_mtime_ns) in self._stamps

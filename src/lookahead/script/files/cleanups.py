@@ -1,0 +1,192 @@
+"""The changes that a local script makes as it stops, after Ctrl-C, SIGTERM or a fatal exception.
+
+A resume goes on from before the stop, so it takes those changes back, and forgets their notes. It does that only if
+each file is still exactly as the clean-up left it, and then it takes back all of them. Only the main thread cleans up.
+"""
+
+from __future__ import annotations
+
+import os
+import posix
+import stat
+import sys
+from contextlib import suppress
+
+from lookahead.core.threads import get_ident
+from lookahead.script.files import notes, raw
+
+TYPE_CHECKING = False
+if TYPE_CHECKING:
+    from collections.abc import Iterator
+    from typing import Any
+
+    from lookahead.script.files.contents import Contents
+    from lookahead.script.files.earlier import Note
+    from lookahead.script.files.recorder import Recorder
+
+ABSENT, APPENDED, COPIED, RENAMED = range(4)
+"""The ways to take a change back. A copy that is None stands for a change that cannot be taken back."""
+
+FAILING, SIGNALLED, INTERRUPTED = 1, 2, 3
+"""Why the script may be stopping: an exception is in flight; a signal's handler has returned; or it has raised."""
+
+
+class CleanUp:
+    """Notes, in a live run, what `Undo` will need."""
+
+    def __init__(self, recorder: Recorder, contents: Contents) -> None:
+        self._recorder, self._contents = recorder, contents
+        self.signal = 0  # `SIGNALLED` or `INTERRUPTED`, once one has come.
+        self.signals = 0  # How many have come.
+        self._why = 0  # As last noted.
+        self._error: tuple[int, type] | None = None  # The exception itself would keep the script's frames alive.
+        self._after: dict[str, tuple[int, ...] | None] = {}  # How each path was left. None while it is being changed.
+        self.appended: dict[str, int] = {}  # By path: the size that it has if nobody else has added to it.
+
+    def hear(self, has_raised: bool) -> None:
+        """Called from a signal's handler, which may have interrupted anything. So it notes nothing itself."""
+        self.signals += 1
+        self.signal = max(self.signal, INTERRUPTED if has_raised else SIGNALLED)
+
+    def is_under_way(self) -> bool:
+        """Call before each change."""
+        error = sys.exception() or getattr(sys, "last_value", None)  # The second, for exit handlers.
+        if not (error or self._why or self.signal) or self._recorder.is_fresh or not self._is_main():
+            return False
+        why = self.signal or (INTERRUPTED if isinstance(error, KeyboardInterrupt) else FAILING if error else 0)
+        if self._why == FAILING and not (why == FAILING and self._error in _chain(error)):
+            self._note(0)  # The script has handled that one.
+        if why != self._why:
+            self._error = next(_chain(error), None)
+            self._note(why)
+        return bool(why)
+
+    def pass_step(self, begins: bool) -> None:
+        """What came before a step is replayed. So is what a tool did, unless a signal has cut that tool short."""
+        if self._is_main() and (begins or self.signal != INTERRUPTED):
+            self.signal = min(self.signal, SIGNALLED)
+            if self._why:
+                self._note(0)
+
+    def keep_undo(self, path: str, appends: bool = False, removes: bool = False, target: str = "") -> None:
+        """The script, which is cleaning up, is about to change this file, or to rename it to `target`."""
+        found = raw.status(path, follow=not removes)
+        if (left := self._after.get(path)) is not None and left != state(path):  # Another writer has come between.
+            self._give_up(path)
+        self._after[path] = None
+        self.appended.pop(path, None)
+        if appends:
+            self.appended[path] = found.st_size if found else 0
+        detail: str | bytes | None = None
+        if target:
+            self._recorder.add(notes.UNDO, RENAMED, path, 0, 0, target)
+        elif found is None:
+            self._recorder.add(notes.UNDO, ABSENT, path, 0, 0, None)
+        elif appends:
+            self._recorder.add(notes.UNDO, APPENDED, path, 0, found.st_mtime_ns, found.st_size)
+        else:
+            with suppress(OSError):
+                if stat.S_ISREG(found.st_mode):
+                    detail = self._contents.blob(path, removes)
+                else:
+                    detail = os.fsencode(posix.readlink(path)) if stat.S_ISLNK(found.st_mode) else b""
+            self._recorder.add(notes.UNDO, COPIED, path, found.st_mode, found.st_mtime_ns, detail, found.st_size)
+
+    def changed(self, *paths: str) -> None:
+        """Call after each change, and when a file is closed."""
+        for path in self._after.keys() & paths if self._after and self._is_main() else ():
+            size, found = self.appended.pop(path, None), raw.status(path)
+            if found and size not in (None, found.st_size):
+                self._give_up(path)
+            self._after[path] = state(path)
+            self._recorder.add(notes.AFTER, path, self._after[path])
+
+    def is_for_good(self, path: str) -> None:
+        """The script is about to make a change that cannot be taken back."""
+        if self.is_under_way():
+            self._give_up(path)
+
+    def finish(self, code: int) -> None:
+        self.changed(*(path for path, left in self._after.items() if left is None))
+        error = getattr(sys, "last_value", None)
+        if self._why == FAILING and (self.signal or (error and self._error not in _chain(error))):
+            self._note(0)
+        if code or self.signal:
+            self._recorder.add(notes.STOPPED, code < 0 or bool(self.signal))
+
+    def _give_up(self, path: str) -> None:
+        self._recorder.add(notes.UNDO, COPIED, path, 0, 0, None)
+
+    def _is_main(self) -> bool:
+        return get_ident() == self._recorder.runtime.main_thread
+
+    def _note(self, why: int) -> None:
+        if not why:
+            self._after.clear()
+            self.appended.clear()
+        self._recorder.add(notes.UNWINDING, why)
+        self._why, self._recorder.is_cleaning_up = why, bool(why)
+
+
+class Undo:
+    """How to take back one clean-up."""
+
+    def __init__(self, saved: list[Note]) -> None:
+        self._steps = [note[1:] for note in saved if note[0] == notes.UNDO]
+        self._after = {note[1]: note[2] for note in saved if note[0] == notes.AFTER}
+
+    def trust(self, ended: int | None) -> None:
+        """Format 2 has no notes of how the files were left, so the time of the attempt's end has to tell."""
+        for path in {step[1] for step in self._steps} if ended else ():
+            if not (found := raw.status(path, follow=False)) or found.st_ctime_ns <= (ended or 0):
+                self._after[path] = state(path)
+
+    def obstacle(self) -> str | None:
+        """A file whose change cannot be taken back."""
+        for how, path, mode, _, detail, *size in self._steps:
+            if self._after.get(path) != state(path) or (how == COPIED and detail is None):
+                return str(path)
+            if how == COPIED and stat.S_ISREG(mode) and size and [*raw.stamp(raw.status(detail))[1:2]] != size:
+                return str(path)
+        return None
+
+    def take_back(self) -> None:
+        for how, path, mode, time, detail, *_ in reversed(self._steps):
+            with suppress(FileNotFoundError):
+                if how == RENAMED and not os.path.lexists(path):
+                    posix.rename(detail, path)
+                elif how == ABSENT:
+                    with suppress(OSError):
+                        posix.rmdir(path) if os.path.isdir(path) and not os.path.islink(path) else posix.unlink(path)
+                elif how == APPENDED and posix.stat(path).st_size > detail:
+                    posix.truncate(path, detail)
+                    with suppress(PermissionError):
+                        posix.utime(path, ns=(time, time))
+                elif how == COPIED:
+                    _bring_back(path, mode, time, detail)
+
+
+def state(path: str) -> tuple[int, ...]:
+    """It changes when anyone changes or replaces the file, or the one that it links to."""
+    found, target = raw.status(path, follow=False), raw.status(path)
+    return raw.stamp(target) if target and stat.S_ISREG(target.st_mode) else raw.stamp(found)[:1]
+
+
+def _chain(error: BaseException | None) -> Iterator[tuple[int, type] | None]:
+    """It, and those that were being handled when it was raised."""
+    seen = set()
+    while error and id(error) not in seen:
+        seen.add(id(error))
+        yield id(error), type(error)
+        error = error.__context__
+
+
+def _bring_back(path: str, mode: int, time: int, detail: Any) -> None:
+    if not stat.S_ISREG(mode):
+        return raw.make(path, mode, [detail])
+    with suppress(OSError):  # A removed file gets its inode back, by which an open handle is matched.
+        posix.link(detail, path)
+    found = raw.status(path)
+    if found and os.path.samestat(found, posix.stat(detail)):
+        return posix.chmod(path, stat.S_IMODE(mode))
+    return raw.make(os.path.realpath(path), mode, raw.read_file(detail), time)

@@ -1,0 +1,45 @@
+"""A process id is new in each attempt, so it is the one thing in which what replay writes may differ."""
+
+from __future__ import annotations
+
+import posix
+from zlib import crc32
+
+TYPE_CHECKING = False
+if TYPE_CHECKING:
+    from collections.abc import Iterable
+
+DIGITS = b"0123456789"
+
+
+def without(data: bytes, pids: Iterable[int]) -> bytes:
+    """With a mark in place of each whole number that is one of these."""
+    for pid in pids:
+        if (word := b"%d" % pid) in data:
+            import re
+
+            data = re.sub(rb"%b(?<!\d%b)(?!\d)" % (word, word), b"\0", data)
+    return data
+
+
+def is_in(data: bytes, pids: Iterable[int]) -> bool:
+    return without(data, pids) != data
+
+
+def is_parents(data: bytes) -> bool:
+    return len(data) < 32 and data.strip() == b"%d" % posix.getppid()
+
+
+def checksums(pieces: Iterable[bytes]) -> tuple[int, int]:
+    """Of the data, and of the data without this process's id."""
+    whole = rest = 0
+    held, ours = b"", [posix.getpid()]
+    for at, piece in enumerate(pieces):
+        data = held + piece
+        held = data[-32:][len(data[-32:].rstrip(DIGITS)) :]  # The number may go on in the next piece.
+        data = data[: len(data) - len(held)]
+        if not at and is_parents(piece):
+            data = held = b""
+        plain = without(data, ours)
+        whole, rest = crc32(piece, whole), crc32(plain, rest)
+    return whole, crc32(without(held, ours), rest)

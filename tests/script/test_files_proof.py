@@ -1,0 +1,724 @@
+"""A resume changes a file only with proof that the change is the run's own to make. Otherwise it parks first."""
+
+import fcntl
+import os
+import subprocess
+from contextlib import closing
+from pathlib import Path
+
+import pyseccomp
+import pytest
+from support.trees import tree
+from support.waiting import wait_until
+
+from lookahead.script.files import pids, raw
+from lookahead.script.journal import spool
+
+PRELUDE = """
+import ctypes, json, logging, shutil, sqlite3, subprocess, tempfile, threading
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
+signal.signal(signal.SIGINT, signal.default_int_handler)
+libc, IS_FIRST = ctypes.CDLL(None), "CRASH" in os.environ or "STOP" in os.environ
+KEY = "first" if IS_FIRST else "again"  # It stands for what C code draws.
+
+@tool(prefetch=True)
+def think(n):
+    return n * n if os.getpid() else None
+
+def call(n):
+    value = think(n)
+    crash(n)
+    if os.environ.get("STOP") == str(n):
+        signal.raise_signal(getattr(signal, os.environ.get("BY", "SIGINT")))
+    return value
+
+def add(path, text):
+    with open(path, "a") as file:
+        print(text, file=file)
+
+def save(path, text):
+    Path(f"{path}.part").write_text(str(text)), os.replace(f"{path}.part", path)
+
+def c_save(path, text):
+    fd = libc.open(path.encode(), os.O_WRONLY | os.O_CREAT | os.O_TRUNC, 0o644)
+    libc.write(fd, text.encode(), len(text)), libc.close(fd)
+
+def c_read(path):
+    fd, data = libc.open(path.encode(), 0), ctypes.create_string_buffer(99)
+    libc.read(fd, data, 99), libc.close(fd)
+    return data.value.decode()
+
+def elsewhere(function, *args):
+    with ThreadPoolExecutor(1) as pool:
+        return pool.submit(function, *args).result()
+
+def tick():
+    '''Waits until files get a later time than any that has been noted.'''
+    now = time.clock_gettime_ns(time.CLOCK_REALTIME)
+    while time.clock_gettime_ns(5) <= now:
+        pass
+"""
+
+
+def home(attempts):
+    return attempts.scripts.state / "runs/r"
+
+
+def await_end(attempts):
+    """The run's helper has noted the end, and files get a later time than that."""
+    with open(home(attempts) / "lock") as lock:
+        fcntl.flock(lock, fcntl.LOCK_EX)
+    ended = (home(attempts) / "ended").stat().st_mtime_ns
+    wait_until(lambda: raw.now() > ended)
+
+
+def crashed(attempts, source, place=1):
+    attempts.write(PRELUDE + source)
+    attempts.crash(place)
+    await_end(attempts)
+
+
+def stopped(attempts, source, place=1, by="SIGINT"):
+    attempts.write(PRELUDE + source)
+    outcome = attempts.run(env={"STOP": str(place), "BY": by})
+    assert outcome.code != 75, outcome.stderr
+    await_end(attempts)
+    return outcome
+
+
+def lose_the_sidecar(attempts):
+    """Leave the state as it is when the run's helper has died with the script."""
+    os.utime(home(attempts) / "ended", (0, 0))
+
+
+def ends_as_plain(attempts, tmp_path):
+    (folder := tmp_path / "plain").mkdir()
+    plain = attempts.scripts.plain(attempts.path, **attempts.how() | {"cwd": folder})
+    assert plain.code == 0, plain.stderr
+    for _ in "resumed", "replayed":
+        assert (attempts.finish(), tree(attempts.cwd)) == (plain.stdout, tree(folder))
+
+
+def parks(attempts, words):
+    before = tree(attempts.cwd)
+    assert words in attempts.park()
+    assert tree(attempts.cwd) == before
+
+
+# Stops, and the clean-ups that follow them.
+
+GRACEFUL = """
+stopping = []
+signal.signal(signal.SIGTERM, lambda *_: stopping.append(True))
+"""
+STOPS = {
+    "buffered appends": """
+with open("rows", "a") as file:
+    for n in range(4):
+        print(call(n), file=file)
+""",
+    "rows saved after the handler": """
+rows = []
+try:
+    for n in range(4):
+        rows.append(call(n))
+except KeyboardInterrupt:
+    pass
+add("rows", rows), save("state", rows)
+""",
+    "a summary written as the file closes": """
+with open("out", "w") as file:
+    try:
+        rows = [call(n) for n in range(4)]
+    except BaseException:
+        file.write("stopped before the end, with no rows to show for it")
+        raise
+    file.write(str(rows))
+""",
+    "a commit in finally": """
+db = sqlite3.connect("rows.db")
+db.execute("create table rows (n)")
+try:
+    for n in range(4):
+        db.execute("insert into rows values (?)", [call(n)])
+finally:
+    db.commit()
+""",
+    "a worker that goes on meanwhile": """
+go = threading.Event()
+work = tool(lambda: (go.wait(), add("worker", "once")) and None)
+with tempfile.TemporaryDirectory(dir=".") as folder, ThreadPoolExecutor(1) as pool:
+    try:
+        add(f"{folder}/parts", call(0)), pool.submit(work), add(f"{folder}/parts", call(1))
+        print(Path(folder, "parts").read_text())
+    finally:
+        add("ended", "once"), go.set()
+""",
+}
+GRACEFUL_STOPS = {
+    "a temporary folder": """
+with tempfile.TemporaryDirectory(dir=".") as folder:
+    for n in range(4):
+        if stopping:
+            break
+        Path(folder, str(n)).write_text(str(call(n)))
+    save("report", sorted(os.listdir(folder)))
+""",
+    "commits and an open file": """
+db = sqlite3.connect("rows.db", isolation_level=None)
+db.execute("create table rows (n)")
+with open("out", "w") as file:
+    for n in range(4):
+        if stopping:
+            break
+        db.execute("insert into rows values (?)", [value := call(n)]), print(value, file=file)
+""",
+}
+
+
+@pytest.mark.parametrize("name", STOPS)
+def test_a_script_that_ctrl_c_has_stopped_ends_as_one_plain_run(attempts, tmp_path, name):
+    stopped(attempts, STOPS[name])
+    ends_as_plain(attempts, tmp_path)
+
+
+@pytest.mark.parametrize("name", GRACEFUL_STOPS)
+def test_a_script_that_has_stopped_gracefully_ends_as_one_plain_run(attempts, tmp_path, name):
+    stopped(attempts, GRACEFUL + GRACEFUL_STOPS[name], by="SIGTERM")
+    attempts.crash(3)
+    ends_as_plain(attempts, tmp_path)
+
+
+def test_buffered_lines_come_once_after_a_stop_and_then_a_crash(attempts, tmp_path):
+    stopped(attempts, STOPS["buffered appends"].replace("range(4)", "range(6)"), 2)
+    attempts.crash(4)
+    ends_as_plain(attempts, tmp_path)
+
+
+def test_a_handler_that_exits_inside_a_tool_counts_as_a_crash(attempts, tmp_path):
+    source = """
+signal.signal(signal.SIGTERM, lambda *_: sys.exit(143))
+
+@tool
+def work():
+    IS_FIRST and signal.raise_signal(signal.SIGTERM)
+    return 1
+
+print(call(0), work())
+"""
+    assert stopped(attempts, source, "none").code == 143
+    ends_as_plain(attempts, tmp_path)
+
+
+def test_a_script_sees_its_own_signal_handlers(attempts):
+    source = """
+import traceback
+print(signal.getsignal(signal.SIGINT) is signal.default_int_handler, signal.signal(signal.SIGTERM, print))
+print(signal.signal(signal.SIGTERM, signal.SIG_IGN) is print, signal.getsignal(signal.SIGTERM))
+try:
+    signal.raise_signal(signal.SIGINT)
+except KeyboardInterrupt as error:
+    print([frame.name for frame in traceback.extract_tb(error.__traceback__)])
+"""
+    attempts.write(PRELUDE + source)
+    assert attempts.finish() == attempts.scripts.plain(attempts.path, **attempts.how()).stdout
+
+
+CLEANS_UP = """
+try:
+    call(0), call(1)
+finally:
+    save("state", KEY), add("log", KEY)
+"""
+MEDDLING = {
+    "an edit": "echo edited > state",
+    "an older file moved in": "echo older > other; touch -d 2001-01-01 other; mv other state",
+    "an append": "echo theirs >> log",
+    "a removal": "rm state",
+}
+
+
+@pytest.mark.parametrize("name", MEDDLING)
+def test_a_clean_up_is_not_taken_back_once_anyone_has_touched_one_of_its_files(attempts, name):
+    (attempts.cwd / "state").write_text("before"), (attempts.cwd / "log").write_text("before\n")
+    stopped(attempts, CLEANS_UP)
+    subprocess.run(MEDDLING[name], shell=True, cwd=attempts.cwd, check=True)
+    parks(attempts, "as it stopped")
+    assert attempts.settle("--not-done").code == 0
+
+
+def test_a_clean_up_that_shared_a_file_with_another_writer_is_not_taken_back(attempts):
+    source = """
+try:
+    call(0), call(1)
+finally:
+    with open("log", "a") as file:
+        file.write("ours\\n"), IS_FIRST and libc.system(b"echo theirs >> log")
+"""
+    stopped(attempts, source)
+    parks(attempts, "cwd/log as it stopped")
+
+
+def test_rows_that_a_clean_up_has_committed_park_the_run(attempts):
+    source = """
+db, batch = sqlite3.connect("rows.db"), []
+db.execute("create table rows (n)")
+try:
+    for n in range(3):
+        batch.append([call(n)])
+finally:
+    db.executemany("insert into rows values (?)", batch), db.commit()
+"""
+    stopped(attempts, source)
+    parks(attempts, "rows.db as it stopped")
+
+
+def test_a_change_for_an_error_that_was_handled_is_no_clean_up(attempts):
+    source = """
+try:
+    int(f"{call(0)}x")
+except ValueError:
+    add("rejected", "ours"), Path("message").write_text("review")
+print(call(len(Path("input").read_text())))
+"""
+    assert stopped(attempts, source, "none").code == 1
+    subprocess.run("echo theirs >> rejected; rm message; touch input", shell=True, cwd=attempts.cwd, check=True)
+    attempts.finish()
+    assert (attempts.cwd / "rejected").read_text() == "ours\ntheirs\n" and not (attempts.cwd / "message").exists()
+
+
+@pytest.mark.parametrize("change", ['Path("out/report").write_text("text")', 'os.mkdir("out/inner")'])
+def test_a_change_on_which_the_script_has_failed_is_tried_again(attempts, change):
+    assert stopped(attempts, f"call(0), {change}", "none").code == 1
+    (attempts.cwd / "out").mkdir()
+    attempts.finish()
+    assert len(list((attempts.cwd / "out").iterdir())) == 1
+
+
+@pytest.mark.parametrize("start", ["subprocess.run({}).returncode", "subprocess.Popen({}).wait()"])
+def test_a_command_that_ctrl_c_has_ended_on_another_thread_was_cut_short(attempts, start):
+    command = """["sh", "-c", 'test -z "$STOP" || kill -INT $$']"""
+    source = f"""
+build = tool(idempotent=True)(lambda: {start.format(command)})
+code = elsewhere(build)
+IS_FIRST and signal.raise_signal(signal.SIGINT)
+print(code)
+"""
+    stopped(attempts, source, "none")
+    assert attempts.finish() == "0\n"
+
+
+def test_a_stamp_is_no_marker_if_the_script_remembers_that_it_was_missing(attempts):
+    source = """
+call(0)
+is_new = not os.path.exists("stamp")
+if is_new:
+    Path("stamp").touch()
+    IS_FIRST and libc.alarm(1), time.sleep(600 * IS_FIRST)
+print(is_new)
+"""
+    assert stopped(attempts, source, "none").code == -14
+    assert attempts.finish() == "True\n"
+
+
+# Files that were open at the crash.
+
+OPEN = """
+with open("one", "w") as one, open("two", "w") as two:
+    for n in range(3):
+        for file in one, two:
+            print(n, file=file, flush=True)
+        call(n), os.environ["NOTES"] if "LACKING" not in os.environ else 1 / 0
+"""
+
+
+def test_an_edit_to_an_open_file_parks_the_run_though_nobody_saw_it_end(attempts):
+    crashed(attempts, OPEN)
+    lose_the_sidecar(attempts)
+    (attempts.cwd / "one").write_text("x\n1\n")
+    assert "cwd/one" in attempts.park() and (attempts.cwd / "one").read_text() == "x\n1\n"
+
+
+def test_open_files_need_no_park_though_nobody_saw_the_run_end(attempts, tmp_path):
+    crashed(attempts, OPEN)
+    lose_the_sidecar(attempts)
+    ends_as_plain(attempts, tmp_path)
+
+
+def test_a_settlement_overwrites_no_edit(attempts):
+    crashed(attempts, OPEN)
+    for name in "one", "two":
+        (attempts.cwd / name).write_text("edited\n")
+    parks(attempts, "cwd/one")
+    assert attempts.settle("--not-done").code == 0
+    assert [(attempts.cwd / name).read_text() for name in ("one", "two")] == ["edited\n2\n"] * 2
+
+
+def test_a_replay_that_goes_astray_leaves_an_open_file_as_it_was(attempts):
+    crashed(attempts, OPEN, 2)
+    before = tree(attempts.cwd)
+    assert attempts.run(env={"LACKING": ""}).code == 75 and tree(attempts.cwd) == before
+
+
+BY_NAME = {
+    "a lock": 'Path("rows").touch()\nfile = open("rows", "r+")\nfor n in range(3):\n    add("rows", call(n))',
+    "read back": """
+with tempfile.NamedTemporaryFile("w+", dir=".") as file:
+    Path(file.name).write_text("head"), add(file.name, call(0)), print(file.read(), call(1), call(2))
+""",
+    "by a command, among threads": """
+threading.Thread(target=threading.Event().wait, daemon=True).start()
+with open("rows", "w+") as file:
+    os.system("echo command > rows"), call(1), call(2)
+""",
+}
+
+
+@pytest.mark.parametrize("name", BY_NAME)
+def test_what_was_written_by_name_to_an_open_file_stays(attempts, tmp_path, name):
+    crashed(attempts, BY_NAME[name])
+    ends_as_plain(attempts, tmp_path)
+
+
+# Rolling the folder back for an idempotent tool.
+
+BUILDS = """
+@tool(idempotent=True)
+def build(n, **how):
+    subprocess.run(f'echo {n} >> built; echo {n}; test "$CRASH" != {n} || kill -9 $PPID', shell=True, **how)
+"""
+ROLLBACKS = {
+    "a database in WAL mode": """
+db = sqlite3.connect("rows.db", isolation_level=None)
+db.executescript("pragma journal_mode = wal; create table rows (n)")
+for n in range(4):
+    db.execute("insert into rows values (?)", [n]), build(n)
+""",
+    "an open output": 'with open("out", "a") as file:\n    for n in range(4):\n        build(n, stdout=file)',
+}
+
+
+@pytest.mark.parametrize("is_seen", [True, False], ids=["its end was seen", "its end was not seen"])
+@pytest.mark.parametrize("name", ROLLBACKS)
+def test_a_command_that_was_cut_short_runs_again_as_it_did(attempts, tmp_path, name, is_seen):
+    crashed(attempts, BUILDS + ROLLBACKS[name], 2)
+    is_seen or lose_the_sidecar(attempts)
+    ends_as_plain(attempts, tmp_path)
+
+
+def test_a_resume_from_another_folder_parks_and_never_rolls_that_back(attempts, tmp_path):
+    crashed(attempts, BUILDS + "build(1)")
+    attempts.cwd = tmp_path / "other"
+    attempts.cwd.mkdir(), (attempts.cwd / "mine").write_text("mine")
+    parks(attempts, "though the run's files are in")
+
+
+@pytest.mark.parametrize(("change", "is_seen"), [("rm message", True), ("echo edited > message", False)])
+def test_what_was_done_long_after_the_crash_is_not_rolled_back(attempts, change, is_seen):
+    crashed(attempts, BUILDS + 'Path("message").write_text("text"), build(1)')
+    later = raw.now() + 5_100_000_000
+    is_seen or lose_the_sidecar(attempts)
+    wait_until(lambda: raw.now() > later)
+    subprocess.run(change, shell=True, cwd=attempts.cwd, check=True)
+    parks(attempts, "may have been after the crash")
+
+
+# Differences.
+
+DIFFERENCES = {
+    "a name with temp in it": 'Path(f"attempt-{KEY}").write_text("text")',
+    "an append that is new": 'IS_FIRST or add("rows", 1)',
+    "a change that does not come": 'IS_FIRST and add("rows", 1)',
+    "a file that also has the process id": 'Path("out").write_text(f"{os.getpid()} {int(IS_FIRST)}")',
+    "a line that also has the process id": 'add("out", f"{os.getpid()} {KEY}")',
+    "the last of many files": '[Path(str(n)).write_text("x" * 9999) for n in range(300)], save("out", KEY)',
+    "a large file": 'save("out", KEY * 500_000)',
+    "a file that is called a log": 'add("out.log", KEY)',
+    "a file that is open for reading too": 'print(KEY, file=(file := open("out", "a+")), flush=True)',
+    "a line of another length": 'print(KEY * (1 + IS_FIRST), file=(file := open("out", "a")), flush=True)',
+    "beside a thread": 'threading.Thread(target=threading.Event().wait, daemon=True).start(), save("out", KEY)',
+}
+
+
+@pytest.mark.parametrize("name", DIFFERENCES)
+def test_a_replay_that_changes_files_in_another_way_parks(attempts, name):
+    crashed(attempts, DIFFERENCES[name] + "\ncall(0), call(1), call(2)")
+    parks(attempts, "replay would")
+
+
+def test_the_process_id_may_differ_in_a_files_content_and_in_a_temporary_name(attempts):
+    source = """
+save("status", {"pid": os.getpid(), "padding": "x" * 999}), add("rows", f"pid={os.getpid()}")
+Path(part := f"part{os.getpid()}").write_text("text"), os.replace(part, "out")
+call(0), call(1), call(2), call(3)
+"""
+    crashed(attempts, source), attempts.crash(2), attempts.finish()
+    assert sorted(os.listdir(attempts.cwd)) == ["out", "rows", "status"]
+
+
+def test_a_process_id_is_found_only_as_a_whole_number_and_across_pieces():
+    assert pids.without(b"12 112 121 a12b 1212 12", [12]) == b"\0 112 121 a\0b 1212 \0"
+    data = b"x" * 40 + b" %d " % os.getpid()
+    assert pids.checksums([data[:43], data[43:]]) == pids.checksums([data])
+
+
+def test_the_user_is_told_of_files_that_are_gone(attempts):
+    crashed(attempts, 'Path("report").write_text("text"), call(0), call(1), call(2)')
+    (attempts.cwd / "report").unlink()
+    outcome = attempts.run()
+    assert outcome.code == 0 and "cwd/report" in outcome.stderr and not os.listdir(attempts.cwd)
+
+
+def test_a_file_that_a_command_removed_has_not_vanished_whoever_changes_its_folder(attempts):
+    source = """
+Path("cache").write_text("text"), os.system("rm cache"), call(0), call(1)
+try:
+    open("cache")
+except FileNotFoundError:
+    print("missing")
+"""
+    crashed(attempts, source)
+    (attempts.cwd / "other").touch()
+    assert attempts.finish() == "missing\n"
+
+
+# Links, and ways past the stand-ins.
+
+LINKS = {
+    "a link in a temporary folder": """
+os.mkdir("real")
+for n in range(3):
+    with tempfile.TemporaryDirectory(dir=".") as folder:
+        os.symlink(os.path.abspath("real"), f"{folder}/link"), add(f"{folder}/link/rows", call(n))
+""",
+    "a folder entered through a link that moves": """
+top = os.getcwd()
+for n in range(3):
+    os.mkdir(str(n)), os.symlink(str(n), "next"), os.replace("next", "current")
+    os.chdir("current"), add("rows", n), call(n), os.chdir(top)
+""",
+    "an opener that is None": """
+with open("rows", "w", -1, None, None, None, True, None) as file:
+    file.write("head\\n")
+for n in range(3):
+    add("rows", call(n))
+with open("rows", "a", -1, None, None, None, True, None) as file:
+    file.write("tail\\n")
+call(4)
+""",
+}
+
+
+@pytest.mark.parametrize("name", LINKS)
+def test_changes_by_another_way_are_made_once(attempts, tmp_path, name):
+    crashed(attempts, LINKS[name], 2)
+    ends_as_plain(attempts, tmp_path)
+
+
+APPEND = 'libc.write(libc.open(b"{}", os.O_WRONLY | os.O_APPEND | os.O_CREAT | {}, 0o644), b"c", 1)'
+C_CODE = {
+    "an append to a journal": APPEND.format("rows-journal", 0),
+    "an append to a script": APPEND.format("rows.py", 0),
+    "an append with O_NOCTTY": APPEND.format("rows", "os.O_NOCTTY"),
+    "a read of what it then overwrites": 'tick(), c_save("old", c_read("old") + "+")',
+    "a read of what the script overwrites at once": 'Path("old").write_text(c_read("old") + "+")',
+    "a read on a thread": 'text = elsewhere(c_read, "old")\ncall(0), tick(), os.system("echo new > old")',
+    "an overwrite on a thread": 'elsewhere(lambda: (c_save("rows", "head"), add("rows", 1)))',
+    "a folder moved aside": 'libc.rename(b"folder", b"aside"), tick(), call(0), tick(), os.mkdir("folder")',
+}
+
+
+@pytest.mark.parametrize("name", C_CODE)
+def test_c_code_that_would_repeat_or_misread_a_change_parks_the_run(attempts, name):
+    (attempts.cwd / "old").write_text("old"), (attempts.cwd / "folder").mkdir()
+    crashed(attempts, C_CODE[name] + "\ncall(1)")
+    parks(attempts, "C code that would")
+
+
+READS = {
+    "what the script has written": 'Path("new").write_text("text")\nprint(c_read("new"))',
+    "the same, on a thread": 'print(elsewhere(lambda: Path("new").write_text("text") and c_read("new")))',
+    "what a command has written, on a thread": 'os.system("echo text > new"), print(elsewhere(c_read, "new"))',
+    "what it has written itself": 'for n in 5, 6:\n    c_save("new", str(n)), print(c_read("new")), call(n)',
+}
+
+
+@pytest.mark.parametrize("name", READS)
+def test_c_code_may_read_a_file_that_has_not_changed_since(attempts, tmp_path, name):
+    crashed(attempts, READS[name] + "\ncall(0), call(1), call(2)")
+    ends_as_plain(attempts, tmp_path)
+
+
+def test_c_code_may_list_folders_above_the_run_whoever_changes_them(attempts, tmp_path):
+    crashed(attempts, 'libc.opendir(b".."), libc.opendir(b"/tmp"), call(0), call(1)')
+    (tmp_path / "other").touch()
+    attempts.finish()
+
+
+def test_a_file_of_c_codes_that_was_taken_away_is_not_left_again(attempts):
+    crashed(attempts, 'c_save("order", "text"), call(0), call(1), call(2)')
+    (attempts.cwd / "order").unlink()
+    attempts.finish()
+    assert not os.listdir(attempts.cwd)
+
+
+def test_shared_memory_is_not_changed_again(attempts, tmp_path):
+    (block := Path(f"/dev/shm/lookahead-test-{os.getpid()}-{tmp_path.name}")).write_bytes(b"\0")
+    try:
+        source = f"""
+import mmap
+mmap.mmap(libc.open(b"{block}", os.O_RDWR), 1)[0] += 1
+call(1)
+"""
+        crashed(attempts, source)
+        os.utime(block, (1, 1))
+        assert "C code that would write to" in attempts.park() and block.read_bytes() == b"\1"
+    finally:
+        block.unlink()
+
+
+def test_nothing_is_sent_again_on_an_inherited_descriptor(attempts):
+    ours, theirs = os.pipe()
+    attempts.write(PRELUDE + f'os.write({theirs}, b"pay;"), call(1)')
+    attempts.crash(1, pass_fds=[theirs])
+    outcome = attempts.run(pass_fds=[theirs])
+    os.close(theirs)
+    assert outcome.code == 75 and "inherited descriptor" in outcome.stderr and os.read(ours, 99) == b"pay;"
+    os.close(ours)
+
+
+def forbid_tracing():
+    rules = pyseccomp.SyscallFilter(pyseccomp.ALLOW)
+    rules.add_rule(pyseccomp.ERRNO(1), "ptrace")
+    rules.load()
+
+
+def test_without_a_tracer_a_raw_file_is_not_appended_to_again(attempts):
+    attempts.write('import io\nio.FileIO("rows", "a").write(b"row"), tool(os.getpid)(), crash(1)')
+    attempts.crash(1)
+    outcome = attempts.run(preexec_fn=forbid_tracing)
+    assert outcome.code == 75 and "cwd/rows" in outcome.stderr and (attempts.cwd / "rows").read_text() == "row"
+
+
+# Power cuts.
+
+
+def cut_power(attempts, damage):
+    """The machine gets another boot id, and `damage` is what a shell does to the files. They keep their times."""
+    boot = Path("/proc/sys/kernel/random/boot_id").read_bytes()
+    entries = spool.read(str(home(attempts) / "trail"))
+    (home(attempts) / "ended").unlink(), (home(attempts) / "trail").unlink()
+    with closing(spool.Spool(str(home(attempts) / "trail"))) as new:
+        new.write(entry.replace(boot, boot[::-1]) for entry in entries)
+    times = {path: path.stat().st_mtime_ns for path in attempts.cwd.rglob("*")}
+    subprocess.run(damage, shell=True, cwd=attempts.cwd, check=True)
+    for path in filter(Path.exists, times):
+        os.utime(path, ns=(times[path], times[path]))
+
+
+TORN = {
+    "renamed": ('for n in range(3):\n    save(f"out{n}", call(n))', "truncate -s 0 out*"),
+    "in a renamed folder": ('os.mkdir("new"), add("new/out", 1), os.rename("new", "done"), call(2)', "> done/out"),
+    "a header": ('Path("out").write_text("head\\n")\nfor n in range(3):\n    add("out", call(n))', "> out"),
+    "half of it": ('save("out", "head\\n")\nfor n in range(3):\n    add("out", call(n))', "truncate -s 6 out"),
+    "zeros": ('save("out", "text"), call(2)', "truncate -s 0 out; truncate -s 4 out"),
+    "an open log": (
+        'logging.basicConfig(filename="out")\nfor n in range(4):\n    logging.error(call(n))',
+        "truncate -s 3 out",
+    ),
+}
+
+
+@pytest.mark.parametrize("name", TORN)
+def test_data_that_a_power_cut_has_taken_is_written_again(attempts, tmp_path, name):
+    source, damage = TORN[name]
+    crashed(attempts, source, 2)
+    cut_power(attempts, damage)
+    ends_as_plain(attempts, tmp_path)
+
+
+def test_files_that_a_disk_has_forgotten_are_made_again(attempts, tmp_path):
+    """A copy from before the run stands for the disk as the power cut has left it."""
+    (older := tmp_path / "older/out").mkdir(parents=True), (attempts.cwd / "out").mkdir()
+    (link := tmp_path / "disk").symlink_to(attempts.cwd)
+    made = older.stat().st_ctime_ns
+    wait_until(lambda: raw.now() > made)
+    source = f"""
+os.mkdir(top := "{link}/out/new")
+for n in range(3):
+    save(f"{{top}}/{{n}}", call(n)), add(top + "/rows", n)
+"""
+    crashed(attempts, source, 2)
+    cut_power(attempts, f"ln -sfn {older.parent} {link}")
+    attempts.finish()
+    found = {path.name: path.read_text() for path in (older / "new").iterdir()}
+    assert found == {"0": "0", "1": "1", "2": "4", "rows": "0\n1\n2\n"}
+
+
+def test_what_a_command_wrote_just_before_a_power_cut_is_not_trusted(attempts):
+    crashed(attempts, 'os.system("echo text > out"), call(1), call(2), call(3)')
+    (home(attempts) / "ended").touch()
+    cut_power(attempts, "> out")
+    parks(attempts, "commands wrote in the last minute")
+    assert attempts.settle("--not-done").code == 0
+    attempts.finish()
+
+
+# On a cluster.
+
+ON_CLUSTER = """
+import posix
+AWAY = os.environ["AWAY"]
+
+def crash(place):
+    if place == 2 and not posix.access(AWAY + "/../crashed", 0):
+        posix.mkdir(AWAY + "/../crashed"), libc.system(os.environ["THEN"].encode()), libc.kill(os.getpid(), 9)
+"""
+LOOP = "\nfor n in range(4):\n    {}"
+SHARED = {
+    "a hard link": (
+        'add(AWAY + "/out", "head"), os.link(AWAY + "/out", "own")' + LOOP.format('add("own", call(n))'),
+        "",
+    ),
+    "an open file that was moved": (
+        'file = open("own", "w")\nos.rename("own", AWAY + "/out")'
+        + LOOP.format("print(call(n), file=file, flush=True)"),
+        "",
+    ),
+    "an overwrite by C code": ('c_save(AWAY + "/out", "head\\n")' + LOOP.format('add(AWAY + "/out", call(n))'), ""),
+    "an edit": (
+        'file = open(AWAY + "/out", "w")' + LOOP.format("print(call(n), file=file, flush=True)"),
+        "printf x 1<> $AWAY/out",
+    ),
+}
+AT_THE_CRASH = ["head\n0\n1\n", "0\n1\n", "head\n0\n1\n", "x\n1\n"]
+
+
+def submit(scripts, cluster, tmp_path, source, then=""):
+    (away := tmp_path / "away").mkdir()
+    path = scripts.write("import os, signal, time\nfrom lookahead import tool\n" + PRELUDE + ON_CLUSTER + source)
+    return scripts.submit(cluster, path, env={"AWAY": str(away), "THEN": then or "true"})
+
+
+@pytest.mark.parametrize(("name", "content"), list(zip(SHARED, AT_THE_CRASH, strict=True)))
+def test_a_cluster_run_parks_before_it_loses_or_repeats_a_shared_files_lines(scripts, cluster, tmp_path, name, content):
+    outcome = submit(scripts, cluster, tmp_path, *SHARED[name])
+    assert (outcome.code, (tmp_path / "away/out").read_text()) == (75, content), outcome.stderr
+
+
+def test_a_commands_append_to_an_open_file_that_it_does_not_name_is_not_lost(scripts, cluster, tmp_path):
+    source = """
+print("script", file=(file := open("results", "a")), flush=True)
+(thread := threading.Thread(target=(done := threading.Event()).wait)).start()
+os.system("for name in res*; do echo command >> $name; done; sleep 0.05")
+done.set(), thread.join(), file.close(), os.system("true"), call(2), os.system("true"), print(open("results").read())
+"""
+    outcome = submit(scripts, cluster, tmp_path, source)
+    assert "what a command did to results" in outcome.stderr or outcome.stdout == "script\ncommand\n\n"
+
+
+def test_a_library_that_a_runner_imports_in_advance_has_its_files_recorded(scripts, cluster, tmp_path):
+    source = 'import numpy\nnumpy.savetxt(AWAY + "/out", [7], "%d")' + LOOP.format('add(AWAY + "/out", call(n))')
+    outcome = submit(scripts, cluster, tmp_path, source)
+    assert (outcome.code, (tmp_path / "away/out").read_text()) == (0, "7\n0\n1\n4\n9\n"), outcome.stderr
