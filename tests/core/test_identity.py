@@ -59,10 +59,22 @@ def test_a_wait_parts_equal_lookups_and_no_model_calls():
 )
 def test_a_side_effect_on_a_url_fences_it_and_its_collection(url, is_fenced):
     ledger = Ledger()
-    ledger.touch(ledger.act([""]), url_resource("http://a.test/tickets/7"), "close")
-    ledger.act([""])
+    ledger.touch(ledger.act(["queue"]), url_resource("http://a.test/tickets/7"), "close")
+    ledger.act(["queue"])
     assert ledger.last_write([url_resource(url)]) == is_fenced
     assert not ledger.last_write([OUTSIDE])
+    ledger.act([""])
+    assert ledger.last_write([url_resource(url)]) == ledger.last_write([OUTSIDE]) == 3
+
+
+@pytest.mark.parametrize(
+    ("written", "read"),
+    [("images/app:1/tags", "images/app:1"), ("files/a.json", "files/a.json/meta"), ("to/a%40b", "to/a@b")],
+)
+def test_a_url_fences_what_is_above_and_below_it_however_it_is_spelt(written, read):
+    ledger = Ledger()
+    ledger.touch(ledger.act(["other"]), url_resource(f"http://a.test/{written}"), "put")
+    assert ledger.last_write([url_resource(f"http://a.test/{read}")]) == 1
 
 
 def test_any_sleep_after_a_write_parts_the_reads_of_it():

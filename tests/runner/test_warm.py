@@ -6,6 +6,7 @@ import sys
 
 import psutil
 import pytest
+import trustme
 from support.wheels import greeting
 
 from lookahead.core.nodes import Ended
@@ -30,6 +31,12 @@ async def test_a_variable_that_a_library_reads_on_import_takes_effect(gateway):
     for value in (None, "azure", None):
         env = {"OPENAI_API_TYPE": value} if value else {}
         assert await gateway.start(source, env=env).output() == f"{value}\n"
+
+
+async def test_roots_that_openssl_reads_on_import_are_the_runs(gateway, tmp_path):
+    trustme.CA().cert_pem.write_to_path(root := tmp_path / "root.pem")
+    source = "import anthropic, aiohttp\nprint(len(aiohttp.connector._SSL_CONTEXT_VERIFIED.get_ca_certs()))"
+    assert await gateway.start(source, env={"SSL_CERT_FILE": str(root)}).output() == "1\n"
 
 
 async def test_a_variable_that_the_script_sets_before_an_import_takes_effect(gateway):

@@ -237,4 +237,5 @@ def test_a_lookup_after_a_prompt_sees_what_the_user_did_meanwhile(start):
 
 def test_a_get_asks_no_model_whatever_its_path():
     url = "http://a.test/forms/1/responses"
-    assert [asks_model(Request(method, url, (), b"")) for method in ("GET", "POST")] == [False, True]
+    assert [asks_model(Request(method, url, (), b'{"input": "a"}')) for method in ("GET", "POST")] == [False, True]
+    assert not asks_model(Request("POST", url, (), b'{"text": "a"}'))

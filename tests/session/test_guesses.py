@@ -108,6 +108,21 @@ async def test_with_guesses_wanting_three_times_the_quota(attempt, new_hub, star
     assert bool(sim.stats()["cancelled"]) == cancellable
 
 
+async def test_a_new_run_is_seated_and_served_though_no_guess_ever_ends(attempt, new_hub, start_sim):
+    sim = start_sim(quota=9, hang_up="at-once")
+    hub = new_hub(Limit(9, cancellable=True))
+    first = await attempt(hub, sim.url, "first")
+    sim.script(["hold"] * 27, run="first")
+    first.guess(*map(str, range(27)))
+    await until(lambda: sim.stats()["in_flight"] > 4)
+    try:
+        second = await asyncio.wait_for(attempt(hub, sim.url, "second"), 60)
+        assert (await second.get("needed"))[0].head.status == 200
+    finally:
+        first.drop(*map(str, range(27)))
+        sim.release()
+
+
 @pytest.mark.parametrize("cancellable", [True, False])
 @pytest.mark.parametrize("end", ["success", "error", "drop", "timeout", "leave", "death", "own", "own death"])
 async def test_with_a_quota_of_one_the_next_call_is_admitted(attempt, new_hub, start_sim, end, cancellable):

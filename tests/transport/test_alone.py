@@ -127,8 +127,9 @@ def test_the_agent_rests_after_a_streak_of_quick_reads(monkeypatch):
 
 def test_ctrl_c_during_the_fork_of_a_snapshot_is_not_lost(scripts, server):
     path = scripts.write(f"""
-        import os, signal, httpx
-        os.register_at_fork(before=lambda pid=os.getpid(): os.getpid() == pid and signal.raise_signal(signal.SIGINT))
+        import os, posix, signal, httpx
+        pid = os.getpid()  # A snapshot skips the handlers that are registered through `os`.
+        posix.register_at_fork(before=lambda: os.getpid() == pid and signal.raise_signal(signal.SIGINT))
         try:
             httpx.get("{server.url}/silent", timeout=60)
         except KeyboardInterrupt:

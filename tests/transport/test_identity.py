@@ -95,7 +95,9 @@ def test_multipart_boundaries_do_not_count():
     ("cookie", "asked", "vary", "counts"),
     [
         ("AWSALB=1", request("http://site.test/page"), "", False),
-        ("balancer=2", request("http://site.test/page"), "", False),
+        ("AWSALB=2", request("http://site.test/page"), "Cookie", True),
+        ("balance_currency=2", request("http://site.test/page"), "", True),
+        ("route=2", request("http://site.test/page"), "", True),
         ("visits=3", request("http://site.test/page", Authorization="k"), "", True),
         ("edge=4", request(Authorization="k"), "", False),
         ("edge=5", request(Authorization="k"), "Cookie", True),

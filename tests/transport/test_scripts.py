@@ -130,7 +130,7 @@ def test_the_word_models_marks_every_model_route(scripts):
 
 
 def test_seeded_draws_in_a_prompt_are_foreseen(scripts):
-    path = script_with(scripts, "openai", "for n in range(6): print(ask(f'{uuid.uuid4()} {random.random()}'))")
+    path = script_with(scripts, "openai", "for n in range(6): print(ask(f'{random.random()}'))")
     calls = scripts.calls(scripts.ahead(path, options=CHAT, together=3))
     assert len(calls) == 6
     assert overlap(calls) >= 3
@@ -167,10 +167,10 @@ FETCH = """
 """
 
 
-def test_a_balancers_changing_cookie_and_a_request_id_cause_no_miss(scripts, server):
+def test_a_balancers_changing_cookie_and_a_trace_id_cause_no_miss(scripts, server):
     counter = itertools.count()
     server.answers["page"] = lambda target, _: slowly(target, f"Set-Cookie: AWSALB={next(counter)}; Path=/")
-    path = scripts.write(FETCH + "        for n in range(8): print(fetch(n, **{'X-Request-Id': uuid.uuid1().hex}))")
+    path = scripts.write(FETCH + "        for n in range(8): print(fetch(n, **{'X-B3-TraceId': uuid.uuid1().hex}))")
     assert scripts.ahead(path, server.url).stdout.split() == [f"/page?n={n}" for n in range(8)]
     assert len(server.seen) == 8
     assert len({port for *_, port in server.seen}) >= 4  # They overlapped.

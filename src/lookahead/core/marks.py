@@ -61,6 +61,13 @@ class Tool:
         self.function, self.prefetch, self.quota, self.reads, self.writes = function, prefetch, quota, reads, writes
         self.name: str = getattr(function, "__qualname__", type(function).__qualname__)
 
+    def layers(self) -> list[Any]:
+        """The marked function, and those that it decorates."""
+        layers = [self.function]
+        while (inner := getattr(layers[-1], "__wrapped__", None)) is not None and inner not in layers:
+            layers.append(inner)
+        return layers
+
     def resources(self, args: tuple[Any, ...], kwargs: dict[str, Any]) -> tuple[str, ...]:
         """What this call reads if it may be prefetched, else what it writes."""
         mark = self.reads if self.prefetch else self.writes

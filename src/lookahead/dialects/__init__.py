@@ -13,6 +13,8 @@ Every script's process imports this module, so the dialects are loaded only at t
 
 from __future__ import annotations
 
+from functools import lru_cache
+
 TYPE_CHECKING = False
 if TYPE_CHECKING:
     from collections.abc import Collection, Iterator
@@ -21,6 +23,8 @@ if TYPE_CHECKING:
     from lookahead.dialects.dialect import Dialect
 
 _PROMPTS = b'"messages"', b'"input"', b'"prompt"', b'"contents"'
+_MODEL_IN_PATH = "/models/", "/model/", "/endpoints/", "/tunedModels/"
+_COMMON_ENDINGS = "/completions", "/embeddings", "/messages", "/responses"
 _known: list[Dialect] = []
 
 
@@ -44,11 +48,35 @@ def is_model_route(url: str) -> bool:
     return dialect_of(url) is not None
 
 
+def has_prompt(request: Request) -> bool:
+    """Whether a request on a model's route names a model and gives it something. Any API may have such a route."""
+    return _has_prompt(request.url, request.body)
+
+
+@lru_cache(4)
+def _has_prompt(url: str, body: bytes) -> bool:
+    import json
+
+    try:
+        fields = json.loads(body)
+    except (ValueError, RecursionError):
+        return False
+    if not isinstance(fields, dict):
+        return False
+    path = url.partition("?")[0]
+    if any(part in path for part in _MODEL_IN_PATH) and not path.endswith(_COMMON_ENDINGS):
+        return True
+    is_named = isinstance(fields.get("model"), str) or "/deployments/" in path
+    return is_named and not fields.keys().isdisjoint(("messages", "input", "prompt"))
+
+
 def asks_model(request: Request) -> bool:
     """Whether a model makes up the answer, on a known route or any other. No two such answers are alike."""
     if request.method in ("GET", "HEAD"):
         return False
-    return is_model_route(request.url) or (b'"model"' in request.body and any(f in request.body for f in _PROMPTS))
+    if any(field in request.body for field in _PROMPTS) and (b'"model"' in request.body or is_model_route(request.url)):
+        return True
+    return is_model_route(request.url) and has_prompt(request)
 
 
 def is_lookup(request: Request, quota: str | None) -> bool:

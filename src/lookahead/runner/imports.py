@@ -1,8 +1,9 @@
 """Which libraries can be imported before a script starts, without the script being able to tell.
 
 A library qualifies if it is listed here, if the script or one of its own modules imports it, and if nothing can have
-changed the environment or the search path by then. That is read from the source. An import at the top of a module is
-sure to happen. One under an `if` or in a function is made early only once a run of the same program has made it.
+changed the environment, the search path, logging or a standard module by then. That is read from the source. An import
+at the top of a module is sure to happen. One under an `if` or in a function is made early only once a run of the same
+program has made it.
 """
 
 from __future__ import annotations
@@ -34,6 +35,8 @@ LIBRARIES: dict[str, tuple[str, ...]] = {
 _CHANGES_IMPORTS = re.compile(
     rb"environb?\s*(\[[^\]]*\]\s*[|+]?=(?!=)|\|=|\.(update|setdefault|pop|clear))|del\s+(os\.)?environ"
     rb"|putenv|dotenv|sys\.(path|modules|meta_path)|monkey|inject_into|pysqlite"
+    rb"|logging\.config|dictConfig|fileConfig|setLoggerClass|loggerDict|warnings\.|builtins\.|addaudithook"
+    rb"|\b(?:http\.client|json|socket|ssl|time)\.\w+\s*=(?!=)"
 )
 _MOST_MODULES = 200
 

@@ -18,7 +18,7 @@ MOST_INTERPRETERS = 8
 START_SECONDS = 120.0
 # Read by the interpreter, the C library or native libraries as they load, where no hook can see it.
 _READ_AT_START = (
-    *("PYTHON", "LD_", "LC_", "LANG", "LOCPATH", "TZ", "HOME", "MALLOC_", "GLIBC_", "OPENSSL_"),
+    *("PYTHON", "LD_", "LC_", "LANG", "LOCPATH", "TZ", "HOME", "MALLOC_", "GLIBC_", "OPENSSL_", "SSL"),
     *("OMP_", "GOTO_", "OPENBLAS_", "MKL_", "NPY_", "NUMPY_", "ARROW_"),
 )
 _ENTRY = """

@@ -21,6 +21,7 @@ class Names:
         self.attributes: dict[str, None] = {}
         self.imports: dict[str, None] = {}
         self.operations: set[str] = set()
+        self.constants: list[object] = []
         digest, pending = blake2b(), [code]
         while pending:
             one, high = pending.pop(), 0
@@ -34,11 +35,16 @@ class Names:
                     self.imports[one.co_names[argument]] = None
             pending += [constant for constant in one.co_consts if type(constant) is CodeType]
             constants = [constant for constant in one.co_consts if type(constant) is not CodeType]
+            self.constants += constants
             signature = one.co_argcount, one.co_kwonlyargcount, one.co_flags, one.co_varnames
             digest.update(one.co_code + one.co_exceptiontable + ascii((one.co_names, signature, constants)).encode())
         self.digest = digest.digest()
 
 
-@lru_cache(1024)
 def names_in(code: CodeType) -> Names:
+    return _names_in(code, object.__hash__(code))  # Equal code has constants of its own.
+
+
+@lru_cache(1024)
+def _names_in(code: CodeType, identity: int) -> Names:
     return Names(code)

@@ -12,7 +12,7 @@ import stat
 import sys
 from _thread import get_ident
 
-from lookahead.core import wire
+from lookahead.core import forks, wire
 from lookahead.core.identity import Ledger
 from lookahead.core.tuples import NamedTuple
 from lookahead.shadow.processes import forking
@@ -65,9 +65,10 @@ def snapshot(address: str, scene: Scene) -> None:
         mask = _signal.pthread_sigmask(_signal.SIG_BLOCK, ())
         try:
             _signal.pthread_sigmask(_signal.SIG_BLOCK, _signal.valid_signals())  # A fork handler would swallow Ctrl-C.
-            if not (child := _fork_quietly(interrupts)):
-                _become_snapshot(address, scene, megabytes)
-            forking.reap(child)
+            with forks.Unheard(mask):
+                if not (child := _fork_quietly(interrupts)):
+                    _become_snapshot(address, scene, megabytes)
+                forking.reap(child)
         finally:
             _signal.pthread_sigmask(_signal.SIG_SETMASK, mask)
     if interrupts:

@@ -14,8 +14,9 @@ from lookahead.core.stubs import signature
 from lookahead.shadow import entries
 from lookahead.shadow.heap import fresh
 from lookahead.shadow.shapes import changes_things
-from lookahead.shadow.source import Source, is_interpreted, nested_code, source_of
+from lookahead.shadow.source import Position, Source, is_interpreted, nested_code, source_of
 from lookahead.shadow.state import Frame
+from lookahead.shadow.syntax.awaiting import awaited_calls
 from lookahead.shadow.values import identity
 
 MOST_FUNCTIONS = 1024
@@ -42,6 +43,10 @@ class Routine:
     @functools.cached_property
     def changes_things(self) -> bool:
         return self.is_generator or changes_things(self.node)
+
+    @functools.cached_property
+    def awaited(self) -> set[Position]:
+        return awaited_calls(self.node)
 
     @functools.cached_property
     def body(self) -> Callable[[Frame], None]:

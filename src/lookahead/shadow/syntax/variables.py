@@ -11,6 +11,7 @@ from typing import Any
 
 from lookahead.shadow import redo, undo
 from lookahead.shadow.heap import MISSING, fresh, merged, view
+from lookahead.shadow.source import span
 from lookahead.shadow.state import Frame, S, Site
 from lookahead.shadow.syntax.routines import Routine
 from lookahead.shadow.values import ALL, Split, identity
@@ -33,7 +34,9 @@ class Variables:
     def site(self, node: Any, prior: float = 0.5) -> Site:
         source = self.routine.source
         name = f"{source.version}:{node.lineno}:{node.col_offset}:{node.end_lineno}:{node.end_col_offset}"
-        return Site(name, f"{source.name}:{node.lineno}", source.is_script, prior)
+        site = Site(name, f"{source.name}:{node.lineno}", source.is_script, prior)
+        site.is_awaited = isinstance(node, ast.Call) and span(node) in self.routine.awaited
+        return site
 
     def mangled(self, name: str) -> str:
         return f"_{self._owner}{name}" if self._owner and name.startswith("__") and not name.endswith("__") else name

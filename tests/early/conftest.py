@@ -1,0 +1,96 @@
+"""Compares a script under plain Python and under lookahead, once the shadow has been through all of it.
+
+Each script begins with `ask("first")`, whose answer is held until the shadow has sent the `ask("last")` at its end.
+"""
+
+import json
+import tempfile
+import textwrap
+import threading
+from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
+from pathlib import Path
+from types import SimpleNamespace
+
+import pytest
+
+PRELUDE = """
+import asyncio, json, os, sys, threading, time, urllib.request
+from lookahead import tool
+
+URL = os.environ["WORLD"]
+
+def http(path, body=None, headers={}):
+    data = None if body is None else json.dumps(body).encode()
+    return json.load(urllib.request.urlopen(urllib.request.Request(URL + path, data, headers)))
+
+look = tool(prefetch=True)(http)
+
+@tool(prefetch=True, quota="model")
+def ask(prompt):
+    return http("/ask", prompt)
+
+"""
+
+
+class Handler(BaseHTTPRequestHandler):
+    def do_GET(self):
+        world, data = self.server, self.rfile.read(int(self.headers["Content-Length"] or 0))
+        request = SimpleNamespace(path=self.path, body=json.loads(data or "null"), headers=self.headers)
+        world.log.append(request)
+        if any(one.body == "last" for one in world.log) and world.awaits():
+            world.is_through.set()
+        if request.body == "first":
+            world.was_held = world.is_through.wait(120)
+            world.state["first"] = "answered"
+        answer = json.dumps(world.answer(request) or f"<{request.body or request.path}>").encode()
+        self.send_response(200)
+        self.send_header("Content-Length", str(len(answer)))
+        self.end_headers()
+        self.wfile.write(answer)
+
+    do_POST = do_GET
+
+    def log_message(self, *args):
+        pass
+
+
+class World(ThreadingHTTPServer):
+    request_queue_size = 128
+
+    def __init__(self, scripts):
+        super().__init__(("127.0.0.1", 0), Handler)
+        self.scripts, self.answer = scripts, lambda request: None
+        self.awaits = lambda: True  # What else has to have been sent before the first answer.
+
+    def run(self, source, ahead=True, held=True, **how):
+        self.log, self.state, self.is_through = [], {}, threading.Event()
+        self.folder = Path(tempfile.mkdtemp(dir=self.scripts.folder.parent))
+        if not (ahead and held):
+            self.is_through.set()
+        script = self.scripts.write(PRELUDE + textwrap.dedent(source) + '\nask("last")\n')
+        how |= {"env": {"WORLD": f"http://127.0.0.1:{self.server_port}"}, "cwd": self.folder, "timeout": 240}
+        if not ahead:
+            how.pop("options", None)
+        outcome = (self.scripts.ahead if ahead else self.scripts.plain)(script, **how)
+        assert outcome.code == 0, outcome.stderr
+        assert self.was_held, "the shadow did not get to the script's end"
+        return outcome.stdout
+
+    def sent(self, part):
+        return [request for request in self.log if part in request.path]
+
+    def same(self, source, **how):
+        """Assert that the output is Python's, and so are the requests with `/act` in their path."""
+        printed, effects = self.run(source, ahead=False, **how), sorted(repr(one.body) for one in self.sent("/act"))
+        assert self.run(source, **how) == printed
+        assert sorted(repr(one.body) for one in self.sent("/act")) == effects
+        return printed
+
+
+@pytest.fixture
+def world(scripts):
+    with World(scripts) as server:
+        threading.Thread(target=server.serve_forever, args=(0.02,), daemon=True).start()
+        yield server
+        server.is_through.set()
+        server.shutdown()

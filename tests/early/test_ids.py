@@ -1,0 +1,48 @@
+"""A guess never goes out under an id that the script will use, nor twice under one."""
+
+import pytest
+
+
+@pytest.mark.parametrize("header", ["Idempotency-Key", "X-Request-Id", "PayPal-Request-Id"])
+def test_the_server_sees_just_the_ids_that_the_script_sent(world, header):
+    printed = world.run(f"""
+        import itertools
+        numbers = itertools.count()
+
+        def send(path):
+            print(key := str(next(numbers)))
+            return http(path, "same", {{{header!r}: key}})
+
+        vote = tool(prefetch=True, quota="model")(send)
+        if ask("first") == "never":
+            vote("/wrong")
+        votes = [vote("/vote") for _ in range(3)]
+        send("/act")
+    """)
+    assert [one.headers[header] for one in world.log if one.headers[header]] == printed.split()
+
+
+def test_a_wrong_guess_does_not_spend_a_fresh_id_in_its_body(world):
+    world.awaits = lambda: world.sent("/quote")
+    world.run("""
+        import uuid
+        if ask("first") != "<first>":
+            look("/quote", uuid.uuid4().hex)
+        else:
+            http("/act", uuid.uuid4().hex)
+    """)
+    assert world.sent("/act")[0].body not in [one.body for one in world.sent("/quote")]
+
+
+def test_no_guess_has_a_made_up_call_id(world):
+    printed = world.run("""
+        import lookahead
+
+        @tool(prefetch=True, quota="model")
+        def vote():
+            print(key := lookahead.call_id())
+            return http("/vote", key)
+
+        ask("first"), vote(), vote()
+    """)
+    assert [one.body for one in world.sent("/vote")] == printed.split()

@@ -1,0 +1,90 @@
+"""A closed tool's value is taken from a fork only if the call would have given just that."""
+
+import os
+import pickle
+import re
+import socket
+import sys
+
+import pytest
+
+from lookahead.core import closed
+from lookahead.core.marks import Tool
+
+NOTHING = tuple("no")
+
+
+def tool_of(function):
+    return Tool(function, True, None, None, None)
+
+
+def in_fork(function, *args, **kwargs):
+    """What a fork answers, from its own copies of the arguments and the globals."""
+    tool = tool_of(function)
+    packed, asked = closed.pack_call(tool, args, kwargs), closed.digest_of(tool, args, kwargs)
+    reading, writing = os.pipe()
+    if not (child := os.fork()):
+        try:
+            sys.setrecursionlimit(10_000)
+            os.write(writing, closed.run_packed(packed, asked) or b"")
+        finally:
+            os._exit(0)
+    os.close(writing)
+    with open(reading, "rb") as pipe:
+        answer = pipe.read()
+    os.waitpid(child, 0)
+    return answer
+
+
+def pick(drafts):
+    return {"best": max(drafts, key=len) if drafts else NOTHING}
+
+
+@pytest.mark.parametrize("drafts", [["one", "the longest"], []])
+def test_a_part_of_the_inputs_comes_back_as_itself(drafts):
+    answer = in_fork(pick, drafts)
+    assert closed.value_in(answer, tool_of(pick), (drafts,), {})["best"] is pick(drafts)["best"]
+    assert pickle.loads(answer) == pick(drafts)
+
+
+def test_the_key_covers_parameter_names_and_which_arguments_are_one():
+    def key(function, *args, **kwargs):
+        return closed.digest_of(tool_of(function), args, kwargs)
+
+    assert key(lambda old, new: old, old=1, new=2) != key(lambda new, old: new, old=1, new=2)
+    first, second = "text text".split()
+    assert key(lambda a, b: a is b, first, first) != key(lambda a, b: a is b, first, second)
+
+
+def descend(depth):
+    return depth and descend(depth - 1)
+
+
+def dive(depth):
+    return descend(depth)
+
+
+def warns(text):
+    return re.compile("[[a]" + text).pattern
+
+
+def test_work_that_goes_deep_or_warns_is_left_to_the_script():
+    assert in_fork(dive, 50) and not in_fork(dive, 2000) and not in_fork(warns, "b")
+
+
+def test_nothing_is_taken_near_the_recursion_limit():
+    def has_room(depth):
+        return has_room(depth - 1) if depth else closed.has_room(tool)
+
+    closed.why_not(tool := tool_of(descend))
+    assert has_room(0) and not has_room(sys.getrecursionlimit() - 400)
+
+
+def test_the_key_of_a_tool_that_connects_covers_the_default_timeout():
+    tool, before = tool_of(lambda port: socket.create_connection(("127.0.0.1", port))), socket.getdefaulttimeout()
+    key = closed.digest_of(tool, (1,), {})
+    socket.setdefaulttimeout(0.25)
+    try:
+        assert None is not key != closed.digest_of(tool, (1,), {})
+    finally:
+        socket.setdefaulttimeout(before)

@@ -1,0 +1,86 @@
+"""A snapshot runs none of the script's handlers or finalizers, and takes none of its locks, input or signals."""
+
+import pytest
+
+LOCKED = """
+import fcntl, mmap
+with open("index", "w") as file:
+    file.write("content")
+with open("index") as file:
+    fcntl.flock(file, fcntl.LOCK_SH)
+    view = mmap.mmap(file.fileno(), 0, access=mmap.ACCESS)
+ask("first")
+print(view[:])
+view.close()
+with open("index") as file:
+    fcntl.flock(file, fcntl.LOCK_EX | fcntl.LOCK_NB)
+"""
+CASES = {
+    "fork handlers": """
+def note():
+    with open("forked", "a") as file:
+        file.write("yes")
+
+os.register_at_fork(before=note, after_in_parent=note, after_in_child=note)
+ask("first")
+print(os.path.exists("forked"))
+""",
+    "another thread's locals": """
+import tempfile
+from concurrent.futures import ThreadPoolExecutor
+mine = threading.local()
+
+def make():
+    mine.folder = tempfile.TemporaryDirectory(dir=".")
+    return mine.folder.name
+
+pool = ThreadPoolExecutor(1)
+name = pool.submit(make).result()
+ask("first")
+print(os.path.isdir(name))
+""",
+    "a lock that a read-only mapping holds": LOCKED.replace("ACCESS", "ACCESS_READ"),
+    "a lock that a private mapping holds": LOCKED.replace("ACCESS", "ACCESS_COPY"),
+    "SIGCHLD": """
+import signal, subprocess
+heard = []
+signal.signal(signal.SIGCHLD, lambda *_: heard.append(True))
+worker = subprocess.Popen(["sleep", "600"])
+ask("first")
+print(heard)
+worker.kill(), worker.wait()
+""",
+    "SIGCHLD, while it is blocked": """
+import signal
+signal.pthread_sigmask(signal.SIG_BLOCK, [signal.SIGCHLD])
+ask("first")
+print(signal.sigpending())
+""",
+    "a named pipe that C code reads": """
+import ctypes
+libc = ctypes.CDLL(None)
+os.mkfifo("pipe")
+held = os.open("pipe", os.O_RDWR)
+os.write(held, b"a document")
+ask("first")
+fd = libc.open(b"pipe", os.O_NONBLOCK)
+print(libc.read(fd, ctypes.create_string_buffer(99), 99))
+""",
+    "a thread inside OpenBLAS": """
+import numpy
+matrix, stop = numpy.ones((400, 400)), []
+
+def multiply():
+    while not stop:
+        matrix @ matrix
+
+threading.Thread(target=multiply).start()
+print(ask("first"))
+stop.append(True)
+""",
+}
+
+
+@pytest.mark.parametrize("case", CASES)
+def test_a_snapshot_leaves_no_trace(world, case):
+    world.same(CASES[case])
