@@ -6,6 +6,7 @@
 import json
 import os
 import sqlite3
+import subprocess
 from base64 import b64decode
 from contextlib import closing
 from pathlib import Path
@@ -54,7 +55,13 @@ def test_its_files_end_as_after_one_plain_run(resume, scripts, tmp_path):
         assert (resume().stdout, tree(tmp_path / "old/cwd")) == (plain.stdout, tree(plain_cwd))
 
 
-def test_a_file_that_has_been_edited_since_parks_it(resume, tmp_path):
-    (tmp_path / "old/cwd/counter").write_text("edited")
-    before, outcome = tree(tmp_path / "old/cwd"), resume()
-    assert outcome.code == 75 and "cwd/counter" in outcome.stderr and tree(tmp_path / "old/cwd") == before
+@pytest.mark.parametrize(
+    ("change", "name"),
+    [("echo edited > counter", "cwd/counter"), ("rm out/0", "cwd/out/0"), ("echo rows > rows.db-wal", "cwd/rows.db")],
+)
+def test_a_file_that_has_been_changed_since_parks_it_each_time(resume, tmp_path, change, name):
+    subprocess.run(change, shell=True, cwd=tmp_path / "old/cwd", check=True)
+    paths = [path for path in (tmp_path / "old/cwd").rglob("*") if path.is_file()]
+    before = [path.read_bytes() for path in paths]
+    for outcome in resume(), resume():
+        assert outcome.code == 75 and name in outcome.stderr and [path.read_bytes() for path in paths] == before

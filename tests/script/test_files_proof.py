@@ -145,6 +145,13 @@ try:
 finally:
     db.commit()
 """,
+    "an open file in a folder that is removed": """
+with tempfile.TemporaryDirectory(dir=".") as folder, open(f"{folder}/rows", "a") as file:
+    IS_FIRST and libc.link(file.name.encode(), b"../another-name")  # So it cannot come back as the same file.
+    for n in range(4):
+        print(call(n), file=file, flush=True)
+    print(Path(file.name).read_text())
+""",
     "a worker that goes on meanwhile": """
 go = threading.Event()
 work = tool(lambda: (go.wait(), add("worker", "once")) and None)
@@ -359,6 +366,40 @@ def test_a_replay_that_goes_astray_leaves_an_open_file_as_it_was(attempts):
     crashed(attempts, OPEN, 2)
     before = tree(attempts.cwd)
     assert attempts.run(env={"LACKING": ""}).code == 75 and tree(attempts.cwd) == before
+
+
+def test_an_equal_line_that_came_while_the_run_was_down_is_not_taken_for_its_own(attempts):
+    crashed(attempts, 'file = open("votes", "a")\nfor n in range(3):\n    call(n), print("yes", file=file, flush=True)')
+    subprocess.run("echo yes >> votes", shell=True, cwd=attempts.cwd, check=True)
+    attempts.crash(0), attempts.finish()
+    assert (attempts.cwd / "votes").read_text() == "yes\n" * 4
+
+
+@pytest.mark.parametrize("is_changed", [True, False])
+def test_what_was_read_under_a_lock_is_checked_once_a_crash_has_let_the_lock_go(attempts, is_changed):
+    source = """
+import fcntl
+fcntl.flock(lock := open("lock", "w"), fcntl.LOCK_EX)
+count = int(Path("count").read_text())
+call(0), call(1), Path("count").write_text(str(count + 1)), call(2)
+"""
+    (count := attempts.cwd / "count").write_text("1")
+    crashed(attempts, source)
+    if is_changed:
+        count.write_text("7")
+        parks(attempts, "while its lock was free")
+    else:
+        assert attempts.finish() == "" and count.read_text() == "2"
+
+
+def test_a_file_whose_size_and_time_are_kept_is_read_as_it_was(attempts):
+    source = """
+for text in "one", "two", "six":
+    Path("input").write_text(text), os.utime("input", (1, 1)), print(Path("input").read_text(), call(len(text) + 3))
+call(1), call(2)
+"""
+    crashed(attempts, source)
+    assert attempts.finish() == "one 36\ntwo 36\nsix 36\n"
 
 
 BY_NAME = {
@@ -722,3 +763,14 @@ def test_a_library_that_a_runner_imports_in_advance_has_its_files_recorded(scrip
     source = 'import numpy\nnumpy.savetxt(AWAY + "/out", [7], "%d")' + LOOP.format('add(AWAY + "/out", call(n))')
     outcome = submit(scripts, cluster, tmp_path, source)
     assert (outcome.code, (tmp_path / "away/out").read_text()) == (0, "7\n0\n1\n4\n9\n"), outcome.stderr
+
+
+def test_files_beside_a_cluster_runs_folder_are_made_again(scripts, cluster, tmp_path):
+    source = """
+os.mkdir("../outputs"), os.system("echo command > ../outputs/other")
+for n in range(4):
+    add("../outputs/rows", call(n)), os.system("true")
+print(Path("../outputs/other").read_text().split(), Path("../outputs/rows").read_text().split())
+"""
+    outcome = submit(scripts, cluster, tmp_path, source)
+    assert outcome.stdout == "['command'] ['0', '1', '4', '9']\n", outcome.stderr

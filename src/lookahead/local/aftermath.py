@@ -40,7 +40,14 @@ def watch(pid: int, folder: str) -> Callable[[], object]:
 
 
 def tidy(folder: str) -> None:
-    """Note the time. A change to a file after it is not the run's."""
+    """Note the time, and how long the files are that the script has appended to. Later changes are not the run's."""
+    with suppress(OSError), open(os.path.join(folder, "appended-to"), "rb") as names:
+        rows = []
+        for name in names.read().split(b"\0")[:-1]:
+            with suppress(OSError):
+                rows.append(b"%d %d %b\0" % ((found := os.stat(name)).st_ino, found.st_size, name))
+        with open(os.path.join(folder, "lengths"), "wb") as lengths:
+            lengths.write(b"".join(rows))
     with suppress(OSError):
         os.utime(os.path.join(folder, "ended"))
 

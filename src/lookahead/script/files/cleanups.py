@@ -90,7 +90,9 @@ class CleanUp:
                     detail = self._contents.blob(path, removes)
                 else:
                     detail = os.fsencode(posix.readlink(path)) if stat.S_ISLNK(found.st_mode) else b""
-            self._recorder.add(notes.UNDO, COPIED, path, found.st_mode, found.st_mtime_ns, detail, found.st_size)
+            self._recorder.add(
+                notes.UNDO, COPIED, path, found.st_mode, found.st_mtime_ns, detail, *raw.stamp(found)[:2]
+            )
 
     def changed(self, *paths: str) -> None:
         """Call after each change, and when a file is closed."""
@@ -143,15 +145,17 @@ class Undo:
 
     def obstacle(self) -> str | None:
         """A file whose change cannot be taken back."""
-        for how, path, mode, _, detail, *size in self._steps:
+        for how, path, mode, _, detail, *stamp in self._steps:
             if self._after.get(path) != state(path) or (how == COPIED and detail is None):
                 return str(path)
-            if how == COPIED and stat.S_ISREG(mode) and size and [*raw.stamp(raw.status(detail))[1:2]] != size:
+            if how == COPIED and stat.S_ISREG(mode) and stamp and [*raw.stamp(raw.status(detail))[1:2]] != stamp[1:]:
                 return str(path)
         return None
 
-    def take_back(self) -> None:
-        for how, path, mode, time, detail, *_ in reversed(self._steps):
+    def take_back(self) -> list[tuple[str, int, int]]:
+        """Returns the paths that have come back as other files, with their old and new inodes."""
+        inodes: dict[str, int] = {}
+        for how, path, mode, time, detail, *stamp in reversed(self._steps):
             with suppress(FileNotFoundError):
                 if how == RENAMED and not os.path.lexists(path):
                     posix.rename(detail, path)
@@ -164,6 +168,9 @@ class Undo:
                         posix.utime(path, ns=(time, time))
                 elif how == COPIED:
                     _bring_back(path, mode, time, detail)
+                    inodes[path] = sum(stamp[:1])
+        found = [(path, old, sum(raw.stamp(raw.status(path))[:1])) for path, old in inodes.items()]
+        return [(path, old, new) for path, old, new in found if old != new]
 
 
 def state(path: str) -> tuple[int, ...]:
@@ -188,5 +195,6 @@ def _bring_back(path: str, mode: int, time: int, detail: Any) -> None:
         posix.link(detail, path)
     found = raw.status(path)
     if found and os.path.samestat(found, posix.stat(detail)):
-        return posix.chmod(path, stat.S_IMODE(mode))
+        posix.chmod(path, stat.S_IMODE(mode))
+        return posix.unlink(detail)
     return raw.make(os.path.realpath(path), mode, raw.read_file(detail), time)

@@ -120,7 +120,7 @@ class Snapshots:
 
     def _list(self) -> trees.Listing:
         recent = raw.now() - RECENT
-        self._listing = trees.scan([self._recorder.root[:-1], *self._zones.temporary])
+        self._listing = trees.scan([self._recorder.top[:-1], *self._zones.temporary])
         self._unsure = {
             path
             for path, found in self._listing.items()

@@ -77,6 +77,8 @@ class Version1:
         if os.path.exists(f"{home}/behind"):
             recorder.refuse("use files that the version which started the run had left half taken back")
         if not os.path.exists(f"{home}/displaced/ready"):
+            if (ended := raw.status(f"{home}/ended")) and not os.path.exists(f"{home}/displaced/ended"):
+                raw.make(f"{home}/displaced/ended", ended.st_mode, (), ended.st_mtime_ns)  # A park would move it on.
             for path in filter(self._is_shared, self._originals):
                 recorder.refuse(f"repeat a change to {path}, which cannot be taken back: something else has changed it")
             self._set_aside()
@@ -133,12 +135,19 @@ class Version1:
         return b"".join(reversed(tails))
 
     def _is_shared(self, path: str) -> bool:
-        found, ended = raw.status(path, follow=False), raw.status(f"{self._home}/ended")
+        found, ended = raw.status(path, follow=False), raw.status(f"{self._home}/displaced/ended")
         kind, _, size, *_ = self._originals[path]
         if kind == "lost" or path in self._shared:
             return True
-        if not found or not stat.S_ISREG(found.st_mode):
+        if not found:  # It may have been consumed.
+            is_folder_newer = ended and raw.nearest(path).st_mtime_ns > ended.st_mtime_ns
+            return bool(is_folder_newer and self._left.get(path) != ())
+        if ended and any(one.st_mtime_ns > ended.st_mtime_ns for one in _swept_with(path, kind)):
+            return True
+        if not stat.S_ISREG(found.st_mode):
             return False
+        if kind in ("database", "absent") and raw.is_locked(path + "-shm"):  # Another program has it open.
+            return True
         if path in self._tallies:
             start = self._tallies[path] * _TALLY
             with suppress(OSError):
@@ -180,6 +189,13 @@ class Version1:
             if blob and (found := raw.status(path)) and os.path.samestat(found, posix.stat(blob)):
                 posix.unlink(path)
             raw.make(path, mode, pieces if blob else [data], time)
+
+
+def _swept_with(path: str, kind: str) -> list[os.stat_result]:
+    """What else goes when this path is taken back: all that is in a folder, or the log of a database."""
+    from lookahead.script.files import trees
+
+    return list(trees.scan([path] if kind == "tree" else [path + "-wal"]).values())
 
 
 def _clear(path: str) -> None:

@@ -1,0 +1,66 @@
+"""Tells the lines that others appended to a file while a local run was down from the run's own last lines.
+
+Neither has a note, and they may be equal. So the script lists the files that it appends to, and when it ends, its
+sidecar writes down their lengths.
+"""
+
+from __future__ import annotations
+
+import os
+from contextlib import suppress
+
+from lookahead.script.files import notes, raw
+
+TYPE_CHECKING = False
+if TYPE_CHECKING:
+    from lookahead.script.files.handle import Handle
+    from lookahead.script.files.recorder import Recorder
+
+
+class Appenders:
+    def __init__(self, recorder: Recorder) -> None:
+        self.home = ""  # The run's folder among the state.
+        self._recorder = recorder
+        self._listed: set[str] = set()
+        self._others = list(recorder.earlier.rest.get(notes.OTHERS, ()))
+
+    def note_others(self, was_end_seen: bool) -> None:
+        """Call before replay appends anything."""
+        with suppress(OSError):
+            rows = (
+                b"".join(raw.read_file(f"{self.home}/lengths")).split(b"\0")[:-1] if self.home and was_end_seen else ()
+            )
+            for inode, size, name in (row.split(b" ", 2) for row in rows):
+                now = raw.stamp(raw.status(path := os.fsdecode(name)))
+                if now and now[0] == int(inode) and now[1] > int(size):
+                    self._others.append(
+                        (self._recorder.short(path), now[0], int(size), now[1], self._recorder.number())
+                    )
+                    self._recorder.add(notes.OTHERS, *self._others[-1])
+
+    def begin(self) -> None:
+        """The earlier list stays, since this attempt may end before it has opened those files again."""
+        with suppress(OSError):
+            self._listed = set(map(os.fsdecode, b"".join(raw.read_file(f"{self.home}/appended-to")).split(b"\0")))
+
+    def add(self, path: str) -> None:
+        if self.home and path not in self._listed:
+            self._listed.add(path)
+            with (
+                suppress(OSError),
+                raw.opened(f"{self.home}/appended-to", os.O_WRONLY | os.O_CREAT | os.O_APPEND) as fd,
+            ):
+                raw.write(fd, os.fsencode(path) + b"\0")
+
+    def without_others(self, handle: Handle) -> bytes:
+        """Its file, past the last mark. What others have added to a line that the crash cut short is left in."""
+        path, start, data = handle.path, handle.size, b""
+        for short, inode, first, end, number in self._others:
+            if (
+                (self._recorder.full(short), inode) == (path, handle.inode)
+                and number > handle.number
+                and first >= start
+            ):
+                data += b"".join(raw.read_file(path, start, first))
+                start = end if data[-1:] in b"\n" else first
+        return data + b"".join(raw.read_file(path, start))
