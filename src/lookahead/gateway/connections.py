@@ -43,13 +43,15 @@ class Pool:
         port.used_at = asyncio.get_running_loop().time()
         return port
 
-    def take(self, server: Server, owner: Owner | None, may_share: bool) -> Connection | None:
+    def take(self, server: Server, owner: Owner | None, may_share: bool, keep_alive: float | None) -> Connection | None:
+        """Never one that has been idle for longer than the script's own client would trust it."""
         now = asyncio.get_running_loop().time()
+        trusted = float("inf") if keep_alive is None else keep_alive
         owned = self._owned.get(owner, {}).get(server) if owner else None
         for idle in owned, self._shared.get(server) if may_share else None:
             while idle:
                 connection = idle.pop()
-                if connection.is_open() and now < connection.idle_until:
+                if connection.is_open() and now < min(connection.idle_until, connection.idle_since + trusted):
                     connection.is_idle = False
                     return connection
                 connection.close()
@@ -121,7 +123,7 @@ class Connection(asyncio.Protocol):
         self.port = port
         self.owner: Owner | None = None
         self.is_idle = self.has_signed_in = False
-        self.idle_until = 0.0
+        self.idle_since = self.idle_until = 0.0
         self.early_since = float("inf")  # When a guess was sent on it, if nothing has been heard on it yet.
         self._response: Response | None = None
         self._closing: asyncio.TimerHandle | None = None
@@ -138,6 +140,7 @@ class Connection(asyncio.Protocol):
 
     def rest(self, until: float) -> None:
         self.is_idle, self.idle_until, self._response = True, until, None
+        self.idle_since = asyncio.get_running_loop().time()
 
     def is_open(self) -> bool:
         return not self._transport.is_closing()

@@ -24,6 +24,8 @@ MANY_STREAMS = 48
 _EARLY_BODY = 256 << 10  # A guess's part. A large one is read no further until it gets its turn.
 _EARLY_STREAM = 80 << 10  # The store compresses only parts under 128 KiB, and streams shrink well.
 _LAST_LOOK = 0.01
+LOOK_AGAIN = 0.05
+"""So often, a response whose server is silent asks whether the script has waited for long enough too."""
 _WAKING_BYTES = 32 << 10
 _PROGRESS_SHARE = 0.02  # Of the script's timeout. So often, the caller hears that a guess with no parts is alive.
 
@@ -53,11 +55,18 @@ class Response(http1.Response):
     transport: asyncio.Transport
 
     def __init__(
-        self, key: str, request: Request, streams: Streams, is_early: Callable[[], bool], progressed: Callable[[], None]
+        self,
+        key: str,
+        request: Request,
+        streams: Streams,
+        is_early: Callable[[], bool],
+        progressed: Callable[[], None],
+        may_time_out: Callable[[], bool] = lambda: True,
     ) -> None:
         super().__init__(key, request.method)
         self._timeouts = request.read_timeout, request.write_timeout
         self._streams, self._is_early, self._progressed = streams, is_early, progressed
+        self._may_time_out = may_time_out
         self._loop = asyncio.get_running_loop()
         self._began = self._heard = self._told = self._loop.time()
         self._is_due = self._is_paused = self._is_sending = False
@@ -159,6 +168,8 @@ class Response(http1.Response):
         if left <= 0 and self._is_muffled:  # The kernel may have heard more.
             self._muffle(False)
             left = _LAST_LOOK
+        if left <= 0 and not self._may_time_out():
+            left = LOOK_AGAIN
         if left > 0:
             self._watch = self._loop.call_later(left, self._check_silence)
         else:

@@ -34,6 +34,7 @@ class Upstream:
         run: Hashable = None,
         is_early: Callable[[], bool] = lambda: False,
         progressed: Callable[[], None] = lambda: None,
+        may_time_out: Callable[[], bool] = lambda: True,
         connected: Callable[[], Awaitable[None]] | None = None,
     ) -> AsyncGenerator[Part, None]:
         """Every error ends the parts with a failure. Leaving early, or being cancelled, closes the connection.
@@ -49,7 +50,7 @@ class Upstream:
             return
         owner = (run, request.client) if request.client and not is_early() else None
         signs_in = framing.header(request.headers, "authorization").lower().startswith(_BOUND_SCHEMES)
-        connection = self._pool.take(server, owner, may_share=not (effect or signs_in))
+        connection = self._pool.take(server, owner, may_share=not (effect or signs_in), keep_alive=request.keep_alive)
         while True:
             is_reused = connection is not None
             if connection is None:
@@ -72,7 +73,7 @@ class Upstream:
                 if is_reused and not connection.is_open():  # It was closed as we waited, and nothing has been sent.
                     connection = None
                     continue
-                response = Response(key, request, self._streams, is_early, progressed)
+                response = Response(key, request, self._streams, is_early, progressed, may_time_out)
                 connection.start(response, message)
                 while not (part := await response.next_part()).last:
                     yield part

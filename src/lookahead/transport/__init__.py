@@ -22,7 +22,7 @@ from lookahead.transport.imports import when_imported
 
 TYPE_CHECKING = False
 if TYPE_CHECKING:
-    from collections.abc import Iterable
+    from collections.abc import Callable, Iterable
     from types import ModuleType
 
     from lookahead.transport.routes import Routes
@@ -31,6 +31,17 @@ __all__ = ["digest_of", "install", "replay_digest_of"]
 
 in_own_transport = ContextVar("lookahead.in_own_transport", default=False)
 """True while the script's own transport sends a request, also in the tasks that it starts. A replay skips all that."""
+
+
+class Line:
+    """By this a task hangs up on an exchange that another thread is still waiting in, or has yet to begin."""
+
+    def __init__(self) -> None:
+        self.is_given_up = False
+        self.on_give_up: Callable[[], None] | None = None  # Set by the exchange.
+
+
+line: ContextVar[Line | None] = ContextVar("lookahead.line", default=None)
 
 _HOOKS = {
     "socket": "stack",

@@ -2,6 +2,7 @@
 
 from __future__ import annotations
 
+import errno
 from collections.abc import Callable, Generator, Iterator
 from contextlib import contextmanager
 from itertools import accumulate
@@ -14,6 +15,8 @@ from lookahead.transport import cookies, framing, in_own_transport
 
 UNREAD = ""
 """In place of the digest of an upload that had no connection to go on."""
+CLOSED = Failure("disconnected", "[Errno 9] Bad file descriptor", errno.EBADF)
+"""What a reader gets once another thread or task has closed the response."""
 FULL_READ = 16_000
 """After a read of this size, more of a body is on its way. After a smaller one, the server may be waiting for us."""
 
@@ -112,7 +115,7 @@ class Answer:
             yield framing.pieces_of(part)
             if part.failure and not framing.is_cut_for_size(part):
                 raise Failed(part.failure, self._original)
-            if not self._exchange:
+            if part.last and not framing.is_cut_for_size(part):
                 return
             self._advance()
 
@@ -126,9 +129,16 @@ class Answer:
         if exchange:
             exchange.close()
 
+    def set_timeout(self, seconds: float | None) -> None:
+        """For the reads that are still to come."""
+        if hasattr(self._exchange, "set_timeout"):
+            self._exchange.set_timeout(seconds)
+
     def _advance(self) -> None:
+        if (exchange := self._exchange) is None:
+            raise Failed(CLOSED)
         try:
-            part: Part | None = next(self._exchange, None)
+            part: Part | None = next(exchange, None)
             if part is None:  # Only a shadow runs out of parts, at the end of what was saved of a large response.
                 raise Blocked
         except BaseException:

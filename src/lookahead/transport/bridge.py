@@ -17,8 +17,9 @@ from collections.abc import AsyncGenerator, Callable
 from queue import SimpleQueue
 from typing import Any
 
+from lookahead import transport
 from lookahead.core.messages import Head, Part, Request
-from lookahead.transport.answer import Answer, Pieces, Upload
+from lookahead.transport.answer import CLOSED, Answer, Failed, Pieces, Upload
 
 AsyncPieces = AsyncGenerator[Head | bytes | Part, None]
 _Ask = tuple[str, Callable[[Any], None]]  # A step for the thread to take, and where its outcome goes.
@@ -73,12 +74,15 @@ class AsyncAnswer:
 
     def __init__(self, request: Request, send: Callable[[], AsyncPieces], upload: Upload | None = None) -> None:
         self.ready: deque[bytes] = deque()  # Pieces that have come, and have not been read.
-        self._is_waiting = False
+        self._is_closed = False
+        self._deliver: Callable[[Any], None] | None = None  # To the task that is waiting.
+        self._line = transport.Line()
         self._loop = loop = _Loop()
         self._errand = Errand()
         self._asks: SimpleQueue[_Ask | None] = SimpleQueue()
         arguments = self._asks, lambda: Answer(request, lambda: _blocking(loop, send()), upload, wait=False)
-        _thread.start_new_thread(contextvars.copy_context().run, (_serve, self._errand.take_over, *arguments))
+        (context := contextvars.copy_context()).run(transport.line.set, self._line)
+        _thread.start_new_thread(context.run, (_serve, self._errand.take_over, *arguments))
 
     async def is_direct(self) -> bool:
         """Whether the script's own transport is to send the request. It does so once `head` is awaited."""
@@ -99,14 +103,21 @@ class AsyncAnswer:
 
     def close(self) -> None:
         self._asks.put(None)
-        is_waiting, self._is_waiting = self._is_waiting, False
-        if is_waiting and (running := self._loop.running):  # The script has given up, so it must hang up.
-            with contextlib.suppress(RuntimeError):
-                running.cancel()
+        deliver, self._deliver, self._is_closed = self._deliver, None, True
+        if deliver:  # The script has given up, so it must hang up.
+            deliver(Failed(CLOSED))
+            self._line.is_given_up = True
+            if self._line.on_give_up:
+                self._line.on_give_up()
+            if running := self._loop.running:
+                with contextlib.suppress(RuntimeError):
+                    running.cancel()
 
     __del__ = close
 
     async def _next(self, step: str = _READ) -> Any:
+        if self._is_closed:
+            raise Failed(CLOSED)
         ready, loop, outcome = self._loop.event(), self._loop, []
 
         def deliver(value: Any) -> None:
@@ -116,12 +127,12 @@ class AsyncAnswer:
 
         self._asks.put((step, deliver))
         try:
-            self._is_waiting = True
+            self._deliver = deliver
             await ready.wait()
-            self._is_waiting = False
+            self._deliver = None
             await self._errand.go_on()
             if isinstance(outcome[0], BaseException):
-                raise outcome.pop()
+                raise outcome.pop(0)
         except BaseException:
             self.close()
             raise

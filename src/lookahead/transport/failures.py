@@ -101,6 +101,8 @@ def rebuilt(failure: Failure) -> Exception:
         kind = getattr(kind, name, None)
     if not (isinstance(kind, type) and issubclass(kind, Exception)):
         kind = OSError
+    if kind.__module__ in _SOCKET_ERRORS and type(again := socket_error(failure)) is kind and again:
+        return again
     error: Exception = kind.__new__(kind)
     error.args = (dict(failure.detail).get("text", failure.message),)
     return error

@@ -113,7 +113,10 @@ class FakeSocket:
             self._upload.check()
         if self._answer is None:
             self._answer = Answer(self._whole(), self._send, wait=False)
-        self._await_head()
+        try:
+            self._await_head()
+        except Unsent as unsent:  # The response is only half made here, so its first read raises this.
+            return io.BufferedReader(SocketIO(Reader(failing(unsent), lambda: None, False).as_socket(), "rb"))
         assert self._reader
         reader, self._reader, self._answer, self._upload = self._reader, None, None, None
         return io.BufferedReader(SocketIO(reader.as_socket(), "rb"))
@@ -234,6 +237,8 @@ class FakeSocket:
                 self._upload = None
                 raise Unsent(failed) from None
         self._reader = Reader(data, answer.close, self._origin.startswith("https:"))
+        self._reader.timeout = self._timeouts[-1] if self._timeouts else None
+        self._reader.on_timeout = self.real.settimeout if answer.is_direct and self.real else answer.set_timeout
         self._reader.real, self.is_answered = _Unopened(self._conn, self.real).real, True
 
     # The script's own transport.

@@ -10,13 +10,14 @@ from typing import Any
 
 from lookahead.core import marks
 from lookahead.core.messages import UNSENT, Failure, Headers, Request
-from lookahead.transport import bridge, clients, failures, framing, stack
+from lookahead.transport import bridge, clients, failures, framing, http1, stack
 from lookahead.transport.answer import UNREAD, Failed, Upload
 from lookahead.transport.tap import Tap
 from lookahead.transport.trust import trust_of
 
 _CONNECTING = ("_create_direct_connection", "_wrap_create_connection", "_resolve_host", "_get_ssl_context")
 _ABOUT_THE_SERVER = ("peername", "sockname", "peercert", "cipher", "ssl_object", "sslcontext")
+_AFTER_TOTAL = 2.0  # aiohttp's own timer ends a request, up to a second late. This only bounds one that is sent early.
 _READER_TURNS = 50  # Of the event loop, for the script to read what came before an error.
 
 
@@ -49,6 +50,8 @@ def _hook_connector(aiohttp: Any, kind: Any) -> None:
         except BaseException as error:
             failures.hide_our_frames(error)
             raise
+        if req.proxy and not req.is_ssl():
+            _sign_in_to_proxy(aiohttp, req)
         protocol = self._factory()
         connect = functools.partial(original, self, req, traces, timeout)
         protocol.connection_made(wire := _Wire(aiohttp, self, req, timeout, protocol, connect))
@@ -63,6 +66,13 @@ def _hook_connector(aiohttp: Any, kind: Any) -> None:
         return protocol
 
     kind._create_connection = _create_connection
+
+
+def _sign_in_to_proxy(aiohttp: Any, req: Any) -> None:
+    """aiohttp adds this header as it connects, which here comes after the head is written."""
+    probe = aiohttp.ClientRequest("GET", req.proxy, headers=req.proxy_headers, auth=req.proxy_auth, loop=req.loop)
+    if login := probe.headers.get("Authorization"):
+        req.headers["Proxy-Authorization"] = login
 
 
 def _is_streamed(aiohttp: Any, req: Any) -> bool:
@@ -111,6 +121,8 @@ class _Wire(asyncio.Transport):
         req, self._upload, self._opened = self._req, Upload(), asyncio.get_running_loop().create_future()
         headers = tuple((str(name), value) for name, value in req.headers.items())
         self._length = None if req.chunked else framing.declared_length(headers)
+        self._chunks = http1.Response("", "GET")  # It finds where a chunked body ends.
+        self._chunks.feed(b"HTTP/1.1 200 OK\r\nTransfer-Encoding: chunked\r\n\r\n")
         self._begin(Request(req.method, f"{req.url.origin()}{req.url.raw_path_qs}", headers, b""), False)
         if error := await self._opened:
             raise error
@@ -183,7 +195,10 @@ class _Wire(asyncio.Transport):
         assert self._upload
         self._upload.add(data)
         is_chunked = self._length is None
-        self._upload.has_ended = bytes(data[-5:]) == b"0\r\n\r\n" if is_chunked else self._upload.size == self._length
+        if is_chunked:
+            self._chunks.feed(bytes(data))
+            self._chunks.take()
+        self._upload.has_ended = self._chunks.ended if is_chunked else self._upload.size == self._length
         self._wrote.set()
 
     def _as_set_up(self, request: Request, plain: bool) -> Request:
@@ -201,7 +216,9 @@ class _Wire(asyncio.Transport):
         trust = trust_of(connector._get_ssl_context(req)) if portable and req.is_ssl() else None
         return request._replace(
             connect_timeout=self._timeout.sock_connect or self._timeout.connect,
-            read_timeout=self._timeout.sock_read or self._timeout.total,
+            read_timeout=self._timeout.sock_read
+            or (self._timeout.total and self._timeout.total + _AFTER_TOTAL)
+            or None,
             portable=portable and (trust is not None or not req.is_ssl()),
             trust=trust,
             client=self._client.name,
@@ -259,6 +276,8 @@ class _Wire(asyncio.Transport):
             error = failed.original or self._connect_error(failure)
             failures.hide_our_frames(error)
             return self._report(error)
+        if failure.kind == "read_timeout" and self._timeout.total and not self._timeout.sock_read:
+            await asyncio.Future()  # Until aiohttp's own timer ends the request.
         if failure.kind == "read_timeout":  # An error would keep the script from what has come already.
             for _ in range(_READER_TURNS):
                 await asyncio.sleep(0)
@@ -268,6 +287,9 @@ class _Wire(asyncio.Transport):
 
     def _connect_error(self, failure: Failure) -> Any:
         aiohttp, cause = self._aiohttp, failures.socket_error(failure)
+        detail, proxy = dict(failure.detail), self._req.proxy
+        if refusal := detail.get("refusal"):
+            return self._refusal(*refusal)
         if not failures.is_the_sockets(failure):
             return failures.rebuilt(failure)
         if failure.kind == "connect_timeout":
@@ -284,9 +306,28 @@ class _Wire(asyncio.Transport):
             kind, address = aiohttp.ClientConnectorError, dict(failure.detail).get("address")
             words = f"Connect call failed {address}" if address else os.strerror(failure.errno)
             cause = OSError(failure.errno, dict(failure.detail).get("words") or words)
-        error = kind(self._req.connection_key, cause)
+        key = self._req.connection_key
+        if proxy and failure.raised and (server := detail.get("server")):
+            kind, key = type(failures.rebuilt(failure)), key._replace(host=server[0], port=server[1])
+        error = kind(key, cause)
         error.__cause__ = cause
         return error
+
+    def _refusal(self, status: int, message: str, headers: Headers) -> Any:
+        """A proxy's answer to CONNECT."""
+        from multidict import CIMultiDict, CIMultiDictProxy
+
+        req = self._req
+        asked = self._aiohttp.RequestInfo(req.url, "CONNECT", CIMultiDictProxy(CIMultiDict()), req.proxy)
+        got = CIMultiDictProxy(CIMultiDict(headers))
+        return self._aiohttp.ClientHttpProxyError(asked, (), status=status, message=message, headers=got)
+
+    def _failure_of(self, error: Any) -> Failure:
+        if isinstance(error, self._aiohttp.ClientHttpProxyError):  # Its text may hold the proxy's password.
+            refusal = error.status, error.message, tuple((str(name), value) for name, value in error.headers.items())
+            return Failure("connect", f"the proxy answered {error.status}", detail=(("refusal", refusal),))
+        server = (error.host, error.port) if isinstance(error, self._aiohttp.ClientConnectorError) else None
+        return failures.of_library(error, False, words=getattr(error, "strerror", None), server=server)
 
     async def _send(self) -> bridge.AsyncPieces:
         idle = self._client.idle.setdefault(self._req.connection_key, [])
@@ -295,8 +336,7 @@ class _Wire(asyncio.Transport):
         try:
             tap = idle.pop() if idle else Tap(await self._connect())
         except Exception as error:
-            failure = failures.of_library(error, False, words=getattr(error, "strerror", None))
-            raise Failed(failure, error) from None
+            raise Failed(self._failure_of(error), error) from None
         response = tap.begin(self._protocol, self._req.method)
         self._tap = tap
         self._report(None)

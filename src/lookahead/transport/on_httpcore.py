@@ -212,6 +212,7 @@ class _Call:
         try:
             yield from self._body()
         except BaseException as error:
+            self.close()  # As the library's own stream does, also when it is dropped.
             failures.hide_our_frames(error)
             raise
 
@@ -300,10 +301,8 @@ class _Call:
             return self._retell(failing(failed), failure if failures.phase(failure) == "write" else None)
         if failure.raised and (is_tunnelled or not stack.is_untouched()):
             raise failures.rebuilt(failure)
-        twin = copy.copy(pool)
-        twin._connections, twin._requests, twin._retries, twin._network_backend = [], [], 0, self._core.SyncBackend()
         with failures.connecting_fails(failure):
-            return self._original(twin, self._request)
+            return self._original(_twin(pool, self._core.SyncBackend()), self._request)
 
     def _retell(self, data: Iterator[bytes], unwritable: Failure | None = None) -> Any:
         core, is_tls = self._core, self._request.url.scheme == b"https"
@@ -314,6 +313,8 @@ class _Call:
                 return core._backends.sync.SyncStream(reader.as_socket())
 
         pool = core.ConnectionPool(max_keepalive_connections=0, network_backend=Backend())
+        if not is_tls and _is_forwarding(self._pool):  # The library's code for a proxy is in each traceback.
+            pool = _twin(self._pool, Backend())
         return self._original(pool, blank_request(core, self._request))
 
     def _send(self) -> Pieces:
@@ -328,6 +329,18 @@ class _Call:
                 response.close()
         except Exception as error:
             raise failed_with(error) from None
+
+
+def _twin(pool: Any, backend: Any) -> Any:
+    twin = copy.copy(pool)
+    twin._connections, twin._requests, twin._retries, twin._network_backend = [], [], 0, backend
+    twin._max_keepalive_connections = 0
+    return twin
+
+
+def _is_forwarding(pool: Any) -> bool:
+    proxy = getattr(pool, "_proxy_url", None) or getattr(getattr(pool, "_proxy", None), "url", None)
+    return bool(proxy and proxy.scheme == b"http" and pool._http1)
 
 
 def own_error(failed: Failed) -> Exception | None:

@@ -106,6 +106,7 @@ class _Call:
                     if not skipped:
                         yield piece
         except BaseException as error:
+            await self.aclose()  # As the library's own stream does, also when it is dropped.
             failures.hide_our_frames(error)
             raise
 

@@ -30,7 +30,7 @@ def on_the_wire(method: str, head: Head, pieces: Iterable[bytes]) -> Iterator[by
     yield writer.end()
 
 
-def failing(error: Exception) -> Iterator[bytes]:
+def failing(error: BaseException) -> Iterator[bytes]:
     yield from ()
     raise error
 
@@ -45,6 +45,8 @@ class Reader:
         self._on_close, self._tls, self._unwritable = on_close, tls, unwritable
         self._rest = memoryview(b"")
         self._ready: int | None = None
+        self.timeout: float | None = None
+        self.on_timeout: Callable[[float | None], None] = lambda _: None
         self.real: Callable[[], Any] | None = None  # Gives a real socket to the same server.
 
     def __getattr__(self, name: str) -> Any:
@@ -102,7 +104,11 @@ class Reader:
     _decref_socketios = close
 
     def settimeout(self, seconds: float | None) -> None:
-        """The exchange has the timeout."""
+        self.timeout = seconds
+        self.on_timeout(seconds)
+
+    def gettimeout(self) -> float | None:
+        return self.timeout
 
     def send(self, data: bytes) -> int:
         if self._unwritable and (error := failures.socket_error(self._unwritable, self._tls)):

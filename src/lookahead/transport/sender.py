@@ -6,7 +6,7 @@ import _socket
 import errno
 import os
 import socket
-from collections.abc import Generator
+from collections.abc import Callable, Generator
 from select import POLLIN, POLLOUT
 from time import monotonic
 from typing import Any
@@ -16,6 +16,8 @@ from lookahead.transport import failures, framing, http1
 
 Wait = tuple[int, int, float]
 """Go on once this descriptor has one of these poll events, or at this monotonic time. Earlier does no harm."""
+
+Timeout = Callable[[], float | None]
 
 _NEVER = float("inf")
 _MOST_IDLE = 16
@@ -27,14 +29,17 @@ class Sender:
     def __init__(self) -> None:
         self._idle: dict[http1.Server, tuple[Any, float]] = {}  # Oldest first.
 
-    def send(self, key: str, request: Request) -> Generator[Part | Wait, None, None]:
-        """Every error ends the parts with a failure. Leaving early closes the connection."""
+    def send(self, key: str, request: Request, timeout: Timeout | None = None) -> Generator[Part | Wait, None, None]:
+        """Every error ends the parts with a failure. Leaving early closes the connection.
+
+        `timeout` gives the read timeout, if the script may change that while it reads.
+        """
         try:
             server, message = http1.prepare(request)
         except ValueError as error:
             yield http1.unsendable(key, error)
             return
-        connection = self._take(server)
+        connection = self._take(server, request.keep_alive)
         while True:
             reused = connection is not None
             if connection is None:
@@ -45,7 +50,7 @@ class Sender:
                     return
             response = http1.Response(key, request.method)
             try:
-                yield from _converse(connection, message, response, request)
+                yield from _converse(connection, message, response, request, timeout or (lambda: request.read_timeout))
             finally:
                 self._keep(server, connection) if response.reusable else connection.close()
             if not (reused and response.found_closed):
@@ -58,14 +63,16 @@ class Sender:
         while self._idle:
             self._idle.popitem()[1][0].close()
 
-    def _take(self, server: http1.Server) -> Any:
+    def _take(self, server: http1.Server, keep_alive: float | None) -> Any:
         connection, since = self._idle.pop(server, (None, 0.0))
         if connection is None:
             return None
         try:
             connection.recv(1)  # An idle connection has nothing to say, except that it has ended.
         except OSError as error:
-            if _awaited(error, POLLIN) and monotonic() - since < http1.IDLE_SECONDS:
+            if _awaited(error, POLLIN) and monotonic() - since < min(
+                http1.IDLE_SECONDS, _NEVER if keep_alive is None else keep_alive
+            ):
                 return connection
         connection.close()
         return None
@@ -144,18 +151,17 @@ def _shake_hands(connection: Any) -> int:
 
 
 def _converse(
-    connection: Any, message: bytes, response: http1.Response, request: Request
+    connection: Any, message: bytes, response: http1.Response, request: Request, timeout: Timeout
 ) -> Generator[Part | Wait, None, None]:
     """Yields every part but the last. A server may answer before it has read all of the request."""
     unsent, began, fd = memoryview(message), monotonic(), connection.fileno()
-    timeout = request.read_timeout
     silent_until, due = _deadline(request.write_timeout), _NEVER
     while not response.ended:
         events = 0
         try:
             while unsent:
                 unsent = unsent[connection.send(unsent) :]
-                silent_until = _deadline(request.write_timeout if unsent else timeout)
+                silent_until = _deadline(request.write_timeout if unsent else timeout())
         except OSError as error:
             if not (events := _awaited(error, POLLOUT)):
                 unsent = unsent[:0]  # The read tells why.
@@ -171,11 +177,11 @@ def _converse(
                 continue
         else:
             response.feed(data) if data else response.lost(None, monotonic() - began)
-            silent_until = _deadline(timeout)
+            silent_until = _deadline(timeout())
         if response.head and not response.ended:
             now = monotonic()
             due = min(due, now + http1.batch_seconds(now - began))
             if now >= due or response.held >= framing.PART_SIZE or response.is_too_large:
                 yield response.take()
-                silent_until, due = _deadline(timeout), _NEVER
+                silent_until, due = _deadline(timeout()), _NEVER
     response.reusable &= not unsent

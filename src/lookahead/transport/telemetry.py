@@ -21,7 +21,7 @@ _KNOWN = (
     (("/runs/batch", "/runs/multipart"), "user-agent", "langsmith"),
     (("/v1/traces/ingest",), "openai-beta", "traces"),  # The OpenAI Agents SDK
     (("/v0.4/traces", "/v0.5/traces", "/v0.6/stats"), "datadog-meta-lang", "python"),
-    (("/batch/",), "user-agent", "posthog-python"),
+    (("/batch/", "/i/v1/analytics/events", "/i/v1/ai/events"), "user-agent", "posthog-python"),
 )
 
 

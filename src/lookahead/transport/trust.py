@@ -10,7 +10,9 @@ import _thread
 import contextlib
 import functools
 import os
+import posix
 import ssl
+import sys
 import weakref
 from collections.abc import Callable
 from typing import Any
@@ -30,6 +32,20 @@ _load, _loading = ssl.SSLContext.load_verify_locations, _thread.RLock()
 
 Source = Trust | None
 """One load of roots or choice of ciphers, or None for a setting that only the script's own transport can honour."""
+
+
+def _stamp(path: str) -> tuple[int, ...] | None:
+    try:
+        status = posix.stat(path)
+    except OSError:
+        return None
+    return status.st_dev, status.st_ino, status.st_size, status.st_ctime_ns
+
+
+_INSTALLED_CERTIFI = next(
+    filter(None, (_stamp(os.path.join(folder, _CERTIFI)) for folder in sys.path if folder.endswith("-packages"))), None
+)
+"""Only this file, as it is now, is what a gateway has a copy of. Any other bundle is sent along."""
 
 
 def hook(_: object) -> None:
@@ -124,7 +140,7 @@ def default_sources() -> list[Source]:
 
 
 def _source_at(path: str) -> Source:
-    if path.endswith(_CERTIFI):
+    if path.endswith(_CERTIFI) and _INSTALLED_CERTIFI and _stamp(path) == _INSTALLED_CERTIFI:
         return Trust(("certifi",))
     if os.path.realpath(path) in _system_paths():
         return Trust()

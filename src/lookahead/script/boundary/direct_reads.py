@@ -85,7 +85,8 @@ class Fetch:
     def __init__(self, runtime: Runtime, need: Need, sender: Sender) -> None:
         assert need.request
         self._runtime, self._need, self._sender = runtime, need, sender
-        self._steps = sender.send(need.key, need.request)
+        self.timeout = timeout = [need.request.read_timeout]  # The script may change it.
+        self._steps = sender.send(need.key, need.request, lambda: timeout[0])
         self._step: Part | Wait | None = None
         self._is_over = self._has_passed_all = False
         self.started = time()

@@ -9,14 +9,32 @@ from __future__ import annotations
 
 from collections import deque
 from functools import partial
+from time import monotonic
 
-from lookahead.core.messages import Call, Closed, Granted, Head, Leave, Need, Part, Pull, Put, Request, Wrote
+from lookahead import transport
+from lookahead.core.messages import (
+    HUNG_UP,
+    Call,
+    Closed,
+    Granted,
+    Head,
+    Leave,
+    Need,
+    Overdue,
+    Part,
+    Pull,
+    Put,
+    Request,
+    Wrote,
+)
+from lookahead.core.threads import RLock, get_ident
 from lookahead.script import origin
 from lookahead.script.calls.interrupts import PART
 from lookahead.script.ends import describe
-from lookahead.script.journal.trail import Settled
+from lookahead.script.journal.trail import Input, Settled
 from lookahead.script.threads import tasks
 from lookahead.transport import clients, follow_ups, framing
+from lookahead.transport.answer import CLOSED
 
 TYPE_CHECKING = False
 if TYPE_CHECKING:
@@ -32,6 +50,9 @@ if TYPE_CHECKING:
 _UNKNOWN = ("disconnected", "read_timeout")
 _AGAIN = 10**9  # Added to the end of a key, it gives one that no other call has, under which to send it anew.
 _MOST_REPEATS = 3  # In one attempt, of an idempotent request that a fault of ours has cut short.
+# Seconds that a replay allows the script to hang up where it did: beyond the time that it took, and with none known.
+_HANGS_UP_IN, _HANGS_UP_AT_LAST = 2.0, 10.0
+_LOOK_SECONDS = 0.05
 _LOOPBACK = ("localhost", "127.", "[::1]", "0.0.0.0")
 _OPTIONAL_CODINGS = {"br": "brotli", "zstd": "zstandard"}  # And the package that a client needs for each.
 
@@ -54,14 +75,18 @@ def _is_our_fault(message: Any) -> bool:
 
 def refuse_resend(runtime: Runtime, scope: Scope, asked: str) -> None:
     """Park, if this request may already have had its effect in this very call of a tool."""
-    if _in_doubt and (doubt := _in_doubt.get((_effect_around(scope), asked))):
+    if _in_doubt and (doubt := _in_doubt.get((_effect_around(runtime), asked))):
         reason = f"got no whole answer ({doubt[1]}), so its outcome is unknown, and its tool was about to send it again"
         runtime.ends.park_unknown(doubt[0], scope, reason)
 
 
-def _effect_around(scope: Scope) -> int:
+def _effect_around(runtime: Runtime) -> int:
     """The number of the innermost call of a side-effect tool that is in progress, or 0."""
-    return next((body.scope.number for body in scope.bodies() if not body.tool.prefetch), 0)
+    return next((body.scope.number for body in runtime.bodies() if not body.tool.prefetch), 0)
+
+
+class _GivenUp(Exception):
+    """Ends the wait of a reader whose response another thread or task has closed."""
 
 
 class Response:
@@ -92,26 +117,53 @@ class Response:
         elif follow_ups.is_responses_route(request):
             self._start = []
         self._is_needed = self._is_passing = False  # The gateway has been asked; the rest is too large to save.
-        if part := runtime.alone.fetched.pop(step.key, None) or self._settled():
+        self._effect = _effect_around(runtime) if step.write and not self._may_repeat else 0
+        self._timeout, self._began = request.read_timeout, monotonic()
+        self._taken = 0  # Parts.
+        self._lock, self._is_given_up, self._is_over = RLock(), False, False
+        self._reader: int | None = get_ident()  # The thread that is waiting in here.
+        self._line = line if (line := transport.line.get()) and not line.on_give_up else None
+        if self._line:
+            self._line.on_give_up = self._give_up
+        try:
+            if self._line and self._line.is_given_up:
+                self._give_up()
+            self._begin(call, direct)
+        except _GivenUp:
+            self._close()
+        finally:
+            self._reader = None
+        runtime.waits.left_call()
+
+    def _begin(self, call: Call, direct: Callable[[], Exchange]) -> None:
+        part = self._runtime.alone.fetched.pop(self._step.key, None) or self._settled()
+        self._hold_as_recorded()
+        if part:
             self._inbox.append(part)
         else:
             self._ask(call, direct)
             while self._may_repeat and self._inbox and _is_our_fault(self._inbox[0]):
                 self._repeat(call, direct)
-        runtime.waits.left_call()
 
     def __next__(self) -> Part:
         runtime = self._runtime
         scope = runtime.scope.get()
+        self._reader = get_ident()
         try:
-            part = runtime.interrupts.wait(scope, PART, self._pass_on if self._is_passing else self._next_saved)
+            part = runtime.interrupts.wait(scope, PART, self._next_part)
+        except _GivenUp:
+            self._close()
+            return Part(self._step.key, self._taken, b"", True, None, CLOSED)
         except BaseException:
-            self.close()
+            self._close()
             raise
         finally:
+            self._reader = None
             runtime.waits.left_call()  # The time spent on this was no wait of the script's own.
+        self._taken += 1
         self._check(part)
         if part.last:
+            self._is_over = not framing.is_cut_for_size(part)
             self._end()
             self._is_passing = framing.is_cut_for_size(part)
         if self._is_first:
@@ -138,18 +190,75 @@ class Response:
             runtime.journal.save(sync=False) if was_awaited else runtime.journal.flush()
 
     def close(self) -> None:
-        runtime, key = self._runtime, self._step.key
+        if self._reader not in (None, get_ident()):
+            return self._give_up()  # The reader closes what it reads from.
+        if self._line:
+            self._give_up()
+        return self._close()
+
+    def set_timeout(self, seconds: float | None) -> None:
+        self._timeout = seconds
+        if self._fetch:
+            self._fetch.timeout[0] = seconds
+
+    def _close(self) -> None:
         for sender in self._direct, self._fetch:
             if sender:
                 sender.close()
+        if self._line:
+            self._line.on_give_up = bool  # type: ignore[assignment]
+        self._leave()
+
+    def _leave(self) -> None:
+        runtime, key = self._runtime, self._step.key
         if runtime.detached:
             return
-        if self._is_needed:
-            runtime.link.send(Leave(key))
-            self._end()
-        elif self._is_passing and not (self._direct or self._fetch):
-            runtime.link.send(Pull(key, wanted=False))
-        self._is_passing = False
+        with self._lock:
+            if self._is_needed:
+                runtime.link.send(Leave(key))
+                self._end()
+            elif self._is_passing and not (self._direct or self._fetch):
+                runtime.link.send(Pull(key, wanted=False))
+            self._is_passing = False
+
+    def _give_up(self) -> None:
+        """Another thread or task has hung up, at a moment of its own, so a replay has to wait here for it to."""
+        runtime = self._runtime
+        with self._lock:
+            if self._is_given_up or self._is_over or runtime.detached:
+                return
+            self._is_given_up = True
+            if self._effect and (self._reader or not self._taken):
+                _in_doubt[self._effect, self._step.asked] = self._step, "the script gave up on it"
+            if not self._hang_up_on_record():
+                runtime.journal.add(Input(0, -1, f"hung up {self._step.key}", (self._taken, monotonic() - self._began)))
+            if not (self._is_needed or (self._scope.body and self._scope.body.write)):
+                runtime.writes.end(self._step.write)
+            self._leave()
+
+    def _hang_up_on_record(self) -> Any:
+        """After how many parts, and how many seconds."""
+        earlier = self._runtime.root.earlier if self._is_replayed else None
+        saved = earlier and earlier.inputs.get((-1, f"hung up {self._step.key}"))
+        return saved[-1] if saved else None
+
+    def _hold_as_recorded(self) -> None:
+        if (saved := self._hang_up_on_record()) and saved[0] == self._taken:
+            self._await_hang_up(saved[1] + _HANGS_UP_IN)
+            kind, earlier = f"hung up {self._step.key}", self._runtime.root.earlier  # It was a signal's doing.
+            assert earlier
+            earlier.inputs[-1, kind].append(None)
+            self._runtime.journal.add(Input(0, -1, kind, None))
+        if self._is_given_up:
+            raise _GivenUp
+
+    def _await_hang_up(self, seconds: float) -> None:
+        """Returns only if the script does not. The timer that makes it may be among the waits yet to be replayed."""
+        runtime, deadline = self._runtime, monotonic() + seconds
+        while not self._is_given_up and (monotonic() < deadline or runtime.order.awaits_timer()):
+            runtime.link.wait(lambda: self._is_given_up, monotonic() + _LOOK_SECONDS)
+        if self._is_given_up:
+            raise _GivenUp
 
     def saved_upload(self) -> tuple[int, str, bool] | None:
         """What the record says of a streamed request body. The script reads that before it gets the response."""
@@ -186,7 +295,9 @@ class Response:
     def _ask(self, call: Call, direct: Callable[[], Exchange]) -> None:
         runtime, request, key = self._runtime, self._request, self._step.key
         relayed = request.portable and not (runtime.settings.loopback_is_remote and is_loopback(request))
-        need = Need(key, call, request if relayed else None, bool(self._step.write), runtime.call_id())
+        need = Need(
+            key, call, request._replace(is_paced=True) if relayed else None, bool(self._step.write), runtime.call_id()
+        )
         if need.effect or self._is_replayed:
             about = describe(self._step, self._scope, None, "", is_unknown=need.effect)
             need = need._replace(may_repeat=self._may_repeat, is_consumed=self._is_consumed, about=about)
@@ -200,26 +311,40 @@ class Response:
                 need = need._replace(sent=fetch.started)
             elif relayed and need.effect:
                 self._note_owner()
-            self._is_needed, runtime.link.inboxes[key], runtime.in_flight[key] = True, self._inbox, need.call_id
-            runtime.link_after_trail(need)
+            with self._lock:
+                if not self._is_given_up:
+                    self._is_needed, runtime.link.inboxes[key], runtime.in_flight[key] = True, self._inbox, need.call_id
+                    runtime.link_after_trail(need)
             self._wait()
         except BaseException:
-            self.close()
+            self._close()
             raise
         if type(self._inbox[0]) is Granted:
             self._inbox.popleft()
             self._direct, self._is_replayed = direct(), False
 
+    def _next_part(self) -> Part:
+        self._hold_as_recorded()
+        part = self._pass_on() if self._is_passing else self._next_saved()
+        if part.failure and part.failure.message == HUNG_UP:  # The script met no error here.
+            self._await_hang_up(_HANGS_UP_AT_LAST)
+            self._runtime.ends.park_unknown(self._step, self._scope, "has no more answer: the script had hung up here")
+        if self._is_given_up:
+            raise _GivenUp
+        return part
+
     def _next_saved(self) -> Part:
         if self._direct:
             part = next(self._direct)._replace(key=self._step.key, number=self._parts)
             self._parts += 1
-            self._runtime.link.send(Put(part))
+            with self._lock:
+                if not self._is_given_up:
+                    self._runtime.link.send(Put(part))
             while self._wait().number < part.number:
                 self._inbox.popleft()
             self._inbox.popleft()
             return part
-        if not (self._inbox or self._is_needed):
+        if not (self._inbox or self._is_needed or self._is_given_up):
             raise StopIteration
         self._wait()
         return self._inbox.popleft()  # type: ignore[no-any-return]
@@ -234,17 +359,29 @@ class Response:
         runtime.link.inboxes[key] = self._inbox
         try:
             runtime.link.send(Pull(key))
-            runtime.link.wait(self._inbox.__len__)
+            runtime.link.wait(self._is_ready)
         finally:
             del runtime.link.inboxes[key]
+        if self._is_given_up:
+            raise _GivenUp
         return self._inbox.popleft()  # type: ignore[no-any-return]
+
+    def _is_ready(self) -> bool:
+        return bool(self._inbox) or self._is_given_up
 
     def _wait(self) -> Any:
         """The next message, which stays in the inbox."""
-        if not self._inbox:
+        runtime, key = self._runtime, self._step.key
+        if not self._is_ready():
             if self._fetch:
-                self._fetch.pass_on(self._inbox.__len__)
-            self._runtime.wait(self._inbox.__len__, self._step.key)
+                self._fetch.pass_on(self._is_ready)
+            elif self._taken and self._timeout is not None and not self._direct:
+                runtime.wait(self._is_ready, key, monotonic() + self._timeout)
+                if not self._is_ready():
+                    runtime.link.send(Overdue(key, self._taken))
+            runtime.wait(self._is_ready, key)
+        if self._is_given_up:
+            raise _GivenUp
         return self._inbox[0]
 
     def _check(self, part: Part) -> None:
@@ -252,9 +389,8 @@ class Response:
         runtime, failure, head = self._runtime, part.failure, part.head
         if failure and failure.kind == "ours":
             runtime.ends.park_unknown(self._step, self._scope, f"has no answer to give the script: {failure.message}")
-        is_once = self._step.write and not self._may_repeat
-        if failure and failure.kind in _UNKNOWN and is_once and (effect := _effect_around(self._scope)):
-            _in_doubt[effect, self._step.asked] = self._step, failure.message
+        if failure and failure.kind in _UNKNOWN and self._effect:
+            _in_doubt[self._effect, self._step.asked] = self._step, failure.message
         if self._start is not None:
             self._start = [*self._start, part] if follow_ups.note([*self._start, part]) else None
         if head and head.status in (401, 407) and not self._direct:
@@ -273,8 +409,9 @@ class Response:
 
     def _end(self) -> None:
         runtime, body, key = self._runtime, self._scope.body, self._step.key
-        if self._is_needed:
-            self._is_needed = False
+        with self._lock:
+            is_needed, self._is_needed = self._is_needed, False
+        if is_needed:
             del runtime.link.inboxes[key], runtime.in_flight[key]
             if self._step.write and not (body and body.write):
                 runtime.wrote(Wrote(self._step.write))

@@ -30,6 +30,11 @@ def note(given: tuple[str, ...]) -> dict[bytes, str]:
     return new
 
 
+def known() -> list[tuple[bytes, str]]:
+    """Each value and its name, the longest first."""
+    return list(_names.items())
+
+
 def is_in(data: bytes) -> bool:
     return any(value in data for value in _names)
 

@@ -51,6 +51,10 @@ class Order:
     def is_over(self) -> bool:
         return not self._due
 
+    def awaits_timer(self) -> bool:
+        """Whether a timer that ran out in the record has been set again, and has yet to."""
+        return any(wait in self._due for wait in list(self._set_until))
+
     def is_shared(self, strand: Strand) -> bool:
         """Whether the script has other threads or tasks than this one. A library's threads do not count."""
         return bool(strand.name or (self._strands.are_the_scripts and origin.other_threads()))

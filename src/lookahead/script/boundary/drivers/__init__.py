@@ -32,6 +32,7 @@ _ADAPTERS = {
     "smtplib": "for_smtplib",
     "grpc._channel": "for_grpc",
     "grpc.aio": "for_grpc_aio",
+    "botocore.auth": "for_botocore",
     "pycurl": "for_pycurl",
 }
 

@@ -8,13 +8,15 @@ import pickle
 import re
 import sys
 from collections import namedtuple
-from collections.abc import Iterable, Iterator
+from collections.abc import Callable, Iterable, Iterator
 from contextlib import suppress
 from copy import deepcopy
 from hashlib import blake2b
 from operator import methodcaller
 from types import FunctionType
 from typing import Any
+
+from lookahead.script.journal import private
 
 _ADDRESS = re.compile(r" at 0x[0-9a-f]+")
 _PROTOCOL = 5
@@ -49,6 +51,12 @@ class _Arguments(_Results):
         return reduced
 
 
+class _ByName(_Arguments):
+    def persistent_id(self, thing: Any) -> Any:
+        data = thing.encode(errors="surrogatepass") if type(thing) is str else thing
+        return repr(private.cut(data)) if type(data) is bytes and private.is_in(data) else None
+
+
 class _Call:
     def __init__(self, function: Any, *args: Any) -> None:
         self.function, self.args = function, args
@@ -69,15 +77,22 @@ def dumps(value: Any) -> bytes:
 loads = pickle.loads
 
 
-def digest(value: Any) -> bytes:
-    """Equal for equal content, whichever of its parts are one object."""
-    pickler = _Arguments(file := io.BytesIO(), _PROTOCOL)
+def digest(value: Any, is_by_name: Callable[[], bool] = bool) -> bytes:
+    """Equal for equal content, whichever of its parts are one object. `is_by_name` is asked if that holds a secret."""
+    data = _pickled(value, _Arguments)
+    if private.is_in(data) and is_by_name():
+        data = _pickled(value, _ByName)
+    return blake2b(data, digest_size=16).digest()
+
+
+def _pickled(value: Any, kind: type[_Arguments]) -> bytes:
+    pickler = kind(file := io.BytesIO(), _PROTOCOL)
     pickler.fast = True
     try:
         pickler.dump(value)
     except Exception:  # It holds a cycle, or an object that refuses.
         file = io.BytesIO(_ADDRESS.sub("", repr(value)).encode(errors="replace"))
-    return blake2b(file.getbuffer(), digest_size=16).digest()
+    return file.getvalue()
 
 
 def drawn(items: Iterable[Any], failures: list[Exception]) -> list[Any]:
