@@ -151,6 +151,23 @@ def test_a_wait_for_a_seat_is_counted():
     assert counters["needed_waited_behind_guess"] == 1 and counters["needed_wait_seconds"] == pytest.approx(9, abs=0.1)
 
 
+def test_a_large_guess_of_unknown_length_is_never_left_half_read():
+    """Its server may give up on a reader that stalls, and that would look like the end of the body."""
+
+    async def scenario(fleet):
+        script = fleet.script("run")
+        await script.session.open(fresh=True)
+        script.guess(keys := script.keys(40))
+        await asyncio.sleep(10)
+        assert not script.session.flights
+        for key in keys:
+            await script.ask(key)
+
+    provider = Provider(size=8 << 20)
+    provider.states_length = False
+    play(scenario, provider)
+
+
 def test_large_early_results_are_read_only_as_the_script_makes_room():
     async def scenario(fleet):
         script = fleet.script("run")

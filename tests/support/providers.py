@@ -79,6 +79,8 @@ class Provider:
         finally:
             self.live -= 1
 
+    states_length = True  # Of a large answer.
+
     async def send(self, key, request, *_, **__):
         await asyncio.sleep(WIRE * self._dice.uniform(0.5, 1.5))
         self.log.append(arrival := Arrival(key, now := time.monotonic(), len(request.body) // 4))
@@ -95,6 +97,8 @@ class Provider:
             await (job if self.frees_slots else asyncio.shield(job))
         await asyncio.sleep(WIRE)
         pieces = [bytes(1 << 20)] * (self.size >> 20) + [b"{}"]
+        if self.size and self.states_length:
+            headers += (("Content-Length", str(sum(map(len, pieces)))),)
         for number, data in enumerate(pieces):
             self.parts_read += 1
             yield Part(

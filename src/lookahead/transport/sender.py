@@ -65,14 +65,13 @@ class Sender:
 
     def _take(self, server: http1.Server, keep_alive: float | None) -> Any:
         connection, since = self._idle.pop(server, (None, 0.0))
+        trusted = min(http1.IDLE_SECONDS, _NEVER if keep_alive is None else keep_alive)
         if connection is None:
             return None
         try:
             connection.recv(1)  # An idle connection has nothing to say, except that it has ended.
         except OSError as error:
-            if _awaited(error, POLLIN) and monotonic() - since < min(
-                http1.IDLE_SECONDS, _NEVER if keep_alive is None else keep_alive
-            ):
+            if _awaited(error, POLLIN) and monotonic() - since < trusted:
                 return connection
         connection.close()
         return None
