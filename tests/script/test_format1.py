@@ -1,10 +1,16 @@
 """A run that an earlier release left unfinished resumes. Its server is gone, so no request can be sent again."""
 
 import json
+import pickle
 import shutil
+import sqlite3
 from pathlib import Path
 
 import pytest
+
+from lookahead.script.calls.outcomes import Differs, Outcomes
+from lookahead.script.journal.trail import Leg
+from lookahead.script.journal.version1 import PICKLED
 
 STORED = Path(__file__).with_name("format1")
 REST = """running echo $ATTEMPT 69
@@ -30,3 +36,13 @@ def test_it_goes_on_with_its_results_and_its_data(resume):
 def test_it_can_be_listed_and_shown(resume, scripts):
     assert [run["id"] for run in json.loads(scripts.cli("list", "--json").stdout)] == ["r"]
     assert scripts.cli("show", "r").code == 0 and scripts.cli("logs", "r").stdout.startswith("same-1 same-2")
+
+
+def test_a_tool_that_could_reach_a_cursor_is_not_skipped():
+    def restore(argument):
+        leg = Leg(PICKLED, (pickle.dumps((0, "result", [])), ()))
+        return Outcomes((abs, argument), None, "").restore(leg, lambda files: None)
+
+    assert restore([]) == (0, "result")
+    with pytest.raises(Differs, match="may have changed a Cursor"):
+        restore(sqlite3.connect(":memory:").cursor())

@@ -90,6 +90,22 @@ def test_asking_a_cut_stream_again_forgets_what_followed_from_it_unless_that_was
     assert [one.has_consequences for one in past_of(request(1), request(2)).root.ordered] == [True, False]
 
 
+@pytest.mark.parametrize(
+    "sent", [trail.Strayed(2, "a socket"), Step(3, 0, False, trail.OUTSIDE, "socket", "k", "", "", "k", 0)]
+)
+def test_an_unrecorded_send_counts_as_a_side_effect_after_a_settlement(sent):
+    first, second = Settled("key.1", True, "1", 200), Settled("key.1", True, "2", 200)
+    assert past_of(request(1, 1), first, request(2), sent).doubted is None
+    assert left(past_of(request(1, 1), first, request(2), sent, second)) == [1, 2]
+
+
+def test_asking_a_cut_stream_again_keeps_what_other_threads_have_had():
+    others = request(2)._replace(ordered=False, strand=7)
+    inner, again = request(3)._replace(parent=2), Settled("key.1", False, "", 200)
+    past = past_of(request(1), others, inner, End(2, trail.RERUN), request(4), End(4, trail.RERUN), again)
+    assert sorted(past.steps) == [0, 1, 2, 3] and past.steps[2].end
+
+
 @pytest.mark.parametrize(("after", "is_kept"), [((), False), ((Observed(),), True), ((request(2, 1),), True)])
 def test_a_reading_before_the_last_read_is_kept_only_if_something_may_depend_on_it(after, is_kept):
     past = past_of(Input(0, 0, "clock.monotonic", 5), request(1), *after)

@@ -67,6 +67,14 @@ async def main():
     seen.extend(task.result() for task in done)
 asyncio.run(main())
 """,
+    "a timeout of anyio's": """
+import anyio
+async def main():
+    with anyio.move_on_after(0.01) as limit:
+        await asyncio.to_thread(lambda: FIRST and gates[0].wait())
+    seen.append(limit.cancelled_caught), gates[0].set()
+asyncio.run(main())
+""",
     "jobs that tasks give to threads": """
 def job(n):
     if FIRST and not n:
@@ -250,3 +258,19 @@ def test_a_command_is_not_left_out_if_its_variables_have_changed(attempts, env, 
     outcome = attempts.run(env=env | {"TARGET": "production"})
     assert outcome.code == 75 and "another value of T" in outcome.stderr
     assert attempts.finish(env=env | {"TARGET": "staging"}) == ""
+
+
+@pytest.mark.xfail(reason="no record shows which thread came first to a plain variable, long after its last wait")
+def test_threads_that_race_on_a_plain_variable_take_the_same_order(attempts, env):
+    attempts.write(
+        PRELUDE
+        + """
+def add(n):
+    while n == FIRST and not seen:
+        pass
+    seen.append(n)
+side_by_side(lambda: add(0), lambda: add(1))
+"""
+        + END
+    )
+    assert crash(attempts, env) == attempts.finish(env=env)

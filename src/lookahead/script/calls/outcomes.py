@@ -109,7 +109,7 @@ class Outcomes:
                 raise Unsaveable("had only made HTTP requests until then, so its data was not looked at")
             else:
                 self._witness.close()
-                if why := self._witness.why_not_isolated(self.senders):
+                if why := self._witness.why_not_isolated(self.senders, value):
                     raise Unsaveable(why)
                 budget, numbers = 0 if type(value) in ATOMS else self._witness.budget, self._witness.numbers
             self._legs.append(Leg(how, values.encode(value, numbers), self._prints, budget))
@@ -173,10 +173,10 @@ class Outcomes:
         spare = Leg(*end.legs[place])
         with suppress(KeyError):  # It names a secret variable that is no longer set.
             saved = values.decode(spare.outcome)
-            if how == spare.how and self._content(value) == self._content(saved):
+            if how == spare.how and self._content(self._as_saved(value)) == self._content(saved):
                 return value
             # The saved value can take its place only if the new one has not gone into the script's data too.
-            if how != spare.how or (seen and seen.has_changes and not seen.is_whole):
+            if how != spare.how or (seen and seen.has_changes and not seen.is_whole) or self._is_shared(value):
                 raise Differs("it gave another result")
             self.check_arguments(end)
             return saved
@@ -193,12 +193,26 @@ class Outcomes:
                 return leg.how, values.decode(leg.outcome, Look(self._roots, leg.budget).objects if leg.budget else ())
             from lookahead.script.journal import version1
 
+            version1.check_reach(Look(self._roots, LARGE).foreign)
             return version1.restore(leg, self._roots, restore_files, inputs.draws())
         except Exception as error:
             raise Differs(f"has a saved result that cannot be restored ({type(error).__name__}: {error})") from None
 
     def _arguments(self, is_skipped: bool) -> int:
         return witness.of_content(self._roots[1:], LARGE if is_skipped else SMALL // 2, self._folder)
+
+    def _as_saved(self, value: Any) -> Any:
+        """Saving copies a list or a dict each time that it occurs."""
+        try:
+            return values.decode(values.encode(value))
+        except Unsaveable:
+            return value
+
+    def _is_shared(self, value: Any) -> bool:
+        """Whether it holds a list or a dict of the script's own, for which a copy cannot stand."""
+        scripts = Look(self._roots, 10 * LARGE).numbers
+        parts = Look([value], 10 * LARGE, follows_code=False).objects
+        return any(type(part) in (list, dict) and id(part) in scripts for part in parts)
 
     def _content(self, value: Any) -> list[Any]:
         leaves = Look([value], 10 * LARGE, follows_code=False).leaves

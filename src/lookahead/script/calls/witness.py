@@ -6,10 +6,12 @@ holds led it elsewhere? And when a body cannot run again, did it change nothing,
 
 from __future__ import annotations
 
+import gc
 import os
 import sys
 from _signal import getsignal
 from io import StringIO
+from types import CodeType, FrameType, FunctionType, ModuleType
 from zlib import crc32
 
 from lookahead.core.errors import Unsaveable
@@ -38,6 +40,8 @@ _SETTERS = frozenset(
     setprofile setrecursionlimit
     setswitchinterval settrace tempdir tzset umask""".split()
 )
+_SHORTEST_ANSWER = 6  # A shorter text may be in a client by chance.
+_CODE = type, ModuleType, FunctionType, CodeType, FrameType
 _LONGEST_TEXT, _LONGEST_BYTES = 1 << 14, 1 << 20  # Of a longer one, only the end counts.
 
 
@@ -70,7 +74,7 @@ class Witness:
         new = set(self._after.leaves).difference(self._before.leaves)
         return digest([leaf for leaf in new if not _is_address(leaf)], self._folder)
 
-    def why_not_isolated(self, senders: set[str]) -> str:
+    def why_not_isolated(self, senders: set[str], result: Any) -> str:
         """What the body may have changed besides its result. Nothing if it is known to have changed nothing.
 
         `senders` are the packages through which it sent. Their state is that of a connection, which the fence follows.
@@ -85,6 +89,8 @@ class Witness:
         for thing in look.foreign:
             if not _is_client(thing, senders):
                 return f"may have changed a {type(thing).__name__} of the script's"
+        if look.foreign and _holds_any(look.foreign, _texts(result).difference(look.leaves)):
+            return "left its answer in a client of the script's, which may give it again"
         for name in sorted(look.libraries | look.imports):
             if (package := name.partition(".")[0]) not in senders and not _keeps_no_state(package, look.names):
                 return f"may have changed something inside {package}"
@@ -151,6 +157,23 @@ def _keeps_no_state(package: str, names: set[str]) -> bool:
             return False
     is_known = package in _STATELESS or package.lstrip("_") in _STATELESS
     return is_known and _SETTERS.isdisjoint(names)
+
+
+def _texts(result: Any) -> set[Any]:
+    leaves = Look([result], SMALL, follows_code=False).leaves
+    return {leaf for leaf in leaves if type(leaf) in (str, bytes) and len(leaf) >= _SHORTEST_ANSWER}
+
+
+def _holds_any(clients: list[Any], texts: set[Any]) -> bool:
+    """As a client with a cache does."""
+    things, seen = list(clients), set()
+    for thing in things if texts else ():  # It grows meanwhile.
+        if type(thing) in (str, bytes) and thing in texts:
+            return True
+        if id(thing) not in seen and len(things) < LARGE and not issubclass(type(thing), _CODE):
+            seen.add(id(thing))
+            things += gc.get_referents(thing)
+    return False
 
 
 def _is_client(thing: Any, senders: set[str]) -> bool:

@@ -84,7 +84,7 @@ class Order:
         return self._wake(wait, is_replaying, strand, self.is_shared(strand), is_new, is_idle)
 
     def wake_timer(
-        self, wait: tuple[object, ...], strand: Strand, seconds: float, is_timeout: bool, is_new: bool = False
+        self, wait: tuple[object, ...], strand: Strand, seconds: float, is_timeout: bool, is_new: bool
     ) -> Generator[Bell, None, None]:
         """Call as `strand` sets it, and iterate once it has run out."""
         if wait in self._due:
@@ -93,7 +93,7 @@ class Order:
         def ticks() -> Generator[Bell, None, None]:
             if is_timeout and wait not in self._due:  # It had not run out, so it is only that replay is slow.
                 yield from self._await_head(None, Bell())
-            yield from self._wake(wait, False, strand, True, is_new, is_idle=not is_new)
+            yield from self._wake(wait, False, strand, True, is_new, is_idle=seconds != 0)
 
         return ticks()
 

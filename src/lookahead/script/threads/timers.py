@@ -21,16 +21,21 @@ if TYPE_CHECKING:
 
     from lookahead.script.interfaces import Runtime
 
+_GO_BETWEENS = "asyncio.", "anyio.", "contextlib", "tenacity"  # They set timers for the script, not for themselves.
+
 
 def install(runtime: Runtime, asyncio: Any) -> None:
     @wrap(asyncio.BaseEventLoop, "call_at")
     def _(call_at: Any, loop: Any, when: float, callback: Any, *args: Any, context: Any = None) -> Any:
         scope, strand = runtime.scope.get(), runtime.strands.current()
         maker = "" if runtime.detached or scope.is_unrecorded else _maker(sys._getframe(2), strand.is_task)
+        is_new = not (maker or runtime.detached or scope.is_unrecorded)  # Records before format 3 lack these.
+        maker = _maker(sys._getframe(2), False, _GO_BETWEENS) if is_new else maker
         if not (maker and callable(callback)):
             return call_at(loop, when, callback, *args, context=context)
-        wait = scope.number, strand.name, strand.next("sleep", scope.number, False)
-        ticks = runtime.order.wake_timer(wait, strand, when - loop.time(), is_timeout=maker != "sleep")
+        number = strand.next("timer" if is_new else "sleep", scope.number, False)
+        wait = scope.number, strand.name, *["timer"] * is_new, number
+        ticks = runtime.order.wake_timer(wait, strand, when - loop.time(), maker != "sleep", is_new)
 
         fire = partial(_in_turn, runtime, loop, ticks, lambda: handle.cancelled(), partial(callback, *args))
         handle: Any = call_at(loop, when, fire, context=context)
@@ -63,11 +68,11 @@ def _in_turn(
         bell.call_back(loop, partial(copy_context().run, _in_turn, runtime, loop, ticks, is_off, act))
 
 
-def _maker(frame: FrameType | None, is_task: bool) -> str:
+def _maker(frame: FrameType | None, is_task: bool, packages: tuple[str, ...] = ("asyncio.",)) -> str:
     """The outermost function of asyncio's through which the script sets the timer. Nothing if a library does."""
     name = "call_at"
-    while frame and str(frame.f_globals.get("__name__")).startswith("asyncio."):
+    while frame and str(frame.f_globals.get("__name__")).startswith(packages):
         if frame.f_code.co_name == "_run":  # The loop itself, or a task that is just a call of `sleep` or `wait_for`.
             return name * is_task
-        name, frame = frame.f_code.co_name, frame.f_back
+        name, frame = name if name == "sleep" and len(packages) > 1 else frame.f_code.co_name, frame.f_back
     return name if frame and is_users(frame.f_code.co_filename) else ""

@@ -9,6 +9,7 @@ from __future__ import annotations
 
 import _pickle
 import io
+import sys
 
 from lookahead.script.journal import private, trail, values
 from lookahead.script.journal.version1 import changes
@@ -22,12 +23,21 @@ PICKLED = -1
 """In place of `how`, for a leg whose outcome is such a pickle and the body's changes to files."""
 
 _FUNCTIONS = {"_exception": values.make_exception, "_fill_exception": values.fill_exception, **changes.BY_OLD_NAME}
+_KEPT = frozenset({"builtins", "io", "random", "threading"})  # It kept their changes, or refused to skip the body.
 _UNKNOWN = "only the release that started the run can restore it"
 
 
 def end_of(entry: trail.End1) -> trail.End:
     legs: list[Any] = [(PICKLED, (outcome[1], files), prints) for outcome, prints, files in entry.legs]
     return trail.End(entry.step, entry.plan, legs, entry.note, interrupted=entry.interrupted)
+
+
+def check_reach(things: list[Any]) -> None:
+    """Raises if the body could reach an object of Python's own whose changes that format did not keep."""
+    for thing in things:
+        package = str(type(thing).__module__).partition(".")[0].lstrip("_")
+        if package in sys.stdlib_module_names and package not in _KEPT:
+            raise LookupError(f"it may have changed a {type(thing).__name__} of the script's; {_UNKNOWN}")
 
 
 def restore(leg: Any, roots: tuple[Any, ...], restore_files: Callable[[Any], None], draws: Any) -> tuple[int, Any]:

@@ -1,0 +1,59 @@
+"""The script's functions that SQLite calls. For a statement that is left out, replay makes those calls itself."""
+
+from __future__ import annotations
+
+from contextlib import contextmanager, suppress
+
+TYPE_CHECKING = False
+if TYPE_CHECKING:
+    from collections.abc import Callable, Iterator
+    from typing import Any
+
+    from lookahead.script.files.databases.statements import Database
+
+_BYTES_A_CALL = 16
+
+
+class Callbacks:
+    """Of one connection."""
+
+    def __init__(self, database: Database) -> None:
+        self._database, self._runtime = database, database.recorder.runtime
+        self._functions: list[Callable[..., Any]] = []
+        self._name = self._runtime.strands.current().next("sql callbacks", self._runtime.scope.get().number)
+        self._turns = 0
+        self._calls: list[tuple[int, tuple[Any, ...]]] | None = []  # None once there is no room for them.
+        self.has_run = False  # SQLite itself has worked in this turn.
+
+    def follow(self, function: Callable[..., Any]) -> Callable[..., Any]:
+        number = len(self._functions)
+        self._functions.append(function)
+
+        def call(*args: Any) -> Any:
+            self.has_run = True
+            self._database.room -= _BYTES_A_CALL + sum(len(one) for one in args if type(one) in (str, bytes))
+            if self._database.room < 0:
+                self._calls = None
+            elif self._calls is not None:
+                self._calls.append((number, args))
+            return function(*args)
+
+        return call
+
+    @contextmanager
+    def turn(self) -> Iterator[None]:
+        """Around a statement or a fetch."""
+        self._turns, self._calls, self.has_run = self._turns + 1, [], False
+        kind = f"sql calls.{self._name}.{self._turns}"
+        recorded, keep = self._runtime.recall(kind), self._runtime.keeper(kind)
+        try:
+            yield
+        finally:
+            if self.has_run:
+                keep(self._calls)
+            elif recorded is None:
+                self._database.recorder.refuse(f"leave out the calls that {self._database.path} made of the script")
+            elif type(recorded) is tuple:
+                for number, args in recorded:
+                    with suppress(Exception):  # The statement's own error is in the record.
+                        self._functions[number](*args)

@@ -1,0 +1,48 @@
+"""Where a loop over a query goes on, when the query has to be run again for the rows that were not fetched."""
+
+from __future__ import annotations
+
+import re
+from _sqlite3 import Cursor as PlainCursor
+
+TYPE_CHECKING = False
+if TYPE_CHECKING:
+    from collections.abc import Sequence
+    from typing import Any
+
+_UNIQUE = """
+    select min(name) from pragma_table_info(:table) where pk having count(*) = 1
+    union select min(info.name) from pragma_index_list(:table) list, pragma_index_info(list.name) info
+    where list."unique" and not list.partial group by list.name having count(*) = 1
+"""
+
+
+def rows_after(known: list[Any], rows: list[Any], key: int | None, may_have_changed: bool) -> list[Any] | None:
+    """Those of `rows` that follow the `known` ones, or None if that cannot be told. `key` is a unique column.
+
+    The run may have changed the rows that it has had, or taken the first of them out of the query.
+    """
+    old, new = ([repr(row if key is None else row[key]) for row in some] for some in (known, rows))
+    starts = (at for at in range(len(old)) if old[at : at + 1] == new[:1] and old[at:] == new[: len(old) - at])
+    start = next(starts, len(old))
+    if start and not set(old[:start]).isdisjoint(new):
+        return None
+    if key is None and (start or may_have_changed):
+        if len(set(old)) < len(old) or len(set(new)) < len(new):  # Equal rows cannot be told apart.
+            return None
+        for gone, column in zip(zip(*known[:start], strict=True), zip(*rows, strict=True), strict=False):
+            values = set(map(repr, column))
+            if len(values) == len(rows) and not values.isdisjoint(map(repr, gone)):  # It may be the same row, changed.
+                return None
+    return rows[len(old) - start :]
+
+
+def key_of(connection: Any, sql: str, columns: Sequence[str]) -> int | None:
+    """The place of a column that the schema makes unique, if the query reads one table once."""
+    cursor, words = PlainCursor(connection), re.findall(r"\w+", sql.lower())
+    names = {str(name).lower() for (name,) in cursor.execute("select name from sqlite_master where type = 'table'")}
+    tables = [word for word in words if word in names]
+    if len(set(tables)) != 1 or words.count("select") != 1 or "join" in words:
+        return None
+    unique = {str(name).lower() for (name,) in cursor.execute(_UNIQUE, {"table": tables[0]})} | {"rowid"}
+    return next((place for place, name in enumerate(columns) if name.lower() in unique), None)
