@@ -26,10 +26,12 @@ def resume(scripts):
     return lambda **env: scripts.ahead(script, options=["--run-id", "r"], env=same | env)
 
 
-def test_it_goes_on_with_its_results_and_its_data(resume):
+def test_it_goes_on_with_its_results_and_its_data(resume, scripts):
     assert resume(CRASH="", ATTEMPT="crashed again").code == -9
-    for attempt in "second", "replayed":
-        outcome = resume(ATTEMPT=attempt)
+    second = resume(ATTEMPT="second")
+    assert "another value of ATTEMPT" in resume(ATTEMPT="replayed").stderr
+    how = {"env": {"PYTHONHASHSEED": "1", "ATTEMPT": "replayed"}}
+    for outcome in second, scripts.cli("settle", "r", "--not-done", "--wait", **how):
         assert (outcome.code, outcome.stdout) == (0, (STORED / "stdout").read_text() + REST), outcome.stderr
 
 

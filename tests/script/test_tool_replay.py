@@ -95,13 +95,17 @@ def test_a_tools_side_effects_keep_their_own_keys_over_two_crashes(attempts):
 
 
 DESTRUCTOR = """
-from agent_tools import _post
+import urllib.request
+
+def send():
+    headers = {"Authorization": "Bearer " + os.environ["AGENT_RUN"]}
+    urllib.request.urlopen(urllib.request.Request(os.environ["AGENT_URL"] + "/tools/notify", b'{"text": ""}', headers))
 
 class Batch:
     def __del__(self):
-        _post("/tools/notify", {"text": "last"})
+        send()
 
-_post("/tools/notify", {"text": "first"})
+send()
 batch = Batch()
 """
 

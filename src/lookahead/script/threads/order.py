@@ -91,7 +91,8 @@ class Order:
             self._set_until[wait] = monotonic() + seconds
 
         def ticks() -> Generator[Bell, None, None]:
-            if is_timeout and wait not in self._due:  # It had not run out, so it is only that replay is slow.
+            # If it had not ended in the run, it is only that replay is slower or quicker.
+            if is_timeout and wait not in self._due and not (is_new and self._lacks_new_waits):
                 yield from self._await_head(None, Bell())
             yield from self._wake(wait, False, strand, True, is_new, is_idle=seconds != 0)
 

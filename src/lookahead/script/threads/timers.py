@@ -50,7 +50,7 @@ def install(runtime: Runtime, asyncio: Any) -> None:
         if not maker or in_own_transport.get():
             return job
         wait = scope.number, strand.name, "job", strand.next("job", scope.number)
-        ticks, given = runtime.order.wake_timer(wait, strand, 0, False, is_new=True), loop.create_future()
+        ticks, given = runtime.order.wake_timer(wait, strand, 0, True, is_new=True), loop.create_future()
         give = partial(asyncio.futures._copy_future_state, job, given)
         job.add_done_callback(lambda _: _in_turn(runtime, loop, ticks, given.done, give))
         given.add_done_callback(lambda _: given.cancelled() and job.cancel())
