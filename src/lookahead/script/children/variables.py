@@ -23,17 +23,20 @@ class Variables:
     def __init__(self, runtime: Runtime, seed: bytes) -> None:
         self._runtime, self._seed, self._at_start = runtime, seed, dict(os.environ)
 
-    def compare(self, line: str, given: Mapping[Any, Any] | None) -> None:
-        """They are those that its `line` names, and those that the script has set. Secrets go by their names."""
+    def changed(self, line: str, given: Mapping[Any, Any] | None) -> list[str]:
+        """Call before a command. They are among those that its `line` names, or that the script has set."""
         runtime, named = self._runtime, set(_NAMED.findall(line)) - {"PWD"}
         environment = {str(name): str(value) for name, value in (os.environ if given is None else given).items()}
         now = {
             name: digest(self._seed + runtime.describer.crossing(value, "")[0].encode())[:8]
             for name, value in environment.items()
-            if name in named or value != self._at_start.get(name)
+            if (name in named or value != self._at_start.get(name)) and value != str(os.getpid())
         }
         then = runtime.recorded(_KEY, lambda: now) if now else {}
-        changed = sorted(name for name in now if then.get(name, now[name]) != now[name])
+        return sorted(name for name in now if then.get(name, now[name]) != now[name])
+
+    def leave_out(self, line: str, changed: list[str]) -> None:
+        runtime = self._runtime
         if changed and _KEY not in runtime.settled:
             reason = (
                 f"`{line[:100]}` had another value of {', '.join(changed)} than replay gives it. Restore that and "
