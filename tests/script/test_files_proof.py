@@ -136,6 +136,14 @@ with open("out", "w") as file:
         raise
     file.write(str(rows))
 """,
+    "a last line in a file that is appended to": """
+with open("rows", "a") as file:
+    try:
+        for n in range(4):
+            print(call(n), file=file, flush=n < 1)
+    finally:
+        print("ended at", n, file=file)
+""",
     "a commit in finally": """
 db = sqlite3.connect("rows.db")
 db.execute("create table rows (n)")
@@ -465,6 +473,21 @@ def test_what_was_done_long_after_the_crash_is_not_rolled_back(attempts, change,
     parks(attempts, "may have been after the crash")
 
 
+@pytest.mark.xfail(strict=True, reason="a rollback cannot tell the command's changes from another process's")
+def test_what_another_process_wrote_during_the_command_is_not_rolled_back(attempts):
+    source = """
+@tool(idempotent=True)
+def build():
+    os.system('test -z "$CRASH" || { echo > ../begun; until test -e theirs; do sleep 0.01; done; kill -9 $PPID; }')
+
+build()
+"""
+    other = "until test -e ../begun; do sleep 0.01; done; echo result > theirs"
+    with subprocess.Popen(["timeout", "100", "sh", "-c", other], cwd=attempts.cwd):
+        crashed(attempts, source)
+    assert attempts.run().code == 75 or (attempts.cwd / "theirs").exists()
+
+
 # Differences.
 
 DIFFERENCES = {
@@ -486,6 +509,26 @@ DIFFERENCES = {
 def test_a_replay_that_changes_files_in_another_way_parks(attempts, name):
     crashed(attempts, DIFFERENCES[name] + "\ncall(0), call(1), call(2)")
     parks(attempts, "replay would")
+
+
+@pytest.mark.parametrize("rest", ["time.sleep(600)", "threading.Event().wait()"])
+def test_output_is_compared_beside_a_thread_that_rests(attempts, rest):
+    source = f"""
+def beat():
+    think(5), has_called.set()
+    {rest}
+
+def rests():
+    return sys._current_frames()[thread.ident].f_code.co_name in ("_live", "wait")
+
+has_called = threading.Event()
+(thread := threading.Thread(target=beat, daemon=True)).start(), has_called.wait()
+while IS_FIRST and not rests():
+    pass
+call(0), print(KEY, flush=True), call(1), call(2)
+"""
+    crashed(attempts, source)
+    assert "printed something else" in attempts.park()
 
 
 def test_the_process_id_may_differ_in_a_files_content_and_in_a_temporary_name(attempts):
@@ -765,6 +808,21 @@ def test_a_library_that_a_runner_imports_in_advance_has_its_files_recorded(scrip
     assert (outcome.code, (tmp_path / "away/out").read_text()) == (0, "7\n0\n1\n4\n9\n"), outcome.stderr
 
 
+def test_what_a_background_process_left_after_the_last_call_is_there_on_a_resume(scripts, cluster, tmp_path):
+    source = """
+from lookahead.core import marks
+os.system("(until test -e $AWAY/go; do sleep 0.01; done; echo built > result) >/dev/null 2>&1 &")
+posix.access(AWAY + "/go", 0) or posix.mkdir(AWAY + "/go")
+while marks.runtime.files.operations.commands:  # Until the runtime has seen it end, and has that saved.
+    time.sleep(0.01)
+with marks.runtime.files.recorder.lock:
+    marks.runtime.files.recorder.save()
+crash(2), print(Path("result").read_text())
+"""
+    outcome = submit(scripts, cluster, tmp_path, source)
+    assert outcome.stdout == "built\n\n", outcome.stderr
+
+
 def test_files_beside_a_cluster_runs_folder_are_made_again(scripts, cluster, tmp_path):
     source = """
 os.mkdir("../outputs"), os.system("echo command > ../outputs/other")
@@ -774,3 +832,10 @@ print(Path("../outputs/other").read_text().split(), Path("../outputs/rows").read
 """
     outcome = submit(scripts, cluster, tmp_path, source)
     assert outcome.stdout == "['command'] ['0', '1', '4', '9']\n", outcome.stderr
+
+
+@pytest.mark.xfail(reason="only a local run knows how long a file was at the crash")
+def test_an_equal_line_from_another_writer_costs_a_cluster_run_none(scripts, cluster, tmp_path):
+    source = 'file = open(AWAY + "/out", "a")\nos.system("true"), call(2), print("yes", file=file, flush=True)'
+    outcome = submit(scripts, cluster, tmp_path, source, "echo yes >> $AWAY/out")
+    assert outcome.code == 75 or (tmp_path / "away/out").read_text() == "yes\nyes\n"

@@ -56,6 +56,7 @@ WORK = [
     'print(shell(f"echo {n} >> built; wc -l < built"))',
 ]
 ENDINGS = ["pass", 'save("state", "ended")', 'add("rows", "ended")', "db.commit()", 'Path("count").unlink()']
+ENDINGS += ['print("ended", file=appended), print("ended", file=written)'] * 2
 
 
 def script(draw):

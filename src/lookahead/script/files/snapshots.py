@@ -97,6 +97,10 @@ class Snapshots:
                     posix.utime(path, ns=(time, time))
             self.is_stale = True
 
+    @property
+    def is_behind(self) -> bool:
+        return self._applied < len(self._saved)
+
     def covers(self, path: str, count: int) -> bool:
         """Whether a snapshot after the first `count` has this path."""
         return self._last_with.get(self._recorder.short(path), -1) >= count
