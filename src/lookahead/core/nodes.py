@@ -10,7 +10,7 @@ from typing import Any, NamedTuple
 
 from lookahead.core.handover import Gone
 from lookahead.core.job import Job
-from lookahead.core.messages import Part
+from lookahead.core.messages import Loose, Part
 from lookahead.core.wire import record
 
 BEAT_SECONDS = 0.5
@@ -19,6 +19,7 @@ SILENT_SECONDS = 2.0  # A runner not heard for this long loses its guesses, and 
 # first must stay above the lease for which a script trusts that it may change files outside its folder.
 SOONEST_LOST_SECONDS, LOST_SECONDS = 3.0, 8.0
 ABANDON_SECONDS = 10.0  # A runner hangs up on a gateway that it has not heard for this long, and calls again.
+SERVING_SECONDS = 0.25
 DRAINING_FILE = "draining"  # In its data folder, a runner that drains lists the runs that it is waiting for.
 
 
@@ -114,12 +115,39 @@ class Usage(NamedTuple):
     cores: float | None = None  # Its CPU time over its running time, once it has ended.
 
 
+@record
+class Resting(NamedTuple):
+    """In an `Envelope`, with a beat: the script has used no CPU since the last, and is in no call."""
+
+
 # From the gateway.
 
 
 @record
 class Alive(NamedTuple):
     """Sent every few seconds."""
+
+
+@record
+class Saved(NamedTuple):
+    """Just before an `Assign`: all that earlier attempts wrote to one stream, if they wrote anything."""
+
+    stream: int
+    data: bytes
+    loose: tuple[Loose, ...] = ()
+
+
+@record
+class Inquire(NamedTuple):
+    """Answered by `Gone`, if the runner has no process of this script."""
+
+    run: str
+    born: int
+
+
+@record
+class Serving(NamedTuple):
+    """In an `Envelope`, for a run with a time limit, every `SERVING_SECONDS` unless it is waiting for the cluster."""
 
 
 @record

@@ -8,16 +8,17 @@ from __future__ import annotations
 import asyncio
 import logging
 import time
-from collections.abc import Awaitable, Callable
 from hashlib import sha256
 from typing import Any, NamedTuple
 
 from lookahead.core.handover import Adopt, NoScript, Rejoined, Release, Restore, Sync, Synced, seal_of
+from lookahead.core.limits import PASSED
 from lookahead.core.messages import Made, Need, Park, Pull, Trail, hung_up
-from lookahead.core.nodes import Assign, Cleared, Envelope, Queued, Revoke
+from lookahead.core.nodes import SERVING_SECONDS, Assign, Cleared, Envelope, Queued, Revoke, Saved, Serving
 from lookahead.gateway.fleet import Fleet, Runner
 from lookahead.gateway.hub import Hub
-from lookahead.gateway.session import Session
+from lookahead.gateway.ownership import SLOWEST_SECONDS
+from lookahead.gateway.session import Orphan, Session
 from lookahead.gateway.witness import Witness
 from lookahead.quota.fairness import Owner
 from lookahead.store.queue import Claim
@@ -28,7 +29,8 @@ log = logging.getLogger(__name__)
 # Seconds from the first wish to hand a run over.
 NEWS_SECONDS = 1.5  # Until then, the other gateways may be stopping too without this one's knowing.
 FINISH_SECONDS = 15.0  # Until then, calls in flight are left to end.
-LAST_SECONDS = 120.0  # Until then, a script that no gateway can take over may come to a point that is safe to stop at.
+LAST_SECONDS = 120.0  # Until then, a stream may end, and a script that nobody can take may come to a safe point.
+TAKEOVER_SECONDS = 2.5  # Longer than a script trusts, from the store's last answer, that it may change shared files.
 
 
 class Cut(NamedTuple):
@@ -44,20 +46,28 @@ _STREAM_CUT = Cut("its gateway was lost in the middle of a streamed answer", 0)
 
 
 class Attempt:
-    def __init__(self, hub: Hub, claim: Claim, orphan: Callable[[str, int], Awaitable[None]], witness: Witness) -> None:
+    def __init__(self, hub: Hub, claim: Claim, orphan: Orphan, witness: Witness) -> None:
         self._claim, self.witness, self._counters = claim, witness, hub.counters
         self._runner: Runner | None = None
         self._adopting: asyncio.Future[Rejoined | NoScript] | None = None
         self._adopted: Place | None = None
         self._last_need: Need | None = None  # If the script has recorded nothing since.
         self._leaving_since: float | None = None
-        self._alone = False
+        self._alone = self._must_leave = False
+        self._stopped_at = 0.0
         self._pulled_at = -FINISH_SECONDS
         owner = Owner(claim.job.submitter, claim.job.program, claim.job.priority)
         self.session = Session(hub, claim.run, claim.epoch, self._send, claim.job.max_waste, orphan, owner, claim.base)
         self.cut: asyncio.Future[Cut] = asyncio.get_running_loop().create_future()
         if claim.job.time_limit:
             self.session.on_queued = lambda waiting: self._send(Queued(waiting))
+            self._serve()
+
+    def _serve(self) -> None:
+        if not self.session.detached:
+            asyncio.get_running_loop().call_later(SERVING_SECONDS, self._serve)
+            if self.is_placed and self.session.is_in_touch:
+                self._send(Serving())
 
     @property
     def is_suspect(self) -> bool:
@@ -75,14 +85,20 @@ class Attempt:
         self._counters["scripts_restarted"] += bool(record.places)
         self._join(runner)
         assign = Assign(run, epoch, job, env or {}, quotas, tuple(record.trail), written, runner.local)
+        for stream, data in record.output.items():
+            if data:
+                runner.channel.send(Saved(stream, bytes(data), tuple(record.loose)))
         runner.channel.send(assign._replace(suspect=self.is_suspect, cores=self.witness.program.cores))
 
-    async def adopt(self, fleet: Fleet, record: Record) -> Runner | None:
-        """Take over the run's last script if it is alive, and return its runner. Otherwise one has to be started."""
+    async def adopt(self, fleet: Fleet, record: Record, silence: float = 0.0) -> Runner | None:
+        """Take over the run's last script if it is alive, and return its runner. Otherwise one has to be started.
+
+        `silence` is for how long that script is known to have had no answer from the store.
+        """
         born = max(record.places, default=0)
         if not born or born in record.gone:
             return None
-        runner = await fleet.find(record.places[born].runner, record.places[born].boot)
+        runner = await fleet.find(record.places[born], TAKEOVER_SECONDS - silence)
         if runner is None and not fleet.hears_any():
             self.stop(HANDED_OVER)  # The first runner to call is unlikely to be that one.
         if runner is None or self.cut.done():
@@ -106,9 +122,14 @@ class Attempt:
             self.stop(Cut(f"its gateway failed with {type(error).__name__}: see its log", 2))
 
     def _hear(self, message: Any) -> None:
+        kind = type(message)
+        if kind is Trail and not (self._leaving_since is not None and self._alone):
+            self.witness.steps.add(message.entries)
+        elif kind is Trail and (count := self.witness.steps.add_until_it_acts(message.entries)) is not None:
+            self.session.receive(Trail(message.first, message.entries[:count], False))
+            return self.stop(HANDED_OVER)  # It cannot act until the rest is saved, so it stays at a safe point.
         if self.witness.heard(message):
             self._send(Cleared())
-        kind = type(message)
         if kind is Need:
             self._last_need = message
             if self._leaving_since is not None and self._may_leave():
@@ -167,11 +188,14 @@ class Attempt:
 
     # Letting go.
 
-    def hand_over(self, alone: bool) -> None:
-        """Let go of the run when that costs least. Call this again and again. `alone`: no other gateway can take it."""
+    def hand_over(self, alone: bool, must: bool = True) -> None:
+        """Let go of the run when that costs least. Call this again and again.
+
+        `alone`: no other gateway can take it. Unless it `must` go, no stream of its script's is cut for that.
+        """
         if self._leaving_since is None:
             self._leaving_since = time.monotonic()
-        self._alone = alone
+        self._alone, self._must_leave = alone, self._must_leave or must
         self.session.proposals.muted = True  # The guesses in flight go on.
         if not self.is_placed or self._may_leave():
             self.stop(HANDED_OVER)
@@ -179,14 +203,19 @@ class Attempt:
     def _may_leave(self) -> bool:
         """A script that moves is never harmed, but a guess in flight is lost. One that nobody takes may be killed.
 
-        A script that asks for a plain call is inside no side effect, and cannot begin one until more of its trail is
-        saved. A side effect's request is such a point too, unless that tool also does things of its own.
+        A script that asks for a call cannot begin a side effect until more of its trail is saved. That is a safe point,
+        unless it has one under way in its own process. No other gateway could go on with a stream.
         """
         assert self._leaving_since is not None
         waited, need = time.monotonic() - self._leaving_since, self._last_need
-        is_safe = bool(need and need.request and need.request.portable and (waited > FINISH_SECONDS or not need.effect))
+        if waited > LAST_SECONDS and self._must_leave:
+            return True
+        if any(flight.is_streaming and flight.owner and not flight.guess for flight in self.session.flights):
+            return False
+        is_safe = bool(need and need.request and need.request.portable)
+        is_safe = is_safe and (waited > FINISH_SECONDS or not self.witness.steps.is_acting)
         if self._alone or time.monotonic() - self._pulled_at < FINISH_SECONDS:
-            return is_safe or waited > LAST_SECONDS
+            return is_safe
         is_idle = not any(flight.owner and flight.started and flight.by_gateway for flight in self.session.flights)
         return waited > FINISH_SECONDS or (is_idle and (is_safe or waited > NEWS_SECONDS))
 
@@ -199,6 +228,7 @@ class Attempt:
             has_ended = self.session.ended.done() and self.session.ended.result()
             is_leaving = cut is HANDED_OVER or (cut is None and not has_ended)
             runner.channel.send((Release if is_leaving else Revoke)(self._claim.run, self._claim.epoch))
+        self._stopped_at = self._stopped_at or time.monotonic()
         self.session.detach()
         if cut is not None and not self.cut.done():
             self.cut.set_result(cut)
@@ -213,8 +243,24 @@ class Attempt:
     async def answered(self) -> None:
         """After `stop`, wait until the calls that the script waited for are saved. Guesses may still be draining."""
         while any(flight.owner for flight in self.session.flights):
-            await asyncio.sleep(0.1)
+            await self._wait_for_calls()
         await self.session.flushed()
+
+    async def idle(self) -> None:
+        """After `stop`, wait until no call is in flight."""
+        while self.session.flights:
+            await self._wait_for_calls()
+        await self.session.idle()
+
+    async def _wait_for_calls(self) -> None:
+        """For a moment. A stream may never end, and Python would have hung up on it when the script exited."""
+        await asyncio.sleep(0.1)
+        ending = self.session.ended.result() if self.session.ended.done() else None
+        has_finished = bool(ending and not ending.park and PASSED not in ending.notes)
+        since = self._leaving_since if self._must_leave and self._leaving_since else self._stopped_at
+        waited = time.monotonic() - since
+        if has_finished or waited > LAST_SECONDS:
+            self.session.cut_short(streams_only=waited < (LAST_SECONDS if has_finished else SLOWEST_SECONDS))
 
     def _join(self, runner: Runner) -> None:
         self._runner = runner

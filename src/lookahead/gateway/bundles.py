@@ -26,6 +26,7 @@ class Bundles:
     def __init__(self, store: PostgresStore, key: bytes) -> None:
         self._store, self._files, self._seal = store, Files(store.primary), Seal(key)
         self._recent: dict[str, asyncio.Task[bytes | None]] = {}
+        self._keeping: set[FilePieceKept] = set()
         self._large = asyncio.Semaphore(_LARGE_AT_ONCE)
         self._uploading = asyncio.Semaphore(_UPLOADS_AT_ONCE)
 
@@ -54,8 +55,15 @@ class Bundles:
                 pass
 
     async def keep(self, channel: Channel, piece: FilePiece) -> None:
-        await self._files.put(piece.run, piece.attempt, piece.number, piece.data)
-        channel.send(FilePieceKept(piece.run, piece.attempt, piece.number))
+        """A runner sends a piece again and again while the store is down, and only one copy is held."""
+        if (receipt := FilePieceKept(*piece[:3])) in self._keeping:
+            return
+        self._keeping.add(receipt)
+        try:
+            await self._files.put(piece.run, piece.attempt, piece.number, piece.data)
+        finally:
+            self._keeping.discard(receipt)
+        channel.send(receipt)
 
     async def pieces(self, run: str, attempt: int, numbers: range) -> AsyncGenerator[bytes, None]:
         for number in numbers:

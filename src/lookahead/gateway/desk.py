@@ -106,12 +106,14 @@ class Desk:
             raise Conflict(f"run {run} has already {found.state}, so there is nothing to cancel")
         if found.state != "cancelled":
             raise _overtaken(run, "cancelled")
+        await self._outcomes.await_ends([run])
 
     async def cancel_all(
         self, state: str | None, submitter: str | None, script: str | None, asked: float | None = None
     ) -> list[str]:
         cancelled = await self._queue.cancel_all(state, submitter, script, asked)
         self._host.check_soon()
+        await self._outcomes.await_ends(cancelled)
         return cancelled
 
     async def delete(self, run: str, turn: str | None = None) -> None:
@@ -147,24 +149,17 @@ class Desk:
         `ticket` tells a repeat of this request from another's, which has to be refused if it came second.
         """
         found = await self.run(run)
-        row = printed = None
+        row = None
         if entry is not None and (found.state, found.epoch) == ("parked", epoch):
             await self._outcomes.fence(found, force)
-            printed = await self._printed_before_cut_stream(found)
         if entry is not None:
             row = trail_row(Trail(len(Record(await self.store.rows(run, [Kind.TRAIL])).trail), (entry,)))
-        await self._queue.reopen(run, epoch, row, printed, turn, ticket)
+        await self._queue.reopen(run, epoch, row, turn, ticket)
         self._peers.hurry()
         if ticket is None or (found := await self.run(run)).turn == ticket.hex():
             return
         if entry is not None or found.state not in ("queued", "running", "finished") or found.base > epoch:
             raise _overtaken(run, "resumed" if entry is None else "settled")
-
-    async def _printed_before_cut_stream(self, run: Run) -> int | None:
-        """If the run is parked on half an answer, how much of its output cannot have come from that."""
-        key = run.ending.park.key if run.ending and run.ending.park else None
-        record = Record(await self.store.rows(run.id, [Kind.RESULT], key) if key else ())
-        return record.marks[key].printed if key and key in record.marks and not record.whole(key) else None
 
     def nodes(self) -> list[dict[str, Any]]:
         """The gateways as the store last listed them, and the runners that this gateway hears from."""

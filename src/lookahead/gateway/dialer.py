@@ -12,14 +12,18 @@ import socket
 import ssl
 from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
+from contextlib import AbstractAsyncContextManager, nullcontext
+from functools import partial
 from typing import Any, TypeVar
 
 from lookahead.core.messages import Failure, Request
+from lookahead.gateway import deadlines
 from lookahead.transport import failures
 from lookahead.transport.http1 import Server
 
 P = TypeVar("P", bound=asyncio.Protocol)
 Address = tuple[int, Any]  # A family, and what `connect` takes.
+Limit = Callable[[], AbstractAsyncContextManager[None]]  # Applies the script's timeout for connecting.
 
 _CACHE_SECONDS = 2.0  # The resolver does not say for how long an answer holds, so this is under any usual TTL.
 _LOOKUPS, _EARLY_LOOKUPS = 64, 16
@@ -36,7 +40,8 @@ class Unreached(Exception):
 
 
 class Dialer:
-    def __init__(self) -> None:
+    def __init__(self, contact: deadlines.Contact) -> None:
+        self._contact = contact
         self._lookups: dict[tuple[str, int], asyncio.Future[list[Any]]] = {}
         self._looking = 0
         self._threads: ThreadPoolExecutor | None = None
@@ -57,7 +62,9 @@ class Dialer:
                 if server.trust:
                     await self._await_handshake(is_early)
                 progressed()
-                return await _secure(await _reach(server, addresses, request, progressed), server, request, protocol)
+                limit = partial(deadlines.timeout, self._contact, request.connect_timeout)
+                connection = await _reach(server, addresses, request.stagger, limit, progressed)
+                return await _secure(connection, server, limit, protocol)
             except (OSError, ValueError) as error:
                 self._lookups.pop(server[:2], None)
                 if getattr(error, "errno", None) not in _OUT_OF_ROOM or failures.is_tls(error):
@@ -104,18 +111,18 @@ class Dialer:
 
 
 async def _reach(
-    server: Server, addresses: list[Address], request: Request, progressed: Callable[[], None]
+    server: Server, addresses: list[Address], stagger: float | None, limit: Limit, progressed: Callable[[], None]
 ) -> socket.socket:
     """A blocking client tries each address for the whole timeout. An asynchronous one has them race within it."""
-    if request.stagger is not None and len(addresses) > 1:
-        async with asyncio.timeout(request.connect_timeout):
-            return await _race(server, addresses, request.stagger)
+    if stagger is not None and len(addresses) > 1:
+        async with limit():
+            return await _race(server, addresses, stagger)
     for address in addresses[:-1]:
         try:
-            return await _open(server, address, request.connect_timeout)
+            return await _open(server, address, limit)
         except OSError:
             progressed()
-    return await _open(server, addresses[-1], request.connect_timeout)
+    return await _open(server, addresses[-1], limit)
 
 
 async def _race(server: Server, addresses: list[Address], stagger: float) -> socket.socket:
@@ -123,7 +130,7 @@ async def _race(server: Server, addresses: list[Address], stagger: float) -> soc
     try:
         while not (won := [one for one in tries if one.done() and not one.exception()]):
             if waiting:
-                tries.append(asyncio.create_task(_open(server, waiting.pop(0), None)))
+                tries.append(asyncio.create_task(_open(server, waiting.pop(0), nullcontext)))
             if not (pending := [one for one in tries if not one.done()]):
                 return tries[-1].result()
             await asyncio.wait(pending, timeout=stagger if waiting else None, return_when=asyncio.FIRST_COMPLETED)
@@ -135,13 +142,13 @@ async def _race(server: Server, addresses: list[Address], stagger: float) -> soc
                 lost.result().close()
 
 
-async def _open(server: Server, address: Address, timeout: float | None) -> socket.socket:
+async def _open(server: Server, address: Address, limit: Limit) -> socket.socket:
     connection = socket.socket(address[0], socket.SOCK_STREAM)
     try:
         connection.setblocking(False)
         for option in (socket.IPPROTO_TCP, socket.TCP_NODELAY, 1), *server.options:
             connection.setsockopt(*option)
-        async with asyncio.timeout(timeout):
+        async with limit():
             await asyncio.get_running_loop().sock_connect(connection, address[1])
     except BaseException as error:
         connection.close()
@@ -150,7 +157,7 @@ async def _open(server: Server, address: Address, timeout: float | None) -> sock
     return connection
 
 
-async def _secure(connection: socket.socket, server: Server, request: Request, protocol: Callable[[], P]) -> P:
+async def _secure(connection: socket.socket, server: Server, limit: Limit, protocol: Callable[[], P]) -> P:
     loop = asyncio.get_running_loop()
     if not server.trust:
         return (await loop.create_connection(protocol, sock=connection))[1]
@@ -162,7 +169,7 @@ async def _secure(connection: socket.socket, server: Server, request: Request, p
         connection.close()
         raise Unreached(Failure("ours", f"the gateway cannot use the script's TLS settings ({error})")) from None
     try:
-        async with asyncio.timeout(request.connect_timeout):
+        async with limit():
             return (await loop.create_connection(protocol, sock=connection, ssl_handshake_timeout=_NO_LIMIT, **tls))[1]
     except OSError as error:
         if type(error) is ConnectionResetError and not error.errno:  # That is asyncio's word for an early end.

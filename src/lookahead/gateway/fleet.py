@@ -16,7 +16,9 @@ from lookahead.core import machine
 from lookahead.core.channel import Channel
 from lookahead.core.job import Job
 from lookahead.core.nodes import LOST_SECONDS, SILENT_SECONDS, Alive, Beat, Behind, Ended, Envelope, Hello, Prepare
+from lookahead.core.wire import fit
 from lookahead.gateway.patience import Patience
+from lookahead.store.record import Place
 
 log = logging.getLogger(__name__)
 
@@ -172,9 +174,35 @@ class Fleet:
     def hears_any(self) -> bool:
         return any(not runner.silent for runner in self.runners)
 
-    async def find(self, name: str, boot: str) -> Runner | None:
-        """One life of a runner. If it may be this gateway that has been away, that runner is given time to call."""
-        loop = asyncio.get_running_loop()
+    def by_boot(self, boot: str) -> Runner | None:
+        return self._by_boot.get(boot)
+
+    def is_dead(self, place: Place) -> bool:
+        """Whether this life of a runner has certainly ended, and with it all its scripts."""
+        if not place.process:
+            return False
+        process = fit(machine.Process, place.process)
+        if (runner := self._by_name.get(place.runner)) and runner.boot != place.boot:
+            successor, disk = runner.home
+            if successor[:1] == (process.table,) or (disk and disk == place.disk):
+                return True
+        return process.seen_dead_by(machine.Process.current())
+
+    async def await_return(self, place: Place, seconds: float) -> bool:
+        """Whether a runner that has hung up calls again within so long. One that is known dead is not waited for."""
+        until = time.monotonic() + seconds
+        while place.boot not in self._by_boot:
+            if not place.boot or time.monotonic() >= until or self.is_dead(place):
+                return False
+            await asyncio.sleep(0.05)
+        return True
+
+    async def find(self, place: Place, at_least: float) -> Runner | None:
+        """One life of a runner. If it may be this gateway that has been away, that runner is given time to call.
+
+        Otherwise it has `at_least` so long, since only its connection may have broken.
+        """
+        loop, (name, boot) = asyncio.get_running_loop(), place[:2]
         began = loop.time()
         while boot and name not in self._by_name:
             oldest = next((runner.since for runner in self.runners if not runner.silent), None)
@@ -183,6 +211,7 @@ class Fleet:
             if loop.time() > (began + _ALONE_SECONDS if oldest is None else oldest + _GATHER_SECONDS):
                 break
             await asyncio.sleep(0.05)
+        await self.await_return(place, began + at_least - loop.time())
         return self._by_boot.get(boot) if boot else None
 
     async def watch(self) -> None:

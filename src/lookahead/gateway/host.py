@@ -14,13 +14,14 @@ from typing import Any
 from lookahead.core.job import Job
 from lookahead.core.nodes import BEAT_SECONDS
 from lookahead.gateway.admission import Admission
-from lookahead.gateway.attempt import HANDED_OVER, Attempt, Cut
+from lookahead.gateway.attempt import HANDED_OVER, TAKEOVER_SECONDS, Attempt, Cut
 from lookahead.gateway.fleet import WARM_SECONDS, Fleet, Runner
 from lookahead.gateway.hub import Hub
+from lookahead.gateway.outcomes import Outcomes
 from lookahead.gateway.strain import Strain
 from lookahead.gateway.witness import Witness
 from lookahead.store.queue import Claim, Queue
-from lookahead.store.record import Record
+from lookahead.store.record import Place
 from lookahead.store.turns import Line
 
 log = logging.getLogger(__name__)
@@ -56,13 +57,13 @@ class Host:
         fleet: Fleet,
         admission: Admission,
         quotas: dict[str, tuple[Any, ...]],
-        orphan: Callable[[str, str, int], Awaitable[None]],
+        outcomes: Outcomes,
         spawn: Callable[[Coroutine[Any, Any, None]], asyncio.Task[None]],
     ) -> None:
         """`spawn` starts work on one run, whose failure must not end the gateway."""
         hub.saver.on_unsavable = self._give_up_saving
         self._queue, self._hub, self._fleet, self._quotas = queue, hub, fleet, quotas
-        self._orphan, self._spawn = orphan, spawn
+        self._outcomes, self._spawn = outcomes, spawn
         self._admission = admission
         self._claim_at = 0.0
         self.owned: dict[str, _Owned] = {}
@@ -230,8 +231,9 @@ class Host:
         """Whether to try again on this gateway."""
         run, epoch = owned.claim[:2]
         witness = Witness(self._admission.programs[owned.claim.job.program], owned.claim.crashes)
-        attempt = owned.attempt = Attempt(self._hub, owned.claim, partial(self._orphan, run), witness)
+        attempt = owned.attempt = Attempt(self._hub, owned.claim, partial(self._outcomes.wait, run), witness)
         session = attempt.session
+        session.await_alone = partial(self._outcomes.await_alone, run)
         stops: list[asyncio.Future[Any]] = [session.ended, attempt.cut]
         starting = asyncio.create_task(self._start(owned, attempt))
         try:
@@ -274,8 +276,10 @@ class Host:
         )
         if cut.strikes and (runner := owned.runner) and runner.channel.closed.done():
             died = stopped - max(0.0, runner.silence - BEAT_SECONDS)
-            crashes, is_killer = witness.after_death(crashes, died, runner.suspects)
-            if is_killer:
+            place, is_killer = Place(runner.name, runner.boot, *runner.home, ()), False
+            if not runner.silent or self._fleet.is_dead(place):  # Otherwise it may be only paused or cut off.
+                crashes, is_killer = witness.after_death(crashes, died, runner.suspects)
+            if is_killer and not await self._fleet.await_return(place, TAKEOVER_SECONDS):
                 log.warning("run %s is set aside: %s", run, cut.reason)
                 await self._queue.fail(run, epoch, _SET_ASIDE.format(count=crashes.suspicions, last=cut.reason))
                 return False
@@ -291,12 +295,14 @@ class Host:
         self._unplaced += 1
         try:
             record = await attempt.session.open(fresh=claim.epoch == claim.base + 1)
-            if alive_on := await attempt.adopt(self._fleet, record):
+            attempt.witness.resume_from(record.trail)
+            lost = owned.runner if owned.runner and owned.runner.channel.closed.done() else None
+            if alive_on := await attempt.adopt(self._fleet, record, lost.silence if lost else 0.0):
                 owned.runner = alive_on
                 self._admission.started(owned, attempt.witness.quotas)
                 return None
             crashes = claim.crashes
-            if (progress := _progress(record)) > crashes.progress:
+            if (progress := attempt.witness.steps.progress + len(record.output[1])) != crashes.progress:
                 crashes = crashes._replace(strikes=0, progress=progress)
             owned.claim = claim._replace(crashes=crashes)
             if crashes.strikes >= MAX_STRIKES or crashes.total >= MAX_CRASHES:
@@ -334,7 +340,7 @@ class Host:
                 _count_down(self._finishing, run)
             if self._queued:
                 self._work.set()
-            await attempt.session.idle()
+            await attempt.idle()
         finally:
             self._lingering -= 1
 
@@ -351,7 +357,3 @@ def _count_down(counts: Counter[str], run: str) -> None:
     counts[run] -= 1
     if not counts[run]:
         del counts[run]
-
-
-def _progress(record: Record) -> int:
-    return len(record.trail) + len(record.parts) + len(record.output[1]) + len(record.output[2])

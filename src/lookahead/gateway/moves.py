@@ -73,4 +73,4 @@ class Moves:
                 self._host.strain.relieved()
                 log.info("this gateway is full, and hands %d runs to others", count)
             for attempt in leaving:
-                attempt.hand_over(alone=False)
+                attempt.hand_over(alone=False, must=False)

@@ -5,13 +5,11 @@ from __future__ import annotations
 import asyncio
 import logging
 import math
-from collections.abc import Callable
+from collections.abc import Callable, Sequence
 
 from lookahead.core.api import Conflict
 from lookahead.core.handover import Gone
-from lookahead.core.machine import Process
-from lookahead.core.nodes import Outcome, OutcomeKept, Unsent, receipt_for
-from lookahead.core.wire import fit
+from lookahead.core.nodes import Inquire, Outcome, OutcomeKept, Unsent, receipt_for
 from lookahead.gateway.fleet import Fleet, Runner
 from lookahead.gateway.peers import Peers
 from lookahead.store.base import UNFENCED, Batch, Kind, Row, Run
@@ -25,6 +23,7 @@ PATIENCE_SECONDS = 60.0  # For a silent node. A node that says it is still at wo
 _NEWS_SECONDS = 3.0  # For word to come that some node is still at work.
 _POLL_SECONDS = 0.25
 _UNPARK_SECONDS = 2.0
+_CANCEL_SECONDS, _CANCEL_POLL_SECONDS = 5.0, 0.1
 _FENCE_SECONDS = 4.0  # For a runner that is well to end a parked run's script, and say so.
 
 
@@ -35,8 +34,11 @@ class Outcomes:
         self._store, self._queue, self._peers, self._fleet, self._finishing = store, queue, peers, fleet, finishing
         self._saving: set[OutcomeKept] = set()
 
-    async def wait(self, run: str, key: str, epoch: int) -> None:
-        """Return when the store says what became of this intent, or when nobody is left who could say."""
+    async def wait(self, run: str, key: str, epoch: int) -> bool:
+        """Return when the store says what became of this intent, or when nobody is left who could say.
+
+        The answer is whether its gateway, which is only silent, could still send it.
+        """
         sender = await self._queue.owner(run, epoch)
         places = Record(await self._store.rows(run, [Kind.PLACE])).places
         place = places.get(max((born for born in places if born <= epoch), default=0))
@@ -45,12 +47,41 @@ class Outcomes:
         while hopeless < _NEWS_SECONDS:
             record = await self._read(run, key)
             if record.whole(key) or key not in record.intents:
-                return
+                return False
             is_silent = self._gateway_is_silent(sender) or self._runner_is_silent(place)
             hope = self._at_work(run) or (waited < PATIENCE_SECONDS and is_silent)
             hopeless = 0.0 if hope else hopeless + _POLL_SECONDS
             waited += _POLL_SECONDS
             await asyncio.sleep(_POLL_SECONDS)
+        return self._gateway_is_silent(sender)
+
+    async def await_alone(self, run: str) -> bool:
+        """Whether all of a run's scripts but the latest have ended, or do so in good time."""
+        for _ in range(round(PATIENCE_SECONDS / _POLL_SECONDS)):
+            record = Record(await self._store.rows(run, [Kind.PLACE, Kind.GONE]))
+            record.gone.add(max(record.places, default=0))
+            if not self._may_live(run, record):
+                return True
+            await asyncio.sleep(_POLL_SECONDS)
+        return False
+
+    async def await_ends(self, runs: Sequence[str]) -> None:
+        """Wait until the scripts of runs that were cancelled have ended, unless their runners are slow or silent."""
+        for _ in range(round(_CANCEL_SECONDS / _CANCEL_POLL_SECONDS)):
+            unheard = await self._store.unheard(runs)
+            if not (runs := [run for run, rows in unheard.items() if self._may_live(run, Record(rows))]):
+                return
+            await asyncio.sleep(_CANCEL_POLL_SECONDS)
+
+    def _may_live(self, run: str, record: Record) -> list[str]:
+        """The runners on which a script of this run may be alive. Each is asked, if it can be."""
+        alive = []
+        for born in record.places.keys() - record.gone:
+            if not self._fleet.is_dead(place := record.places[born]):
+                alive.append(place.runner)
+                if runner := self._fleet.by_boot(place.boot):
+                    runner.channel.send(Inquire(run, born))
+        return alive
 
     def save(self, runner: Runner, news: Outcome | Unsent | Gone) -> None:
         which = receipt_for(news)
@@ -75,7 +106,7 @@ class Outcomes:
         for _ in range(round(_FENCE_SECONDS / _POLL_SECONDS)):
             record = Record(await self._store.rows(run.id, [Kind.PLACE, Kind.GONE, Kind.INTENT, Kind.UNSENT]))
             unheard = record.places.keys() - record.gone
-            alive = [record.places[born].runner for born in unheard if not self._is_dead(record.places[born])]
+            alive = self._may_live(run.id, record)
             if key in record.intents:
                 sender = await self._queue.owner(run.id, record.intents[key])
                 if sender and (self._gateway_is_silent(sender) or self._gateway_is_at_work(run.id)):
@@ -122,20 +153,8 @@ class Outcomes:
         return any(m.boot == boot and m.state != "dead" and m.term != m.report.term for m in self._peers.members)
 
     def _runner_is_silent(self, place: Place | None) -> bool:
-        if place is None or self._is_dead(place):
+        if place is None or self._fleet.is_dead(place):
             return False
         if self._fleet.vanished.get(place.runner, -math.inf) > asyncio.get_running_loop().time() - PATIENCE_SECONDS:
             return True
         return any(runner.silent and runner.boot == place.boot for runner in self._fleet.runners)
-
-    def _is_dead(self, place: Place) -> bool:
-        """Whether this life of a runner has certainly ended, and with it all its scripts."""
-        if not place.process:
-            return False
-        process = fit(Process, place.process)
-        for runner in self._fleet.runners:
-            if runner.name == place.runner and runner.boot != place.boot:
-                successor, disk = runner.home
-                if successor[:1] == (process.table,) or (disk and disk == place.disk):
-                    return True
-        return process.seen_dead_by(Process.current())

@@ -17,15 +17,13 @@ import socket
 from collections.abc import Callable
 
 from lookahead.core.messages import Failure, Part, Request
+from lookahead.gateway.deadlines import Contact, Deadline
 from lookahead.transport import framing, http1
 
 MANY_STREAMS = 48
 """Fewer than this cost too little to be worth any delay. See journal/stream-cost.md."""
 _EARLY_BODY = 256 << 10  # A guess's part. A large one is read no further until it gets its turn.
 _EARLY_STREAM = 80 << 10  # The store compresses only parts under 128 KiB, and streams shrink well.
-_LAST_LOOK = 0.01
-LOOK_AGAIN = 0.05
-"""So often, a response whose server is silent asks whether the script has waited for long enough too."""
 _WAKING_BYTES = 32 << 10
 _PROGRESS_SHARE = 0.02  # Of the script's timeout. So often, the caller hears that a guess with no parts is alive.
 
@@ -33,8 +31,8 @@ _PROGRESS_SHARE = 0.02  # Of the script's timeout. So often, the caller hears th
 class Streams:
     """The responses that are arriving in pieces, and their common timers."""
 
-    def __init__(self) -> None:
-        self.count = 0
+    def __init__(self, contact: Contact) -> None:
+        self.contact, self.count = contact, 0
         self._due: dict[float, list[Callable[[], None]]] = {}
 
     def call_in_about(self, loop: asyncio.AbstractEventLoop, seconds: float, callback: Callable[[], None]) -> None:
@@ -68,13 +66,13 @@ class Response(http1.Response):
         self._streams, self._is_early, self._progressed = streams, is_early, progressed
         self._may_time_out = may_time_out
         self._loop = asyncio.get_running_loop()
-        self._began = self._heard = self._told = self._loop.time()
+        self._began = self._told = self._loop.time()
         self._is_due = self._is_paused = self._is_sending = False
         self._is_timed = self._is_stream = False  # A tick is coming; it has had one.
         self._is_muffled = self._is_awaited = False  # The kernel is holding its data; has just been told to stop.
         self._socket: socket.socket | None = None
         self._waiter: asyncio.Future[None] | None = None
-        self._watch: asyncio.TimerHandle | None = None
+        self._deadline = Deadline(streams.contact, self._time_out)
 
     async def next_part(self) -> Part:
         if not (self._is_due or self.ended):
@@ -82,34 +80,33 @@ class Response(http1.Response):
             await self._waiter
         self._is_due = False
         if self._is_paused:
-            self._is_paused, self._heard = False, self._loop.time()
+            self._is_paused = False
+            self._deadline.restart(self._timeouts[self._is_sending])
             self.transport.resume_reading()
         return self.take()
 
     def wrote(self, has_more: bool) -> None:
         if self._is_sending:
             self._progressed()
-        self._is_sending, self._heard = has_more, self._loop.time()
-        if self._watch:
-            self._watch.cancel()
-        if not self.ended:
-            self._check_silence()
+        self._is_sending = has_more
+        self._deadline.restart(None if self._is_paused else self._timeouts[has_more])
 
     def receive(self, data: bytes) -> None:
-        self._heard = self._loop.time()
+        self._deadline.heard()
         self.feed(data)
         if self.ended or self.head is None:
             return
         most = (_EARLY_BODY if self.has_length else _EARLY_STREAM) if self._is_early() else framing.PART_SIZE
         if self.held >= most or self.is_too_large:
             self._is_paused = True
+            self._deadline.restart(None)
             self.transport.pause_reading()
             self._flush()
         elif self._is_awaited:
             self._is_awaited = False
             self._offer()
-        if self._heard > self._told + _PROGRESS_SHARE * (self._timeouts[0] or math.inf):
-            self._told = self._heard
+        if (now := self._loop.time()) > self._told + _PROGRESS_SHARE * (self._timeouts[0] or math.inf):
+            self._told = now
             self._progressed()
         if not self._is_timed:
             self._time()
@@ -124,8 +121,7 @@ class Response(http1.Response):
             self._streams.count -= self._is_stream
             self._is_early, self._progressed = lambda: False, lambda: None  # A timer must not keep the caller.
             self._muffle(False)
-            if self._watch:
-                self._watch.cancel()
+            self._deadline.close()
             self._flush()
 
     def _time(self) -> None:
@@ -161,16 +157,11 @@ class Response(http1.Response):
         if self._waiter and not self._waiter.done():
             self._waiter.set_result(None)
 
-    def _check_silence(self) -> None:
-        if (timeout := self._timeouts[self._is_sending]) is None:
-            return
-        left = timeout if self._is_paused else self._heard + timeout - self._loop.time()
-        if left <= 0 and self._is_muffled:  # The kernel may have heard more.
+    def _time_out(self) -> None:
+        if self._is_muffled:  # The kernel may have heard more.
             self._muffle(False)
-            left = _LAST_LOOK
-        if left <= 0 and not self._may_time_out():
-            left = LOOK_AGAIN
-        if left > 0:
-            self._watch = self._loop.call_later(left, self._check_silence)
+            self._deadline.look_again()
+        elif not self._may_time_out():  # The script has not waited for long enough yet.
+            self._deadline.look_again()
         else:
             self.end(http1.WRITE_TIMED_OUT if self._is_sending else http1.TIMED_OUT)

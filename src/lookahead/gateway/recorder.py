@@ -18,6 +18,7 @@ from lookahead.store.record import Mark, Record, Span, part_row, timeline_row, t
 
 _HELD_BYTES = 64 << 10
 _SPANS_A_ROW = 64
+_BEHIND_SECONDS = 0.25
 _SPAN_SECONDS = 2.0  # So that the timeline of a live run is not far behind.
 
 
@@ -26,6 +27,7 @@ class Recorder:
         self._hub, self._run, self._epoch, self._on_fenced = hub, run, epoch, on_fenced
         self._saver = hub.saver
         self._latest: Draft | None = None
+        self._moved_at = 0.0  # When a write last ended, or began with none under way.
         self._flushed = asyncio.Event()
         self._flushed.set()
         self._intents = 0
@@ -48,7 +50,12 @@ class Recorder:
 
     @property
     def mark(self) -> Mark:
-        return Mark(self._intents, self._written[1])
+        return Mark(self._intents, self._written[1], self._written[2])
+
+    @property
+    def is_behind(self) -> bool:
+        """Whether its writes are waiting for the store."""
+        return bool(self._latest) and time.monotonic() - self._moved_at > _BEHIND_SECONDS
 
     def row(self, row: Row, then: Callable[[], None] | None = None) -> None:
         """`then` is called once the row is saved, and never if it is fenced."""
@@ -140,6 +147,7 @@ class Recorder:
     def _draft(self, then: Callable[[], None] | None, unfenced: bool = False) -> Draft:
         draft = self._saver.draft(self._run, self._epoch)
         if draft is not self._latest:
+            self._moved_at = self._moved_at if self._latest else time.monotonic()
             self._latest = draft
             self._flushed.clear()
             draft.waiters.append(lambda fenced: self._written_out(draft, fenced))
@@ -151,6 +159,7 @@ class Recorder:
         return draft
 
     def _written_out(self, draft: Draft, fenced: bool) -> None:
+        self._moved_at = time.monotonic()
         if draft is self._latest:
             self._latest = None
             self._flushed.set()

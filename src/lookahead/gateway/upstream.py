@@ -8,6 +8,7 @@ from collections.abc import AsyncGenerator, Awaitable, Callable, Hashable
 
 from lookahead.core.messages import Failure, Part, Pull, Request
 from lookahead.gateway.connections import Connection, Pool
+from lookahead.gateway.deadlines import Contact
 from lookahead.gateway.dialer import Dialer, Unreached
 from lookahead.gateway.pacing import Response, Streams
 from lookahead.transport import framing, http1
@@ -22,7 +23,8 @@ class Upstream:
 
     def __init__(self) -> None:
         self.ready: Callable[[], Awaitable[None]] | None = None  # Awaited between connecting and sending.
-        self._pool, self._dialer, self._streams = Pool(), Dialer(), Streams()
+        self.contact = Contact()
+        self._pool, self._dialer, self._streams = Pool(), Dialer(self.contact), Streams(self.contact)
         self._passing: dict[tuple[Hashable, str], tuple[Connection, Response]] = {}  # By run and key.
 
     async def send(

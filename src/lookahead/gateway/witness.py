@@ -1,7 +1,8 @@
 """Watches one attempt's messages, to learn about its program, and to tell whether it killed its runner. No I/O.
 
-When a runner dies, a script that was waiting for a call cannot have done it. The others become suspects, and start
-again apart from each other. A suspect is cleared when it gets further than before. It is set aside if a second runner
+When a runner dies, a script that was waiting for a call, or was asleep, cannot have done it. The others become
+suspects, and start again apart from each other.
+ A suspect is cleared when it gets further than before. It is set aside if a second runner
 dies with it at the same point, and with no other suspect. Those that were together again are next kept strictly apart.
 """
 
@@ -9,14 +10,17 @@ from __future__ import annotations
 
 import math
 import time
+from collections.abc import Iterable
 from typing import Any
 
-from lookahead.core.messages import Arrived, Exit, Leave, Need, Output, Trail
-from lookahead.core.nodes import Usage
+from lookahead.core.messages import Arrived, Exit, Leave, Need, Output
+from lookahead.core.nodes import Resting, Usage
 from lookahead.gateway.programs import Program
+from lookahead.gateway.steps import Steps
 from lookahead.store.queue import Crashes
 
 _LAST_WORDS_SECONDS = 0.5  # What a script says this soon before a death may have been lost in the death before.
+_REST_SECONDS = 1.0  # Two beats.
 
 
 class Witness:
@@ -28,11 +32,18 @@ class Witness:
         self._first_news = math.inf  # When it first said something that no earlier attempt had saved.
         self._awaited: str | None = None  # The last call that it asked the gateway to send.
         self._answered = 0.0
+        self._rested = -math.inf  # When its runner last saw it asleep, unless it has stirred since.
+        self.steps, self._progress = Steps(), 0
         self._early: set[str] = set()  # Calls that it has the answer to, and has not asked for yet.
 
+    def resume_from(self, entries: Iterable[bytes]) -> None:
+        self.steps.add(entries)
+        self._progress = self.steps.progress
+
     def heard(self, message: Any) -> bool:
-        """Whether this clears it of suspicion."""
+        """Whether this clears it of suspicion. A trail's entries go to `steps` first."""
         kind = type(message)
+        self._rested = time.monotonic() if kind is Resting and not self.steps.is_acting else -math.inf
         if kind is Need:
             self._reads += not message.effect
             waits = message.request and message.key not in self._early
@@ -48,7 +59,7 @@ class Witness:
             self.program.has_finished |= message.code == 0
         if self.suspicions:
             now = time.monotonic()
-            if kind is Output or kind is Trail or (kind is Need and message.effect):
+            if (kind is Output and message.stream == 1) or self.steps.progress > self._progress:
                 self._first_news = min(self._first_news, now)
             if self._got_further(now):
                 self.suspicions = 0
@@ -65,7 +76,7 @@ class Witness:
     def after_death(self, crashes: Crashes, died: float, suspects: int) -> tuple[Crashes, bool]:
         """The runner died at that time, having last counted so many suspects. Says too whether to set the run aside."""
         suspicions = 0 if self._got_further(died) else self.suspicions
-        if self._answered > died:
+        if self._answered > died or self._rested > died - _REST_SECONDS:
             return crashes._replace(suspicions=suspicions), False
         if not suspicions or self._reads != self._died_after or not suspects:
             return crashes._replace(suspicions=max(1, suspicions), reads=self._reads), False

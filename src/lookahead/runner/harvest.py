@@ -179,14 +179,13 @@ class Harvester:
 
     async def _save(self, run: str, attempt: int, number: int, data: bytes) -> None:
         piece = FilePiece(run, attempt, number, self._seal.close(kept.piece_name(run, attempt, number), data))
-        receipt, patience = FilePieceKept(run, attempt, number), _RETRY_SECONDS
+        receipt = FilePieceKept(run, attempt, number)
         saved = self._awaited[receipt] = asyncio.Event()
         try:
             while not saved.is_set():
-                if channels := self._channels():
+                if channels := [channel for channel in self._channels() if channel.backlog < PIECE]:
                     random.choice(channels).send(piece)
                 with suppress(TimeoutError):
-                    await asyncio.wait_for(saved.wait(), patience)
-                patience *= 1.5  # Copies would pile up at the gateways while the store is down.
+                    await asyncio.wait_for(saved.wait(), _RETRY_SECONDS)
         finally:
             del self._awaited[receipt]

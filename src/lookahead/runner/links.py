@@ -23,6 +23,7 @@ from lookahead.core.nodes import (
     Outcome,
     OutcomeKept,
     Revoke,
+    Saved,
     Unsent,
     receipt_for,
 )
@@ -42,6 +43,7 @@ class Link:
         self.channel = channel
         self.attempts: dict[str, Attempt] = {}  # The latest for each run.
         self.preparing: set[asyncio.Task[None]] = set()
+        self.saved: dict[int, Saved] = {}  # By stream, for the next `Assign`.
         self.silence = 0.0
         self._bundles: dict[str, asyncio.Future[bytes | None]] = {}
         self._heard = channel.heard
@@ -106,6 +108,8 @@ class Links:
         elif type(message) is Assign:
             self._revoke(message.run, message.epoch - 1)
             return False
+        elif type(message) is Saved:
+            link.saved[message.stream] = message
         elif type(message) is Revoke:
             self._revoke(message.run, message.epoch)
         elif type(message) is Release:

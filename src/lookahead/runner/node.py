@@ -16,6 +16,7 @@ from typing import Any
 from lookahead.core import machine
 from lookahead.core.channel import connect
 from lookahead.core.config import Config, Node
+from lookahead.core.handover import Gone
 from lookahead.core.nodes import (
     BEAT_SECONDS,
     DRAINING_FILE,
@@ -25,6 +26,7 @@ from lookahead.core.nodes import (
     Ended,
     FilePieceKept,
     Hello,
+    Inquire,
     Prepare,
 )
 from lookahead.runner.attempt import Attempt
@@ -128,6 +130,8 @@ class Runner:
             self._prepare(link, message)
         elif type(message) is FilePieceKept:
             self._harvester.hear(message)
+        elif type(message) is Inquire and message not in (attempt.assign[:2] for attempt in self._attempts):
+            self._links.deliver(Gone(*message))
 
     def _prepare(self, link: Link, asked: Prepare) -> None:
         if not self._draining and not self._pressure.reading.is_crowded:
@@ -135,11 +139,12 @@ class Runner:
             task.add_done_callback(link.preparing.discard)
 
     def _accept(self, link: Link, assign: Assign) -> None:
+        saved, link.saved = link.saved, {}
         if self._draining or self._running() >= self._capacity:
             link.channel.send(self._state())
             link.channel.send(Ended(assign.run, assign.epoch, f"{self._node.name} has no room", blame=False))
             return
-        attempt = link.attempts[assign.run] = Attempt(assign, link.channel.send, self._links.deliver)
+        attempt = link.attempts[assign.run] = Attempt(assign, link.channel.send, self._links.deliver, saved)
         self._attempts[attempt] = asyncio.create_task(
             attempt.run(self._workshop, link.fetch, self._harvester, self._beat)
         )
@@ -177,6 +182,8 @@ class Runner:
             scripts = [attempt.pid for attempt in self._attempts if attempt.pid]
             expected = sum(attempt.assign.cores for attempt in self._attempts if not attempt.over)
             await asyncio.to_thread(self._pressure.sample, scripts, expected)
+            for attempt in self._attempts:
+                attempt.look_for_rest()
             await asyncio.sleep(BEAT_SECONDS)
 
     async def _prune(self) -> None:

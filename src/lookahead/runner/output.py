@@ -1,33 +1,156 @@
-"""One output stream of an attempt, of which earlier attempts may have saved the start."""
+"""The output streams of an attempt, of which earlier attempts may have saved the start. None is taken back.
+
+Replay has to print the saved standard output again, and only what follows is new. The exception is a step that was cut
+short, and is then settled or made again: what it printed the first time may never come again. So from there to the end
+of what is saved, a range is marked *loose*. In it, replay drops the lines that match, and at the first that does not,
+goes on after the range. Every later replay finds the same way through.
+
+Standard error often differs on replay, harmlessly. There the lines that were saved are dropped, and all others are new.
+"""
 
 from __future__ import annotations
 
 import hashlib
+import re
+from collections import Counter
 
-from lookahead.core.messages import Output
+from lookahead.core.job import MAX_OUTPUT
+from lookahead.core.messages import Loose, Output
+from lookahead.core.nodes import Saved
+
+_LONGEST_LINE = 64 << 10  # That is held back until it ends.
 
 
 class Stream:
-    def __init__(self, number: int, saved: int, saved_hash: str) -> None:
-        self.number, self.length = number, 0
+    """One of which only a digest of the saved bytes is known, as from a gateway of protocol 2, or none are saved."""
+
+    def __init__(self, number: int, saved: int, saved_hash: str = "") -> None:
+        self.number, self.length = number, saved  # With what is saved.
         self.differs = False  # The replayed bytes are not the saved ones.
-        self._saved, self._saved_hash, self._hash = saved, saved_hash, hashlib.sha256()
+        self.has_skipped = False  # Replay has just left the last of the saved bytes behind.
+        self._at, self._end = 0, saved  # Replay's place among the saved bytes.
+        self._saved_hash, self._hash = saved_hash, hashlib.sha256()
 
     @property
     def replaying(self) -> bool:
-        return self.length < self._saved
+        return self._at < self._end
 
     def take(self, data: bytes) -> Output | None:
         """The part of what the script wrote that is new."""
-        if self.replaying:
-            again, data = data[: self._saved - self.length], data[self._saved - self.length :]
-            self._hash.update(again)
-            self.length += len(again)
-            self.differs = not self.replaying and self._hash.hexdigest() != self._saved_hash
-        self.length += len(data)
-        return Output(self.number, self.length - len(data), data) if data else None
+        return self._add((self._sift(data) if self.replaying else data)[: max(0, MAX_OUTPUT - self.length)])
+
+    def finish(self) -> Output | None:
+        """Nothing more will be replayed. Gives what was held back."""
+        return None
+
+    def loosen(self) -> Loose | None:
+        """What is left to replay may not come again."""
+        return None
 
     def remark(self, text: str) -> Output | None:
         """A line from the runner, after all that is saved."""
-        self.length = max(self.length, self._saved)
-        return self.take(f"lookahead: {text}\n".encode())
+        return self._add(f"lookahead: {text}\n".encode())
+
+    def _add(self, data: bytes) -> Output | None:
+        self.length += len(data)
+        return Output(self.number, self.length - len(data), data) if data else None
+
+    def _sift(self, data: bytes) -> bytes:
+        again = data[: self._end - self._at]
+        self._hash.update(again)
+        self._at += len(again)
+        self.differs = not self.replaying and self._hash.hexdigest() != self._saved_hash
+        return data[len(again) :]
+
+
+class Printed(Stream):
+    def __init__(self, saved: Saved) -> None:
+        super().__init__(saved.stream, len(saved.data))
+        self._saved, self._loose, self._held = saved.data, list(saved.loose), bytearray()
+
+    def loosen(self) -> Loose | None:
+        if not self.replaying or self.differs:
+            return None
+        self._loose.append(loose := Loose(self._at, self._end))
+        return loose
+
+    def finish(self) -> Output | None:
+        new = b""
+        while self.replaying and not self.differs and (end := self._loose_until()):
+            self._skip_to(end)
+            new = self._sift(b"")
+        return self._add(new)
+
+    def _sift(self, data: bytes) -> bytes:
+        held = self._held
+        held += data
+        while held and self.replaying:
+            at, end = self._at, self._loose_until()
+            stop = min((loose.start for loose in self._loose if loose.start > at), default=self._end)
+            stop = (self._saved.find(b"\n", at, min(stop, end)) + 1 or min(stop, end)) if end else stop
+            if not self._saved.startswith(again := held[: stop - at], at):
+                if not end:
+                    self.differs = True
+                    return b""
+                self._skip_to(end)
+            elif end and len(again) < stop - at:
+                return b""
+            else:
+                self._at += len(again)
+                del held[: len(again)]
+        new = bytes(held)
+        held.clear()
+        return new
+
+    def _loose_until(self) -> int:
+        return min((end for start, end in self._loose if start <= self._at < end), default=0)
+
+    def _skip_to(self, end: int) -> None:
+        self._at, self.has_skipped = end, end == self._end
+        if self._held[:1] not in b"\n" and self._saved[end - 1 : end] != b"\n":
+            self._held[:0] = b"\n"
+
+
+class Logged(Stream):
+    def __init__(self, saved: Saved) -> None:
+        super().__init__(saved.stream, len(saved.data))
+        self._saved, self._held = saved.data, b""
+        self._unseen: Counter[bytes] | None = None  # The saved lines not yet replayed, once replay has strayed.
+
+    def finish(self) -> Output | None:
+        if not self.replaying:
+            return None
+        new = self._new_of([self._held]) if self._held else b""
+        self._at, self._held, self._unseen = self._end, b"", None
+        return self._add(new)
+
+    def _sift(self, data: bytes) -> bytes:
+        if self._unseen is None:
+            if self._saved.startswith(again := data[: self._end - self._at], self._at):
+                self._at += len(again)
+                return data[len(again) :]
+            start = max(self._saved.rfind(end, 0, self._at) for end in (b"\n", b"\r")) + 1
+            self._held, self._unseen = self._saved[start : self._at], Counter(_lines(self._saved[start:]))
+        lines = _lines(self._held + data)
+        is_open = not lines[-1].endswith((b"\n", b"\r")) and len(lines[-1]) < _LONGEST_LINE
+        self._held = lines.pop() if is_open else b""
+        return self._new_of(lines)
+
+    def _new_of(self, lines: list[bytes]) -> bytes:
+        new = bytearray()
+        for line in lines:
+            if self._unseen and self._unseen[line] > 0:
+                self._unseen[line] -= 1
+            else:
+                new += line
+        needs_break = new and self.length == self._end and not self._saved.endswith((b"\n", b"\r"))
+        return b"\n" * bool(needs_break) + new
+
+
+def _lines(data: bytes) -> list[bytes]:
+    """A carriage return ends one by itself, so it does not matter where `data` was cut."""
+    return re.findall(rb"[^\r\n]+[\r\n]?|[\r\n]", data)
+
+
+def stream_of(number: int, written: tuple[int, str], saved: Saved | None) -> Stream:
+    return Stream(number, *written) if saved is None else Printed(saved) if number == 1 else Logged(saved)

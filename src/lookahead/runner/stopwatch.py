@@ -1,11 +1,13 @@
-"""A script's time limit. Waiting for quota, or for a core, does not count against it."""
+"""A script's time limit. Waiting for quota, for a core, or for a node that is slow or away, does not count."""
 
 from __future__ import annotations
 
 import asyncio
+import math
 from collections.abc import Callable
 
 from lookahead.core import proc
+from lookahead.core.nodes import SERVING_SECONDS
 
 
 class Stopwatch:
@@ -17,6 +19,7 @@ class Stopwatch:
         self._script: int | None = None
         self._is_queued = self.has_expired = False
         self._since = self._credited = 0.0
+        self._served_until = math.inf  # A gateway of protocol 2 never says.
         self._timer: asyncio.TimerHandle | None = None
 
     def start(self, script: int) -> None:
@@ -27,17 +30,27 @@ class Stopwatch:
         self._is_queued = waiting
         self._update()
 
+    def served(self) -> None:
+        """The gateway has said that all is well. Time counts for only a little longer, unless it says so again."""
+        self._count()
+        self._served_until = self._loop.time() + 2 * SERVING_SECONDS
+        self._update()
+
     def stop(self) -> None:
         self._script = None
         self._update()
 
+    def _count(self) -> None:
+        if self._timer and self._left is not None:
+            self._timer.cancel()
+            self._timer = None
+            self._left -= max(0.0, min(self._loop.time(), self._served_until) - self._since)
+
     def _update(self) -> None:
         if self._left is None or self.has_expired:
             return
-        if self._timer:
-            self._timer.cancel()
-            self._timer, self._left = None, self._left - (self._loop.time() - self._since)
-        if self._script is None or self._is_queued:
+        self._count()
+        if self._script is None or self._is_queued or self._loop.time() >= self._served_until:
             return
         if self._left <= 0:
             waited = max(self._credited, proc.cpu_seconds(self._script)[1])

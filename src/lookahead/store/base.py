@@ -22,6 +22,7 @@ class Kind(IntEnum):
     UNSENT = 7  # Takes back the INTENT with this key and number: it never started, and never will.
     PLACE = 8  # Where a script was started. It is saved before anything that the script sends. number: the epoch.
     GONE = 9  # Every process of the script with this number has ended.
+    LOOSE = 10  # A `Loose` range of standard output. key: its end. number: its start.
 
 
 UNFENCED = frozenset({Kind.OUTCOME, Kind.UNSENT, Kind.GONE})

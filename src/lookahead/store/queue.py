@@ -23,7 +23,7 @@ from lookahead.core.job import Job
 from lookahead.core.limits import PASSED
 from lookahead.core.sealing import Seal
 from lookahead.core.wire import pack, record, unpack
-from lookahead.store.base import UNFENCED, Ending, Kind, Row
+from lookahead.store.base import UNFENCED, Ending, Row
 from lookahead.store.postgres import TURN
 from lookahead.store.primary import Lane, Primary
 from lookahead.store.search import words_of
@@ -315,13 +315,12 @@ class Queue:
         run: str,
         epoch: int,
         row: Row | None = None,
-        printed: int | None = None,
         turn: str | None = None,
         ticket: bytes | None = None,
     ) -> None:
         """If the run is still at this epoch and turn, and stopped short of its end, queue it with `row` added.
 
-        `ticket` becomes its turn. With `row`, its standard output can be cut back to the first `printed` bytes.
+        `ticket` becomes its turn.
         """
         statement = f"""
             UPDATE runs SET {_OPEN} WHERE id = %(run)s AND epoch = %(epoch)s AND state = ANY (%(states)s) AND {_IN_TURN}
@@ -330,18 +329,12 @@ class Queue:
         values: dict[str, Any] = {"run": run, "epoch": epoch, "states": states, "turn": turn}
         values["ticket"] = ticket or os.urandom(16)
         if row is not None:
-            output = f"run IN (SELECT id FROM reopened) AND kind = {Kind.OUTPUT} AND key = '1'"
             statement = f"""
-                WITH reopened AS ({statement} RETURNING id),
-                dropped AS (DELETE FROM records WHERE {output} AND number >= %(printed)s::int),
-                shortened AS (
-                    UPDATE records SET data = substring(data FOR (%(printed)s::int - number)::int)
-                    WHERE {output} AND number < %(printed)s::int AND number + length(data) > %(printed)s::int
-                )
+                WITH reopened AS ({statement} RETURNING id)
                 INSERT INTO records SELECT id, %(kind)s, %(key)s, %(number)s, %(data)b FROM reopened
                 ON CONFLICT DO NOTHING
             """
-            values |= row._asdict() | {"kind": int(row.kind), "printed": printed}
+            values |= row._asdict() | {"kind": int(row.kind)}
         await self._lane.run(statement, values)
 
     async def doubts(self) -> list[tuple[str, int, str, int]]:

@@ -7,7 +7,7 @@ from collections import defaultdict
 from collections.abc import Iterable, Sequence
 from typing import Any, NamedTuple
 
-from lookahead.core.messages import Made, Part, Trail
+from lookahead.core.messages import Loose, Made, Part, Trail
 from lookahead.core.wire import fit, pack, record, unpack
 from lookahead.store.base import Kind, Row
 
@@ -68,6 +68,10 @@ class Mark(NamedTuple):
 
     intents: int
     printed: int
+    logged: int | None = None  # To standard error. Earlier releases did not count it.
+
+    def is_past(self, earlier: Mark) -> bool:
+        return self[:2] != earlier[:2] or earlier.logged not in (None, self.logged)
 
 
 def _encode(value: object) -> bytes:
@@ -92,6 +96,10 @@ def part_row(part: Part, effect: bool, mark: Mark | None = None) -> Row:
 
 def trail_row(trail: Trail) -> Row:
     return Row(Kind.TRAIL, "", trail.first, _encode(trail.entries))
+
+
+def loose_row(loose: Loose) -> Row:
+    return Row(Kind.LOOSE, str(loose.end), loose.start, b"")
 
 
 def place_row(epoch: int, place: Place) -> Row:
@@ -129,6 +137,7 @@ class Record:
         self.timeline = [fit(Span, fields) for row in by_kind[Kind.TIMELINE] for fields in _decode(row.data)]
         self.timeline.sort(key=lambda span: span.started)
         self.places = {row.number: fit(Place, _decode(row.data)) for row in by_kind[Kind.PLACE]}
+        self.loose = [Loose(row.number, int(row.key)) for row in by_kind[Kind.LOOSE]]
         self.gone = {row.number for row in by_kind[Kind.GONE]}
 
     def _add_part(self, row: Row) -> None:

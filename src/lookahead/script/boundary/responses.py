@@ -29,6 +29,7 @@ from lookahead.core.messages import (
 )
 from lookahead.core.threads import RLock, get_ident
 from lookahead.script import origin
+from lookahead.script.boundary import repeats
 from lookahead.script.calls.interrupts import PART
 from lookahead.script.ends import describe
 from lookahead.script.journal.trail import Input, Settled
@@ -272,6 +273,7 @@ class Response:
         """The response that an operator gave for a request whose own was lost."""
         runtime, body = self._runtime, self._scope.body
         while settled := runtime.settled.get(key := self._step.key):
+            repeats.announce(runtime)
             if settled.done:
                 if not (body and body.write):
                     runtime.writes.end(self._step.write)

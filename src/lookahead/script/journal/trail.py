@@ -286,6 +286,11 @@ def decode(data: bytes) -> Any:
     return _KINDS[tag](*fields)
 
 
+def kind_of(data: bytes) -> type | None:
+    """Without decoding it. The tag follows the byte that opens a pair."""
+    return _KINDS.get(data[1]) if len(data) > 1 else None
+
+
 def name_of(step: Any) -> str:
     """The key under which it is settled. A `prefetch` call may have none of its own."""
     return str(step.key or f"step.{step.number}")

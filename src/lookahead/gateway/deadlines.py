@@ -1,0 +1,117 @@
+"""A script's timeouts, as its gateway keeps them: only the server's silence counts, and never the gateway's absence.
+
+A gateway that was paused has the answer waiting in its socket. One that was cut off gets it when the server next sends
+it again. So before a timeout is declared, the gateway has to show that it is in touch, and to read what has arrived.
+"""
+
+from __future__ import annotations
+
+import asyncio
+import math
+import time
+from collections.abc import AsyncIterator, Callable
+from contextlib import asynccontextmanager
+
+_GAP_SECONDS = 1.5  # Three beats. With no answer from the store for longer, the gateway may have been away.
+_LONGEST_BACKOFF = 120.0  # TCP waits about as long as an outage has lasted before it sends again, and at most this.
+_FIRST_LOOK, _NEXT_LOOK, _MOST_LOOKS = 0.002, 0.05, 20
+_LATE_SECONDS = 0.02
+
+
+class Contact:
+    """Whether a gateway has been in touch with the world, going by its beats. One that makes none always has."""
+
+    def __init__(self) -> None:
+        self.hurry: Callable[[], None] | None = None  # Asks for a beat.
+        self.deposed_at = -math.inf  # When it last learnt that the others had given up on it.
+        self._asked = self._answered = self._back = self._mended = -math.inf
+
+    def beaten(self, took: float) -> None:
+        """The store has answered a beat that was begun so many seconds ago."""
+        now = time.monotonic()
+        if _GAP_SECONDS < (gap := now - self._answered) < math.inf:
+            self._back, self._mended = now, max(self._mended, now + min(gap, _LONGEST_BACKOFF))
+        self._asked, self._answered = now - took, now
+
+    @property
+    def is_fresh(self) -> bool:
+        return time.monotonic() - self._answered < _GAP_SECONDS
+
+    def excuse(self, silence: float, timeout: float) -> float:
+        """For how much longer to wait for a server whose `silence` has reached the `timeout`."""
+        if self.hurry is None:
+            return 0.0
+        now = time.monotonic()
+        since = self._mended if now - silence < self._back else now - silence
+        if now < (due := since + timeout):
+            return due - now
+        if self._asked >= due:
+            return 0.0
+        self.hurry()
+        return min(1.0, max(0.01, (now - due) / 4))
+
+    async def confirm(self) -> None:
+        """Return once a beat that begins after this has been answered."""
+        began = time.monotonic()
+        while seconds := self.excuse(0.0, began - time.monotonic()):
+            await asyncio.sleep(seconds)
+
+
+class Deadline:
+    """Calls `expire` once a server has been silent for `seconds`. It begins with `restart`."""
+
+    def __init__(self, contact: Contact, expire: Callable[[], None]) -> None:
+        self._contact, self._loop = contact, asyncio.get_running_loop()
+        self._expire: Callable[[], None] | None = expire
+        self._timer: asyncio.TimerHandle | None = None
+        self._seconds = self._since = self._due = 0.0
+        self._looks = 0
+
+    def restart(self, seconds: float | None) -> None:
+        """With None, it waits for another restart."""
+        if self._timer:
+            self._timer.cancel()
+        self._timer = None
+        if seconds is not None and self._expire:
+            self._seconds = seconds
+            self.heard()
+            self._wait(seconds)
+
+    def heard(self) -> None:
+        """As `restart` with the same time, but cheap enough for each piece of a stream."""
+        self._since, self._looks = self._loop.time(), 0
+
+    def look_again(self) -> None:
+        """After it has expired: it does so again unless something is heard in a moment."""
+        self._wait(_NEXT_LOOK)
+
+    def close(self) -> None:
+        self.restart(None)
+        self._expire = None
+
+    def _wait(self, seconds: float) -> None:
+        self._due, self._timer = self._loop.time() + seconds, self._loop.call_later(seconds, self._check)
+
+    def _check(self) -> None:
+        now = self._loop.time()
+        left = self._since + self._seconds - now
+        if left > _FIRST_LOOK or (left := self._contact.excuse(now - self._since, self._seconds)):
+            self._wait(left)
+        elif not self._looks or (now - self._due > _LATE_SECONDS and self._looks < _MOST_LOOKS):
+            self._looks += 1  # Timers run before sockets are read, so the loop gets a turn first.
+            self._wait(_FIRST_LOOK if now - self._due <= _LATE_SECONDS else _NEXT_LOOK)
+        elif self._expire:
+            self._timer = None
+            self._expire()
+
+
+@asynccontextmanager
+async def timeout(contact: Contact, seconds: float | None) -> AsyncIterator[None]:
+    """As `asyncio.timeout`."""
+    async with asyncio.timeout(None) as limit:
+        deadline = Deadline(contact, lambda: limit.reschedule(0))
+        deadline.restart(seconds)
+        try:
+            yield
+        finally:
+            deadline.close()

@@ -1,0 +1,51 @@
+"""What a run's trail says about how far its script has got, and whether it could be stopped unharmed. No I/O."""
+
+from __future__ import annotations
+
+from collections.abc import Iterable
+
+from lookahead.script.journal import trail
+
+
+class Steps:
+    """Give it all of a trail's entries in order. Each attempt adds notes of its own, and those count for nothing."""
+
+    def __init__(self) -> None:
+        self.progress = 0
+        self._ended: set[int] = set()
+        self._open: set[int] = set()  # Steps that act from the script's process, and that a resume would park on.
+
+    @property
+    def is_acting(self) -> bool:
+        return bool(self._open)
+
+    def add(self, entries: Iterable[bytes]) -> None:
+        for entry in entries:
+            self._add(entry)
+
+    def add_until_it_acts(self, entries: Iterable[bytes]) -> int | None:
+        """How many come before the script begins to act from a point at which it was not, if it does."""
+        for count, entry in enumerate(entries):
+            was_acting = self.is_acting
+            self._add(entry)
+            if self.is_acting and not was_acting:
+                return count
+        return None
+
+    def _add(self, data: bytes) -> None:
+        kind = trail.kind_of(data)
+        if kind is trail.Step:
+            self.progress += 1
+            if (step := trail.decode(data)).kind == trail.CROSSING and step.write:
+                self._open.add(step.number)
+        elif kind is trail.Strayed:
+            self._open.add(trail.decode(data).step)
+        elif kind is trail.End:
+            self._open.discard(number := trail.decode(data).step)
+            self.progress += number not in self._ended
+            self._ended.add(number)
+        elif kind is trail.Withdrawn:
+            self._open.discard(trail.decode(data).step)
+            self.progress -= 1
+        elif kind is None:  # A later release has written it.
+            self.progress += 1

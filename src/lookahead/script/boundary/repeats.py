@@ -1,0 +1,38 @@
+"""What a cluster's script does before it goes past a step that an earlier attempt left unfinished."""
+
+from __future__ import annotations
+
+from collections import deque
+
+from lookahead.core.messages import ALONE, Anew, Call, Leave, Need
+from lookahead.script.ends import describe
+from lookahead.script.journal import trail
+
+TYPE_CHECKING = False
+if TYPE_CHECKING:
+    from typing import Any
+
+    from lookahead.script.calls.scope import Scope
+    from lookahead.script.interfaces import Runtime
+
+
+def announce(runtime: Runtime) -> None:
+    """The runner has to know before it reads what the script prints next."""
+    if not runtime.local:
+        runtime.link.send(Anew())
+        runtime.link.drain()
+
+
+def await_alone(runtime: Runtime, step: Any, scope: Scope) -> None:
+    """A runner that is only paused would finish the step on waking, after later ones. The run waits, or is parked."""
+    if runtime.local:
+        return
+    key, call_id, inbox = ALONE + trail.name_of(step), runtime.call_id(scope), deque[Any]()
+    about = describe(step, scope, call_id, "", is_unknown=False)
+    runtime.link.inboxes[key] = inbox
+    try:
+        runtime.link.send(Need(key, Call(step.name, None, step.line), None, call_id=call_id, about=about))
+        runtime.link.wait(inbox.__len__)
+    finally:
+        del runtime.link.inboxes[key]
+        runtime.link.send(Leave(key))
