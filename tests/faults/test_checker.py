@@ -98,13 +98,26 @@ class Spoiler:
         self.parked_by_a_runner()
         self.record.faults[0].roles = ["gateway"]
 
+    def parked_long_after_a_gateways_fault(self):
+        self.parked_by_a_gateway()
+        self.record.faults[0].ended = self.effects[0].start - 1
+        self.run.answers[0].ended = self.effects[-1].end
+
+    def asked_again_at_a_later_fault(self):
+        self.asked_again()
+        self.record.faults = [Fault("kill:gateway", ["gateway1"], ["gateway"], *[self.effects[-1].start] * 2)]
+
     def other_half_line(self):
         self.parked_by_a_gateway()
         self.run.answers[0].stdout = self.answer.stdout.partition("\n")[0] + "\nhalf"
 
-    def half_printed_stream(self):
+    def half_line_withdrawn(self):
         self.other_half_line()
         self.run.answers[0].stderr = "parked: this streamed answer was cut off by a crash"
+
+    def half_printed_stream(self):
+        self.half_line_withdrawn()
+        self.answer.stdout = self.answer.stdout.replace("\n", "\nhalf\n", 1)
 
     def other_line_before_a_stream(self):
         self.half_printed_stream()
@@ -115,9 +128,10 @@ BROKEN = {
     None: "nothing parked_by_a_gateway half_printed_stream",
     "sequential": "repeated_output other_exit_code one_answer_for_two_votes stale_read",
     "effects": "repeated_effect lost_effect swapped_effects overlapping_effects",
-    "saved": "changed_result asked_again lost_output other_half_line other_line_before_a_stream",
+    "saved": "changed_result asked_again lost_output other_half_line other_line_before_a_stream "
+    "half_line_withdrawn asked_again_at_a_later_fault",
     "quota": "over_quota refusal",
-    "recovery": "never_ended parked_by_a_runner",
+    "recovery": "never_ended parked_by_a_runner parked_long_after_a_gateways_fault",
 }
 
 

@@ -100,19 +100,30 @@ def _plain_replay(scripts: Path, run: Run, whole: list[Received]) -> Iterator[Fi
             text=True,
         )
     *earlier, last = run.answers
-    if (last.stdout, last.code) != (plain.stdout, plain.returncode):
+    printed = _without_cut_lines(last.stdout, plain.stdout, earlier)
+    if (printed, last.code) != (plain.stdout, plain.returncode):
         yield (
             "sequential",
-            f"{_difference(last.stdout, plain.stdout)}; exit code {last.code}, replay's {plain.returncode}; "
+            f"{_difference(printed, plain.stdout)}; exit code {last.code}, replay's {plain.returncode}; "
             f"stderr {last.stderr[-300:]!r}, replay's {plain.stderr[-300:]!r}",
         )
     for answer in earlier:
-        is_half_printed = answer.code == PARKED and _STREAM_CUT in answer.stderr  # Settling drops that one line.
-        shown = answer.stdout[: answer.stdout.rfind("\n") + 1] if is_half_printed else answer.stdout
-        if not last.stdout.startswith(shown):
+        if not last.stdout.startswith(answer.stdout):
             yield "saved", f"output was shown and then changed: {_difference(answer.stdout, last.stdout)}"
     if run.reread and (run.reread.stdout, run.reread.code) != (last.stdout, last.code):
         yield "saved", f"asked again, it exits {run.reread.code}: {_difference(run.reread.stdout, last.stdout)}"
+
+
+def _without_cut_lines(output: str, plain: str, earlier: list[Answer]) -> str:
+    """The start of a stream that was printed, cut off and settled stays in the output, on a line of its own."""
+    lines, wanted, removed = output.split("\n"), plain.split("\n"), 0
+    for answer in earlier:
+        *whole, half = answer.stdout.split("\n")
+        at, is_cut = len(whole) - removed, answer.code == PARKED and _STREAM_CUT in answer.stderr
+        if is_cut and half and lines[at : at + 1] == [half] != wanted[at : at + 1]:
+            del lines[at]
+            removed += 1
+    return "\n".join(lines)
 
 
 def _difference(got: str, wanted: str) -> str:
@@ -127,11 +138,16 @@ def _gateway_faults(faults: list[Fault] | None) -> list[Fault]:
 
 
 def _parks(run: Run, faults: list[Fault] | None) -> Iterator[Finding]:
-    """Only a lost gateway can leave a request's outcome unknown, and only a lost runner that of a commit."""
+    """Only a lost gateway can leave a request's outcome unknown, and only a lost runner that of a commit.
+
+    A fault explains no park if the run has gone on to make side effects after it.
+    """
     for answer in run.answers:
         if answer.code != PARKED:
             continue
         losses = [fault for fault in _during(run, answer, faults or []) if not fault.name.startswith("drain:")]
+        effects = [call.start for call in _served_effects(run.served) if call.start < answer.ended]
+        losses = [loss for loss in losses if sum(start > loss.ended for start in effects) <= 1]  # One may land late.
         if faults is not None and not any(("gateway" in loss.roles or "a commit" in answer.stderr) for loss in losses):
             yield "recovery", f"it parked though no gateway was hit: {answer.stderr.strip()[-300:]}"
 
@@ -238,5 +254,6 @@ def _not_asked_again(calls: list[Received], served: list[Served], faults: list[F
     for request in served:
         prompt = request.args.get("prompt", "")
         late = request.start - consumed.get(prompt, float("inf"))
-        if late > 0 and not any(began <= request.start <= ended for began, ended in stragglers):
+        # Only a request that a gateway had in hand before the answer was consumed can straggle.
+        if late > 0 and not any(began < consumed[prompt] and request.start <= ended for began, ended in stragglers):
             yield "saved", f"{prompt!r} was asked {late:.1f} s after it was consumed"

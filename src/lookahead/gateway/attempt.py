@@ -98,7 +98,10 @@ class Attempt:
         born = max(record.places, default=0)
         if not born or born in record.gone:
             return None
-        runner = await fleet.find(record.places[born], TAKEOVER_SECONDS - silence)
+        place, until = record.places[born], time.monotonic() + TAKEOVER_SECONDS - silence
+        runner = await fleet.find(place.runner, place.boot)
+        if runner is None and await fleet.await_return(place, until - time.monotonic()):  # Only its connection broke.
+            runner = fleet.by_boot(place.boot)
         if runner is None and not fleet.hears_any():
             self.stop(HANDED_OVER)  # The first runner to call is unlikely to be that one.
         if runner is None or self.cut.done():

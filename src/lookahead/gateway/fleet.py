@@ -197,12 +197,9 @@ class Fleet:
             await asyncio.sleep(0.05)
         return True
 
-    async def find(self, place: Place, at_least: float) -> Runner | None:
-        """One life of a runner. If it may be this gateway that has been away, that runner is given time to call.
-
-        Otherwise it has `at_least` so long, since only its connection may have broken.
-        """
-        loop, (name, boot) = asyncio.get_running_loop(), place[:2]
+    async def find(self, name: str, boot: str) -> Runner | None:
+        """One life of a runner. If it may be this gateway that has been away, that runner is given time to call."""
+        loop = asyncio.get_running_loop()
         began = loop.time()
         while boot and name not in self._by_name:
             oldest = next((runner.since for runner in self.runners if not runner.silent), None)
@@ -211,7 +208,6 @@ class Fleet:
             if loop.time() > (began + _ALONE_SECONDS if oldest is None else oldest + _GATHER_SECONDS):
                 break
             await asyncio.sleep(0.05)
-        await self.await_return(place, began + at_least - loop.time())
         return self._by_boot.get(boot) if boot else None
 
     async def watch(self) -> None:

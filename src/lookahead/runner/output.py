@@ -67,11 +67,14 @@ class Printed(Stream):
     def __init__(self, saved: Saved) -> None:
         super().__init__(saved.stream, len(saved.data))
         self._saved, self._loose, self._held = saved.data, list(saved.loose), bytearray()
+        self._skipped_to = 0
 
     def loosen(self) -> Loose | None:
         if not self.replaying or self.differs:
             return None
-        self._loose.append(loose := Loose(self._at, self._end))
+        start = max(self._saved.rfind(b"\n", 0, self._at) + 1, self._skipped_to)  # A line is printed whole.
+        self._held[:0], self._at = self._saved[start : self._at], start
+        self._loose.append(loose := Loose(start, self._end))
         return loose
 
     def finish(self) -> Output | None:
@@ -106,7 +109,7 @@ class Printed(Stream):
         return min((end for start, end in self._loose if start <= self._at < end), default=0)
 
     def _skip_to(self, end: int) -> None:
-        self._at, self.has_skipped = end, end == self._end
+        self._at, self._skipped_to, self.has_skipped = end, end, end == self._end
         if self._held[:1] not in b"\n" and self._saved[end - 1 : end] != b"\n":
             self._held[:0] = b"\n"
 
