@@ -12,6 +12,7 @@ from functools import partial
 from time import monotonic
 
 from lookahead import transport
+from lookahead.core.identity import is_lookup_key
 from lookahead.core.messages import (
     HUNG_UP,
     Call,
@@ -187,7 +188,10 @@ class Response:
         runtime, key = self._runtime, self._step.key
         was_awaited = key in runtime.link.awaited or bool(self._direct)
         runtime.link.awaited.discard(key)
-        if not runtime.root.replaying and runtime.observe():
+        if not (runtime.local or self._is_replayed) and is_lookup_key(key):
+            runtime.observe()
+            runtime.journal.save()  # A resume would take a lookup that has no step for unused, and ask it afresh.
+        elif not runtime.root.replaying and runtime.observe():
             runtime.journal.save(sync=False) if was_awaited else runtime.journal.flush()
 
     def close(self) -> None:

@@ -11,6 +11,7 @@ from os import write as plain_write
 
 from lookahead.core import descriptors
 from lookahead.core.threads import RLock, get_ident
+from lookahead.script.files import leases
 from lookahead.script.patches import replace
 
 TYPE_CHECKING = False
@@ -175,6 +176,8 @@ class Streams:
         return not hasattr(buffer_of(_streams()[fd - 1]), "raw")
 
     def _write_descriptor(self, fd: int, data: Any, /) -> int:
+        if self._hooked and (files := self._runtime.files).fresh and files.stand_ins.is_recording():
+            leases.before_write(files.recorder, files.handles.by_fd.get(fd))
         if fd not in (1, 2) or not self._hooked:
             return plain_write(fd, data)
         count: int = self._write_raw(partial(plain_write, fd), fd, data)
