@@ -116,9 +116,9 @@ def test_a_stream_whose_start_went_into_a_file_is_not_asked_again_unless_settled
     assert "streamed answer" in place.stderr and place.seen() == ["1.0", "1.1"] and len(server.heard) == 1
 
 
-def test_a_printed_stream_that_is_settled_prints_only_its_second_answer(clustered, server):
+def test_a_printed_stream_that_is_settled_keeps_what_was_shown_and_prints_its_second_answer(clustered, server):
     clustered.start("print('before', flush=True)" + STREAM.format(url=server.url, use="print(word, flush=True)"))
     wait_until(lambda: clustered.cli("logs").stdout == "before\n1.0\n1.1\n")
     kill_all_and_resume(clustered)
     clustered.finish(75)
-    assert clustered.cli("settle", "--not-done", "--wait").stdout == "before\n2.0\n2.1\n2.2\n"
+    assert clustered.cli("settle", "--not-done", "--wait").stdout == "before\n1.0\n1.1\n2.0\n2.1\n2.2\n"

@@ -4,9 +4,11 @@ import time
 
 import pytest
 
-from lookahead.core.messages import Arrived, Call, Need, Output, Part, Request
+from lookahead.core.messages import Arrived, Call, Need, Output, Part, Request, Trail
+from lookahead.core.nodes import Resting
 from lookahead.gateway.programs import Program
 from lookahead.gateway.witness import Witness
+from lookahead.script.journal import trail
 from lookahead.store.queue import Crashes
 
 
@@ -51,6 +53,21 @@ def test_a_script_whose_answer_had_come_early_was_not_waiting():
     witness.told(Arrived(Part("key", 0, b"", True)))
     witness.heard(Need("key", Call("ask", "model", ""), Request("GET", "", (), b"")))
     assert witness.after_death(Crashes(), time.monotonic(), 0)[0].suspicions == 1
+
+
+def test_a_script_that_was_asleep_is_no_suspect():
+    witness = Witness(Program(), Crashes())
+    died = time.monotonic()
+    witness.heard(Resting())
+    assert witness.after_death(Crashes(), died, 0)[0].suspicions == 0
+
+
+def test_the_notes_and_requests_of_a_replay_do_not_clear_a_suspect():
+    witness = Witness(Program(), crashes := Crashes(suspicions=1))
+    witness.steps.add(entries := (trail.encode(trail.Attempt(trail.VERSION)),))
+    for message in Trail(0, entries), Need("effect.1.0", Call("pay", None, ""), None, effect=True):
+        witness.heard(message)
+    assert witness.after_death(crashes, time.monotonic() + 5, 1)[1]
 
 
 def test_a_script_that_was_waiting_for_a_call_is_no_suspect():

@@ -22,11 +22,11 @@ def before_write(recorder: Recorder, handle: Handle | None) -> None:
 
 
 def guard(recorder: Recorder, handle: Handle, raw: Any, is_on: Callable[[], bool]) -> None:
-    """Put the check before each of a raw file's writes. One that is not in a cycle yet is not kept alive."""
+    """Put the check before each of a raw file's writes."""
     if not recorder.is_fresh or handle.is_rebuilt or type(raw) is not FileIO:
         return
-    file: Callable[[], Any] = (lambda it=raw: it) if "close" in vars(raw) else ref(raw)
-    plain = vars(raw).get("write") or (lambda data: FileIO.write(file(), data))
+    alive: Callable[[], Any] = ref(raw)  # One that is not in a cycle yet must not be kept alive.
+    plain = raw.write if "close" in vars(raw) else lambda data: FileIO.write(alive(), data)
 
     def write(data: Any, /) -> Any:
         if is_on():

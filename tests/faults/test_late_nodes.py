@@ -1,0 +1,184 @@
+"""Real scripts whose earlier attempt may still be alive, or had got part of the way through a step."""
+
+import signal
+import threading
+import time
+from contextlib import suppress
+from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
+
+import psutil
+import pytest
+from support.waiting import wait_until
+
+from lookahead import Client
+from lookahead.core.errors import PARKED
+from lookahead.store.base import Kind
+
+
+def record(place):
+    return Client(place.nodes.config).record(place.run, [Kind.PLACE, Kind.GONE])
+
+
+def pause_runner(place):
+    """Returns its name once the run has started again on the other."""
+    places = record(place).places
+    place.nodes.signal([runner := places[max(places)].runner], signal.SIGSTOP)
+    wait_until(lambda: len(record(place).places) > len(places))
+    return runner
+
+
+def wake(place, runner):
+    place.nodes.signal([runner], signal.SIGCONT)
+    wait_until(lambda: min(record(place).places) in record(place).gone)
+
+
+DEPLOY = """
+import subprocess
+
+@tool(idempotent=True)
+def deploy(version):
+    wait = "echo $$ >> {folder}/began; until [ -e {folder}/go ]; do sleep 0.05; done"
+    subprocess.run(f"echo building $$; {{wait}}; echo {{version}} >> {folder}/live", shell=True)
+
+seen("starting")
+deploy("v1")
+deploy("v2")
+print("done")
+"""
+
+
+def test_an_idempotent_command_is_repeated_only_once_its_first_try_has_ended(clustered, tmp_path):
+    clustered.start(DEPLOY.format(folder=tmp_path))
+    shown = wait_until(lambda: (tmp_path / "began").exists() and clustered.cli("logs").stdout)
+    runner = pause_runner(clustered)
+    wait_until(lambda: len(clustered.seen()) == 2)
+    (tmp_path / "go").touch()
+    with pytest.raises(AssertionError):
+        wait_until((tmp_path / "live").exists, timeout=3)
+    wake(clustered, runner)
+    output = clustered.finish()
+    assert output.startswith(shown) and output.count("building") == 3 and output.endswith("done\n")
+    assert (live := (tmp_path / "live").read_text().split()) == sorted(live) and live[-1] == "v2"
+
+
+LEDGER = """
+import time
+with open("{folder}/ledger", "{mode}", {buffering}) as ledger:
+    notify("opened")
+    seen("asleep")
+    while not posix.access("{folder}/go", os.F_OK):
+        time.sleep(0.01)
+    {write}
+"""
+
+
+@pytest.mark.parametrize(
+    ("mode", "buffering", "write"),
+    [
+        ("a", -1, "print('paid', file=ledger)"),
+        ("ab", 0, r"ledger.write(b'paid\n')"),
+        ("a", -1, r"os.write(ledger.fileno(), b'paid\n')"),
+    ],
+    ids=["buffered", "unbuffered", "descriptor"],
+)
+def test_a_script_that_wakes_after_a_takeover_writes_nothing_to_an_open_file(
+    clustered, tmp_path, mode, buffering, write
+):
+    clustered.start(LEDGER.format(folder=tmp_path, mode=mode, buffering=buffering, write=write))
+    wait_until(clustered.seen)
+    script = psutil.Process(int(clustered.traces.read_text().split()[1]))
+    runner = pause_runner(clustered)
+    (tmp_path / "go").touch()
+    clustered.finish()
+    script.resume()  # Before its runner, which would kill it.
+    with suppress(AssertionError):
+        wait_until(lambda: (tmp_path / "ledger").read_text() != "paid\n", timeout=2)
+    wake(clustered, runner)
+    assert (tmp_path / "ledger").read_text() == "paid\n"
+
+
+def test_cancel_ends_a_script_that_reads_a_stream_on_its_own_connection(clustered, endless):
+    clustered.start(
+        f"with httpx.Client(proxy='{endless.url}').stream('POST', '{endless.url}') as response:\n"
+        "    for line in response.iter_lines():\n"
+        "        seen(line)"
+    )
+    wait_until(clustered.seen)
+    script = psutil.Process(int(clustered.traces.read_text().split()[1]))
+    assert clustered.cli("cancel").code == 0
+    wait_until(lambda: not script.is_running())
+
+
+@pytest.fixture
+def endless():
+    class Endless(BaseHTTPRequestHandler):
+        def do_POST(self):
+            with suppress(OSError):
+                self.wfile.write(b"HTTP/1.1 200 OK\r\nTransfer-Encoding: chunked\r\n\r\n")
+                while True:
+                    self.wfile.write(b"6\r\nevent\n\r\n")
+                    time.sleep(0.1)
+
+        do_GET = do_POST
+
+    with ThreadingHTTPServer(("127.0.0.1", 0), Endless) as server:
+        server.url = f"http://127.0.0.1:{server.server_port}"
+        threading.Thread(target=server.serve_forever, daemon=True).start()
+        yield server
+        server.shutdown()
+
+
+def kill_gateways(place):
+    place.nodes.signal(gateways := place.nodes.named("gateway"), signal.SIGKILL)
+    place.nodes.start(gateways, wait=True)
+
+
+STREAM = """
+import sys
+from concurrent.futures import ThreadPoolExecutor
+import subprocess
+
+@tool(prefetch=True)
+def events():
+    with http.stream("GET", "{url}") as response:
+        yield from response.iter_lines()
+
+with ThreadPoolExecutor() as pool:
+    for number, event in enumerate(events()):
+        if not number:
+            {use}
+            seen("used")
+"""
+
+
+@pytest.mark.parametrize(
+    "use",
+    ["print(event, file=sys.stderr)", "pool.submit(subprocess.run, ['true', event]).result()"],
+    ids=["logged", "handed to a thread"],
+)
+def test_a_cut_stream_that_has_been_used_is_not_asked_again(clustered, endless, use):
+    clustered.start(STREAM.format(url=endless.url, use=use))
+    wait_until(clustered.seen)
+    key = wait_until(lambda: list(Client(clustered.nodes.config).record(clustered.run).parts))[0]
+    saved = len(Client(clustered.nodes.config).record(clustered.run).parts[key])
+    wait_until(lambda: len(Client(clustered.nodes.config).record(clustered.run).parts[key]) > saved + 5)
+    kill_gateways(clustered)
+    clustered.finish(PARKED)
+    assert "streamed answer" in clustered.stderr
+
+
+def test_new_text_on_standard_error_follows_a_longer_one_that_replay_does_not_write(clustered):
+    clustered.steps("hold", match="last")
+    clustered.start(
+        "import sys\n"
+        "print('old ' * 50 * (not posix.fstat(traces.fileno()).st_size), file=sys.stderr)\n"
+        "seen('once'), notify('last')\n"
+        "sys.exit('the reason')"
+    )
+    clustered.await_call("last")
+    wait_until(lambda: "old" in clustered.cli("logs").stderr)
+    clustered.crash()
+    clustered.scripts.sim.release()
+    clustered.resume()
+    clustered.finish(1)
+    assert clustered.stderr.count("old") == 50 and "the reason\n" in clustered.stderr

@@ -1,0 +1,93 @@
+"""What is new in the output of an attempt that replays, and the script's time limit."""
+
+import asyncio
+
+import pytest
+from hypothesis import given
+from hypothesis import strategies as st
+from support.virtual import run_virtually
+
+from lookahead.core.nodes import SERVING_SECONDS, Saved
+from lookahead.runner.output import Logged, Printed
+from lookahead.runner.stopwatch import Stopwatch
+
+ANEW = object()
+
+
+def replay(stream, saved, pieces, size):
+    """The saved bytes after an attempt has written these pieces, so many bytes at a time."""
+    data, loose = saved.data, saved.loose
+    for piece in [*pieces, None]:
+        if piece is ANEW:
+            loose += tuple(filter(None, [stream.loosen()]))
+            continue
+        cuts = range(0, len(piece or b""), size)
+        for output in [stream.take(piece[at : at + size]) for at in cuts] if piece is not None else [stream.finish()]:
+            assert output is None or output.offset == len(data)
+            data += output.data if output else b""
+    return Saved(saved.stream, data, loose)
+
+
+@pytest.mark.parametrize("size", [1, 100])
+@pytest.mark.parametrize(
+    ("saved", "pieces", "final"),
+    [
+        (b"a\nb", [b"a\nb\nc\n"], b"a\nb\nc\n"),
+        (b"a\nA1\nA2\n", [b"a\n", ANEW, b"B1\nB2\n"], b"a\nA1\nA2\nB1\nB2\n"),
+        (b"a\nA1\nA2\n", [ANEW, b"a\nA1\nA2\nA3\n"], b"a\nA1\nA2\nA3\n"),
+        (b"say: it is 4", [b"say: ", ANEW, b"it is 5\n"], b"say: it is 4\nsay: it is 5\n"),
+        (b"a\nA1\n", [b"a\n", ANEW], b"a\nA1\n"),
+        (b"a\nA1 A2", [b"a\n", ANEW, b"A1"], b"a\nA1 A2\nA1"),
+    ],
+)
+def test_what_a_step_printed_before_it_was_made_again_stays(saved, pieces, final, size):
+    stream = Printed(before := Saved(1, saved))
+    assert replay(stream, before, pieces, size).data == final and not (stream.differs or stream.replaying)
+
+
+def test_other_text_before_such_a_step_is_a_difference():
+    stream = Printed(before := Saved(1, b"a\nA1\n"))
+    assert replay(stream, before, [b"b\n", ANEW, b"A1\n"], 100) == before and stream.differs
+
+
+TEXT = st.text("ab\n", max_size=8).map(str.encode)
+
+
+@given(TEXT, st.lists(TEXT, min_size=2, max_size=4), TEXT, st.integers(1, 4))
+def test_every_later_replay_finds_the_same_way_through_the_saved_output(start, tries, end, size):
+    saved = Saved(1, start + tries[0])
+    for text in tries[1:-1]:
+        saved = replay(Printed(saved), saved, [start, ANEW, text], size)
+    final = replay(Printed(saved), saved, [start, ANEW, tries[-1], end + b"!"], size)
+    assert final.data.startswith(saved.data)
+    again = Printed(final)
+    assert replay(again, final, [start + tries[-1] + end + b"!"], 3) == final and not (again.differs or again.replaying)
+
+
+@pytest.mark.parametrize("size", [1, 100])
+@pytest.mark.parametrize(
+    ("saved", "written", "final"),
+    [
+        (b"a\nb", b"a\nbc\n", b"a\nbc\n"),
+        (b"10%\r20%\r", b"Traceback\n", b"10%\r20%\rTraceback\n"),
+        (b"a\nexport failed\nb\n", b"a\nb\nerror", b"a\nexport failed\nb\nerror"),
+        (b"one\ntwo\n", b"two\none\none\n", b"one\ntwo\none\n"),
+        (b"the first ans", b"the second answer\n", b"the first ans\nthe second answer\n"),
+    ],
+)
+def test_standard_error_loses_no_new_line_and_repeats_no_old_one(saved, written, final, size):
+    assert replay(Logged(before := Saved(2, saved)), before, [written], size).data == final
+
+
+def test_time_counts_against_a_limit_only_while_the_gateway_is_serving():
+    async def scenario():
+        stopwatch = Stopwatch(3, lambda: None)
+        stopwatch.start(2**30)
+        for seconds, expired in (2, False), (2, True):
+            for _ in range(round(seconds / SERVING_SECONDS)):
+                stopwatch.served()
+                await asyncio.sleep(SERVING_SECONDS)
+            await asyncio.sleep(100)
+            assert stopwatch.has_expired == expired
+
+    run_virtually(scenario())
