@@ -188,7 +188,7 @@ class Response:
         runtime, key = self._runtime, self._step.key
         was_awaited = key in runtime.link.awaited or bool(self._direct)
         runtime.link.awaited.discard(key)
-        if not (runtime.local or self._is_replayed) and is_lookup_key(key):
+        if not (runtime.local or self._is_replayed or was_awaited) and is_lookup_key(key):
             runtime.observe()
             runtime.journal.save()  # A resume would take a lookup that has no step for unused, and ask it afresh.
         elif not runtime.root.replaying and runtime.observe():

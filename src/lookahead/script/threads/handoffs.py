@@ -64,7 +64,7 @@ class Summons:
     def __call__(self, number: int, frame: FrameType | None) -> None:
         key, self._key = self._key, None
         if self._may_fork(key, frame):
-            self._runtime.serve_snapshot(key, tuple(self._group))
+            self._runtime.serve_snapshot(key, tuple(self._group) or (str(key),))  # Replay notes none.
 
     def _may_fork(self, key: str | None, frame: FrameType | None) -> bool:
         """A group that the script has started itself runs as written, since its size may be a limit."""
