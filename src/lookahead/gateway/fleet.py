@@ -191,7 +191,7 @@ class Fleet:
     async def await_return(self, place: Place, seconds: float) -> bool:
         """Whether a runner that has hung up calls again within so long. One that is known dead is not waited for."""
         until = time.monotonic() + seconds
-        while place.boot not in self._by_boot:
+        while not (place.boot and place.boot in self._by_boot):
             if not place.boot or time.monotonic() >= until or self.is_dead(place):
                 return False
             await asyncio.sleep(0.05)
