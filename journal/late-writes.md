@@ -1,0 +1,21 @@
+# Late writes
+
+A gateway that was paused or cut off goes on with what it was doing: a write, or a request that its client has long given up on.
+The rule is that each names what it is meant for, and the store checks that under the run's lock.
+
+| What | Names |
+|---|---|
+| A run's own rows | Its epoch. Epochs go on under a reused id, so `base` tells two incarnations apart |
+| An outcome from a node that no longer owns the run | The epoch at which it knew the call. The latest intent must be no later, and not taken back |
+| `submit`, `follow` | The base |
+| `cancel`, `delete`, `resume`, `settle` | The turn: the ticket of the request that last opened the run |
+| `cancel --all`, `prune` | The store's time when the client asked |
+
+## Options that were not taken
+
+- **A deadline from the request's arrival.** A paused gateway reads the request only when it wakes.
+- **Asking whether the client is still connected.** Across a partition its hang-up has not arrived.
+- **An incarnation field in every message.** Rising epochs give the same with no change to how runners revoke and adopt, and
+  0.2.0 nodes can stay in the cluster during the upgrade. Until they are gone, their own writes and requests are not checked.
+
+A submit first assumes base 0, so an id that was never used costs no extra request.
