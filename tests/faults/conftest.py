@@ -112,13 +112,13 @@ class Clustered(Local):
 PREAMBLE = """
 import os, posix
 import httpx
-from lookahead import call_id, tool
+from lookahead import call_id, tool; from lookahead.script.files.raw import OURS
 
 http = httpx.Client(
     base_url=os.environ["AGENT_URL"], headers={"Authorization": "Bearer " + os.environ["AGENT_RUN"]}, timeout=600
 )
 # Opened so, it is neither recorded nor fenced, and every attempt adds its lines.
-traces = open(posix.open(os.environ["TRACES"], os.O_WRONLY | os.O_CREAT | os.O_APPEND | os.O_NOCTTY), "a", buffering=1)
+traces = open(posix.open(os.environ["TRACES"], os.O_WRONLY | os.O_CREAT | os.O_APPEND | OURS), "a", buffering=1)
 
 
 def seen(*values):

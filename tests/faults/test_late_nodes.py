@@ -182,3 +182,32 @@ def test_new_text_on_standard_error_follows_a_longer_one_that_replay_does_not_wr
     clustered.resume()
     clustered.finish(1)
     assert clustered.stderr.count("old") == 50 and "the reason\n" in clustered.stderr
+
+
+POOL = """
+from concurrent.futures import ThreadPoolExecutor
+
+def research(topic):
+    return ask(f"close {topic}: " + ask(f"open {topic}")[:9])
+
+seen("starting")
+with ThreadPoolExecutor(3) as pool:
+    print(len(list(pool.map(research, range(9)))))
+"""
+
+
+def test_a_resumed_pool_asks_for_no_consumed_answer_again(clustered):
+    def opened():
+        return sum("open " in str(call["args"]) for call in clustered.calls())
+
+    clustered.steps("hold", match="close 0")
+    clustered.start(POOL)
+    clustered.await_call("close", 9)
+    clustered.crash()
+    before = opened()
+    clustered.resume()
+    wait_until(lambda: len(clustered.seen()) == 2)
+    with suppress(AssertionError):
+        wait_until(lambda: opened() > before, timeout=4)
+    clustered.scripts.sim.release()
+    assert clustered.finish() == "9\n" and opened() == before

@@ -1,5 +1,8 @@
 """What a runner can tell of a side effect whose gateway is lost."""
 
+import os
+import signal
+
 import pytest
 
 from lookahead.core.messages import Arrived, Head, Kept, Need, Part, Trail
@@ -57,3 +60,29 @@ async def test_the_time_that_went_into_a_request_is_saved_before_its_answer_is_t
     attempt.send(Kept(key, 0))
     await attempt.output()
     assert any(trail.awaited for trail in attempt.of(Trail)) == waits
+
+
+TOLD = """
+    import httpx, os, signal, lookahead
+    ask = lookahead.tool(prefetch=True)(lambda: httpx.get(os.environ["AGENT_URL"], trust_env=False))
+    signal.pthread_sigmask(signal.SIG_BLOCK, [signal.SIGUSR1])
+    print(os.getpid())
+    signal.sigwait([signal.SIGUSR1])
+    ask()
+    os._exit(0)
+"""
+
+
+async def test_an_early_lookup_is_taken_only_once_its_step_is_saved(gateway, sim):
+    """Otherwise a resume would take it for unused, and ask it afresh."""
+    first, attempt = (gateway.start(TOLD, env={"AGENT_URL": sim.url}) for _ in range(2))
+    os.kill(int(await first.line()), signal.SIGUSR1)
+    key, script = (await first.first(Need)).key, int(await attempt.line())
+    for message in Arrived(Part(key, 0, b"", True, Head(200, "OK", (("Content-Length", "0"),)))), Kept(key, 0):
+        attempt.send(message)
+    attempt.send(GoAhead("echoed once those have come"))
+    await attempt.first(GoAhead)
+    attempt.messages.clear()
+    os.kill(script, signal.SIGUSR1)
+    await attempt.output()
+    assert any(trail.awaited for trail in attempt.of(Trail))

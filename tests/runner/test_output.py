@@ -1,6 +1,7 @@
-"""What is new in the output of an attempt that replays, and the script's time limit."""
+"""What is new in the output of an attempt that replays, its files' way to the store, and its time limit."""
 
 import asyncio
+from unittest.mock import Mock
 
 import pytest
 from hypothesis import given
@@ -8,6 +9,8 @@ from hypothesis import strategies as st
 from support.virtual import run_virtually
 
 from lookahead.core.nodes import SERVING_SECONDS, Saved
+from lookahead.core.sealing import Seal
+from lookahead.runner.harvest import Harvester
 from lookahead.runner.output import Logged, Printed
 from lookahead.runner.stopwatch import Stopwatch
 
@@ -89,5 +92,18 @@ def test_time_counts_against_a_limit_only_while_the_gateway_is_serving():
                 await asyncio.sleep(SERVING_SECONDS)
             await asyncio.sleep(100)
             assert stopwatch.has_expired == expired
+
+    run_virtually(scenario())
+
+
+def test_a_piece_of_a_file_is_offered_soon_after_any_outage():
+    async def scenario():
+        channels = []
+        saving = asyncio.create_task(Harvester(Seal(b"k" * 32), lambda: channels)._save("run", 1, 0, b""))
+        await asyncio.sleep(520)
+        channels.append(Mock(backlog=0))
+        await asyncio.sleep(5)
+        assert channels[0].send.called
+        saving.cancel()
 
     run_virtually(scenario())

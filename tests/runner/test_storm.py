@@ -14,10 +14,12 @@ from support.waiting import until
 
 from lookahead.core import channel
 from lookahead.core.config import Config, Node
+from lookahead.core.machine import Process
 from lookahead.core.nodes import LOST_SECONDS, Hello
 from lookahead.gateway.fleet import CHECK_SECONDS, Fleet
 from lookahead.gateway.patience import Patience
 from lookahead.runner.starts import Starts
+from lookahead.store.record import Place
 
 STARVED_RUNNER = """
 import os, signal, sys
@@ -151,6 +153,21 @@ def test_a_gateway_waits_for_a_scripts_runner_only_if_it_has_itself_been_away():
 
     cases = [(1, None), (2, "first"), (2, "second"), (2, None)]
     assert [run_virtually(waits(*case)) for case in cases] == [(0, False), (4, True), (4, False), (6, False)]
+
+
+@pytest.mark.parametrize(
+    ("case", "outcome"), [("calls again", (1, True)), ("stays away", (3, False)), ("dead", (0, False))]
+)
+def test_a_runner_that_hangs_up_is_waited_for_unless_it_is_known_dead(case, outcome):
+    async def waits():
+        (fleet, _), loop = _fleet_with("b"), asyncio.get_running_loop()
+        process = Process.current()._replace(started="long ago") if case == "dead" else Process.current()
+        if case == "calls again":
+            loop.call_later(1, _connect, fleet, "a")
+        began, is_back = loop.time(), await fleet.await_return(Place("a", "a first", tuple(process), "", ()), 3)
+        return round(loop.time() - began), is_back
+
+    assert run_virtually(waits()) == outcome
 
 
 @pytest.mark.parametrize(("other_is_heard", "seconds"), [(True, 3), (False, LOST_SECONDS)])
