@@ -3,7 +3,7 @@
 import textwrap
 
 import pytest
-from support.servers import grpc_server, redis_server, smtp_server
+from support.servers import grpc_server, redis_server, sink, smtp_server
 
 HEAD = """
 PORT = int(os.environ["PORT"])
@@ -213,3 +213,77 @@ def test_a_grpc_upload_may_fill_one_message_again_and_a_replayed_stream_is_a_fut
     """
     with grpc_server() as (port, heard):
         resume(attempts, port, source, [""], emptied(heard))
+
+
+REDIS_CASES = {
+    "a setting that ended with its connection": """
+        with (client := redis.Redis("127.0.0.1", PORT)):
+            client.select(3)
+        """,
+    "one connection of its own": """
+        (client := redis.Redis("127.0.0.1", PORT, single_connection_client=True)).rpush("log", 0)
+        """,
+    "a read that a task gave up on": """
+        async def wait_and_add():
+            async with redis.asyncio.Redis(host="127.0.0.1", port=PORT) as own:
+                await own.ping()
+                try:
+                    print(await asyncio.wait_for(own.xread({"jobs": "0"}, block=0), 0.3))
+                except TimeoutError:
+                    await own.xadd("jobs", {"a": 1})
+        asyncio.run(wait_and_add())
+        client = redis.Redis("127.0.0.1", PORT)
+        """,
+}
+
+
+@pytest.mark.parametrize("case", REDIS_CASES)
+def test_a_redis_client_resumes(attempts, cache, case):
+    source = f"import asyncio, redis, redis.asyncio{textwrap.dedent(REDIS_CASES[case])}stop()\nclient.rpush('log', 1)"
+    resume(attempts, cache.port, source, [""], cache.drain)
+
+
+def test_a_mail_session_that_replay_has_left_open_has_a_socket(attempts):
+    source = """
+    import smtplib
+    (smtp := smtplib.SMTP("127.0.0.1", PORT, "me")).starttls(), smtp.login("me", "word")
+    stop()
+    if smtp.sock:
+        smtp.sendmail("a@a.test", "b@b.test", "hello")
+    """
+    with smtp_server() as (port, mails):
+        resume(attempts, port, source, [""], emptied(mails))
+
+
+def test_a_grpc_stream_can_be_cancelled_and_a_deadline_covers_an_upload(attempts):
+    source = """
+    import grpc, itertools, threading
+    channel = grpc.insecure_channel(f"127.0.0.1:{PORT}")
+    stream = channel.unary_stream("/test/spell")(b"a" * 1_000_000)
+    print(next(stream), stream.cancel(), stream.cancelled())
+    try:
+        channel.stream_unary("/test/join")((time.sleep(0.05) or b"" for _ in itertools.count()), timeout=0.2)
+    except grpc.RpcError as error:
+        print(error.code())
+    stop()
+    """
+    with grpc_server() as (port, heard):
+        resume(attempts, port, source, [""], lambda: [len(one) for one in emptied(heard)() if one])
+
+
+def test_settling_a_connection_does_not_repeat_the_tools_that_sent_on_it(attempts):
+    source = """
+    import socket
+    line = socket.create_connection(("127.0.0.1", PORT))
+    @tool
+    def order(what):
+        line.sendall(what + b"\\n")
+        return line.recv(4096)
+    order(b"one")
+    stop()
+    """
+    attempts.write(HEAD + textwrap.dedent(source))
+    with sink() as (port, heard):
+        env = {"PORT": str(port)}
+        assert [attempts.run(env=env | more).code for more in ({"CRASH": ""}, {})] == [-9, 75]
+        assert attempts.settle("--not-done", env=env).code in (0, 75) and heard == ["one"]

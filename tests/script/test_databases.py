@@ -1,13 +1,16 @@
 """A script that uses a database server is killed and resumed, and ends as it does under plain Python."""
 
+import contextlib
 import itertools
 import os
 import random
+import signal
 import socket
 import textwrap
 import threading
 
 import psycopg
+import pymysql
 import pytest
 from hypothesis import given
 from hypothesis import strategies as st
@@ -528,13 +531,112 @@ TRANSPARENT = {
         db.commit()
         cursor.execute("select 1 as temp, add(1), random() < 2")
         """,
+    "rows that the script changes, and reads again": """
+        cursor.execute("select json_build_object('n', n) from generate_series(1, 2) n")
+        cursor.fetchone()[0].clear(), cursor.scroll(0, "absolute")
+        print(cursor.fetchall())
+        """,
+    "a change of mode inside a transaction": """
+        cursor.execute("select 1")
+        try:
+            db.autocommit = True
+        except driver.ProgrammingError as error:
+            print(error)
+        db.rollback(), stop()
+        cursor.execute("insert into t values (1)"), db.rollback()
+        """,
+    "an error on a cursor that is then closed": """
+        cursor.execute("insert into t values (1, 1)"), cursor.execute("savepoint a")
+        with db.cursor() as other:
+            try:
+                other.execute("insert into t values (1, 1)")
+            except driver.IntegrityError:
+                cursor.execute("rollback to a")
+        """,
+    "connections that are dropped": """
+        def job():
+            (own := connect()).autocommit = True
+            own.cursor().execute("select pg_try_advisory_lock(hashtext(%s))", [NAME])
+            try:
+                own.cursor().execute("select * from missing")
+            except driver.ProgrammingError:
+                return weakref.ref(own)
+        import gc, weakref
+        gc.disable()
+        jobs = job(), job()
+        assert not os.environ.get("CRASH") == "" or [one() for one in jobs] == [None, None]
+        """,
+    "notifications": """
+        (own := connect()).autocommit = True
+        if callable(heard := own.notifies):
+            own.add_notify_handler((heard := []).append)
+        for statement in f"listen {NAME}", f"notify {NAME}, 'job'", "select 1":
+            own.cursor().execute(statement)
+        own.close(), stop()
+        print([one.payload for one in heard])
+        """,
     "a read under a lock that has been let go": """
         for statement in "pg_advisory_lock(3)", "count(*) from t", "pg_advisory_unlock(3)":
             cursor.execute("select " + statement)
         cursor.execute("insert into t values (1)"), db.commit()
         """,
 }
+OF_PSYCOPG = {
+    "a row factory that counts": """
+        import itertools
+        numbers = itertools.count()
+        cursor.row_factory = driver.rows.kwargs_row(lambda **row: (row, next(numbers)))
+        print(cursor.execute("select unnest(array['a', 'b']) as title").fetchone())
+        with db.cursor("named", row_factory=cursor.row_factory) as named:
+            print(list(named.execute("select generate_series(1, 2) as n")))
+        stop()
+        print(cursor.execute("select 1 as n").fetchall())
+        """,
+    "a row that COPY refuses": """
+        cursor.execute("create table words (word text)")
+        with cursor.copy("copy words from stdin") as copy:
+            for word in "a", "b" + chr(0), "c":
+                try:
+                    copy.write_row([word])
+                except driver.DataError:
+                    print("refused")
+        """,
+    "a connection that goes back to its pool in a transaction": """
+        from psycopg_pool import ConnectionPool
+        with ConnectionPool(DSN, min_size=1) as pool:
+            (own := pool.getconn()).execute("select 1")
+            pool.putconn(own), stop()
+        """,
+}
 OF_PSYCOPG2 = {
+    "an encoding that is set already": """
+        cursor.execute("insert into t values (1)"), db.set_client_encoding(db.encoding)
+        """,
+    "a lock taken by callproc": """
+        cursor.callproc("pg_advisory_lock", [7])
+        stop()
+        cursor.execute("select count(*) from pg_locks where locktype = 'advisory' and pid = pg_backend_pid()")
+        print(cursor.fetchall())
+        """,
+    "set_session after a reset": """
+        db.autocommit = True
+        cursor.execute("reset work_mem"), cursor.execute("reset default_transaction_read_only")
+        db.set_session(readonly=True), stop()
+        cursor.execute("show transaction_read_only"), db.set_session(readonly=False)
+        print(cursor.fetchall())
+        """,
+    "a named cursor after a setting": """
+        cursor.execute("set work_mem = '9MB'"), db.commit(), stop()
+        (named := db.cursor("big")).execute("select generate_series(1, 3)")
+        print([named.rownumber for _ in named])
+        """,
+    "an export that fails": """
+        import io
+        try:
+            cursor.copy_expert("copy (select 6 / (3 - n) from generate_series(1, 5) n) to stdout", out := io.StringIO())
+        except driver.DataError:
+            print(out.getvalue().split()), db.rollback()
+        """,
     "a generator that reads what it has inserted": """
         def rows():
             for _ in range(3):
@@ -555,6 +657,16 @@ OF_PSYCOPG2 = {
         """,
 }
 OF_MYSQL = {
+    "a statement whose further results are never asked for": """
+        from pymysql.constants import CLIENT
+        db = driver.connect(host="127.0.0.1", port=PORT, user="root", database=NAME, client_flag=CLIENT.MULTI_STATEMENTS)
+        db.cursor().execute("select 1; select 2"), db.commit()
+        cursor = db.cursor()
+        """,
+    "a ping that connects again": """
+        db.close(), db.ping(True)
+        cursor.execute("select 1")
+        """,
     "settings behind comments": """
         cursor.execute("# Tokyo\\nset time_zone = '+09:00'"), cursor.execute("/*!40101 set @a = 8 */"), db.commit()
         stop()
@@ -576,6 +688,7 @@ OF_MYSQL = {
         """,
 }
 CASES = {(driver, name): source for driver in ("psycopg", "psycopg2") for name, source in TRANSPARENT.items()}
+CASES |= {("psycopg", name): source for name, source in OF_PSYCOPG.items()}
 CASES |= {("psycopg2", name): source for name, source in OF_PSYCOPG2.items()}
 CASES |= {("pymysql", name): source for name, source in OF_MYSQL.items()}
 
@@ -717,3 +830,65 @@ def test_a_resume_ends_the_session_of_an_attempt_whose_connection_was_never_clos
         assert run.sql("select 1 from pg_stat_activity where state = 'idle in transaction' and query like '%(1, 1)'")
         run.attempts.finish(env=run.env)
     assert run.rows() == [1]
+
+
+def test_ctrl_c_inside_a_transaction_counts_as_a_crash(trial):
+    source = """
+    from agent_tools import ask
+    signal.signal(signal.SIGINT, signal.default_int_handler)
+    with connect() as db:
+        db.execute("insert into t values (1)")
+        ask("Go on?")
+    """
+    run = trial("psycopg", source)
+    sim, name = run.attempts.scripts.sim, run.attempts.name
+    sim.script(["hold"], tool="ask", run=name)
+    process = run.attempts.scripts.start("run", "--run-id=r", run.attempts.path, **run.attempts.how(run.env))
+    try:
+        sim.wait_for(lambda log: log, name)
+        process.send_signal(signal.SIGINT)
+        assert "KeyboardInterrupt" in next(line for line in process.stderr if "Interrupt" in line)
+    finally:
+        sim.release()
+    process.wait(120)
+    run.attempts.finish(env=run.env)
+    assert run.rows() == [1]
+
+
+def test_ddl_that_was_cut_short_may_have_committed_the_transaction(trial, mysql):
+    source = """
+    cursor = (db := connect()).cursor()
+    cursor.execute("insert into t (n) values (1)")
+    cursor.execute("alter table report add column b int")
+    db.commit()
+    """
+    run = trial("pymysql", source)
+    run.sql(f"create table {(report := run.env['NAME'] + '.report')} (a int)")
+    altering = "select id from information_schema.processlist where info like 'alter table%' and state like 'Waiting%'"
+    with pymysql.connect(host="127.0.0.1", port=mysql.port, user="root") as reader:
+        reader.cursor().execute(f"select * from {report}")
+        killed_at(run, lambda: run.sql(altering))
+        for (number,) in run.sql(altering):
+            with contextlib.suppress(pymysql.Error):  # It may have ended by itself.
+                run.sql(f"kill {number}")
+        wait_until(lambda: not run.sql(altering))
+    assert "alter table" in run.parks()
+    assert "may have committed it first" in run.attempts.settle("--not-done", env=run.env).stderr
+    assert run.attempts.settle("--done", env=run.env).code == 0 and run.rows() == [1]
+
+
+def test_a_tool_that_is_settled_with_a_value_may_have_committed_the_transaction(trial):
+    source = """
+    import subprocess
+    @tool
+    def publish():
+        db.commit()
+        return subprocess.run("kill -9 $PPID", shell=True).returncode
+    (db := connect()).execute("insert into t values (1)")
+    publish()
+    db.execute("insert into t values (2)"), db.commit()
+    """
+    run = trial("psycopg", source)
+    run.crash(), run.parks()
+    assert "may have committed it" in run.attempts.settle("--done", "--value", "0", env=run.env).stderr
+    assert run.attempts.settle("--done", env=run.env).code == 0 and run.rows() == [1, 2]

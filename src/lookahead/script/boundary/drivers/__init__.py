@@ -25,6 +25,7 @@ if TYPE_CHECKING:
 
 _ADAPTERS = {
     "psycopg": "for_psycopg",
+    "psycopg_pool": "for_psycopg_pool",
     "psycopg2": "for_psycopg2",
     "pg8000.core": "for_pg8000",
     "pymysql.connections": "for_pymysql",

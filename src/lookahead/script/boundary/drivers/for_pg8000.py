@@ -29,16 +29,17 @@ class _Session(sql.Database):
 
     @contextmanager
     def listening(self, news: list[Any]) -> Iterator[None]:
-        notices, self.connection.notices = self.connection.notices, deque()
+        queues = {name: getattr(self.connection, name) for name in ("notices", "notifications")}
+        vars(self.connection).update((name, deque()) for name in queues)
         try:
             yield
         finally:
-            news += self.connection.notices
-            self.connection.notices = notices
+            news += [(name, said) for name in queues for said in getattr(self.connection, name)]
+            vars(self.connection).update(queues)
 
     def deliver(self, news: list[Any], is_replayed: bool) -> None:
-        for notice in news:
-            self.connection.notices.append(notice)
+        for name, said in news:
+            getattr(self.connection, name).append(said)
 
     def end(self, commit: bool) -> None:
         self.connection.execute_simple("commit" if commit else "rollback")

@@ -2,6 +2,7 @@
 
 from __future__ import annotations
 
+from collections.abc import Callable
 from functools import partial
 from typing import Any
 
@@ -27,6 +28,21 @@ class _Mail(Session):
         """It holds no lock, and a server hangs up on a session that is idle."""
 
 
+class _Unopened:
+    """The socket of a session that replay has left open. Asked anything, it opens the session again."""
+
+    def __init__(self, reopen: Callable[[], Any]) -> None:
+        self._reopen = reopen
+
+    def close(self) -> None:
+        pass
+
+    def __getattr__(self, name: str) -> Any:
+        if name.startswith("_"):
+            raise AttributeError(name)
+        return getattr(self._reopen(), name)
+
+
 def adapt(port: Port, smtplib: Any) -> None:
     def session_of(smtp: Any) -> _Mail:
         session: _Mail = vars(smtp).get(_ATTRIBUTE) or vars(smtp).setdefault(_ATTRIBUTE, _Mail(port))
@@ -38,8 +54,13 @@ def adapt(port: Port, smtplib: Any) -> None:
             for name in _GREETING:
                 vars(smtp).pop(name, None)
             smtp.esmtp_features, session.is_behind = {}, False
+            smtp.sock = None if type(smtp.sock) is _Unopened else smtp.sock
             session.owed, session.envelope = session.owed + session.envelope, []
             session.restore()
+
+    def reopened(smtp: Any) -> Any:
+        restore(smtp)
+        return smtp.sock
 
     def command(name: str, real: Hook, smtp: Any, *args: Any, **kwargs: Any) -> Any:
         session = session_of(smtp)
@@ -62,6 +83,7 @@ def adapt(port: Port, smtplib: Any) -> None:
             session.is_behind = True
             if outcome.state:
                 vars(smtp).update(zip(_GREETING, outcome.state[0], strict=True))
+                smtp.sock = smtp.sock or _Unopened(partial(reopened, smtp))
             again = call._replace(act=partial(act, values.frozen(args), kwargs))
             if name in _OPENING:
                 session.owe(Owed.of(again, outcome, lambda: True))  # A greeting tells the time.

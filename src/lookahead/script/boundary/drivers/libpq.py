@@ -9,11 +9,12 @@ from typing import Any
 from lookahead.script.boundary.drivers import sql
 from lookahead.script.boundary.drivers.port import Port
 
+NOTICE, NOTIFICATION = "notice", "notification"
 _SHOWN = "TimeZone", "DateStyle", "IntervalStyle", "client_encoding", "standard_conforming_strings", "application_name"
 
 
 class Session(sql.Database):
-    """Its news are notices, and pairs of a setting's name and its new value."""
+    """Its news are pairs of a kind and what was said: a notice, a notification, or the new value of a setting."""
 
     def __init__(self, port: Port, connection: Any) -> None:
         super().__init__(port, connection)
@@ -25,7 +26,7 @@ class Session(sql.Database):
     def holding_notices(self, news: list[Any]) -> Any:
         raise NotImplementedError
 
-    def notify(self, notice: Any) -> None:
+    def notify(self, kind: str, said: Any) -> None:
         raise NotImplementedError
 
     @contextmanager
@@ -38,12 +39,12 @@ class Session(sql.Database):
             news += [pair for pair in self._parameters() if pair not in before]
 
     def deliver(self, news: list[Any], is_replayed: bool) -> None:
-        for one in news:
-            if type(one) is not tuple:
-                self.notify(one)
+        for kind, said in news:
+            if kind in (NOTICE, NOTIFICATION):
+                self.notify(kind, said)
             elif is_replayed and not self.state.is_closed:
-                self._before_replay.setdefault(one[0], self.parameter(one[0]))
-                self._set(*one)
+                self._before_replay.setdefault(kind, self.parameter(kind))
+                self._set(kind, said)
 
     def restore(self) -> None:
         while self._before_replay and not self.is_offline:

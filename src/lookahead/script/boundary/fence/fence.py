@@ -69,7 +69,7 @@ class Fence:
         self._guard: Guard | None = None
         self._sockets = Sockets()
         self.know = self._sockets.know
-        self._kept = Kept(lambda: runtime.crossings.stray("a socket"))
+        self._kept = Kept(lambda: runtime.crossings.stray("a socket"), lambda: runtime.scope.get().body)
         self._noted: set[str] = set()
         self._looked = monotonic()
 
@@ -152,6 +152,8 @@ class Fence:
             and not self._kept.opening(body, sock)
         ):
             runtime.crossings.forbid_skip("used a bare `_socket.socket`, which may still be open")
+        elif not body and sock.type != _socket.SOCK_DGRAM and not hasattr(type(sock), "tells"):
+            self._kept.opening_outside(sock)
 
     def leaving(self, body: ToolCall) -> None:
         """A tool call that has sent something unrecorded is ending."""

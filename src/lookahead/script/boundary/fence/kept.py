@@ -8,6 +8,7 @@ new connection lacks, so a resumed attempt parks before it makes one.
 from __future__ import annotations
 
 from _weakref import ref
+from contextlib import suppress
 from functools import cache
 
 TYPE_CHECKING = False
@@ -19,8 +20,9 @@ _SENDS = "send", "sendall", "sendmsg", "sendfile", "write"
 
 
 class Kept:
-    def __init__(self, on_send: Callable[[], None]) -> None:
-        self._on_send = on_send
+    def __init__(self, on_send: Callable[[], None], is_in_tool: Callable[[], object]) -> None:
+        self._on_send, self._is_in_tool = on_send, is_in_tool
+        self._outside: dict[int, Callable[[], Any]] = {}  # By descriptor: the sockets that no tool has opened.
         self._opened: dict[int, tuple[object, Callable[[], Any]]] = {}  # By descriptor: the tool call, and the socket.
         self._telling = cache(self._make_telling)
 
@@ -32,26 +34,39 @@ class Kept:
             return False
         return True
 
+    def opening_outside(self, sock: Any) -> None:
+        """The connection is an unrecorded send already. A tool that uses it makes one of its own."""
+        with suppress(TypeError):  # A bare `_socket.socket` cannot be followed.
+            self._outside[sock.fileno()] = ref(sock)
+            sock.__class__ = self._telling(sock.__class__, self._on_send_in_tool)
+
+    def _on_send_in_tool(self) -> None:
+        if self._is_in_tool():
+            self._on_send()
+
     def wrapping(self, fd: object, sock: Any) -> None:
         """A new object takes over a descriptor, as when TLS begins."""
         if type(fd) is int and fd in self._opened:
             self._opened[fd] = self._opened[fd][0], ref(sock)
+        elif type(fd) is int and fd in self._outside and (old := self._outside[fd]()) and old.fileno() == fd:
+            self._outside[fd] = ref(sock)
+            sock.__class__ = self._telling(sock.__class__, self._on_send_in_tool)
 
     def left_by(self, call: object) -> bool:
         """Whether a tool call that is ending leaves any open. Those tell of their sends from now on."""
         mine = [self._opened.pop(fd)[1]() for fd, (owner, _) in list(self._opened.items()) if owner is call]
         left = [sock for sock in mine if sock is not None and sock.fileno() >= 0]
         for sock in left:
-            sock.__class__ = self._telling(sock.__class__)
+            sock.__class__ = self._telling(sock.__class__, self._on_send)
         return bool(left)
 
-    def _make_telling(self, kind: type) -> type:
+    def _make_telling(self, kind: type, on_send: Callable[[], None]) -> type:
         def telling(real: Callable[..., Any]) -> Callable[..., Any]:
             def send(*args: Any, **kwargs: Any) -> Any:
-                self._on_send()
+                on_send()
                 return real(*args, **kwargs)
 
             return send
 
         sends = {name: telling(getattr(kind, name)) for name in _SENDS if hasattr(kind, name)}
-        return type(kind.__name__, (kind,), {"__slots__": (), "__module__": kind.__module__, **sends})
+        return type(kind.__name__, (kind,), {"__slots__": (), "__module__": kind.__module__, "tells": True, **sends})
