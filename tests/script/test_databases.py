@@ -658,8 +658,8 @@ OF_PSYCOPG2 = {
 }
 OF_MYSQL = {
     "a statement whose further results are never asked for": """
-        from pymysql.constants import CLIENT
-        db = driver.connect(host="127.0.0.1", port=PORT, user="root", database=NAME, client_flag=CLIENT.MULTI_STATEMENTS)
+        from pymysql.constants.CLIENT import MULTI_STATEMENTS
+        db = driver.connect(host="127.0.0.1", port=PORT, user="root", database=NAME, client_flag=MULTI_STATEMENTS)
         db.cursor().execute("select 1; select 2"), db.commit()
         cursor = db.cursor()
         """,

@@ -42,7 +42,7 @@ class Session(sql.Database):
         for kind, said in news:
             if kind in (NOTICE, NOTIFICATION):
                 self.notify(kind, said)
-            elif is_replayed and not self.state.is_closed:
+            elif kind in _SHOWN and is_replayed and not self.state.is_closed:
                 self._before_replay.setdefault(kind, self.parameter(kind))
                 self._set(kind, said)
 
