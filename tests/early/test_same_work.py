@@ -1,5 +1,6 @@
 """A closed tool's value is taken from a fork only if the call would have given just that."""
 
+import gc
 import os
 import pickle
 import re
@@ -25,6 +26,7 @@ def in_fork(function, *args, **kwargs):
     reading, writing = os.pipe()
     if not (child := os.fork()):
         try:
+            gc.freeze()  # Collecting other tests' garbage may warn.
             sys.setrecursionlimit(10_000)
             os.write(writing, closed.run_packed(packed, asked) or b"")
         finally:

@@ -8,7 +8,7 @@ from collections.abc import Iterator
 from types import FunctionType, ModuleType
 from typing import Any
 
-from lookahead.shadow import heap
+from lookahead.shadow import heap, pauses
 from lookahead.shadow.calls import local_work
 from lookahead.shadow.shapes import changes_things
 from lookahead.shadow.source import COMPREHENSIONS, Emit, bound_by, nested_code
@@ -58,7 +58,7 @@ class HotLoop:
         own = compiler.locals | compiler.cells
         inputs = [n for n, is_set in set_first.items() if not is_set and (n in own or not hasattr(builtins, n))]
         outputs = {n for n, is_set in uses if is_set} | set(_changed_in_place(loop)).intersection(inputs)
-        self._name, self._changes_things = name, changes_things(loop)
+        self._loop, self._name, self._changes_things = loop, name, changes_things(loop)
         self._loads = {n: compiler.expression(ast.Name(n)) for n in inputs}
         self._stores = {n: compiler.store_name(n) for n in outputs}
         module: Any = ast.parse(f"def loop({', '.join(inputs)}): return locals()")
@@ -69,6 +69,8 @@ class HotLoop:
         inputs = {name: load(f) for name, load in self._loads.items()}
         outputs = [name for name in self._stores if type(inputs.get(name)) not in (ModuleType, FunctionType, type)]
         loop = FunctionType(self._code, f.globals)
+        if pauses.sleeps_in([self._loop], f.globals, maybe=True):
+            pauses.wait()
 
         def work(**inputs: Any) -> list[Any]:
             return list(map(loop(**inputs).get, outputs))

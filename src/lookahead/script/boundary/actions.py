@@ -34,12 +34,13 @@ class Actions:
             programs.expect(runtime.link)
         if kind == audit.SOCKET:
             runtime.fence.connecting(subject)
+            runtime.writes.unaddressed(scope.body)
         if kind in (audit.PROCESS, audit.SOCKET):
             runtime.crossings.stray(f"a {kind}")
             if not scope.body:
                 runtime.writes.outside(has_children if kind == audit.PROCESS else is_open(subject))
-        elif not scope.body:
-            for path in paths:
+        else:
+            for path in paths:  # A tool may leave a file open, or return it.
                 runtime.writes.opening(path)
-            if not scope.replaying:
+            if not (scope.body or scope.replaying):
                 runtime.writes.outside()

@@ -100,8 +100,10 @@ def install(runtime: Runtime) -> None:
     latest: list[Callable[[], Any]] = [lambda: None]  # The last job that was handed to a pool.
 
     def submit(method: Callable[..., Any], /, *args: Any, **kwargs: Any) -> Any:
+        runtime.waits.hands_over()
         if (job := latest[0]()) is None or job.done():
             offer()
+            runtime.waits.left_call()
         latest[0] = ref(job := method(*args, **kwargs))
         return job
 

@@ -33,7 +33,7 @@ model(vars)(functools.partial(try_call, vars))
 for _lock in (_thread.LockType, _thread.RLock):
     model((_lock, "acquire"), (_lock, "release"))(lambda *args, **kwargs: True)
 model(locks.Lock.acquire, locks.Lock.release, locks.RLock.acquire)(lambda *args, **kwargs: True)
-model(threading.Semaphore.acquire, threading.Semaphore.release, threading.Condition.notify)(lambda *a, **k: True)
+model(threading.Condition.notify)(lambda *a, **k: True)
 model(threading.Condition.notify_all)(lambda condition: None)
 model(setattr)(heap.set_attribute)
 model(str)(lambda *args, **kwargs: try_call(str, *args, **kwargs))

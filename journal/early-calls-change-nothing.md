@@ -1,0 +1,1 @@
+# Starting a call early changes nothing

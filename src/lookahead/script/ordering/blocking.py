@@ -1,0 +1,152 @@
+"""The functions by which a script waits for something. A call of one is a wait, however soon it returns."""
+
+from __future__ import annotations
+
+import sys
+from functools import partial, wraps
+
+from lookahead.core.marks import without_runtime_frames
+from lookahead.script import origin
+from lookahead.script.patches import replace, wrap
+from lookahead.transport.imports import when_imported
+
+TYPE_CHECKING = False
+if TYPE_CHECKING:
+    from collections.abc import Callable
+    from types import FrameType
+    from typing import Any
+
+    from lookahead.script.interfaces import Runtime
+
+_STAND_INS = frozenset(
+    f"lookahead.script.{name}"
+    for name in ("inputs.readiness", "ordering.blocking", "patches", "runtime", "threads.locks", "threads.races")
+)
+"""The modules whose frames may lie between the script's call and the function that waits."""
+
+
+def install(runtime: Runtime) -> None:
+    for name, hook in _HOOKS.items():
+        when_imported(name, partial(hook, runtime))
+
+
+def _is_scripts(may_be_task: bool = False) -> bool:
+    """Whether the script made this call, or with `may_be_task`, whether it is a task by itself, as in `gather`."""
+    frame: FrameType | None = sys._getframe()
+    while frame and frame.f_globals.get("__name__") in _STAND_INS:
+        frame = frame.f_back
+    if may_be_task and frame and frame.f_globals.get("__name__") == "asyncio.events":
+        return True
+    return frame is not None and origin.is_users(frame.f_code.co_filename)
+
+
+def _count(runtime: Runtime, owner: Any, name: str, is_wait: Callable[[Any], object] = lambda _: True) -> None:
+    @wrap(owner, name)
+    def _(method: Any, subject: Any, /, *args: Any, **kwargs: Any) -> Any:
+        if _is_scripts() and is_wait(subject):
+            runtime.waits.happens()
+        return method(subject, *args, **kwargs)
+
+
+def _tell_on_handing_over(runtime: Runtime, owner: Any, name: str) -> None:
+    @wrap(owner, name)
+    def _(method: Any, /, *args: Any, **kwargs: Any) -> Any:
+        if _is_scripts():
+            runtime.waits.hands_over()
+        return method(*args, **kwargs)
+
+
+def _has_only_waited(runtime: Runtime, job: Any) -> bool:
+    """To wait for a job that ends on a call is to wait for that call, which takes no time in itself."""
+    strand = runtime.strands.of(job)
+    return not (strand and strand.steps) or bool(strand and strand.watch and strand.watch.has_waited)
+
+
+def _threads(runtime: Runtime, threading: Any) -> None:
+    for kind in threading.Event, threading.Condition, threading.Barrier:
+        _count(runtime, kind, "wait")
+    runtime.strands.on_start = runtime.waits.hands_over
+    _count(runtime, threading.Condition, "wait_for")
+    _count(runtime, threading.Thread, "join", partial(_has_only_waited, runtime))
+
+
+def _queues(runtime: Runtime, queue: Any) -> None:
+    """With no other thread, a queue is a list. A worker that takes an item is told of waits by whoever put it."""
+    _count(runtime, queue.Queue, "get", lambda _: runtime.strands.are_the_scripts and runtime.waits.is_main)
+    _tell_on_handing_over(runtime, queue.Queue, "put")
+
+
+def _futures(runtime: Runtime, futures: Any) -> None:
+    """A job's end may be awaited in many ways, so its waits are passed on as it ends."""
+    from weakref import WeakSet
+
+    jobs: WeakSet[Any] = WeakSet()  # The script's own, as against a package's.
+
+    @wrap(futures.Future, "set_running_or_notify_cancel")
+    def _(begin: Any, future: Any) -> Any:
+        is_running = begin(future)
+        if is_running and future in jobs:
+            runtime.waits.job_begins()
+        return is_running
+
+    def end(method: Any, future: Any, /, *args: Any, **kwargs: Any) -> Any:
+        if future in jobs:
+            runtime.waits.goes_on()
+            if _has_only_waited(runtime, future):
+                runtime.waits.happens(for_main=True)
+        return method(future, *args, **kwargs)
+
+    wrap(futures.Future, "set_result")(end)
+    wrap(futures.Future, "set_exception")(end)
+
+    @wrap(futures.Future, "__init__")
+    def _(initialise: Any, future: Any) -> None:
+        initialise(future)
+        if origin.modules() <= {"asyncio", "concurrent"} and origin.users_frame():
+            jobs.add(future)
+
+
+def _select(runtime: Runtime, select: Any) -> None:
+    plain = select.select
+
+    def wait(*args: Any) -> Any:
+        if _is_scripts():
+            runtime.waits.happens()
+        try:
+            return plain(*args)
+        except BaseException as error:
+            error.__traceback__ = without_runtime_frames(error.__traceback__)
+            raise
+
+    replace(select, "select", wait)
+
+
+def _asyncio(runtime: Runtime, asyncio: Any) -> None:
+    """Other tasks make calls meanwhile, so these count as they end."""
+
+    def counted(plain: Any) -> Any:
+        @wraps(plain)
+        async def wait(*args: Any, **kwargs: Any) -> Any:
+            is_wait = _is_scripts(may_be_task=True) and args[:1] != (0,)
+            try:
+                return await plain(*args, **kwargs)
+            except BaseException as error:
+                error.__traceback__ = without_runtime_frames(error.__traceback__)
+                raise
+            finally:
+                if is_wait:
+                    runtime.waits.happens()
+
+        return wait
+
+    asyncio.sleep, asyncio.Event.wait = counted(asyncio.sleep), counted(asyncio.Event.wait)
+
+
+_HOOKS = {
+    "threading": _threads,
+    "queue": _queues,
+    "concurrent.futures._base": _futures,
+    "select": _select,
+    "selectors": lambda runtime, selectors: _count(runtime, selectors.DefaultSelector, "select"),
+    "asyncio": _asyncio,
+}

@@ -1,0 +1,156 @@
+"""No lookup is answered from before the script's own write or wait, and none overtakes its own throttle.
+
+The server answers a lookup with whether the script's first call has been answered, which an early copy comes before.
+"""
+
+import pytest
+
+HEAD = """
+import fcntl, mmap, queue, select, socket, subprocess
+from concurrent.futures import ThreadPoolExecutor, wait
+
+@tool(prefetch=True, reads="store")
+def read():
+    return http("/state")
+
+def status():
+    return look("/state")
+
+done = threading.Event()
+done.set()
+os.mkdir("store")
+"""
+# Each has what comes before the first call, and what comes after it.
+CASES = {
+    "an unmarked request to another URL": ("", "http('/act', 1); print(status())"),
+    "a side effect by GET": ("", "tool(writes='lamp')(http)('/state?turn=on'); print(status())"),
+    "a connection in a tool that names its writes": (
+        "",
+        """
+@tool(writes="other")
+def save():
+    socket.create_connection(("127.0.0.1", int(URL.rpartition(":")[2]))).close()
+
+save()
+print(status())
+""",
+    ),
+    "a file that a tool has opened": (
+        "file = tool(writes='other')(lambda: open('notes', 'w'))()",
+        "file.write('text'); file.close(); print(read())",
+    ),
+    "a file that C code writes": (
+        "import c_writer",
+        "c_writer.save(b'store/a'); print(read())",
+    ),
+    "a store into a mapping": (
+        "file = open('cells', 'w+b', 0); file.write(b'0'); cells = mmap.mmap(file.fileno(), 0); file.close()",
+        "cells[0] = 7; print(read(), status())",
+    ),
+    "C code that the script calls itself": ("import ctypes; act = ctypes.CDLL(None).getpid", "act(); print(status())"),
+    "an event that is set already": ("", "done.wait(); print(status())"),
+    "a lock that is free": ("lock = open(__file__)", "fcntl.flock(lock, fcntl.LOCK_SH); print(status())"),
+    "a short wait for an event": ("", "threading.Event().wait(0.001); print(status())"),
+    "a short select": ("stop, _ = os.pipe()", "select.select([stop], [], [], 0.001); print(status())"),
+    "a selector": ("import selectors", "selectors.DefaultSelector().select(0.001); print(status())"),
+    "an item from another thread": (
+        "items = queue.Queue(); threading.Thread(target=items.put, args=[1]).start()",
+        "items.get(timeout=60); print(status())",
+    ),
+    "a short sleep in a task": (
+        """
+async def rest():
+    await asyncio.gather(asyncio.sleep(0.001))
+    return status()
+""",
+        "print(asyncio.run(rest()))",
+    ),
+    "a thread that has ended": ("(job := threading.Thread(target=int)).start()", "job.join(); print(status())"),
+    "a pool's job": ("", "wait([ThreadPoolExecutor().submit(int)]); print(status())"),
+    "a wait before a pool's lookups": ("", "done.wait(); print(ThreadPoolExecutor().submit(status).result())"),
+    "a wait in a tool that names its writes": (
+        "held = threading.Lock(); held.acquire()",
+        "tool(writes='other')(lambda: held.acquire(timeout=0.2))(); print(status())",
+    ),
+    "a wait at the end of a tool that may start early": (
+        "held = threading.Lock(); held.acquire()",
+        "tool(prefetch=True)(lambda: (http('/page'), held.acquire(timeout=0.2)))(); print(status())",
+    ),
+}
+SAVE = """
+import ctypes
+libc = ctypes.CDLL(None)
+
+def save(path):
+    libc.close(libc.creat(path, 0o600))
+"""
+
+
+@pytest.mark.parametrize("case", CASES)
+def test_a_lookup_is_not_answered_from_before(world, scripts, case):
+    library = scripts.write(SAVE, "site-packages/c_writer.py").parent
+    world.answer = lambda request: request.path == "/state" and world.state.get("first", "too early")
+    before, after = CASES[case]
+    printed = world.run(f"sys.path.append({str(library)!r}){HEAD}{before}\nask('first')\n{after}")
+    assert set(printed.split()) == {"answered"}
+
+
+def test_polls_with_no_wait_between_them_go_in_order(world):
+    world.run("""
+        ask("first")
+        for _ in range(12):
+            if look("/job") == "</job>":
+                break
+    """)
+    assert len(world.sent("/job")) == 1
+
+
+THROTTLES = {
+    "a pool's size": "with ThreadPoolExecutor(2) as pool:\n    list(pool.map(search, 'abcdef'))",
+    "a semaphore": """
+async def one(gate, word):
+    async with gate:
+        return await asyncio.to_thread(search, word)
+
+async def main():
+    gate = asyncio.Semaphore(2)
+    await asyncio.gather(*[one(gate, word) for word in "abcdef"])
+
+asyncio.run(main())
+""",
+    "a side effect that polls": """
+@tool(writes="index")
+def index(word):
+    while True:
+        if http("/act", word):
+            return
+        time.sleep(1)
+
+for word in "abcdef":
+    index(word)
+    search(word)
+""",
+    "a bucket that is charged with each answer": """
+class Bucket:
+    free = 0
+
+    def spend(self, text):
+        self.free = max(self.free, time.monotonic()) + len(text) / 20
+        while time.monotonic() < self.free:
+            time.sleep(0.05)
+
+bucket = Bucket()
+for word in "abcdef":
+    bucket.spend(first + word)
+    search(word)
+""",
+}
+
+
+@pytest.mark.parametrize("case", THROTTLES)
+def test_guesses_do_not_get_round_the_scripts_own_throttle(world, case):
+    early = []
+    world.answer = lambda request: request.path == "/search" and not world.state and early.append(request.body)
+    head = "search = lambda word: look('/search', word)\nfirst = ask('first')\n"
+    world.run(HEAD + head + THROTTLES[case])
+    assert early == []
