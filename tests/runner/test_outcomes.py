@@ -5,7 +5,7 @@ import signal
 
 import pytest
 
-from lookahead.core.messages import Arrived, Head, Kept, Need, Part, Trail
+from lookahead.core.messages import Arrived, Exit, Head, Kept, Need, Part, Trail
 from lookahead.core.nodes import GoAhead, Hello, Outcome, Unsent
 
 NOTIFY = """
@@ -86,3 +86,17 @@ async def test_an_early_lookup_is_taken_only_once_its_step_is_saved(gateway, sim
     os.kill(script, signal.SIGUSR1)
     await attempt.output()
     assert any(trail.awaited for trail in attempt.of(Trail))
+
+
+AT_EXIT = """
+    import httpx, logging, os
+    class Digest(logging.Handler):
+        def flush(self):
+            httpx.post(os.environ["AGENT_URL"] + "/tools/notify", json={}, timeout=600, trust_env=False)
+    logging.getLogger().addHandler(Digest())
+"""
+
+
+async def test_what_a_warm_library_sends_at_exit_is_recorded(gateway, sim):
+    attempt = gateway.start(AT_EXIT, env={"AGENT_URL": sim.url})
+    assert type(await attempt.first(Need, Exit)) is Need

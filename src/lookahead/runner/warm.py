@@ -26,6 +26,8 @@ import sys
 at_start = set(sys.modules)
 from lookahead.core import bytecode
 bytecode.keep_for_this_package()
+from lookahead.script import boot
+boot.reserve_last_exit_handler()
 from lookahead.runner import zygote
 zygote.main(at_start)
 """
