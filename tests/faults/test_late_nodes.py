@@ -47,7 +47,6 @@ print("done")
 """
 
 
-@pytest.mark.xfail(reason="a command is repeated without waiting for its first try")
 def test_an_idempotent_command_is_repeated_only_once_its_first_try_has_ended(clustered, tmp_path):
     clustered.start(DEPLOY.format(folder=tmp_path))
     shown = wait_until(lambda: (tmp_path / "began").exists() and clustered.cli("logs").stdout)
