@@ -27,7 +27,8 @@ def await_alone(runtime: Runtime, step: Any, scope: Scope) -> None:
     """A runner that is only paused would finish the step on waking, after later ones. The run waits, or is parked."""
     if runtime.local:
         return
-    key, call_id, inbox = ALONE + trail.name_of(step), runtime.call_id(scope), deque[Any]()
+    key, call_id = ALONE + trail.name_of(step), runtime.call_id(scope)
+    inbox: deque[Any] = deque()
     about = describe(step, scope, call_id, "", is_unknown=False)
     runtime.link.inboxes[key] = inbox
     try:
