@@ -75,6 +75,36 @@ async def main():
     seen.append(limit.cancelled_caught), gates[0].set()
 asyncio.run(main())
 """,
+    "a timeout that ran out while its loop was held up": """
+async def main():
+    try:
+        async with asyncio.timeout(2):
+            FIRST and time.sleep(2.1)
+            await asyncio.sleep(0.01 + 99 * FIRST)
+    except TimeoutError:
+        seen.append("late")
+asyncio.run(main())
+""",
+    "a timeout that only a slow replay would reach": """
+async def main():
+    async with asyncio.timeout(999 if FIRST else 5):
+        await asyncio.to_thread(lambda: FIRST or time.sleep(5.1))
+        for _ in range(99):
+            await asyncio.sleep(0)
+    seen.append("in time")
+asyncio.run(main())
+FIRST and (print(seen, flush=True), crash())
+""",
+    "a thread that ended during a request": """
+worker = threading.Thread(target=lambda: (time.sleep(0.01 if FIRST else 1), seen.append("worker")))
+worker.start(), FIRST and worker.join()
+httpx.get(URL + "/together/1/0"), seen.append("main")
+""",
+    "a signal whose handler only notes it": """
+signal.signal(signal.SIGUSR1, lambda *_: seen.append("signal"))
+FIRST and signal.raise_signal(signal.SIGUSR1)
+httpx.get(URL + "/together/1/0"), seen.append("main")
+""",
     "jobs that tasks give to threads": """
 def job(n):
     if FIRST and not n:

@@ -171,7 +171,7 @@ class Response:
         if self._is_first:
             self._keep_the_time()
         self._size += len(part.data)
-        if runtime.has_threads or origin.other_threads():
+        if runtime.order.has_others or origin.other_threads():
             is_between = not (self._is_first or part.last)
             wait = (self._step.number, "part", self._size) if is_between else (self._step.number, part.last)
             tasks.wake(runtime, wait, scope.replaying, is_between)

@@ -3,11 +3,13 @@
 from __future__ import annotations
 
 import sys
-from _signal import ITIMER_REAL, getitimer, setitimer
+from _signal import ITIMER_REAL, SIGALRM, getitimer, raise_signal, setitimer
 from time import sleep
 from types import CodeType
 
+from lookahead.core.threads import get_ident
 from lookahead.script import origin
+from lookahead.script.files import signals
 from lookahead.script.patches import replace
 
 TYPE_CHECKING = False
@@ -45,12 +47,27 @@ def keep_up(has_rung: bool, has_raised: bool) -> None:
         clear() if has_raised else ring_within(0.01)
 
 
-def follow(recorder: Any) -> None:
-    """After a wait during which the timer was set. Replay leaves it the time that it had left then."""
-    now = getitimer(ITIMER_REAL)[0]
-    left = recorder.recorded("alarm left", lambda: now)
-    if left and now and left != now:
-        _move(left)
+def follow(runtime: Any, place: object) -> None:
+    """After a wait of the main thread's. Replay gets the signals that had come, and the time that the timer had left.
+
+    `place` tells the waits of one stretch apart.
+    """
+    scope = runtime.scope.get()
+    if not (signals.heard or scope.earlier or is_set()) or get_ident() != runtime.main_thread:
+        return
+    if type(recorded := runtime.recall(kind := f"signals.{place}")) is tuple:
+        for number, count in recorded:
+            for _ in range(count - signals.heard.get(number, 0)):
+                if number == SIGALRM and not getitimer(ITIMER_REAL)[1]:
+                    clear()
+                raise_signal(number)
+    elif signals.heard != scope.heard:
+        runtime.note(kind, tuple(signals.heard.items()))
+    scope.heard = dict(signals.heard)
+    if now := getitimer(ITIMER_REAL)[0]:
+        left = runtime.recorded(f"alarm left.{place}", lambda: now)
+        if left != now:
+            _move(left)
 
 
 def install(runtime: Any, signal: Any) -> None:

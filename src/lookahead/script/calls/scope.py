@@ -63,6 +63,7 @@ class Scope:
         self.stream: str = parent.stream if parent else ""  # Which of the seeded streams it draws from.
         self.strand = 0  # The name of that thread when the call was recorded. Another may have taken over its work.
         self.draws: dict[str, int] = {}  # By stream: how many random draws that thread has made in it.
+        self.heard: dict[int, int] = {}  # The signals that had come when it last noted them.
         self.stretch = 0  # Ordered steps so far.
         self.is_unrecorded = False  # It lies inside a crossing, which replay does not enter.
         self.is_interrupted = False  # A signal's handler has raised an exception in it.

@@ -1,4 +1,7 @@
-"""Tells when SIGINT or SIGTERM has reached a handler, since all that the script does next may be its clean-up."""
+"""Tells when SIGINT or SIGTERM has reached a handler, since all that the script does next may be its clean-up.
+
+Other signals are counted, so that replay can give them again.
+"""
 
 from __future__ import annotations
 
@@ -15,6 +18,9 @@ if TYPE_CHECKING:
     from typing import Any
 
 _STOPS = _signal.SIGINT, _signal.SIGTERM
+_UNCOUNTED = _signal.SIGHUP, _signal.SIGCHLD, _signal.SIGURG, _signal.SIGWINCH, _signal.SIGPROF, _signal.SIGVTALRM
+heard: dict[int, int] = {}
+"""By signal: how often a handler of the script's has taken it and returned."""
 
 
 class _Handler:
@@ -24,13 +30,17 @@ class _Handler:
         self.func, self._tell = func, tell
 
     def __call__(self, number: int, frame: FrameType | None) -> None:
-        self._tell(False)
+        if is_stop := number in _STOPS:
+            self._tell(False)
         try:
             self.func(number, frame)
         except BaseException as error:
-            self._tell(isinstance(error, KeyboardInterrupt | SystemExit))
+            if is_stop:
+                self._tell(isinstance(error, KeyboardInterrupt | SystemExit))
             error.__traceback__ = without_runtime_frames(error.__traceback__)
             raise
+        if not is_stop:
+            heard[number] = heard.get(number, 0) + 1
 
 
 def install(tell: Callable[[bool], None]) -> None:
@@ -38,7 +48,8 @@ def install(tell: Callable[[bool], None]) -> None:
 
     @wrap(_signal, "signal")
     def _(plain: Any, number: Any, handler: Any, /) -> Any:
-        return _own(plain(number, _Handler(handler, tell) if number in _STOPS and callable(handler) else handler))
+        is_followed = callable(handler) and number not in _UNCOUNTED
+        return _own(plain(number, _Handler(handler, tell) if is_followed else handler))
 
     @wrap(_signal, "getsignal")
     def _(plain: Any, number: Any, /) -> Any:

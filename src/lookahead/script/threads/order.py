@@ -39,11 +39,13 @@ class Order:
         self._due = {wait: strand for wait, (_, strand) in past.wakes.items()} if past.has_threads else {}
         self._queue = deque(self._due)
         self._left = Counter(self._due.values())  # By strand.
+        self.has_others = past.has_threads  # A thread or task other than the main one has a place in the order.
         self._lacks_new_waits = past.start.version < 3
         self._bells: dict[Bell, object] = {}  # Those who are waiting for their turn, and their waits.
         self._arrived: dict[object, Bell] = {}  # By wait, until it is passed.
-        self._first_return, self._patience = 0.0, _PATIENCE
+        self._first_return, self._passed_at, self._patience = 0.0, 0.0, _PATIENCE
         self._set_until: dict[object, float] = {}  # When each recorded timer that has been set will run out.
+        self._timeouts: dict[object, int] = {}  # Those among them that are timeouts, and their strands.
         self._spent_waiting = 0.0  # CPU seconds.
         self.idle_wakes: dict[int, int] = {}  # By strand. Each new step clears it.
 
@@ -89,11 +91,16 @@ class Order:
         """Call as `strand` sets it, and iterate once it has run out."""
         if wait in self._due:
             self._set_until[wait] = monotonic() + seconds
+            if is_timeout and seconds:
+                self._timeouts[wait] = strand.name
+        is_held = is_timeout and self._queue and wait not in self._due and not (is_new and self._lacks_new_waits)
 
         def ticks() -> Generator[Bell, None, None]:
-            # If it had not ended in the run, it is only that replay is slower or quicker.
-            if is_timeout and wait not in self._due and not (is_new and self._lacks_new_waits):
-                yield from self._await_head(None, Bell())
+            if is_held:  # It had not ended in the run. Replay's time is not the script's, so it starts again later.
+                yield from self._await_head(None, bell := Bell())
+                while (left := self._passed_at + seconds - monotonic()) > 0:
+                    bell.seconds = left
+                    yield bell
             yield from self._wake(wait, False, strand, True, is_new, is_idle=seconds != 0)
 
         return ticks()
@@ -115,10 +122,11 @@ class Order:
         """The next may go."""
         with self._journal.lock:
             self._arrived.pop(wait, None)
+            self._timeouts.pop(wait, None)
             if wait not in self._due:
                 return
             self._left[self._due.pop(wait)] -= 1
-            head = self._head()
+            head, self._passed_at = self._head(), monotonic()
             for bell in list(self._bells) if head is None else [self._arrived[head]] if head in self._arrived else ():
                 bell.ring()
 
@@ -136,8 +144,11 @@ class Order:
     ) -> Generator[Bell, None, bool]:
         """Yields until the waits that ended before this one have done so again, and been seen to. True if it is new."""
         if wait not in self._due:
-            if is_replaying or not is_shared or self._left[strand.name] or strand.passed == wait:
+            yield from self._await_timeout(strand)
+            if is_replaying or self._left[strand.name] or strand.passed == wait:
                 return False
+            if not is_shared:  # The others have ended, and what they did has to come before this.
+                return self.has_others and not self._queue and type(wait) is tuple
             yield from self._await_head(None, bell := Bell())
             yield from self.baton.take(strand, bell, _LIVE_HOLD)
             return True
@@ -155,8 +166,20 @@ class Order:
             self.leave(wait)
         return False
 
+    def _await_timeout(self, strand: Strand) -> Iterator[Bell]:
+        """If the next thing on record for this task is that its time ran out, its present wait did not end before."""
+        if strand.name in self._timeouts.values():
+            first = next((wait for wait in list(self._queue) if self._due.get(wait) == strand.name), None)
+            bell, deadline = Bell(), self._set_until.get(first, 0) + _LONGEST_LOCK
+            while first in self._timeouts and monotonic() < deadline:
+                self.baton.rest_unless_in_loop()
+                yield bell
+                if bell.blocks:  # The timer cannot run out while its loop is held up.
+                    return
+
     def _note(self, wait: object, strand: Strand) -> None:
         """What the script does next may reach a file at once, so the order has to be on its way to being saved."""
+        self.has_others = self.has_others or bool(strand.name)
         if wait:
             self._journal.add(Woke(wait, strand.name))
         self._journal.flush()
