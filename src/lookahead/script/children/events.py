@@ -23,6 +23,9 @@ EXIT = 3  # Exit code, gate, and what `files.command_again` needs.
 OVERFLOW = 4  # There was too much output to keep.
 RESTART = 5  # Process id and birth. It has begun anew, so the events before this one do not count.
 STDIN = 6  # How much was ready on the script's own stdin, and how much of that the process consumed.
+SESSION = 7  # It has been sent a request of JSON-RPC.
+CANCELS = 8  # The size of the input so far, and the seconds since. The next input only cancels such requests.
+REOPENED = 9  # Another process has taken up its session, so how it ended does not count.
 
 Gate = tuple[int, int]
 
@@ -33,7 +36,9 @@ class Events:
     def __init__(self, recorder: Recorder, number: int, earlier: list[Any]) -> None:
         self._recorder, self.number = recorder, number
         start = max((at for at, event in enumerate(earlier) if event[0] == RESTART), default=0)
-        self.earlier = earlier[start:]
+        self.earlier: list[Any] = []
+        for event in earlier[start:]:
+            self._forget_end() if event[0] == REOPENED else self.earlier.append(event)
         self.room = MAX_RESULT if recorder.is_fresh else 4 * MAX_RESULT
 
     def add(self, *event: Any) -> None:
@@ -50,6 +55,33 @@ class Events:
     def start_over(self, pid: int = 0, born: int | None = None) -> None:
         self.earlier = []
         self.add(RESTART, pid, born)
+
+    def reopen(self) -> None:
+        self._forget_end()
+        self.add(REOPENED)
+
+    def _forget_end(self) -> None:
+        """That is its exit, a line that it left unfinished, and what a failing script cancelled before it ended it."""
+        inputs = [at for at, event in enumerate(self.earlier) if event[0] == INPUT]
+        marks = [at for at, event in enumerate(self.earlier) if event[0] == CANCELS]
+        was_ended = self.of(EXIT) or any(gate[1] or not any(data) for _, gate, data in self.of(OUTPUT))
+        gone = set()
+        while was_ended and marks and inputs and marks[-1] > max(inputs[-2:-1], default=-1):
+            gone |= {marks.pop(), inputs.pop()}
+        size = self.earlier[inputs[-1]][1] if inputs else 0
+        kept, is_torn = [], True
+        for at, event in reversed(list(enumerate(self.earlier))):
+            if event[0] == OUTPUT:
+                _, fd, gate, pieces = event
+                data = private.join(pieces)
+                if fd == 1 and is_torn:
+                    data = data[: data.rfind(b"\n") + 1]
+                    is_torn = not data
+                if data:
+                    kept.append((OUTPUT, fd, (min(gate[0], size), 0), private.cut(data)))
+            elif event[0] != EXIT and at not in gone:
+                kept.append(event)
+        self.earlier = kept[::-1]
 
     def of(self, tag: int) -> list[Any]:
         return [event[1:] for event in self.earlier if event[0] == tag]

@@ -1,11 +1,12 @@
-"""Starts an MCP server again in the middle of its session, without repeating the requests that it had answered.
+"""Starts an MCP server again in the middle of its session, without repeating a request that may have had an effect.
 
-The script is played the old answers. The new server is sent only the handshake, and what was never answered.
+The script is played the old answers. The new server is sent what sets up a session, and what was never answered. Of
+those, the operator is asked about each that is not known to be harmless. Any server of JSON-RPC lines counts.
 """
 
 from __future__ import annotations
 
-import json
+from collections import Counter
 from contextlib import suppress
 
 TYPE_CHECKING = False
@@ -13,45 +14,156 @@ if TYPE_CHECKING:
     from collections.abc import Callable
     from typing import Any
 
-_HANDSHAKE = "initialize", "notifications/initialized"
+    from lookahead.script.journal.trail import Settled
+
+    Message = dict[str, Any]
+
+LOST_STATE = (
+    ". It will get no request that it had answered, so any state that those left in its memory is lost. If the script "
+    "relies on such state, do not go on"
+)
+_CANCELLED = "notifications/cancelled"
+_SET_UP = (
+    "initialize",
+    "notifications/initialized",
+    "server/discover",
+    "logging/setLevel",
+    "resources/subscribe",
+    "resources/unsubscribe",
+)
+_HARMLESS = (
+    *_SET_UP,
+    "ping",
+    "tools/list",
+    "prompts/list",
+    "prompts/get",
+    "resources/list",
+    "resources/templates/list",
+    "resources/read",
+    "completion/complete",
+    "subscriptions/listen",
+)
 
 
-def is_session(output: bytes) -> bool:
-    return b'"jsonrpc"' in (first := output.partition(b"\n")[0]) and b'"protocolVersion"' in first
+def has_request(data: bytes) -> bool:
+    """Whether input begins a line with one, which need not be whole."""
+    return any(
+        line[:1] == b"{" and b'"jsonrpc"' in line and b'"method"' in line and b'"id"' in line
+        for line in data.split(b"\n")
+    )
+
+
+def has_answer(output: bytes) -> bool:
+    return b'"jsonrpc"' in output and any("jsonrpc" in one and _is_answer(one) for one in _messages(output))
+
+
+def only_cancels(data: bytes) -> bool:
+    return _CANCELLED.encode() in data and all(one.get("method") == _CANCELLED for one in _messages(data))
 
 
 class Session:
-    def __init__(self, output: bytes, on_unanswered: Callable[[str], None]) -> None:
-        """`output` is what the old server had written. `on_unanswered` hears of a request that is sent again."""
-        messages = map(_parse, output.splitlines())
-        self._answered = [message.get("id") for message in messages if "method" not in message]
-        self._on_unanswered = on_unanswered
+    def __init__(self, output: bytes, settle: Callable[[dict[int, str]], dict[int, Settled]]) -> None:
+        """`output` is what the old server had written. `settle` gets unanswered requests by place, and may park."""
+        messages = _messages(output)
+        self._answered = Counter(_id(one) for one in messages if _is_answer(one))
+        self._banner = next((at for at, one in enumerate(messages) if "id" in one), len(messages))
+        self._settle, self._place = settle, 0
+        self._unanswered: dict[int, tuple[Message, bytes]] = {}
+        self._instead: dict[str, list[bytes]] = {}  # By id, what the script gets for the new server's next answers.
         self._input = self._output = b""
-        self._has_greeted = False
 
-    def to_repeat(self, data: bytes) -> bytes:
-        """What the new server gets of input that the old one had had."""
+    def to_repeat(self, data: bytes, is_last: bool) -> bytes:
+        """What the new server gets of input that the old one had had. Only its end shows what is still wanted."""
         *lines, self._input = (self._input + data).split(b"\n")
-        kept = []
-        for line in lines:
-            message = _parse(line)
-            is_unanswered = "method" in message and "id" in message and message["id"] not in self._answered
-            if is_unanswered:
-                self._on_unanswered(message["method"])
-            if is_unanswered or message.get("method") in _HANDSHAKE:
-                kept.append(line + b"\n")
-        return b"".join(kept)
+        kept = [line for line in lines if self._take(line)]
+        if not is_last:
+            return b"".join(line + b"\n" for line in kept)
+        return b"\n".join([*kept, *self._still_wanted(), self._input])
 
     def to_pass(self, data: bytes) -> bytes:
-        """What the script gets of the new server's output. It has the answer to the handshake already."""
-        if self._has_greeted:
+        """What the script gets of the new server's output. With no data, that has ended."""
+        if not data:
+            return self._output
+        if not (self._output or self._banner or any(self._instead.copy().values())) and data.endswith(b"\n"):
             return data
-        _, end, rest = (output := self._output + data).partition(b"\n")
-        self._output, self._has_greeted = output, bool(end)
-        return rest
+        *lines, self._output = (self._output + data).split(b"\n")
+        return b"".join(map(self._passed, lines))
+
+    def _take(self, line: bytes) -> bool:
+        """Returns whether it is sent at once."""
+        message = _parse(line)
+        method, self._place = message.get("method"), self._place + 1
+        if method == _CANCELLED and type(params := message.get("params")) is dict:
+            given_up = _id({"id": params.get("requestId")})
+            self._unanswered = {at: one for at, one in self._unanswered.items() if _id(one[0]) != given_up}
+        elif method and "id" in message:
+            if not self._answered[name := _id(message)]:
+                if method not in _SET_UP:
+                    self._unanswered[self._place] = message, line
+            else:
+                self._answered[name] -= 1
+                if method in _SET_UP:
+                    self._instead.setdefault(name, []).append(b"")
+        return method in _SET_UP
+
+    def _still_wanted(self) -> list[bytes]:
+        import json
+
+        doubts = {at: _shown(one) for at, (one, _) in self._unanswered.items() if one["method"] not in _HARMLESS}
+        settled, lines = self._settle(doubts), []
+        for at, (message, line) in self._unanswered.items():
+            if at in settled and settled[at].done:  # The answer to a ping takes the settled one to the script.
+                front = {"jsonrpc": "2.0", "id": message["id"]}
+                answer = json.dumps(front | {"result": _result(settled[at].given())})
+                self._instead.setdefault(_id(message), []).append(answer.encode() + b"\n")
+                line = json.dumps(front | {"method": "ping", "params": {}}).encode()
+            lines.append(line)
+        return lines
+
+    def _passed(self, line: bytes) -> bytes:
+        message = _parse(line)
+        if self._banner and "id" not in message:  # The script has what the old server wrote as it started.
+            self._banner -= 1
+            return b""
+        self._banner = 0
+        if _is_answer(message) and (instead := self._instead.get(_id(message))):
+            return instead.pop(0)
+        return line + b"\n"
 
 
-def _parse(line: bytes) -> dict[str, Any]:
+def _shown(request: Message) -> str:
+    import json
+
+    params = request.get("params")
+    if type(params) is dict:
+        params = {name: value for name, value in params.items() if name != "_meta"}
+    return f"{request['method']} {json.dumps(params)}"
+
+
+def _result(value: Any) -> Any:
+    """A settlement's value is the whole result, or the text of a tool's."""
+    if value is not None and not isinstance(value, str | bytes):
+        return value
+    text = value.decode(errors="replace") if isinstance(value, bytes) else value or ""
+    content = [{"type": "text", "text": text}]
+    return {"resultType": "complete", "content": content, "structuredContent": {"result": text}, "isError": False}
+
+
+def _is_answer(message: Message) -> bool:
+    return "id" in message and "method" not in message
+
+
+def _id(message: Message) -> str:
+    return str(message["id"])
+
+
+def _messages(data: bytes) -> list[Message]:
+    return [_parse(line) for line in data.removesuffix(b"\n").split(b"\n")] if data else []
+
+
+def _parse(line: bytes) -> Message:
+    import json
+
     with suppress(ValueError):
         if type(message := json.loads(line)) is dict:
             return message
