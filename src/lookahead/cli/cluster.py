@@ -187,9 +187,8 @@ def add_runners(number: int, folder: Path, host: str | None, start: bool) -> Non
     """Add runners to cluster.toml, and start them if they belong on this machine."""
     from lookahead.cluster import control, layout
 
-    before = load(folder)
-    config = layout.add_nodes(before, "runner", number, host)
-    added = [node for node in config.nodes if node not in before.nodes]
+    config = layout.add_nodes(load(folder), "runner", number, host)
+    added = config.of_role("runner")[-number:]
     if start and control.is_here(added[0]):
         with _start_errors():
             control.start(config, *(node.name for node in added))
@@ -255,7 +254,7 @@ def certificate(folder: Path) -> None:
     """Print the certificate that a browser or Prometheus must trust when TLS is on."""
     from lookahead.core.tls import authority
 
-    click.echo(authority(load(folder)), nl=False)
+    click.echo(authority(load(folder), for_outsiders=True), nl=False)
 
 
 def _tell(text: str) -> None:

@@ -34,7 +34,16 @@ _STEPS_WITHOUT_TRAILER = 6  # The migrations of 0.2.0.
 _FIRST_TABLES = {b"version", b"bundles", b"runs", b"records", b"gateways"}
 _PRIMARY_SECONDS, _STANDBY_SECONDS = 60.0, 5.0
 _RESTORED = "was restored from a backup"
+_PSQL = "--no-psqlrc", "--quiet", "--set=ON_ERROR_STOP=1", "--set=VERBOSITY=terse"
 
+# `pg_dump` would leave out the rows of a page that has become zeros, with no word.
+_CHECK = """
+DO $$ BEGIN
+    IF to_regclass('lookahead.sizes') IS NOT NULL THEN
+        PERFORM lookahead.is_whole(run, true) FROM lookahead.sizes;
+    END IF;
+END $$
+"""
 _BEFORE = """
 BEGIN;
 SET LOCAL client_min_messages = warning;
@@ -79,6 +88,8 @@ def backup(config: Config, path: Path) -> None:
     try:
         with _replacing(path) as file:
             source = _login(config, **asyncio.run(_complete_server(config)))
+            with _start("psql", *_PSQL, f"--command={_CHECK}", stdout=subprocess.DEVNULL, **source) as check:
+                _finish(check)
             options = ["--format=custom", "--compress=1", "--schema=lookahead"]
             with _start("pg_dump", *options, stdout=file, **source) as dump:
                 _finish(dump)
@@ -95,9 +106,8 @@ def restore(config: Config, path: Path, replace: bool) -> None:
         has_trailer = _check_trailer(config, path, file)
         _check_tables(path, file)
         after = f"SET search_path = lookahead; {'' if has_trailer else _NEEDS_TRAILER} {Schema().program}; {_AFTER}"
-        options = ["--no-psqlrc", "--quiet", "--set=ON_ERROR_STOP=1", "--set=VERBOSITY=terse"]
         login = _login(config, target_session_attrs="read-write")
-        with _start("psql", *options, stdin=subprocess.PIPE, stdout=subprocess.DEVNULL, bufsize=0, **login) as sql:
+        with _start("psql", *_PSQL, stdin=subprocess.PIPE, stdout=subprocess.DEVNULL, bufsize=0, **login) as sql:
             assert sql.stdin
             with suppress(BrokenPipeError):
                 sql.stdin.write(_BEFORE.format(replace=replace).encode())

@@ -13,16 +13,17 @@ import subprocess
 import sys
 import threading
 import time
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Iterator, Sequence
 from pathlib import Path
 from typing import Any
 
 import psutil
 
-from lookahead.cluster import programs
+from lookahead.cluster import layout, programs
 from lookahead.cluster.health import SILENT, Health, survey
 from lookahead.cluster.node import pid_of, run_file
 from lookahead.cluster.peers import open_session
+from lookahead.core import proc
 from lookahead.core.config import Config, Node
 from lookahead.core.errors import UsageError
 from lookahead.core.nodes import DRAINING_FILE
@@ -88,7 +89,7 @@ def stop(config: Config, *names: str, seconds: float = math.inf, report: Report 
 def down(config: Config, seconds: float = DRAIN_SECONDS) -> None:
     """Stop every node. Unfinished runs go on after the next `up`."""
     _signal(config, config.nodes, signal.SIGCONT)
-    _signal(config, config.of_role("runner"), signal.SIGTERM)
+    _ask_to_drain(config, config.of_role("runner"))
     _stop(config, config.of_role("gateway"), seconds)  # Before the store, to which they give back their shares.
     _stop(config, config.of_role("runner"), 0)
     _stop(config, config.of_role("store"), 15)
@@ -148,13 +149,26 @@ async def _survey(config: Config, nodes: Sequence[Node]) -> dict[str, Health]:
 
 
 def _launch(config: Config, nodes: Sequence[Node]) -> dict[str, subprocess.Popen[bytes]]:
+    """One command at a time, or a node would get a spare keeper, which starts it again once it has been stopped."""
+    with _taking_turns(config):
+        return _start_keepers(config, nodes)
+
+
+@contextlib.contextmanager
+def _taking_turns(config: Config) -> Iterator[None]:
+    Path(config.folder, "run").mkdir(mode=0o700, exist_ok=True)
+    with layout.locked(Path(config.folder, "run")):
+        yield
+
+
+def _start_keepers(config: Config, nodes: Sequence[Node]) -> dict[str, subprocess.Popen[bytes]]:
     nodes = [node for node in nodes if pid_of(config, node) is None]
     roles = {node.role for node in nodes}
     if "store" in roles:
         programs.postgres_folder()
     if "etcd" in roles:
         programs.etcd_program()
-    for folder in ("run", "logs", "data"):
+    for folder in ("logs", "data"):
         Path(config.folder, folder).mkdir(mode=0o700, exist_ok=True)
     python = [sys.executable, "-P", "-m"]
     keepers = {}
@@ -263,22 +277,38 @@ def _holdup(node: Node, seconds_left: float) -> str:
     return f"{node.name} is waiting for {named}: end a run with `lookahead cancel`, {limit}"
 
 
+def _ask_to_drain(config: Config, nodes: Sequence[Node], is_urgent: bool = False) -> dict[str, int]:
+    """A node takes a second SIGTERM for "leave now", so it gets one only if that is meant. Returns the pids."""
+    pids = {node.name: pid for node in nodes if (pid := pid_of(config, node)) is not None}
+    for name, pid in pids.items():
+        with _taking_turns(config), contextlib.suppress(psutil.NoSuchProcess):
+            note, life = run_file(config, f"{name}.asked"), f"{pid} {proc.status(pid)[19:20]}"
+            if is_urgent or not note.exists() or note.read_text() != life:
+                with contextlib.suppress(OSError):
+                    Path(config.node(name).data, DRAINING_FILE).unlink()
+                psutil.Process(pid).terminate()
+                with contextlib.suppress(OSError):  # The disk may be full.
+                    note.write_text(life)
+    return pids
+
+
 def _stop(config: Config, nodes: Sequence[Node], seconds: float, report: Report | None = None) -> None:
-    for node in nodes:
-        with contextlib.suppress(OSError):
-            Path(node.data, DRAINING_FILE).unlink()
-    _signal(config, nodes, signal.SIGTERM)
+    pids = _ask_to_drain(config, nodes, is_urgent=not seconds)
     _signal(config, nodes, signal.SIGCONT)
     deadline = time.monotonic() + seconds
     report_at = time.monotonic() + _REPORT_SECONDS[0]
-    while left := [node for node in nodes if pid_of(config, node) is not None]:
+    while left := [node for node in nodes if pid_of(config, node) == pids.get(node.name, 0)]:
         if report and time.monotonic() > report_at:
             report_at += _REPORT_SECONDS[1]
             for node in left:
                 report(_holdup(node, max(0.0, deadline - time.monotonic())))
         if time.monotonic() > deadline + 1:
-            _signal(config, nodes, signal.SIGKILL)
+            _signal(config, left, signal.SIGKILL)
         time.sleep(_POLL / 2)
     for node in nodes:  # A keeper lets go of its lock when the last of its node's processes is gone.
         with contextlib.suppress(FileNotFoundError), run_file(config, f"{node.name}.keeper").open("rb") as lock:
-            fcntl.flock(lock, fcntl.LOCK_SH)
+            while pid_of(config, node) is None:  # Otherwise another command has started it again.
+                with contextlib.suppress(BlockingIOError):
+                    fcntl.flock(lock, fcntl.LOCK_SH | fcntl.LOCK_NB)
+                    break
+                time.sleep(_POLL / 2)

@@ -2,6 +2,7 @@
 
 from __future__ import annotations
 
+import fcntl
 import os
 import random
 import secrets
@@ -36,11 +37,9 @@ def create(
 ) -> Config:
     """Write a new cluster.toml with a new secret. `hosts` maps node names to addresses; the rest are on loopback."""
     path = Path(folder, FILE_NAME).absolute()
-    if path.exists():
-        raise UsageError(f"{path} already exists: edit it, or choose another --dir")
     try:
         if not path.parent.is_dir():
-            path.parent.mkdir(mode=0o700, parents=True)
+            path.parent.mkdir(mode=0o700, parents=True, exist_ok=True)
             path.with_name(".gitignore").write_text(_KEPT_OUT_OF_GIT)
     except OSError as error:
         raise UsageError(f"cannot make the folder {path.parent} ({error.strerror}): choose another --dir") from None
@@ -59,7 +58,10 @@ def create(
         if name not in document["nodes"]:
             raise UsageError(f"there is no node {name!r} to give a host: use one of {', '.join(document['nodes'])}")
         document["nodes"][name]["host"] = host
-    _save(document, path)
+    with locked(path.parent):
+        if path.exists():
+            raise UsageError(f"{path} already exists: edit it, or choose another --dir")
+        _save(document, path)
     return load(path)
 
 
@@ -68,13 +70,13 @@ def add_nodes(config: Config, role: str, number: int, host: str | None = None) -
     with _editing(config) as document:
         for _ in range(number):
             _add(document, role, ports, host)
-    return load(config.path)
+    return parse(document.unwrap(), config.path)  # Its last nodes are these, whatever others have added since.
 
 
 def remove_nodes(config: Config, names: Sequence[str]) -> Config:
     with _editing(config) as document:
         for name in names:
-            del document["nodes"][name]
+            document["nodes"].pop(name, None)
     return load(config.path)
 
 
@@ -99,9 +101,21 @@ def _add(document: Any, role: str, ports: Iterator[int], host: str | None = None
 @contextmanager
 def _editing(config: Config) -> Iterator[Any]:
     path = Path(config.path)
-    document = tomlkit.parse(path.read_text(encoding="utf-8-sig"))
-    yield document
-    _save(document, path)
+    with locked(path.parent):
+        document = tomlkit.parse(path.read_text(encoding="utf-8-sig"))
+        yield document
+        _save(document, path)
+
+
+@contextmanager
+def locked(folder: Path) -> Iterator[None]:
+    """Commands that overlap take turns at this."""
+    lock = os.open(folder, os.O_RDONLY)
+    try:
+        fcntl.flock(lock, fcntl.LOCK_EX)
+        yield
+    finally:
+        os.close(lock)
 
 
 def _save(document: Any, path: Path) -> None:

@@ -14,20 +14,23 @@ import psutil
 import psycopg
 from psycopg.conninfo import conninfo_to_dict, make_conninfo
 
-from lookahead.cluster import programs, settings
+from lookahead.cluster import programs, scrub, settings
 from lookahead.cluster.leader_key import SCOPE
 from lookahead.cluster.peers import SILENCE, log, write_if_changed
 from lookahead.cluster.rules import Position, Replica
 from lookahead.core.config import Config, Node
+from lookahead.store.primary import DAMAGE_LOCK
 
 _SKIPPED = "# This timeline was promised in an election that did not finish.\n"
-_STATE = """
+_STATE = f"""
 select not pg_is_in_recovery(),
        pg_last_wal_replay_lsn()::text,
        (select wait_event from pg_stat_activity where backend_type = 'startup'),
        current_setting('primary_conninfo'),
        (select format('host=%L port=%L', sender_host, sender_port) from pg_stat_wal_receiver),
-       (select status from pg_stat_wal_receiver)
+       (select status from pg_stat_wal_receiver),
+       exists (select from pg_stat_database where checksum_failures > 0)
+           or exists (select from pg_locks where locktype = 'advisory' and objid = {DAMAGE_LOCK} and classid = 0)
 """
 UNKNOWN_SOURCE = -1
 
@@ -181,6 +184,11 @@ class Postgres:
             await asyncio.sleep(0.02)
         await programs.kill(self._server)
 
+    async def inspect(self, others: list[Node], gently: bool) -> str | None:
+        """Read the whole disk, and return a file that has lost a page. A changed page shows in `read`."""
+        await scrub.read_every_page(self._login(self._node), gently)
+        return await scrub.lost_page(self.pgdata, self._login(self._node), [*map(self._login, others)])
+
     def recovery_progress(self) -> tuple[str, float]:
         """Changes for as long as a server that does not answer yet is getting through its log."""
         with contextlib.suppress(psutil.Error):
@@ -226,7 +234,7 @@ class Postgres:
                 self._login(self._node), replication="database", autocommit=True, prepare_threshold=None
             )
         # In this order, a promotion between the two cannot show a primary on its old timeline.
-        primary, replayed, waits_for, wanted, receiving, link = (await self._rows(_STATE))[0]
+        primary, replayed, waits_for, wanted, receiving, link, damaged = (await self._rows(_STATE))[0]
         system, timeline, flushed, _ = (await self._rows("IDENTIFY_SYSTEM"))[0]
         sources = {self._place(conninfo) for conninfo in (wanted or None, receiving) if conninfo is not None}
         return Replica(
@@ -236,6 +244,7 @@ class Postgres:
             settled=waits_for == "RecoveryRetrieveRetryInterval"
             or (link == "streaming" and waits_for == "RecoveryWalStream"),
             primary=primary,
+            damaged=damaged,
             history=self._history(int(timeline)) if primary else {},
             system=int(system),
             source=None if primary or not sources else sources.pop() if len(sources) == 1 else UNKNOWN_SOURCE,

@@ -43,6 +43,7 @@ class Replica(msgspec.Struct, frozen=True):
     ready: bool = False  # Managed, and on the primary's timeline.
     promoting: bool = False
     sees_primary: bool = False
+    damaged: bool = False  # Its tables have a page that is changed or lost.
 
 
 def newest_timeline(replicas: Sequence[Replica]) -> int:
@@ -82,6 +83,17 @@ def should_claim(me: Replica, others: Sequence[Replica]) -> bool:
     rivals = [other for other in others if other.managed and other.position == me.position and other.name < me.name]
     # A replica is not settled for as long as it waits on a silent primary. The vote will insist on it.
     return not rivals and may_lead(me, [msgspec.structs.replace(other, settled=True) for other in others])
+
+
+def can_be_spared(me: Replica, others: Sequence[Replica]) -> bool:
+    """Whether a damaged replica may give up its disk. Of two damaged ones, neither stops the store by that."""
+    if me.managed:
+        return len(others) == 2 and all(
+            other.ready and not (other.damaged and other.name < me.name) for other in others
+        )
+    if primary := current_primary([me, *others]):
+        return not primary.damaged
+    return all(other.disk == "used" and not other.damaged for other in others)
 
 
 def should_create(me: Replica, others: Sequence[Replica]) -> bool:

@@ -7,6 +7,7 @@ import json
 import sys
 import time
 
+import psycopg
 from aiohttp import web
 from msgspec.structs import replace
 
@@ -22,6 +23,8 @@ _ELECTION_SECONDS = 5.0
 _CLEAN_STOP_SECONDS = 10.0
 _RETRY_COPY_SECONDS = 2.0
 _THIRD_SECONDS = 10.0  # For a replica that is answering to catch up. Without it, a whole copy replaces a rewind.
+_INSPECT_SECONDS = 6 * 3600.0
+_MEND_AGAIN_SECONDS = 3600.0  # Damage that a new copy still has is on every disk, and another copy would do no better.
 
 
 class StoreNode(Supervisor[Replica]):
@@ -32,13 +35,17 @@ class StoreNode(Supervisor[Replica]):
         self._patroni: asyncio.subprocess.Process | None = None
         self._trusted = False
         self._broken = False
-        self._rewound = False  # Since it was last admitted. A second try would do no better.
+        self._rewound = 0  # The timeline that it last rewound to. A second try at that would do no better.
         self._starts = 0  # Since the server last answered.
         self._goal: Position | None = None  # Where the primary was when this node began to follow it.
         self._progress: object = None
         self._still_ticks = 0
         self._promoting_until = 0.0
         self._next_claim = 0.0
+        self._damaged = False
+        self._mended_at = -_MEND_AGAIN_SECONDS
+        self._inspected_at: float | None = None
+        self._inspecting: asyncio.Task[None] | None = None
         self.app.router.add_post("/vote", self._vote)
         self.app.router.add_post("/elect", self._elect)
 
@@ -55,6 +62,10 @@ class StoreNode(Supervisor[Replica]):
             trusted=self._trusted,
             promoting=time.monotonic() < self._promoting_until,
         )
+        self._damaged |= me.damaged and time.monotonic() > self._mended_at + _MEND_AGAIN_SECONDS
+        me = replace(me, damaged=self._damaged)
+        if self._damaged and not (empty or self._patroni) and rules.can_be_spared(me, self.others()):
+            return replace(me, disk="broken", position=None, settled=False)
         primary = rules.current_primary([me, *self.others()])
         in_step = primary is not None and (me.position or NOTHING).timeline == (primary.position or NOTHING).timeline
         return replace(
@@ -80,6 +91,8 @@ class StoreNode(Supervisor[Replica]):
         return me.ready and not self._still_ticks
 
     async def stop(self) -> None:
+        if self._inspecting:
+            self._inspecting.cancel()
         await programs.kill(self._patroni)
         await self._postgres.stop(_CLEAN_STOP_SECONDS)
 
@@ -111,12 +124,12 @@ class StoreNode(Supervisor[Replica]):
 
     async def _repair(self, me: Replica, primary: Replica) -> None:
         source = self.config.node(primary.name)
-        self._trusted, self._goal = False, None
+        self._trusted, self._goal, timeline = False, None, (primary.position or NOTHING).timeline
         await self._postgres.stop(_CLEAN_STOP_SECONDS)
         spare = me.disk != "empty" and await self._others_have_it_all(source)
-        if spare and rules.has_diverged(me, primary) and not self._rewound:
+        if spare and rules.has_diverged(me, primary) and self._rewound != timeline:
             self.say(f"rewinding to {primary.name}")
-            self._rewound = True
+            self._rewound = timeline
             await self._postgres.rewind(source)
         else:
             self.say(f"copying from {primary.name}")
@@ -124,6 +137,10 @@ class StoreNode(Supervisor[Replica]):
                 self._postgres.discard()
             if not await self._postgres.copy(source):
                 await asyncio.sleep(_RETRY_COPY_SECONDS)
+            else:
+                self._inspected_at = time.monotonic()  # A copy checks what it reads.
+                self._mended_at = time.monotonic() if self._damaged else self._mended_at
+                self._damaged = False
         self._broken, self._starts, self._still_ticks = False, 0, 0
         if not self._postgres.empty:
             await self._start_server(source)
@@ -145,6 +162,7 @@ class StoreNode(Supervisor[Replica]):
         if rules.should_create(me, others):
             self.say("creating the database")
             await self._postgres.create()
+            self._inspected_at = time.monotonic()
         if not self._postgres.empty and not self._postgres.started:
             await self._start_server(None)
         elif me.position is not None and (self._trusted or rules.holds_everything(me, others)):
@@ -163,8 +181,11 @@ class StoreNode(Supervisor[Replica]):
         await self._postgres.start(source)
 
     async def _admit(self, me: Replica, others: list[Replica]) -> None:
+        if self._inspected_at is None:  # Afterwards, the gate is passed by what holds then.
+            self.say("checking its disk")
+            return await self._inspect(me, others, gently=False)
         self._postgres.promise(rules.newest_timeline([me, *others]))
-        self._trusted, self._goal, self._rewound = True, None, False
+        self._trusted, self._goal, self._rewound = True, None, 0
         await self._key.announce_database(me.system)
         path = self.credentials.with_name("patroni.json")
         chosen = settings.patroni_settings(
@@ -175,6 +196,18 @@ class StoreNode(Supervisor[Replica]):
         self._postgres.correct_start_time()
         self._patroni = await asyncio.create_subprocess_exec(sys.executable, "-P", "-m", "patroni", path)
         self.say("starting Patroni")
+
+    async def _inspect(self, me: Replica, others: list[Replica], gently: bool) -> None:
+        timeline = (me.position or NOTHING).timeline
+        alike = [self.config.node(other.name) for other in others if (other.position or NOTHING).timeline == timeline]
+        try:
+            if lost := await self._postgres.inspect(alike, gently):
+                log.warning("its disk has lost a page of %s", lost)
+                self._damaged = True
+        except psycopg.Error as error:
+            log.warning("cannot check its disk: %s", error)
+            self._damaged |= isinstance(error, psycopg.InternalError)
+        self._inspected_at = time.monotonic()
 
     def _note_progress(self, me: Replica, primary: Replica | None) -> None:
         progress = me.position or self._postgres.recovery_progress()
@@ -198,7 +231,13 @@ class StoreNode(Supervisor[Replica]):
             await self._return_to_gate(f"its log has diverged from {primary.name}'s")
         elif self._is_stuck():
             await self._return_to_gate("it is making no progress")
+        elif me.damaged and rules.can_be_spared(me, others):
+            self._trusted = False
+            await self._return_to_gate("its disk is damaged")
         elif primary is not None:
+            if time.monotonic() > (self._inspected_at or 0) + _INSPECT_SECONDS:
+                self._inspected_at = time.monotonic()
+                self._inspecting = asyncio.create_task(self._inspect(me, others, gently=True))
             if me.primary:
                 self._promoting_until = 0.0
             if not others:
@@ -206,13 +245,19 @@ class StoreNode(Supervisor[Replica]):
             elif self.state in ("primary", "standby") or await self._patroni_answers():
                 self.say("primary" if me.primary else "standby")
         elif time.monotonic() > self._next_claim and rules.should_claim(me, others):
-            log.info("no replica sees a primary: taking the leader key")
-            await self._key.claim(self.node.name)
-            self._next_claim = time.monotonic() + SILENCE
+            await self._claim(others)
         elif not any(other.trusted for other in others) and self.absent():
             self.say(f"waiting for {self.absent()}")
         else:
             self.say("electing a primary")
+
+    async def _claim(self, others: list[Replica]) -> None:
+        """Taking the key from a replica that has just taken it would depose that one, so I say so and ask afresh."""
+        asking = (ask(self.session, self.config.node(other.name), "status", Replica) for other in others)
+        if rules.should_claim(await self.status(), [other for other in await asyncio.gather(*asking) if other]):
+            log.info("no replica sees a primary: taking the leader key")
+            self._promoting_until = self._next_claim = time.monotonic() + SILENCE
+            await self._key.claim(self.node.name)
 
     async def _patroni_answers(self) -> bool:
         try:

@@ -24,24 +24,32 @@ _AUTHORITY = "lookahead cluster authority"
 _PEM = serialization.Encoding.PEM
 
 
-def authority(config: Config) -> str:
-    """The certificate that vouches for every node, as PEM."""
+def authority(config: Config, for_outsiders: bool = False) -> str:
+    """The certificate that vouches for every node, as PEM.
+
+    A browser would trust it for any site, so the one `for_outsiders` is limited to the gateways' names.
+    """
     signs_certificates = x509.KeyUsage(False, False, False, False, False, True, True, False, False)
     builder = (
         _builder(config, _AUTHORITY)
         .add_extension(x509.BasicConstraints(ca=True, path_length=0), critical=True)
         .add_extension(signs_certificates, critical=True)
     )
+    if for_outsiders:
+        names = dict.fromkeys(name for node in config.of_role("gateway") for name in _names(node))
+        allowed = [
+            x509.IPAddress(ipaddress.ip_network(one.value)) if isinstance(one, x509.IPAddress) else one for one in names
+        ]
+        builder = builder.add_extension(x509.NameConstraints(allowed, None), critical=True)
     return _sign(config, builder)
 
 
 def credentials(config: Config, node: Node) -> str:
     """A node's private key and certificate, as PEM. It serves as a server's and as a client's."""
-    hosts = dict.fromkeys([node.host, node.listen, "localhost", "127.0.0.1", "::1"])
     uses = [ExtendedKeyUsageOID.SERVER_AUTH, ExtendedKeyUsageOID.CLIENT_AUTH]
     builder = (
         _builder(config, node.name)
-        .add_extension(x509.SubjectAlternativeName(map(_host_name, hosts)), critical=False)
+        .add_extension(x509.SubjectAlternativeName(_names(node)), critical=False)
         .add_extension(x509.ExtendedKeyUsage(uses), critical=False)
     )
     key = _key(config, node.name).private_bytes(_PEM, serialization.PrivateFormat.PKCS8, serialization.NoEncryption())
@@ -95,6 +103,10 @@ def _builder(config: Config, subject: str) -> x509.CertificateBuilder:
 
 def _sign(config: Config, builder: x509.CertificateBuilder) -> str:
     return builder.sign(_key(config, _AUTHORITY), hashes.SHA256()).public_bytes(_PEM).decode()
+
+
+def _names(node: Node) -> list[x509.GeneralName]:
+    return [*map(_host_name, dict.fromkeys([node.host, node.listen, "localhost", "127.0.0.1", "::1"]))]
 
 
 def _host_name(host: str) -> x509.GeneralName:

@@ -36,6 +36,11 @@ class Bundles:
             sealed = await asyncio.to_thread(self._seal.close, hash_, data)
         await self._store.put_bundle(hash_, sealed)
 
+    async def seal_old(self) -> None:
+        for hash_ in await self._store.bundles_in_clear():
+            if data := await self.get(hash_):
+                await self._store.replace_bundle(hash_, await asyncio.to_thread(self._seal.close, hash_, data))
+
     async def get(self, hash_: str) -> bytes | None:
         stored = await self._store.bundle(hash_)
         return stored and await asyncio.to_thread(self._seal.open_bundle, hash_, stored)

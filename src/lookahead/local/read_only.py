@@ -1,4 +1,4 @@
-"""Keeps a process and its children from changing any file, whether Python or C code tries it.
+"""Keeps a process and its children from changing any file or opening a connection, in Python or in C code.
 
 The kernel holds each system call that could, and asks the parent (seccomp's user notification). What the process
 writes to an outside file goes to a private copy, which it also reads back. It may make new folders, and new files in
@@ -36,6 +36,7 @@ _CALLS: dict[str, tuple[tuple[int | None, int | None], ...]] = {
     "symlink": ((None, 1),),
     "symlinkat": ((1, 2),),
 }
+_CALLS["connect"] = _OPEN_FILE
 _UNAVAILABLE = "openat2", "io_uring_setup"  # Their users fall back on the calls above.
 _ON_THE_NAME = "mk", "unlink", "rmdir", "rename", "link", "symlink"  # These follow no link at the path's end.
 _WRITING = os.O_WRONLY | os.O_RDWR | os.O_CREAT | os.O_TRUNC
@@ -116,7 +117,11 @@ class _Guard:
         try:
             follows = not name.startswith(_ON_THE_NAME)
             paths = [_path(task, arguments, *places, follows) for places in _CALLS[name]]
-            if name not in ("open", "openat", "creat"):
+            if name == "connect":  # That of a datagram socket sends nothing, and looking up a name needs it.
+                kind = os.getxattr(f"/proc/{task}/fd/{ctypes.c_int(arguments[0]).value}", "system.sockprotoname")
+                if not kind.startswith((b"UDP", b"NETLINK")):
+                    raise OSError(errno.EACCES, name)
+            elif name not in ("open", "openat", "creat"):
                 value = self._change(name, *paths)
             else:
                 flags = os.O_WRONLY | os.O_CREAT | os.O_TRUNC if name == "creat" else arguments[1 + (name == "openat")]

@@ -29,6 +29,10 @@ UNFENCED = frozenset({Kind.OUTCOME, Kind.UNSENT, Kind.GONE})
 """The epoch does not fence the network, so what became of an intent or a script is accepted from an earlier one."""
 
 
+SEALED = b"\x03"
+"""Begins the data of a row that is encrypted. `store.record` has the other first bytes."""
+
+
 class Unsavable(Exception):
     """The store refuses something in these batches, and always will."""
 

@@ -3,7 +3,8 @@
 Success from PostgreSQL is not enough. A commit whose wait for replicas was cancelled succeeds with a warning, and
 is then readable though one disk has it. A retry that finds its rows there writes nothing, so it waits for nobody.
 A primary that is cut off goes on answering reads. One rule covers all three: nothing is believed until a
-*barrier*, a commit that writes to the log, has followed it on the same connection with no warning.
+*barrier*, a commit that writes to the log, has followed it on the same connection with no warning. A change of the
+server's settings can end that wait with no warning, so a commit counts only if none was loaded around it.
 
 Each transaction is a single statement, so a client that is paused holds no locks.
 """
@@ -16,7 +17,8 @@ import logging
 import os
 import socket
 import time
-from collections.abc import Callable
+from collections.abc import Awaitable, Callable
+from functools import partial
 from typing import Any
 
 import psycopg
@@ -27,6 +29,10 @@ from lookahead.store.conninfo import SETTINGS, Server, logins
 log = logging.getLogger(__name__)
 
 Rows = list[tuple[Any, ...]]
+Execute = Callable[[str, Any], Awaitable[Rows]]
+
+DAMAGE_LOCK = 0x6C6F6F6B
+"""A session that has met a damaged page holds this advisory lock. A store node that sees it has its disk mended."""
 
 # With each of these settings, PostgreSQL reports a commit that a failover or a power cut can lose.
 _UNSAFE = {
@@ -41,8 +47,12 @@ _BARRIER = f"""
         set_config('client_min_messages', 'warning', true), pg_logical_emit_message(true, 'lookahead', ''::text)
 """
 _CONFIGURE = "; ".join(f"SET {name} = '{value}'" for name, value in SETTINGS.items())
+_LOADED = "SELECT pg_conf_load_time()::text"
+_DAMAGE = psycopg.errors.DataCorrupted, psycopg.errors.IndexCorrupted, psycopg.errors.UndefinedFile
+_MENDING_SECONDS = 0.5
 _PASSING = (psycopg.OperationalError, psycopg.InternalError, psycopg.InterfaceError)
 _PROBE_SECONDS = 3.0
+_LOOK_SECONDS = 30.0
 _RETRY_SECONDS = 0.2
 _COMPLAIN_SECONDS = 5.0
 
@@ -61,6 +71,7 @@ class _Link:
     def __init__(self, connection: psycopg.AsyncConnection[Any], address: Server) -> None:
         self.connection, self.address = connection, address
         self._warning: str | None = None
+        self.loaded: Rows = []  # When the server last loaded its settings, as far as is known.
         connection.add_notice_handler(self._note)
 
     def _note(self, notice: Diagnostic) -> None:
@@ -86,6 +97,12 @@ class _Link:
             if is_so:
                 raise NoQuorum(f"saved results could be lost, since this PostgreSQL server {remedy}")
 
+    async def confirm(self, seconds: float) -> None:
+        """Call after a commit that is to be believed."""
+        while (loaded := await self.execute(_LOADED, (), seconds)) != self.loaded:
+            self.loaded = loaded
+            await self.barrier(seconds)
+
     def cut(self) -> None:
         with contextlib.suppress(OSError, psycopg.Error), socket.socket(fileno=os.dup(self.connection.fileno())) as end:
             end.shutdown(socket.SHUT_RDWR)
@@ -103,6 +120,7 @@ class Primary:
         self._complained = time.monotonic() - _COMPLAIN_SECONDS + 1
         self.address: Server | None = None
         self.troubles: dict[Server, Exception] = {}  # Why each server was last passed over.
+        self.on_found: Callable[[Execute], Awaitable[None]] | None = None  # Looks at a primary before any lane uses it.
 
     async def connect(self) -> _Link:
         if self.address is None:
@@ -113,7 +131,7 @@ class Primary:
 
     async def give_up(self, link: _Link | None, error: Exception) -> None:
         self.address = None
-        self._complain(f"trying the store again after: {_first_line(error)}")
+        self.complain(f"trying the store again after: {_first_line(error)}")
         if link is not None:
             await self.hang_up(link)
 
@@ -150,7 +168,7 @@ class Primary:
         link = _Link(await psycopg.AsyncConnection.connect(autocommit=True, **self._logins[address]), address)
         self._links.add(link)
         try:
-            await link.execute(_CONFIGURE, None, _PROBE_SECONDS)
+            link.loaded = await link.execute(f"{_LOADED}; {_CONFIGURE}", None, _PROBE_SECONDS)
         except BaseException:
             await self.hang_up(link)
             raise
@@ -177,20 +195,25 @@ class Primary:
                 link = await self._open(address)
                 # A commit that waits for replicas outlives its client. The lock keeps those from using up connections.
                 await link.barrier(_PROBE_SECONDS, "pg_advisory_xact_lock(hashtext(%s))", [self._name])
+                if self.on_found:
+                    await self.on_found(partial(link.execute, seconds=_LOOK_SECONDS))
                 if not found.done():
                     found.set_result(address)
                 return
             except _PASSING as error:
                 self.troubles[address] = error
+            except psycopg.Error as error:
+                if not found.done():
+                    found.set_exception(error)
             finally:
                 if link is not None:
                     await self.hang_up(link)
             if not found.done():
                 reasons = (f"{server}: {_first_line(why)}" for server, why in self.troubles.items())
-                self._complain("waiting for the store's primary. " + "; ".join(reasons))
+                self.complain("waiting for the store's primary. " + "; ".join(reasons))
                 await asyncio.sleep(_RETRY_SECONDS)
 
-    def _complain(self, text: str) -> None:
+    def complain(self, text: str) -> None:
         if time.monotonic() - self._complained >= _COMPLAIN_SECONDS:
             self._complained = time.monotonic()
             log.warning("%s", text)
@@ -211,6 +234,14 @@ class Lane:
         Once the caller is cancelled, it is not sent again.
         Turn `barrier` off only if the statement calls the schema's `barrier()`, or nothing rests on the answer.
         """
+        while True:
+            try:
+                return await self._try(statement, values, barrier)
+            except _DAMAGE as error:  # Other statements go on meanwhile, and this one waits for another primary.
+                self._primary.complain(f"the disk of the store's primary is damaged: {_first_line(error)}")
+                await asyncio.sleep(_MENDING_SECONDS)
+
+    async def _try(self, statement: str, values: Any, barrier: bool) -> Rows:
         link = await self._free.get()
         # The driver answers a cancellation by asking the server to stop, and waits for a server that may be gone.
         answer: asyncio.Future[Rows] = asyncio.shield(
@@ -234,12 +265,17 @@ class Lane:
                     link = link or await self._primary.connect()
                     if is_abandoned():
                         return []
-                    rows = await link.execute(statement, values, self._seconds)
+                    try:
+                        rows = await link.execute(statement, values, self._seconds)
+                    except _DAMAGE:
+                        await link.execute(f"SELECT pg_advisory_lock_shared({DAMAGE_LOCK})", None, self._seconds)
+                        raise
                     if barrier:
                         await link.barrier(self._seconds)
+                    await link.confirm(self._seconds)
                     return rows
                 except _PASSING as error:
-                    if isinstance(error, psycopg.errors.ProgramLimitExceeded):  # No server would take it.
+                    if isinstance(error, (psycopg.errors.ProgramLimitExceeded, *_DAMAGE)):  # A new link is no help.
                         raise
                     if _cancelling():
                         raise asyncio.CancelledError from error

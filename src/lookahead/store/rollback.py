@@ -7,14 +7,32 @@ from lookahead.core.messages import Park
 from lookahead.core.wire import pack
 from lookahead.store.base import Ending
 
+_MAY_REPEAT = "Whatever this run did after that is not in its record, and a resume would do it again"
+
+
+def _literal(ending: Ending) -> str:
+    return f"decode('{pack(ending).hex()}', 'hex')"
+
 
 def _ending(reason: str) -> str:
-    return f"decode('{pack(Ending(PARKED, Park(reason, ''), {})).hex()}', 'hex')"
+    return _literal(Ending(PARKED, Park(reason, ""), {}))
+
+
+def fail_unfinished(cause: str, until: float) -> str:
+    """Like `park_unfinished`, while gateways run: a failed run's owner cannot write, where a parked run's can.
+
+    A run that has changed since the Unix time `until` has been dealt with, or is new.
+    """
+    ending = _literal(Ending(1, None, {"error": f"the store {cause}. {_MAY_REPEAT}"}))
+    return (
+        f"UPDATE runs SET state = 'failed', ended = now(), doubt = NULL, ending = {ending} WHERE state <> 'finished' "
+        f"AND greatest((changes -> -1 -> 0)::numeric, extract(epoch FROM greatest(submitted, ended))) <= {until}"
+    )
 
 
 def park_unfinished(cause: str) -> str:
     """A statement that parks every run that could be resumed. `cause` completes "the store"."""
-    reason = f"the store {cause}. Whatever this run did after that is not in its record, and a resume would do it again"
+    reason = f"the store {cause}. {_MAY_REPEAT}"
     return (
         f"UPDATE runs SET state = 'parked', ended = now(), doubt = NULL, ending = {_ending(reason)} "
         "WHERE state <> 'finished'"

@@ -25,3 +25,9 @@ def steps(store: str) -> list[str]:
             with open(os.path.join(folder, name), encoding="utf-8") as file:
                 texts.append(file.read())
     return texts
+
+
+def number_of(name: str) -> int:
+    """How many steps a cluster's store has had after this one."""
+    names = os.listdir(os.path.join(os.path.dirname(__file__), "postgres"))
+    return sum(other.endswith(".sql") and other <= name for other in names)

@@ -8,12 +8,14 @@ DECLARE
 BEGIN
     DELETE FROM lookahead.forgotten WHERE id = NEW.id RETURNING ending INTO why;
     IF FOUND THEN
+        IF NEW.state = 'running' THEN
+            NEW.owners := NEW.owners[:NEW.epoch - 1];
+            NEW.epoch := NEW.epoch - 1;
+        END IF;
         NEW.state := 'parked';
         NEW.ending := why;
         NEW.ended := now();
         NEW.admitted := false;
-        NEW.epoch := 0;
-        NEW.owners := '{}';
     END IF;
     RETURN NEW;
 END $$;

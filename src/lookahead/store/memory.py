@@ -1,0 +1,99 @@
+"""What a gateway remembers of the store on its own disk, so that it notices when the store has gone back in time.
+
+That happens when two replicas get old disks back, and at a restore. The replicas cannot tell. So a gateway leaves a
+mark in the store twice a second, keeps a copy, and compares them before it uses a primary. It also keeps the ids that
+it has accepted. If its own disk is lost or full, it goes on without.
+"""
+
+from __future__ import annotations
+
+import asyncio
+import json
+import logging
+from contextlib import suppress
+from pathlib import Path
+
+from lookahead.store import migrations, rollback
+from lookahead.store.postgres import PostgresStore
+from lookahead.store.primary import Execute, Lane
+
+log = logging.getLogger(__name__)
+
+_MARK_SECONDS = 0.5
+_LONGEST_LIST = 32 << 20  # Bytes, for about 500,000 ids. The list before it is kept too.
+_WENT_BACK = "went back in time, as after a restore or the return of old disks"
+_MARK = """
+    INSERT INTO marks VALUES (%(name)s, %(boot)s, greatest(extract(epoch FROM now()) * 1e6, %(last)s + 1))
+    ON CONFLICT (gateway) DO UPDATE SET boot = excluded.boot, at = greatest(excluded.at, marks.at + 1)
+    RETURNING at
+"""
+# Gateways of 0.2.0 leave no mark, and cannot read an encrypted record. Raising `version` keeps them out from then on.
+_BEGIN_SEALING = """
+    WITH begun AS (
+        UPDATE version SET sealed = true, version = greatest(version, %s) WHERE NOT sealed AND NOT EXISTS (
+            SELECT FROM gateways WHERE state <> 'dead' AND boot NOT IN (SELECT boot FROM marks)
+                AND split_part(boot, '/', 1) NOT IN (SELECT gateway FROM marks)
+        ) RETURNING 1
+    ) SELECT sealed OR EXISTS (SELECT FROM begun) FROM version
+"""
+
+
+class Memory:
+    def __init__(self, store: PostgresStore, folder: str, boot: str) -> None:
+        self._store, self._lane = store, Lane(store.primary)
+        self._names = {"name": boot.partition("/")[0], "boot": boot}
+        self._mark, self._ids, self._older_ids = (Path(folder, name) for name in ("mark", "runs", "runs.1"))
+        self._last = 0
+        with suppress(OSError, ValueError):
+            self._last = int(self._mark.read_text())
+
+    async def begin(self) -> None:
+        """Call once the store has its tables, and before anything else uses it."""
+        self._store.primary.on_found = self._compare
+        await self._compare(self._lane.run)
+        await self._leave_mark()
+
+    async def keep(self) -> None:
+        while True:
+            await asyncio.sleep(_MARK_SECONDS)
+            await self._leave_mark()
+
+    def note(self, run: str) -> None:
+        """The store has confirmed this run."""
+        with suppress(OSError), self._ids.open("a") as ids:
+            ids.write(f"\n{json.dumps([self._last, run])}")
+            if ids.tell() > _LONGEST_LIST:
+                self._ids.replace(self._older_ids)
+
+    async def _leave_mark(self) -> None:
+        [(self._last,)] = await self._lane.run(_MARK, self._names | {"last": self._last})
+        with suppress(OSError):
+            await asyncio.to_thread(self._save, self._last)
+        if not self._store.seals:
+            [(self._store.seals,)] = await self._lane.run(_BEGIN_SEALING, [migrations.number_of("062_marks.sql")])
+
+    def _save(self, mark: int) -> None:
+        self._mark.touch(0o600)
+        with self._mark.open("r+") as file:  # In place, so that no crash leaves it empty.
+            file.write(f"{mark:20}")
+
+    async def _compare(self, execute: Execute) -> None:
+        last = self._last
+        [(kept,)] = await execute("SELECT coalesce(max(at), 0) FROM marks WHERE gateway = %(name)s", self._names)
+        if kept >= last:
+            return
+        ids = await asyncio.to_thread(self._accepted_since, kept)
+        log.warning("the store %s: unfinished runs are stopped, and lost ids will park", _WENT_BACK)
+        await execute(rollback.remember_lost(_WENT_BACK, "SELECT unnest(%s::text[])"), [ids])
+        await execute(rollback.fail_unfinished(_WENT_BACK, last / 1e6 + _MARK_SECONDS), None)
+        await execute(_MARK, self._names | {"last": last})
+
+    def _accepted_since(self, mark: int) -> list[str]:
+        ids = []
+        for path in self._older_ids, self._ids:
+            with suppress(OSError), path.open("rb") as lines:
+                for line in lines:
+                    with suppress(ValueError, TypeError):
+                        last, run = json.loads(line)
+                        ids += [run] if last >= mark else []
+        return ids

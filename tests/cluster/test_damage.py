@@ -1,0 +1,148 @@
+"""A replica whose disk has lost or changed a page is mended from the others, and nothing is taken for not yet done."""
+
+import asyncio
+import os
+import shutil
+from contextlib import closing
+
+import psycopg
+import pytest
+from support.replicas import Replicas
+from support.store_nodes import StoreNodes
+from support.waiting import wait_until
+
+from lookahead import Client
+from lookahead.cluster import control
+from lookahead.store.postgres import PostgresStore
+from lookahead.store.primary import Lane
+
+PAYS = """
+import os, sys, time
+with open(sys.argv[1], "a") as file:
+    print("paid", file=file)
+print("receipt", flush=True)
+while sys.argv[2:] and not os.path.exists(sys.argv[2]):
+    time.sleep(0.1)
+"""
+ROWS = "select count(*), sum(length(data)) from filled"
+
+
+def zero(file):
+    file.write(bytes(8192))
+
+
+def flip(file):
+    os.pwrite(file.fileno(), bytes([os.pread(file.fileno(), 1, 8000)[0] ^ 1]), 8000)
+
+
+def cut(file):
+    file.truncate(8192)
+
+
+def checkpoint(primary, standby):
+    """Afterwards no replay of the log writes the standby's pages again."""
+    with primary() as first, standby() as second:
+        first.execute("checkpoint")
+        [(position,)] = first.execute("select checkpoint_lsn::text from pg_control_checkpoint()")
+        saved = "select checkpoint_lsn >= %s::pg_lsn from pg_control_checkpoint()"
+        wait_until(lambda: second.execute("checkpoint") and second.execute(saved, [position]).fetchone()[0], 120)
+
+
+def test_a_damaged_disk_does_not_pass_the_gate_and_a_whole_one_is_not_copied(tmp_path):
+    with StoreNodes(tmp_path / "cluster") as nodes:
+        name = nodes.roles()[1]
+        log = control.log_file(nodes.config, nodes.config.node(name))
+        with nodes.connect(nodes.primary()) as store:
+            store.execute("create table filled as select repeat('x', 99) as data from generate_series(1, 999)")
+            store.execute("vacuum freeze analyze filled")
+            [(path,)], rows = store.execute("select pg_relation_filepath('filled')"), store.execute(ROWS).fetchall()
+        for damage in None, zero, flip, cut:
+            checkpoint(lambda: nodes.connect(nodes.primary()), lambda: nodes.connect(name))
+            control.stop(nodes.config, name)
+            seen = len(log.read_text())
+            if damage:
+                with (nodes.data(name) / "postgres" / path).open("r+b") as file:
+                    damage(file)
+            nodes.start(name)
+            nodes.wait_until_ready()
+            with nodes.connect(name) as store:
+                assert store.execute(ROWS).fetchall() == rows
+            assert damage or "has lost a page" not in log.read_text()[seen:]
+
+
+@pytest.mark.parametrize(("table", "damage"), [("records", zero), ("runs", zero), ("records", flip)])
+def test_damage_to_a_running_primary_is_noticed_and_mended(start_cluster, scripts, tmp_path, table, damage):
+    cluster, marks, go = start_cluster("--gateways=1", "--runners=1"), tmp_path / "marks", tmp_path / "go"
+    client = Client(cluster.config)
+    client.submit(scripts.write(PAYS), [str(marks), str(go)], run_id="r")
+    wait_until(lambda: client.logs("r")[0])
+    client.cancel("r")
+    cluster.command("stop", "gateway1")
+    with psycopg.connect(client.config.conninfo(), autocommit=True, target_session_attrs="primary") as store:
+        [(folder, path)] = store.execute(
+            "select current_setting('data_directory'), pg_relation_filepath(%s)", [f"lookahead.{table}"]
+        )
+        store.execute(f"vacuum freeze analyze lookahead.{table}")
+        store.execute("checkpoint")
+        with open(os.path.join(folder, path), "r+b") as file:
+            damage(file)
+        # Fill the server's cache with other pages, which it does not log, so that it reads the disk again.
+        store.execute("create extension pg_prewarm")
+        store.execute("create unlogged table other (data text) with (fillfactor = 10)")
+        store.execute("insert into other select repeat('x', 800) from generate_series(1, 40000)")
+        for _ in range(8):
+            store.execute("select pg_prewarm('other')")
+        store.execute("drop table other")
+    cluster.command("start", "gateway1")
+    assert client.logs("r")[0] == b"receipt\n"
+    go.touch()
+    client.resume("r")
+    assert client.wait("r")[1:3] == (0, b"receipt\n") and marks.read_text() == "paid\n"
+    cluster.command("wait")
+    assert any("its disk is damaged" in log.read_text() for log in cluster.dir.glob("logs/store*.log"))
+
+
+def test_a_gateway_notices_that_two_disks_have_gone_back(start_cluster, scripts, tmp_path):
+    cluster, marks, go = start_cluster("--gateways=1", "--runners=1"), tmp_path / "marks", tmp_path / "go"
+    client, script, stores = Client(cluster.config), scripts.write(PAYS), ["store1", "store2", "store3"]
+    client.submit(script, [str(marks), str(go)], run_id="unfinished")
+    wait_until(lambda: client.logs("unfinished")[0])
+    cluster.command("stop", "--timeout=0", "gateway1", *stores)
+    for name in stores:
+        shutil.copytree(cluster.dir / "data" / name, cluster.dir / "data" / f"old {name}")
+    cluster.command("up")
+    go.touch()
+    assert client.wait("unfinished").code == client.run(script, [str(marks)], run_id="later").code == 0
+    cluster.command("stop", *stores)
+    for name in stores:
+        shutil.rmtree(cluster.dir / "data" / name)
+        (cluster.dir / "data" / f"old {name}").rename(cluster.dir / "data" / name)
+    cluster.command("up")
+    assert client.run(script, [str(marks)], run_id="later").code == 75
+    assert "went back in time" in client.wait("unfinished").run.ending.notes["error"]
+    assert marks.read_text() == "paid\n" * 2 and client.run(script, [str(marks)]).code == 0
+
+
+async def test_a_commit_that_a_changed_setting_has_let_go_does_not_count():
+    async def until(condition):
+        await asyncio.to_thread(wait_until, condition)
+
+    with closing(Replicas()) as replicas:
+        store = PostgresStore(replicas.conninfo("postgres", "primary"), "test")
+        try:
+            await store.open()
+            lane = Lane(store.primary, seconds=600)
+            await lane.run("SET statement_timeout = 0")
+            replicas.stop("standby")
+            saving = asyncio.create_task(lane.run("SELECT barrier()", barrier=False))
+            await until(lambda: replicas.sql("SELECT FROM pg_stat_activity WHERE wait_event = 'SyncRep'"))
+            replicas.sql("ALTER SYSTEM SET synchronous_standby_names = ''")
+            replicas.sql("SELECT pg_reload_conf()")
+            await until(lambda: saving.done() or store.primary.troubles)
+            assert not saving.done()
+            replicas.start("standby")
+            replicas.sql("ALTER SYSTEM RESET synchronous_standby_names")
+            replicas.sql("SELECT pg_reload_conf()")
+            await saving
+        finally:
+            await store.close()
