@@ -19,6 +19,9 @@ settings.load_profile("seeded")
 
 # A shell's background job ignores SIGINT, and so would every script that a test tries to interrupt.
 signal.signal(signal.SIGINT, signal.default_int_handler)
+# So does `nohup` with SIGHUP. A script on a runner has the default, which is also what a handler becomes in a child.
+if signal.getsignal(signal.SIGHUP) == signal.SIG_IGN:
+    signal.signal(signal.SIGHUP, lambda *_: None)
 
 QUICK = dict.fromkeys(REAL_LATENCY, 0.05) | {"ask": 0.2}
 

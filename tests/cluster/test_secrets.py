@@ -1,18 +1,24 @@
 """Nothing answers without the cluster's secret, and scripts' own secrets are kept nowhere."""
 
 import http.client
+import os
 import socket
 import ssl
 import stat
+import subprocess
 import uuid
 from pathlib import Path
 
 import psutil
 import psycopg
 import pytest
+from support.clusters import Cluster
 
+from lookahead import Client
+from lookahead.cluster import layout
 from lookahead.core import channel, tls
 from lookahead.core.config import load
+from lookahead.store.base import SEALED
 
 PATHS = [
     "/",
@@ -129,3 +135,48 @@ def test_api_keys_and_env_values_are_in_no_file_page_or_metric(cluster, scripts)
 
 def test_everything_in_the_folder_is_private(cluster):
     assert [path for path in cluster.dir.iterdir() if stat.S_IMODE(path.stat().st_mode) & 0o077] == []
+
+
+def test_a_record_is_encrypted_in_the_store(cluster, scripts):
+    secret, run = uuid.uuid4().hex, uuid.uuid4().hex
+    script = scripts.write("import os\nos.system('cp settings copy; cat settings > /dev/null')")
+    scripts.write(secret, "settings")
+    assert scripts.submit(cluster, script, options=["--run-id", run]).code == 0
+    assert secret.encode() in b"".join(Client(cluster.config).record(run).trail)
+    with psycopg.connect(load(cluster.dir).conninfo(), target_session_attrs="primary") as store:
+        rows = store.execute("SELECT data FROM lookahead.records WHERE run = %s AND data <> ''", [run]).fetchall()
+    assert rows and all(data.startswith(SEALED) and secret.encode() not in data for (data,) in rows)
+
+
+@pytest.mark.xfail(
+    subprocess.run(["unshare", "--mount", "true"], capture_output=True).returncode != 0,
+    reason="a runner that cannot make a mount namespace cannot hide files from its own user",
+    strict=True,
+)
+def test_a_script_cannot_read_the_secret(cluster, scripts):
+    script = scripts.write("""
+        import glob, os, sys
+        print("secret" in open(sys.argv[1] + "/cluster.toml").read(), glob.glob(sys.argv[1] + "/data/*/settings/*"))
+        print(os.getuid(), sorted(os.getgroups()))
+    """)
+    assert scripts.submit(cluster, script, cluster.dir).stdout == f"False []\n{os.getuid()} {sorted(os.getgroups())}\n"
+
+
+def test_the_authority_that_browsers_get_vouches_only_for_the_gateways(tmp_path):
+    config = layout.create(tmp_path, tls=True, hosts={"gateway1": "10.1.2.3", "gateway2": "gateway.test"})
+    browser = ssl.create_default_context(cadata=Cluster(tmp_path).command("certificate"))
+
+    def visit(node):
+        there, back = ssl.MemoryBIO(), ssl.MemoryBIO()
+        client = browser.wrap_bio(back, there, server_hostname=node.host)
+        server = tls.server_context(config, node).wrap_bio(there, back, server_side=True)
+        for side in client, server:
+            with pytest.raises(ssl.SSLWantReadError):
+                side.do_handshake()
+        client.do_handshake()
+
+    for gateway in config.of_role("gateway"):
+        visit(gateway)
+    for host in "bank.test", "10.1.2.4":
+        with pytest.raises(ssl.SSLCertVerificationError, match="permitted subtree"):
+            visit(config.node("gateway1")._replace(host=host))

@@ -17,18 +17,16 @@ from lookahead.client.backend import Origin
 from lookahead.client.describe import ACTIVE, STOPPABLE
 from lookahead.core.api import Conflict, UnknownRun
 from lookahead.core.errors import UsageError
-from lookahead.core.job import MIB
 from lookahead.core.messages import Output
 from lookahead.core.polling import holds_within
-from lookahead.core.settings import MODULE, WHOLE_STDOUT, run_folder, state_folder
-from lookahead.script.journal import spool
+from lookahead.core.settings import MODULE, run_folder, state_folder
+from lookahead.script.journal import logs, spool
 from lookahead.store import sqlite
 from lookahead.store.base import Kind, Run
 from lookahead.store.record import Record
 
 _POLL_SECONDS = 0.05
 _STOP_SECONDS = 5.0
-_STREAMS = {1: "stdout", 2: "stderr"}
 
 
 def started_as(run: str) -> tuple[Origin, str]:
@@ -77,7 +75,7 @@ class Local:
         if Kind.TRAIL in kinds:
             record.trail = spool.read(spool.trail_of(run))
         if Kind.OUTPUT in kinds:
-            for output in _output_after(run, {1: 0, 2: 0}):
+            for output in _news(_readers(run)):
                 record.output[output.stream] += output.data
         return record
 
@@ -86,11 +84,11 @@ class Local:
         return started_as(run)[0]
 
     def follow(self, run: str) -> Iterator[Output | Run]:
-        seen = {1: 0, 2: 0}
+        readers = _readers(run)
         while True:
             now = self.run(run)
             is_over = now.state not in ACTIVE and not _is_being_written(run)
-            yield from _output_after(run, seen)
+            yield from _news(readers)
             if is_over:
                 yield now
                 return
@@ -182,7 +180,7 @@ def _locked(path: Path) -> Iterator[None]:
 
 def _is_being_written(run: str) -> bool:
     """Whether what a resumed script has printed may still be on its way to the log."""
-    with suppress(FileNotFoundError), _file(run, WHOLE_STDOUT).open("rb") as log:
+    with suppress(FileNotFoundError), _file(run, logs.WHOLE).open("rb") as log:
         try:
             fcntl.flock(log, fcntl.LOCK_SH | fcntl.LOCK_NB)
         except BlockingIOError:
@@ -190,11 +188,11 @@ def _is_being_written(run: str) -> bool:
     return False
 
 
-def _output_after(run: str, seen: dict[int, int]) -> Iterator[Output]:
-    for number, name in _STREAMS.items():
-        name = WHOLE_STDOUT if number == 1 and _file(run, WHOLE_STDOUT).exists() else name
-        with suppress(FileNotFoundError), _file(run, name).open("rb") as file:
-            file.seek(seen[number])
-            while data := file.read(MIB):
-                seen[number] += len(data)
-                yield Output(number, seen[number] - len(data), data)
+def _readers(run: str) -> dict[int, logs.Reader]:
+    return {number: logs.Reader(run_folder(run), number) for number in logs.NAMES}
+
+
+def _news(readers: dict[int, logs.Reader]) -> Iterator[Output]:
+    for number, reader in readers.items():
+        for data in reader.news():
+            yield Output(number, reader.offset - len(data), data)

@@ -1,18 +1,21 @@
-"""Tells from a module's code whether it may read standard input. Comments and prompts do not count."""
+"""Tells from a module's code whether it may read standard input. The word "input" in a text does not count."""
 
 from __future__ import annotations
 
 import re
 import warnings
 
-_MENTION = re.compile(rb"stdin|\b(input|fileinput|FileType)\b|\b(open|fdopen|read|FileIO)\(\s*0\b")
-_NAMES = frozenset({"stdin", "__stdin__", "fileinput", "FileType"})
+_MENTION = re.compile(rb"stdin|\b(input|fileinput|FileType|click|typer|getpass|Prompt|Confirm)\b|\b(open|fdopen|read|FileIO)\(\s*0\b")
+_NAMES = frozenset({"stdin", "__stdin__", "fileinput", "FileType", "getpass", "Prompt", "Confirm"})
+_IN_A_COMMENT = re.compile(rb"#.*\bstdin\b")  # The way to say so of a library that does the reading.
 _OF_A_CHILD = frozenset({"write", "writelines", "flush", "close", "drain", "write_eof", "send"})
 
 
 def reads_stdin(source: bytes) -> bool:
     if not _MENTION.search(source):
         return False
+    if _IN_A_COMMENT.search(source):
+        return True
     import ast
 
     try:
@@ -29,6 +32,8 @@ def reads_stdin(source: bytes) -> bool:
     for node in nodes:
         match node:
             case ast.Call(func=ast.Name(id="input") | ast.Attribute(attr="input")):
+                return True
+            case ast.Attribute(value=ast.Name(id="click" | "typer"), attr="confirm" | "prompt" | "File"):
                 return True
             case ast.Name(id="input") if not is_variable:
                 return True

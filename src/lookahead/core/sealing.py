@@ -1,13 +1,11 @@
-"""Encryption of what the cluster keeps on disk and may hold secrets: environments, shipped folders and kept files."""
+"""Encryption of what is kept on disk and may hold secrets: records, environments, shipped folders and kept files."""
 
 from __future__ import annotations
 
-import os
+from os import urandom  # Before it has a stand-in, which would give a resumed run the same nonces again.
 
 from cryptography.exceptions import InvalidTag
 from cryptography.hazmat.primitives.ciphers.aead import AESGCM
-
-from lookahead.core.bundle import BadBundle
 
 _FORMAT = b"\x01"  # AES-256-GCM. This byte is followed by the nonce and the ciphertext.
 _START = len(_FORMAT) + 12
@@ -20,7 +18,7 @@ class Seal:
         self._cipher = AESGCM(key)
 
     def close(self, name: str, data: bytes) -> bytes:
-        nonce = os.urandom(_START - len(_FORMAT))
+        nonce = urandom(_START - len(_FORMAT))
         return _FORMAT + nonce + self._cipher.encrypt(nonce, data, name.encode())
 
     def open(self, name: str, sealed: bytes) -> bytes | None:
@@ -33,5 +31,7 @@ class Seal:
     def open_bundle(self, name: str, stored: bytes) -> bytes:
         """Bundles of format 1 were stored in clear. They begin with zlib's header."""
         if (data := self.open(name, stored) if stored.startswith(_FORMAT) else stored) is None:
+            from lookahead.core.bundle import BadBundle
+
             raise BadBundle("it was encrypted under another secret; restore the cluster's secret")
         return data

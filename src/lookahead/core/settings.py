@@ -12,7 +12,6 @@ from lookahead.core.wire import record
 _ID_CHARACTERS = frozenset("abcdefghijklmnopqrstuvwxyzABCDEFGHIJKLMNOPQRSTUVWXYZ0123456789-_.")
 
 MODULE = "-m"  # In place of a script's path: its first argument names a module to run.
-WHOLE_STDOUT = "stdout.whole"  # In the folder of a local run that was resumed: see `local.again`.
 
 
 @record

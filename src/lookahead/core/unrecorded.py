@@ -4,7 +4,7 @@ from __future__ import annotations
 
 import os
 
-from lookahead.core import wire
+from lookahead.core import vault, wire
 from lookahead.core.errors import UsageError
 
 TYPE_CHECKING = False
@@ -21,19 +21,15 @@ def path_in(folder: str) -> str:
 def begin(folder: str, run: str, script: str, args: tuple[str, ...]) -> int:
     """Returns a descriptor to which to add the messages that the sidecar would have been sent."""
     fd = os.open(path_in(folder), os.O_WRONLY | os.O_CREAT | os.O_TRUNC, 0o600)
-    add(fd, wire.pack((_VERSION, run, script, args)))
+    vault.append(fd, vault.current(), wire.pack((_VERSION, run, script, args)))
     return fd
-
-
-def add(fd: int, data: bytes | bytearray) -> None:
-    while data:
-        data = data[os.write(fd, data) :]
 
 
 def parse(data: bytes) -> tuple[str, str, tuple[str, ...], list[Any]] | None:
     """The run's id, its script, its arguments and its messages. None if not even the first three were written."""
     reader = wire.reader()
-    reader.feed(data)
+    is_in_clear = data.startswith(b"\x94")  # From 0.2.0.
+    reader.feed(data if is_in_clear else b"".join(map(vault.current().open, vault.frames(data)[0])))
     if (head := next(reader, None)) is None:
         return None
     if head[0] != _VERSION:

@@ -15,9 +15,11 @@ import subprocess
 import sys
 from contextlib import suppress
 
-from lookahead.core.settings import WHOLE_STDOUT, run_folder
+from lookahead.core import vault
+from lookahead.core.settings import run_folder
 from lookahead.local.launch import launch
 from lookahead.script.inputs import stdin
+from lookahead.script.journal import logs
 from lookahead.store.sqlite import read_launch
 
 _SCRIPT = "from lookahead.local.again import become_script; become_script()"
@@ -41,7 +43,7 @@ def become_script() -> None:
 
 def main(run: str) -> int:
     """The log stays locked until it has all that the script printed."""
-    path = os.path.join(run_folder(run), WHOLE_STDOUT)
+    path = os.path.join(run_folder(run), logs.WHOLE)
     with open(os.open(f"{path}.new", os.O_WRONLY | os.O_CREAT | os.O_TRUNC, 0o600), "wb", buffering=0) as log:
         fcntl.flock(log, fcntl.LOCK_EX)
         os.replace(f"{path}.new", path)
@@ -54,7 +56,7 @@ def main(run: str) -> int:
                 if not (data := script.stdout.read(1 << 20)):  # One read empties a pipe.
                     break
                 with suppress(OSError):  # A full disk stops the run by itself.
-                    log.write(data)
+                    vault.append(log.fileno(), vault.current(), data)
     while script.stdout.read(1 << 16):  # A process that the script left running must not die of a broken pipe.
         pass
     return script.wait()

@@ -12,7 +12,7 @@ import sys
 from contextlib import suppress
 from time import monotonic
 
-from lookahead.core import bytecode, descriptors, unrecorded, wire
+from lookahead.core import bytecode, descriptors, unrecorded, vault, wire
 from lookahead.core.messages import Exit
 from lookahead.local.crowd import BACKLOG, PAUSE, Crowd, is_urgent
 
@@ -55,7 +55,7 @@ def serve(folder: str, pid: str) -> None:
         os.set_inheritable(fd, False)
     os.unlink(unrecorded.path_in(folder))
     with open(os.path.join(folder, "launch"), "rb") as file:
-        _, script, args, _, settings = wire.unpack(file.read())
+        _, script, args, _, settings = wire.unpack(vault.current().open(file.read()))
     gc.disable()
     attend(_LINK, int(pid), settings, script, args, None, None)
     os._exit(0)
@@ -66,7 +66,7 @@ class Dormant:
 
     def __init__(self, file: int, crowd: Crowd | None) -> None:
         """`file` is from `unrecorded.begin`. With no `crowd` to take turns in, only a need wakes the sidecar."""
-        self._file, self._crowd = descriptors.keep(file), crowd
+        self._file, self._crowd, self._vault = descriptors.keep(file), crowd, vault.current()
         self._kept = bytearray(b"\n")  # The line that the shell waits for.
         self._heard = self._asked = monotonic()
         self._is_due = self._has_ended = False
@@ -85,7 +85,7 @@ class Dormant:
         return self._kept
 
     def end(self) -> None:
-        unrecorded.add(self._file, self._kept[1:])
+        vault.append(self._file, self._vault, bytes(self._kept[1:]))
 
     def _has_turn(self) -> bool:
         if not self._crowd or (now := monotonic()) < self._asked + PAUSE:

@@ -9,10 +9,12 @@ import struct
 import time
 from contextlib import suppress
 
+from lookahead.core import vault
 from lookahead.core.errors import say
 from lookahead.core.limits import verdict
 from lookahead.core.settings import Settings, run_folder
 from lookahead.runner import family
+from lookahead.script.journal import logs
 
 TYPE_CHECKING = False
 if TYPE_CHECKING:
@@ -102,10 +104,10 @@ def _script_has_it(news: signal.struct_siginfo) -> bool:
 def _stop(run: str, code: int, reason: str) -> NoReturn:
     """This process holds the script's socket too, so the sidecar looks for the verdict only after it is written."""
     say(reason)
-    notes = {_verdict_file(run): str(code), os.path.join(run_folder(run), "stderr"): f"lookahead: {reason}\n"}
-    for path, text in notes.items():
-        with suppress(OSError), open(os.open(path, os.O_WRONLY | os.O_CREAT | os.O_APPEND, 0o600), "w") as file:
-            file.write(text)
+    with suppress(OSError), open(os.open(_verdict_file(run), os.O_WRONLY | os.O_CREAT, 0o600), "w") as file:
+        file.write(str(code))
+    with suppress(OSError):
+        vault.append(logs.begin(run_folder(run), logs.NAMES[2]), vault.current(), f"lookahead: {reason}\n".encode())
     os._exit(code)
 
 

@@ -10,13 +10,13 @@ import sys
 import time
 from contextlib import suppress
 
-from lookahead.core import descriptors, hashing, unrecorded, wire
+from lookahead.core import descriptors, hashing, unrecorded, vault, wire
 from lookahead.core.errors import UsageError, say
-from lookahead.core.settings import MODULE, WHOLE_STDOUT, Settings, run_folder, state_folder
+from lookahead.core.settings import MODULE, Settings, run_folder, state_folder
 from lookahead.local import dormant
 from lookahead.local.crowd import Crowd
 from lookahead.script import link
-from lookahead.script.journal import spool, trail
+from lookahead.script.journal import logs, spool, trail
 
 TYPE_CHECKING = False
 if TYPE_CHECKING:
@@ -55,10 +55,10 @@ def launch(script: str, args: Sequence[str], settings: Settings, is_again: bool 
         record = spool.Spool(spool.trail_of(settings.run_id))
         if record.saved:
             _restore_hashing(trail.decode(record.saved[0]).hash_seed)
-        with open(os.open(os.path.join(folder, "launch"), os.O_WRONLY | os.O_CREAT | os.O_TRUNC, 0o600), "wb") as file:
-            file.write(wire.pack((_LAUNCH_VERSION, path, tuple(args), os.getcwd(), settings)))
+        _note_launch(folder, wire.pack((_LAUNCH_VERSION, path, tuple(args), os.getcwd(), settings)))
+        logs.clear(folder, but_whole=is_again)
         if not is_again:
-            _note_streams(folder)
+            _note_input(folder)
     except OSError as error:
         raise UsageError(f"cannot keep the run's state ({error}): set LOOKAHEAD_STATE to a writable folder") from None
     crowd, is_new = Crowd(), not (record.saved or os.path.exists(unrecorded.path_in(folder)))
@@ -92,11 +92,21 @@ def launch(script: str, args: Sequence[str], settings: Settings, is_again: bool 
         raise
 
 
-def _note_streams(folder: str) -> None:
+def _note_launch(folder: str, data: bytes) -> None:
+    """No crash may leave a run without it. The first is put on the disk with the run's first side effect."""
+    path = os.path.join(folder, "launch")
+    with open(os.open(f"{path}.new", os.O_WRONLY | os.O_CREAT | os.O_TRUNC, 0o600), "wb") as file:
+        file.write(vault.current().close(data))
+        if os.path.exists(path):
+            file.flush()
+            os.fsync(file.fileno())
+    os.replace(f"{path}.new", path)
+
+
+def _note_input(folder: str) -> None:
     """Note where the input is, if `resume` could open it again: a file, or nothing at all."""
-    for name in WHOLE_STDOUT, "stdin":
-        with suppress(FileNotFoundError):
-            os.unlink(os.path.join(folder, name))
+    with suppress(FileNotFoundError):
+        os.unlink(os.path.join(folder, "stdin"))
     with suppress(OSError):
         given = os.fstat(0)
         path = os.readlink("/proc/self/fd/0") if stat.S_ISREG(given.st_mode) else os.devnull

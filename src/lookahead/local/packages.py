@@ -37,6 +37,9 @@ def use(changes: dict[str, str]) -> None:
         first = int(not sys.flags.safe_path)  # Before that comes the script's folder.
         sys.path.insert(next(n for n, entry in enumerate(sys.path) if n >= first and entry not in own), packages)
         os.environ.update(changes)
+        for name in list(sys.modules):  # The runtime has what it needs of these, and the script gets its own versions.
+            if name.partition(".")[0] in ("cryptography", "_cffi_backend") and os.path.isdir(f"{packages}/cffi"):
+                del sys.modules[name]
 
 
 def suggest(script: str) -> None:

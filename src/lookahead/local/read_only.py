@@ -178,6 +178,10 @@ class _Guard:
         if name.startswith(("unlink", "rename")) and not any(map(os.path.isdir, paths)):
             places = [path if self._is_own(path) else self._copy(path) for path in paths]
             shutil.move(places[0], places[1]) if places[1:] else os.unlink(places[0])
+        elif name.startswith("link"):
+            shutil.copy2(
+                self._copies.get(paths[0], paths[0]), paths[1] if self._is_own(paths[1]) else self._copy(paths[1])
+            )
         return 0
 
 

@@ -8,7 +8,7 @@ import select
 import time
 from contextlib import suppress
 
-from lookahead.core import unrecorded, wire
+from lookahead.core import unrecorded, vault, wire
 from lookahead.core.messages import Exit, Made
 from lookahead.core.settings import Settings, run_folder
 from lookahead.local import aftermath
@@ -56,7 +56,8 @@ def _stand_by(fd: int, settings: Settings, script: str, args: Args, terminal: in
             if news and type(last := news[-1]) is Exit:
                 if terminal is not None and made:
                     _sum_up(settings.run_id, terminal, made, last)
-                return unrecorded.add(unrecorded.begin(folder, settings.run_id, script, args), heard)
+                file = unrecorded.begin(folder, settings.run_id, script, args)
+                return vault.append(file, vault.current(), bytes(heard))
         if pause or crowd.is_here():
             if crowd.take_turn(time.monotonic() - heard_at):
                 break

@@ -37,6 +37,7 @@ def parse_quotas(flags: Iterable[str]) -> tuple[dict[str, int], dict[str, tuple[
     sizes: dict[str, dict[str, int]] = {}
     for flag in flags:
         name, _, terms = flag.partition("=")
+        units = set()
         for term in terms.lower().split(","):
             digits = term.rstrip("rtpm ")
             unit = _UNITS.get(term[len(digits) :].strip())
@@ -45,6 +46,11 @@ def parse_quotas(flags: Iterable[str]) -> tuple[dict[str, int], dict[str, tuple[
                     f"--quota {flag}: write NAME=N with a whole number above 0, such as model=16 for 16 calls at once,"
                     " or model=16,600rpm,90000tpm to limit requests and tokens a minute too"
                 )
+            if unit in units:
+                raise UsageError(
+                    f"--quota {flag} gives its {unit} twice: write numbers whole, and units as in 16,600rpm"
+                )
+            units.add(unit)
             sizes.setdefault(name.strip(), {})[unit] = int(digits)
     slots = {name: size["slots"] for name, size in sizes.items() if "slots" in size}
     rates = {name: (size.get("requests"), size.get("tokens")) for name, size in sizes.items() if set(size) != {"slots"}}

@@ -28,6 +28,7 @@ class Launch(NamedTuple):
     trail: tuple[bytes, ...]
     shadowed: tuple[str, ...]  # Modules to forget, because the script's folder has its own.
     watched: tuple[str, ...]  # Libraries that could have been warm. The keeper says which the script imports.
+    hidden: tuple[str, ...] = ()  # Paths that the script must not read.
 
 
 class Descriptors(NamedTuple):

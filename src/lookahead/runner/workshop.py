@@ -18,7 +18,7 @@ from lookahead.core.config import Config, Node, Quota
 from lookahead.core.job import MIB, Job
 from lookahead.core.nodes import Assign, Prepare
 from lookahead.core.sealing import Seal
-from lookahead.runner import dependencies, harvest, imports
+from lookahead.runner import dependencies, harvest, hiding, imports
 from lookahead.runner.folders import Folder, Folders
 from lookahead.runner.launch import Descriptors, Launch, search_path
 from lookahead.runner.pressure import Pressure
@@ -57,6 +57,7 @@ class Workshop:
     def __init__(self, config: Config, node: Node) -> None:
         data, self.folders = Path(node.data), Folders(config.key("folder paths"))
         self.seal = Seal(config.key("folders"))
+        self._hidden = hiding.secret_places(config)
         self._bundles = data / "bundles"
         self.branch_counts = data / "branches"
         for folder in (self._bundles, self.branch_counts):
@@ -86,7 +87,14 @@ class Workshop:
             interpreter = await self.interpreters.pick(libraries.warm, env, own)
             shadowed = tuple(own.intersection(interpreter.warmed.modules))
             launch = Launch(
-                str(folder), job._replace(stdin=b""), env, settings, assign.trail, shadowed, libraries.watched
+                str(folder),
+                job._replace(stdin=b""),
+                env,
+                settings,
+                assign.trail,
+                shadowed,
+                libraries.watched,
+                self._hidden,
             )
             keeper, agent = socket.socketpair(), socket.socketpair()
             for near, far in (keeper, agent):

@@ -22,7 +22,7 @@ from typing import Any, NoReturn
 
 from lookahead import dialects, transport
 from lookahead.core import wire
-from lookahead.runner import family, keeper, rehearsal
+from lookahead.runner import family, hiding, keeper, rehearsal
 from lookahead.runner.launch import Descriptors, Launch, Warmed, search_path
 from lookahead.runner.sightings import Sightings
 from lookahead.script import boot
@@ -114,6 +114,7 @@ def _attempt(fds: Descriptors) -> NoReturn:
     seen = Sightings(tuple(name for name in launch.watched if name not in sys.modules))
     keeper.fork(fds.keeper, fds.place, (fds.agent, 0, 1, 2), launch.job.memory_limit, seen)
     os.close(fds.folder_lock)
+    hiding.hide(launch.hidden)
     _settle_in(launch)
     seen.watch()
     boot.execute(fds.agent, launch.job.script, launch.job.args, launch.settings, launch.trail)

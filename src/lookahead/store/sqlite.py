@@ -10,7 +10,7 @@ import time
 from collections.abc import Callable, Collection, Iterator, Sequence
 from typing import TYPE_CHECKING
 
-from lookahead.core import unrecorded
+from lookahead.core import unrecorded, vault
 from lookahead.core.errors import UsageError
 from lookahead.core.messages import Exit, Made
 from lookahead.core.settings import Settings, run_folder, state_folder
@@ -55,13 +55,14 @@ def _upgrade(db: sqlite3.Connection, version: int) -> None:
 
 def _run(db: sqlite3.Connection) -> Run | None:
     found = db.execute("SELECT info FROM run").fetchone()
-    run: Run | None = unpack(found[0]) if found else None
+    run: Run | None = unpack(vault.current().open(found[0])) if found else None
     return run
 
 
 def _rows(db: sqlite3.Connection, kinds: Collection[Kind]) -> list[Row]:
     query = f"SELECT kind, key, number, data FROM rows WHERE kind IN ({','.join('?' * len(kinds))})"
-    return [Row(*row) for row in db.execute(query, tuple(kinds))]
+    found, open_ = db.execute(query, tuple(kinds)), vault.current().open
+    return [Row(kind, key, number, open_(data)) for kind, key, number, data in found]
 
 
 class SqliteStore:
@@ -69,7 +70,7 @@ class SqliteStore:
 
     def __init__(self, run_id: str) -> None:
         self._folder = run_folder(run_id)
-        self._id = run_id
+        self._id, self._vault = run_id, vault.current()
         path = os.path.join(self._folder, _FILE)
         os.makedirs(self._folder, 0o700, exist_ok=True)
         os.close(os.open(path, os.O_CREAT | os.O_WRONLY, 0o600))  # SQLite gives its other files the same mode.
@@ -123,7 +124,7 @@ class SqliteStore:
                     if batch.ending:
                         state = "parked" if batch.ending.park else "finished"
                         self._describe(run._replace(state=state, ended=now, ending=batch.ending))
-                self._db.executemany("INSERT OR IGNORE INTO rows VALUES (?, ?, ?, ?)", rows)
+                self._db.executemany("INSERT OR IGNORE INTO rows VALUES (?, ?, ?, ?)", map(self._sealed, rows))
         if durable and self._trail is not None:
             getattr(os, "fdatasync", os.fsync)(self._trail)  # The script has been at it meanwhile, so it is quick.
         if not fenced and any(ending and not ending.park and ending.code >= 0 for *_, ending in batches):
@@ -143,7 +144,10 @@ class SqliteStore:
             self._trail = None
 
     def _describe(self, run: Run) -> None:
-        self._db.execute("INSERT OR REPLACE INTO run (rowid, info) VALUES (1, ?)", (pack(run),))
+        self._db.execute("INSERT OR REPLACE INTO run (rowid, info) VALUES (1, ?)", (self._vault.close(pack(run)),))
+
+    def _sealed(self, row: Row) -> Row:
+        return row._replace(data=self._vault.close(row.data))
 
     def _move_log(self) -> None:
         self._unmoved = 0
@@ -155,7 +159,8 @@ class SqliteStore:
         # Closing a descriptor of the database would drop SQLite's locks on it, so a checkpoint syncs that.
         self._db.execute("PRAGMA wal_checkpoint")
         trail = os.path.join(self._folder, "trail")
-        for path in trail, self._folder, os.path.dirname(self._folder):
+        launch = [*filter(os.path.exists, [os.path.join(self._folder, "launch")])]
+        for path in trail, *launch, self._folder, os.path.dirname(self._folder):
             fd = os.open(path, os.O_RDONLY | (os.O_CREAT if path == trail else 0), 0o600)
             try:
                 os.fsync(fd)
@@ -282,7 +287,7 @@ def adopt(folder: str) -> None:
 def read_launch(folder: str) -> tuple[str, tuple[str, ...], str, Settings]:
     """How a run was last started: its script, arguments, working folder and settings."""
     with open(os.path.join(folder, "launch"), "rb") as file:
-        version, script, args, cwd, settings = unpack(file.read())
+        version, script, args, cwd, settings = unpack(vault.current().open(file.read()))
     if version != 1:
         raise UsageError(f"the run in {folder} was started by a newer version of lookahead: upgrade")
     return script, args, cwd, settings
@@ -292,7 +297,7 @@ def _unrecorded_run(folder: str) -> Run | None:
     """A first attempt that is running, and whose sidecar has not begun the record."""
     try:
         script, args, _, settings = read_launch(folder)
-    except (OSError, ValueError):  # It is being written.
+    except OSError:  # It has not been written yet.
         return None
     return Run(settings.run_id, script, args, "running", 1, launched(settings.run_id))
 

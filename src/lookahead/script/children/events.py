@@ -49,7 +49,7 @@ class Events:
             if self.room < 0:
                 return
             self.room -= len(piece := data[at : at + raw.CHUNK])
-            self.add(OVERFLOW) if self.room < 0 else self.add(tag, fd, when, private.cut(piece), *more)
+            self.add(OVERFLOW) if self.room < 0 else self.add(tag, fd, when, private.cut_keys(piece), *more)
             self._recorder.flush()
 
     def start_over(self, pid: int = 0, born: int | None = None) -> None:

@@ -1,10 +1,14 @@
-"""Keeps the values of secret environment variables out of saved results: text that holds one is saved with its name."""
+"""Lets a key be rotated before a resume: text that holds a secret variable's value is compared by the variable's name.
+
+Records are encrypted whole, so no secret depends on being found here.
+"""
 
 from __future__ import annotations
 
 import os
 
 SHORTEST = 6  # A shorter value turns up in results by chance.
+_SHORTEST_KEY = 20  # Letters and digits in a row.
 _WORDS = ("KEY", "TOKEN", "SECRET", "PASSW", "CREDENTIAL")
 _names: dict[bytes, str] = {}  # By value, the longest first.
 _count = -1  # Of all variables, when they were last looked through.
@@ -44,6 +48,18 @@ def cut(data: bytes) -> Pieces:
         if value in data:
             return tuple(piece for part in data.split(value) for piece in (name, *cut(part)))[1:]
     return (data,)
+
+
+def cut_keys(data: bytes) -> Pieces:
+    """For what replay will give back. A value such as 100000 or "postgres" may be there by chance, so it stays."""
+    pieces = cut(data)
+    values = {name: value for value, name in _names.items()} if pieces[1:] else {}
+    return tuple(piece if isinstance(piece, bytes) or _is_random(values[piece]) else values[piece] for piece in pieces)
+
+
+def _is_random(value: bytes) -> bool:
+    words = bytes(byte if bytes([byte]).isalnum() else 32 for byte in value).split()
+    return any(len(word) >= _SHORTEST_KEY and not (word.isalpha() and word.islower()) for word in words)
 
 
 def join(pieces: Pieces) -> bytes:

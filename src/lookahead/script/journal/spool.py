@@ -3,17 +3,13 @@
 from __future__ import annotations
 
 import os
-from os import write  # Before it has a stand-in.
-from zlib import crc32
 
-from lookahead.core import descriptors
+from lookahead.core import descriptors, vault
 from lookahead.core.settings import run_folder
 
 TYPE_CHECKING = False
 if TYPE_CHECKING:
     from collections.abc import Iterable
-
-_HEAD = 8  # An entry's length and checksum.
 
 
 def trail_of(run_id: str) -> str:
@@ -21,20 +17,21 @@ def trail_of(run_id: str) -> str:
 
 
 def read(path: str) -> list[bytes]:
-    """The whole entries. One that a crash cut short is left out."""
+    """The whole entries. Those of a write that a crash cut short are left out."""
+    return _read(path)[0]
+
+
+def _read(path: str) -> tuple[list[bytes], int]:
+    """Each write is one encrypted frame, with a frame inside for each entry. Up to 0.2.0 there were only the latter."""
     try:
         with open(path, "rb") as file:
-            data = file.read()
+            writes, length = vault.frames(file.read())
     except FileNotFoundError:
-        return []
-    entries, at = [], 0
-    while size := int.from_bytes(data[at : at + 4]):
-        entry = data[at + _HEAD : at + _HEAD + size]
-        if len(entry) < size or crc32(entry) != int.from_bytes(data[at + 4 : at + _HEAD]):
-            break
-        entries.append(entry)
-        at += _HEAD + size
-    return entries
+        return [], 0
+    entries = []
+    for data in writes:
+        entries += vault.frames(vault.current().open(data))[0] if vault.is_sealed(data) else [data]
+    return entries, length
 
 
 def append(run_id: str, entry: bytes) -> None:
@@ -48,14 +45,15 @@ def append(run_id: str, entry: bytes) -> None:
 
 class Spool:
     def __init__(self, path: str) -> None:
-        self.saved = read(path)
+        self.saved, length = _read(path)
+        self._vault = vault.current()
+        self._vault.prepare()
         self._fd = descriptors.keep(os.open(path, os.O_WRONLY | os.O_CREAT | os.O_APPEND, 0o600))
-        os.ftruncate(self._fd, sum(_HEAD + len(entry) for entry in self.saved))
+        os.ftruncate(self._fd, length)
 
     def write(self, entries: Iterable[bytes]) -> None:
-        data = b"".join([(len(entry) << 32 | crc32(entry)).to_bytes(_HEAD) + entry for entry in entries])
-        while data:
-            data = data[write(self._fd, data) :]
+        if data := b"".join(map(vault.frame, entries)):
+            vault.append(self._fd, self._vault, data)
 
     def sync(self) -> None:
         getattr(os, "fdatasync", os.fsync)(self._fd)

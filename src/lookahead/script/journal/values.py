@@ -115,7 +115,7 @@ def _secret_parts(value: Any) -> tuple[int, private.Pieces] | None:
     if type(value) in (str, bytes, bytearray):
         data = value.encode(errors="surrogatepass") if type(value) is str else bytes(value)
         if private.is_in(data):
-            return _SECRET_TAGS[type(value)], private.cut(data)
+            return _SECRET_TAGS[type(value)], private.cut_keys(data)
     return None
 
 

@@ -9,9 +9,11 @@ from contextlib import suppress
 from functools import partial
 from os import write as plain_write
 
-from lookahead.core import descriptors
+from lookahead.core import descriptors, vault
 from lookahead.core.threads import RLock, get_ident
 from lookahead.script.files import leases
+from lookahead.script.journal.logs import NAMES as LOG_NAMES
+from lookahead.script.journal.logs import begin as begin_log
 from lookahead.script.patches import replace
 
 TYPE_CHECKING = False
@@ -42,13 +44,13 @@ class Streams:
         self._in_text: set[int] = set()  # Threads that are in a text stream's method, which may call its buffer's.
         self._lock = RLock()
         self._logs: dict[int, int] = {}
+        self._vault = vault.current()
         self.sizes = [0, 0, 0]  # How much has gone to each descriptor.
         self.before_write: Callable[[], None] | None = None  # What children have printed comes first.
         self._room = dict.fromkeys((1, 2), _LOGGED if logs else 0)
         for fd, name in enumerate(("stdout", "stderr"), 1):
             if logs:
-                log = os.open(os.path.join(logs, name), os.O_WRONLY | os.O_CREAT | os.O_TRUNC, 0o600)
-                self._logs[fd] = descriptors.keep(log)
+                self._logs[fd] = descriptors.keep(begin_log(logs, LOG_NAMES[fd]))
             if buffer := getattr(getattr(sys, name), "buffer", None):
                 raw = getattr(buffer, "raw", buffer)
                 raw.write, raw.isatty = partial(self._write_raw, raw.write, fd), prefix.asking(raw.isatty)
@@ -186,11 +188,12 @@ class Streams:
         return count
 
     def _log(self, fd: int, data: bytes | memoryview) -> None:
-        if (room := self._room[fd]) > 0:
+        if (room := self._room[fd]) > 0 and data:
             try:
-                self._room[fd] = room = room - plain_write(self._logs[fd], data[:room])
-                if not room:
-                    plain_write(self._logs[2], _LOG_IS_FULL % (b"output" if fd == 1 else b"error"))
+                self._room[fd] = room - len(data)
+                vault.append(self._logs[fd], self._vault, bytes(data[:room]))
+                if room <= len(data):
+                    vault.append(self._logs[2], self._vault, _LOG_IS_FULL % (b"output" if fd == 1 else b"error"))
             except OSError:  # `suppress` would take a fifth of an unbuffered print's time.
                 pass
         if fd == 1:

@@ -1,0 +1,1 @@
+-- From here on, `info` and `data` are encrypted: see `core.vault`. This step keeps earlier releases out.

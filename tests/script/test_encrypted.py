@@ -1,0 +1,83 @@
+"""Nothing in the state folder tells a secret, whatever its name, and replay gives back what was read."""
+
+import shutil
+import uuid
+
+import pytest
+
+from lookahead.script.files.contents import is_credential
+
+LEAKS = """
+import json, secrets, subprocess, urllib.request
+from agent_tools import ask
+settings = json.load(open("settings.json"))
+ask(settings["password"])
+subprocess.run(["sh", "-c", "echo $DATABASE_URL"], capture_output=True)
+try:
+    urllib.request.urlopen(os.environ["AGENT_URL"] + "/hooks/" + os.environ["DATABASE_URL"], b"")
+except OSError:
+    pass
+print(tool(lambda: secrets.token_hex(16))(), sys.argv[1], flush=True)
+print(settings, file=sys.stderr)
+crash()
+subprocess.run(["sh", "-c", "kill -9 $PPID", settings["password"]])
+"""
+
+
+def places_of(secret, folder):
+    return [path.name for path in folder.rglob("*") if path.is_file() and secret.encode() in path.read_bytes()]
+
+
+def test_no_file_of_a_run_holds_a_value_in_clear(attempts):
+    secret = uuid.uuid4().hex
+    (attempts.cwd / "settings.json").write_text(f'{{"password": "{secret}"}}')
+    attempts.write(LEAKS)
+    how = attempts.how({"DATABASE_URL": secret})
+    for code in -9, 75:
+        outcome = attempts.scripts.ahead(attempts.path, secret, options=["--run-id", "r"], **how)
+        assert outcome.code == code and secret in attempts.cli("logs", "r").stdout
+        assert places_of(secret, attempts.scripts.state) == []
+        assert places_of(outcome.stdout.split()[0], attempts.scripts.state) == []
+
+
+def test_a_copy_of_the_state_folder_needs_the_key_and_is_not_harmed_without_it(attempts, tmp_path):
+    mine, theirs = ({"XDG_CONFIG_HOME": str(tmp_path / name)} for name in ("mine", "theirs"))
+    attempts.write("import secrets\nprint(secrets.token_hex(16), flush=True)\ntool(note)(1)\ncrash()")
+    token = attempts.run(env=mine | {"CRASH": ""}).stdout
+    refused = attempts.run(env=theirs)
+    assert refused[:2] == (2, "") and "another key" in refused.stderr
+    shutil.copytree(tmp_path / "mine", tmp_path / "theirs", dirs_exist_ok=True)
+    assert attempts.finish(env=theirs) == token and attempts.notes() == ["1"]
+
+
+def test_a_user_with_no_settings_folder_can_run_and_resume(attempts):
+    attempts.write("tool(note)(1)\ncrash()")
+    homeless = {"XDG_CONFIG_HOME": "/dev/null/none"}
+    assert attempts.run(env=homeless | {"CRASH": ""}).code == -9
+    attempts.finish()
+    assert attempts.notes() == ["1"]
+
+
+@pytest.mark.parametrize(
+    "reading", ["open('amounts').read()", "subprocess.check_output(['cat', 'amounts'], text=True)"]
+)
+def test_a_changed_setting_does_not_rewrite_data_that_held_its_value(attempts, reading):
+    (attempts.cwd / "amounts").write_text("100000 2100000")
+    attempts.write(f"import subprocess\ntext = {reading}\nos.remove('amounts')\ntool(note)(1)\ncrash()\nprint(text)")
+    assert attempts.run(env={"CRASH": "", "MAX_TOKENS": "100000"}).code == -9
+    assert attempts.finish(env={"MAX_TOKENS": "128000"}) == "100000 2100000\n"
+
+
+def test_a_file_is_a_credential_only_if_that_is_what_its_name_calls_it():
+    data = ["token_counts.csv", "token_counts.json", "answer_key.csv", "key_points.txt", "env_report.json"]
+    credentials = [".env", ".env.local", "prod.env", "api_token.txt", "token", "tls.key", ".netrc", ".aws/config"]
+    assert [name for name in data + credentials if is_credential(f"/home/me/{name}")] == credentials
+
+
+@pytest.mark.xfail(strict=True, reason="a changed file that is named like a credential is taken for a rotated one")
+def test_data_in_a_file_named_like_a_credential_is_replayed(attempts):
+    (attempts.cwd / "answer_key.json").write_text("old")
+    attempts.write("text = open('answer_key.json').read()\ntool(note)(1)\ncrash()\nprint(text)")
+    attempts.crash()
+    (attempts.cwd / "answer_key.json").write_text("new")
+    assert attempts.run().stdout != "new\n"
