@@ -67,7 +67,7 @@ def test_a_damaged_disk_does_not_pass_the_gate_and_a_whole_one_is_not_copied(tmp
             nodes.wait_until_ready()
             with nodes.connect(name) as store:
                 assert store.execute(ROWS).fetchall() == rows
-            assert damage or "has lost a page" not in log.read_text()[seen:]
+            assert damage or "its disk has" not in log.read_text()[seen:]
 
 
 @pytest.mark.parametrize(("table", "damage"), [("records", zero), ("runs", zero), ("records", flip)])
@@ -77,6 +77,7 @@ def test_damage_to_a_running_primary_is_noticed_and_mended(start_cluster, script
     client.submit(scripts.write(PAYS), [str(marks), str(go)], run_id="r")
     wait_until(lambda: client.logs("r")[0])
     client.cancel("r")
+    cluster.command("stop", "runner1")
     cluster.command("stop", "gateway1")
     with psycopg.connect(client.config.conninfo(), autocommit=True, target_session_attrs="primary") as store:
         [(folder, path)] = store.execute(
@@ -95,6 +96,7 @@ def test_damage_to_a_running_primary_is_noticed_and_mended(start_cluster, script
         store.execute("drop table other")
     cluster.command("start", "gateway1")
     assert client.logs("r")[0] == b"receipt\n"
+    cluster.command("start", "runner1")
     go.touch()
     client.resume("r")
     assert client.wait("r")[1:3] == (0, b"receipt\n") and marks.read_text() == "paid\n"
@@ -135,7 +137,7 @@ async def test_a_commit_that_a_changed_setting_has_let_go_does_not_count():
             await lane.run("SET statement_timeout = 0")
             replicas.stop("standby")
             saving = asyncio.create_task(lane.run("SELECT barrier()", barrier=False))
-            await until(lambda: replicas.sql("SELECT FROM pg_stat_activity WHERE wait_event = 'SyncRep'"))
+            await until(lambda: replicas.sql("SELECT 1 FROM pg_stat_activity WHERE wait_event = 'SyncRep'"))
             replicas.sql("ALTER SYSTEM SET synchronous_standby_names = ''")
             replicas.sql("SELECT pg_reload_conf()")
             await until(lambda: saving.done() or store.primary.troubles)

@@ -49,6 +49,8 @@ def test_edits_of_cluster_toml_take_turns(tmp_path):
             return None
 
     with ThreadPoolExecutor(8) as pool:
-        assert [*filter(None, pool.map(create, range(8)))] == [(config := load(tmp_path / "cluster")).secret]
+        [secret] = filter(None, pool.map(create, range(8)))
+        config = load(tmp_path / "cluster")
+        assert config.secret == secret
         added = {one.nodes[-1].name for one in pool.map(lambda _: layout.add_nodes(config, "runner", 1), range(16))}
     assert added == {node.name for node in load(config.path).of_role("runner")} and len(added) == 16

@@ -19,7 +19,6 @@ from lookahead.cluster.leader_key import SCOPE
 from lookahead.cluster.peers import SILENCE, log, write_if_changed
 from lookahead.cluster.rules import Position, Replica
 from lookahead.core.config import Config, Node
-from lookahead.store.primary import DAMAGE_LOCK
 
 _SKIPPED = "# This timeline was promised in an election that did not finish.\n"
 _STATE = f"""
@@ -30,7 +29,7 @@ select not pg_is_in_recovery(),
        (select format('host=%L port=%L', sender_host, sender_port) from pg_stat_wal_receiver),
        (select status from pg_stat_wal_receiver),
        exists (select from pg_stat_database where checksum_failures > 0)
-           or exists (select from pg_locks where locktype = 'advisory' and objid = {DAMAGE_LOCK} and classid = 0)
+           or exists (select from {scrub.REPORTS})
 """
 UNKNOWN_SOURCE = -1
 
@@ -185,9 +184,17 @@ class Postgres:
         await programs.kill(self._server)
 
     async def inspect(self, others: list[Node], gently: bool) -> str | None:
-        """Read the whole disk, and return a file that has lost a page. A changed page shows in `read`."""
-        await scrub.read_every_page(self._login(self._node), gently)
-        return await scrub.lost_page(self.pgdata, self._login(self._node), [*map(self._login, others)])
+        """Read the whole disk, and say what is wrong with it."""
+        if await scrub.has_changed_page(self._login(self._node), gently):
+            return "has a page with a wrong checksum"
+        path = await scrub.lost_page(self.pgdata, self._login(self._node), [*map(self._login, others)])
+        return path and f"has lost a page of {path}"
+
+    async def rebuild_indexes(self) -> None:
+        try:
+            await scrub.rebuild_indexes(self._login(self._node))
+        except psycopg.Error as error:
+            log.warning("cannot rebuild the indexes: %s", error)
 
     def recovery_progress(self) -> tuple[str, float]:
         """Changes for as long as a server that does not answer yet is getting through its log."""

@@ -87,11 +87,12 @@ def should_claim(me: Replica, others: Sequence[Replica]) -> bool:
 
 def can_be_spared(me: Replica, others: Sequence[Replica]) -> bool:
     """Whether a damaged replica may give up its disk. Of two damaged ones, neither stops the store by that."""
-    if me.managed:
-        return len(others) == 2 and all(
-            other.ready and not (other.damaged and other.name < me.name) for other in others
-        )
-    if primary := current_primary([me, *others]):
+    primary = current_primary([me, *others])
+    if me.managed and not (len(others) == 2 and all(other.ready for other in others)):
+        return False
+    if primary is me:
+        return not all(other.damaged for other in others)
+    if primary is not None:
         return not primary.damaged
     return all(other.disk == "used" and not other.damaged for other in others)
 

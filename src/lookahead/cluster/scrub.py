@@ -7,6 +7,7 @@ file that is cut short for a short table. So those are compared with another rep
 from __future__ import annotations
 
 import asyncio
+import os
 import re
 from collections.abc import Sequence
 from contextlib import suppress
@@ -15,6 +16,10 @@ from pathlib import Path
 import psycopg
 
 from lookahead.cluster import programs
+from lookahead.store.primary import DAMAGE_LOCK
+
+REPORTS = f"pg_locks WHERE locktype = 'advisory' AND classid = 0 AND objid = {DAMAGE_LOCK}"
+"""The sessions of gateways that have met damage."""
 
 _PAGE = 8192
 _BLANK = bytes(_PAGE)
@@ -25,11 +30,25 @@ _HEADS = """
 """
 
 
-async def read_every_page(login: str, gently: bool) -> None:
-    """A backup to nowhere. The server counts each wrong checksum that it meets, and its status shows that."""
+async def has_changed_page(login: str, gently: bool) -> bool:
+    """A backup to nowhere checks every checksum. It may also fail for a passing reason."""
     pace = ["--checkpoint=spread", "--max-rate=32M"] if gently else ["--checkpoint=fast"]
     options = ["--target=blackhole", "--wal-method=none", "--no-manifest", "--no-estimate-size", *pace]
-    await programs.succeeds(programs.postgres_folder() / "pg_basebackup", *options, "--dbname", login)
+    command = [str(programs.postgres_folder() / "pg_basebackup"), *options, "--dbname", login]
+    process = await asyncio.create_subprocess_exec(
+        *command, env=os.environ | {"LC_ALL": "C"}, stderr=asyncio.subprocess.PIPE
+    )
+    try:
+        return b"checksum error occurred" in (await process.communicate())[1]
+    finally:
+        await programs.kill(process)
+
+
+async def rebuild_indexes(login: str) -> None:
+    """A primary marks the index entries of rows that it has lost as dead, and its log takes that to the others."""
+    async with await psycopg.AsyncConnection.connect(login, autocommit=True) as own:
+        await own.execute("REINDEX SCHEMA CONCURRENTLY lookahead")
+        await own.execute(f"SELECT pg_terminate_backend(pid, 5000) FROM {REPORTS}")
 
 
 async def lost_page(pgdata: Path, login: str, others: Sequence[str]) -> str | None:

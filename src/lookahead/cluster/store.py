@@ -46,6 +46,8 @@ class StoreNode(Supervisor[Replica]):
         self._mended_at = -_MEND_AGAIN_SECONDS
         self._inspected_at: float | None = None
         self._inspecting: asyncio.Task[None] | None = None
+        self._rebuilding: asyncio.Task[None] | None = None
+        self._doubts_indexes = False  # A damaged primary has given way.
         self.app.router.add_post("/vote", self._vote)
         self.app.router.add_post("/elect", self._elect)
 
@@ -55,6 +57,7 @@ class StoreNode(Supervisor[Replica]):
 
     async def status(self) -> Replica:
         empty = self._postgres.empty
+        is_believed = not self._doubts_indexes and time.monotonic() > self._mended_at + _MEND_AGAIN_SECONDS
         me = replace(
             Replica(self.node.name) if empty else await self._postgres.read(),
             state=self.state,
@@ -62,7 +65,7 @@ class StoreNode(Supervisor[Replica]):
             trusted=self._trusted,
             promoting=time.monotonic() < self._promoting_until,
         )
-        self._damaged |= me.damaged and time.monotonic() > self._mended_at + _MEND_AGAIN_SECONDS
+        self._damaged |= me.damaged and is_believed
         me = replace(me, damaged=self._damaged)
         if self._damaged and not (empty or self._patroni) and rules.can_be_spared(me, self.others()):
             return replace(me, disk="broken", position=None, settled=False)
@@ -91,8 +94,8 @@ class StoreNode(Supervisor[Replica]):
         return me.ready and not self._still_ticks
 
     async def stop(self) -> None:
-        if self._inspecting:
-            self._inspecting.cancel()
+        for task in filter(None, (self._inspecting, self._rebuilding)):
+            task.cancel()
         await programs.kill(self._patroni)
         await self._postgres.stop(_CLEAN_STOP_SECONDS)
 
@@ -201,13 +204,18 @@ class StoreNode(Supervisor[Replica]):
         timeline = (me.position or NOTHING).timeline
         alike = [self.config.node(other.name) for other in others if (other.position or NOTHING).timeline == timeline]
         try:
-            if lost := await self._postgres.inspect(alike, gently):
-                log.warning("its disk has lost a page of %s", lost)
+            if fault := await self._postgres.inspect(alike, gently):
+                log.warning("its disk %s", fault)
                 self._damaged = True
         except psycopg.Error as error:
             log.warning("cannot check its disk: %s", error)
             self._damaged |= isinstance(error, psycopg.InternalError)
         self._inspected_at = time.monotonic()
+
+    async def _rebuild_indexes(self) -> None:
+        log.info("rebuilding the indexes, since another replica's disk is damaged")
+        await self._postgres.rebuild_indexes()
+        self._doubts_indexes = False
 
     def _note_progress(self, me: Replica, primary: Replica | None) -> None:
         progress = me.position or self._postgres.recovery_progress()
@@ -235,6 +243,9 @@ class StoreNode(Supervisor[Replica]):
             self._trusted = False
             await self._return_to_gate("its disk is damaged")
         elif primary is not None:
+            if self._doubts_indexes and me.primary and not (self._rebuilding and not self._rebuilding.done()):
+                self._rebuilding = asyncio.create_task(self._rebuild_indexes())
+            self._doubts_indexes &= me.primary or me.promoting
             if time.monotonic() > (self._inspected_at or 0) + _INSPECT_SECONDS:
                 self._inspected_at = time.monotonic()
                 self._inspecting = asyncio.create_task(self._inspect(me, others, gently=True))
@@ -291,6 +302,7 @@ class StoreNode(Supervisor[Replica]):
                 return False
             await asyncio.sleep(TICK / 4)
         me = await self.status()
+        self._doubts_indexes |= any(other.damaged for other in (*voters, *self.others()))
         timeline = rules.newest_timeline([me, *voters]) + 1
         self._postgres.promise(timeline)
         if me.position is None or await self._collect_votes(timeline) is None:
