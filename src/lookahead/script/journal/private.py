@@ -7,6 +7,7 @@ from __future__ import annotations
 
 import os
 
+GIVEN = "given names"  # The kind of the input that lists a cluster run's --env variables.
 SHORTEST = 6  # A shorter value turns up in results by chance.
 _SHORTEST_KEY = 20  # Letters and digits in a row.
 _WORDS = ("KEY", "TOKEN", "SECRET", "PASSW", "CREDENTIAL")
