@@ -5,7 +5,9 @@ from __future__ import annotations
 import re
 import warnings
 
-_MENTION = re.compile(rb"stdin|\b(input|fileinput|FileType|click|typer|getpass|Prompt|Confirm)\b|\b(open|fdopen|read|FileIO)\(\s*0\b")
+_MENTION = re.compile(
+    rb"stdin|\b(input|fileinput|FileType|click|typer|getpass|Prompt|Confirm)\b|\b(open|fdopen|read|FileIO)\(\s*0\b"
+)
 _NAMES = frozenset({"stdin", "__stdin__", "fileinput", "FileType", "getpass", "Prompt", "Confirm"})
 _IN_A_COMMENT = re.compile(rb"#.*\bstdin\b")  # The way to say so of a library that does the reading.
 _OF_A_CHILD = frozenset({"write", "writelines", "flush", "close", "drain", "write_eof", "send"})
