@@ -11,8 +11,8 @@ import pytest
 from support.trees import tree
 from support.waiting import wait_until
 
-from lookahead.script.files import pids, raw
-from lookahead.script.journal import spool
+from lookahead.script.files import notes, pids, raw
+from lookahead.script.journal import spool, trail
 
 PRELUDE = """
 import ctypes, json, logging, shutil, sqlite3, subprocess, tempfile, threading
@@ -160,6 +160,15 @@ with tempfile.TemporaryDirectory(dir=".") as folder, open(f"{folder}/rows", "a")
         print(call(n), file=file, flush=True)
     print(Path(file.name).read_text())
 """,
+    "a pool's map": """
+with open("rows", "a") as file, ThreadPoolExecutor(1) as pool:
+    go = threading.Event()
+    try:
+        for value in pool.map(lambda n: (n == 2 and go.wait(), think(n))[1], range(6)):
+            print(value, file=file), call(1), go.set()
+    finally:
+        go.set(), print("ended", file=file)
+""",
     "a worker that goes on meanwhile": """
 go = threading.Event()
 work = tool(lambda: (go.wait(), add("worker", "once")) and None)
@@ -224,6 +233,51 @@ print(call(0), work())
 """
     assert stopped(attempts, source, "none").code == 143
     ends_as_plain(attempts, tmp_path)
+
+
+@pytest.mark.parametrize(
+    "change", ['db.execute("insert into rows values (?)", [n])', 'add("rows", n)', "os.mkdir(str(n))"]
+)
+def test_ctrl_c_does_not_come_between_a_change_and_its_note(attempts, tmp_path, change):
+    source = f"""
+from lookahead.script.files import notes, recorder
+plain, times = recorder.Recorder.add, []
+
+def add_note(self, *fields):
+    if times and fields[0] == notes.MADE and not times.clear():
+        signal.raise_signal(signal.SIGINT)
+    plain(self, *fields)
+
+add_note.__code__ = add_note.__code__.replace(co_filename=recorder.__file__)
+recorder.Recorder.add = add_note
+db = sqlite3.connect("rows.db", isolation_level=None)
+db.execute("create table rows (n)")
+with tempfile.TemporaryDirectory(dir=".") as folder:
+    for n in range(3):
+        add(folder + "/parts", call(n)), IS_FIRST and n and times.append(1), {change}
+    print(Path(folder, "parts").read_text())
+"""
+    assert stopped(attempts, source, "none").code == -2
+    kinds = [
+        note[0]
+        for entry in map(trail.decode, spool.read(str(home(attempts) / "trail")))
+        for note in getattr(entry, "notes", ())
+    ]
+    before_clean_up = kinds[: kinds.index(notes.UNWINDING)]
+    assert [kind for kind in before_clean_up if kind in (notes.BEGUN, notes.MADE)][-1] == notes.MADE
+    ends_as_plain(attempts, tmp_path)
+
+
+@pytest.mark.parametrize(
+    "wait", ['os.mkfifo("pipe"), open("pipe")', '[fcntl.flock(one, 2) for one in (open("a", "w"), open("a"))]']
+)
+def test_a_signal_ends_a_wait_for_a_pipe_or_a_lock(attempts, wait):
+    source = f"""
+import fcntl
+signal.signal(signal.SIGALRM, lambda *_: os.kill(os.getpid(), signal.SIGINT))
+signal.alarm(1), {wait}
+"""
+    assert stopped(attempts, source, "none").code == -2
 
 
 def test_a_script_sees_its_own_signal_handlers(attempts):

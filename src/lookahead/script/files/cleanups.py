@@ -48,6 +48,11 @@ class CleanUp:
         self.signals += 1
         self.signal = max(self.signal, INTERRUPTED if has_raised else SIGNALLED)
 
+    @property
+    def is_interrupted(self) -> bool:
+        """Whether a resume will forget the exception that a signal has raised, unless a step follows."""
+        return self.signal == INTERRUPTED
+
     def is_under_way(self) -> bool:
         """Call before each change."""
         error = sys.exception() or getattr(sys, "last_value", None)  # The second, for exit handlers.

@@ -1,14 +1,21 @@
 """Tells when SIGINT or SIGTERM has reached a handler, since all that the script does next may be its clean-up.
 
 Other signals are counted, so that replay can give them again.
+
+An exception from a handler must not come between a change and its note. So a signal that finds the runtime at work on a
+file is handled as that work ends, as if it had come a moment later.
 """
 
 from __future__ import annotations
 
 import _signal
+import stat
+import sys
 from contextlib import suppress
 
 from lookahead.core.marks import without_runtime_frames
+from lookahead.script import origin
+from lookahead.script.files import raw
 from lookahead.script.patches import wrap
 
 TYPE_CHECKING = False
@@ -18,6 +25,8 @@ if TYPE_CHECKING:
     from typing import Any
 
 _STOPS = _signal.SIGINT, _signal.SIGTERM
+# An exception as one of these returns may be lost, or leave a block half entered.
+_UNSAFE_ENDS = "_close_raw", "__enter__", "__exit__"
 _UNCOUNTED = _signal.SIGHUP, _signal.SIGCHLD, _signal.SIGURG, _signal.SIGWINCH, _signal.SIGPROF, _signal.SIGVTALRM
 heard: dict[int, int] = {}
 """By signal: how often a handler of the script's has taken it and returned."""
@@ -31,6 +40,11 @@ class _Handler:
 
     def __call__(self, number: int, frame: FrameType | None) -> None:
         if is_stop := number in _STOPS:
+            if sys.getprofile() is None and _is_busy(frame):
+                sys.setprofile(lambda *event: self._watch(number, *event[:2]))
+                return
+            if getattr(sys.getprofile(), "__module__", "") == __name__:  # A second signal does not wait.
+                sys.setprofile(None)
             self._tell(False)
         try:
             self.func(number, frame)
@@ -41,6 +55,26 @@ class _Handler:
             raise
         if not is_stop:
             heard[number] = heard.get(number, 0) + 1
+
+    def _watch(self, number: int, frame: FrameType, event: str) -> None:
+        is_leaving = event == "return" and frame.f_code.co_name not in _UNSAFE_ENDS
+        if not _is_busy(place := frame.f_back if is_leaving else frame):
+            self(number, place)
+
+
+def _is_busy(frame: FrameType | None) -> bool:
+    """Whether this frame works on a file for the runtime, and will not wait for another process."""
+    is_busy = False
+    while frame and not origin.is_users(frame.f_code.co_filename):
+        module, function = str(frame.f_globals.get("__name__")), frame.f_code.co_name
+        if module.startswith("lookahead.script.files.") and module != __name__:
+            found = raw.status(frame.f_locals["path"]) if function == "open_descriptor" else None
+            if function == "_lock" or (found and stat.S_IFMT(found.st_mode) not in (stat.S_IFREG, stat.S_IFDIR)):
+                return False
+            is_busy = True
+        is_busy |= module == "lookahead.script.boundary.audit" and function in _UNSAFE_ENDS
+        frame = frame.f_back
+    return is_busy
 
 
 def install(tell: Callable[[bool], None]) -> None:
