@@ -510,6 +510,16 @@ def test_a_command_that_was_cut_short_runs_again_as_it_did(attempts, tmp_path, n
     ends_as_plain(attempts, tmp_path)
 
 
+def test_a_rollback_spares_what_another_thread_has_done_since_the_resume_began(attempts, tmp_path):
+    source = """
+is_done = threading.Event()
+worker = threading.Thread(target=lambda: (IS_FIRST and is_done.wait(), save("result", 1), is_done.set()))
+worker.start(), IS_FIRST or is_done.wait(), build(2), worker.join()
+"""
+    crashed(attempts, BUILDS + source, 2)
+    ends_as_plain(attempts, tmp_path)
+
+
 def test_a_resume_from_another_folder_parks_and_never_rolls_that_back(attempts, tmp_path):
     crashed(attempts, BUILDS + "build(1)")
     attempts.cwd = tmp_path / "other"
