@@ -223,6 +223,14 @@ REDIS_CASES = {
     "one connection of its own": """
         (client := redis.Redis("127.0.0.1", PORT, single_connection_client=True)).rpush("log", 0)
         """,
+    "an alarm that the client swallows": """
+        def ring(*_):
+            raise TimeoutError
+        signal.signal(signal.SIGALRM, ring)
+        (client := redis.Redis("127.0.0.1", PORT)).ping()
+        signal.alarm(2)
+        print(client.blpop("jobs", 3))
+        """,
     "a read that a task gave up on": """
         async def wait_and_add():
             async with redis.asyncio.Redis(host="127.0.0.1", port=PORT) as own:

@@ -730,6 +730,21 @@ DOUBTS = {  # The driver, what it does before the crash, what another client doe
     ),
     "a snapshot": ("pymysql", ["select count(*) from t"], "insert into {}.t (n) values (5)", []),
     "a computed variable": ("pymysql", ["set @id = uuid()", "commit"], "", []),
+    "a procedure's parameter": (
+        "pymysql",
+        ["create procedure due(out n int) set n = 5", "call due(@_due_0)", "commit"],
+        "",
+        ["select @_due_0"],
+    ),
+    "a procedure that failed": (
+        "pymysql",
+        [
+            "create procedure pay() begin insert into t (n) values (7); signal sqlstate '45000'; end",
+            "fails: call pay()",
+        ],
+        "",
+        [],
+    ),
     "the last id": ("pymysql", ID, "", ["update t set n = 0", "select last_insert_id()"]),
     "the last id, in a redo": ("pymysql", [*ID, "update t set n = last_insert_id()"], "", []),
     "a copy of rows that were then changed": (
@@ -745,10 +760,12 @@ DOUBTS = {  # The driver, what it does before the crash, what another client doe
 def test_what_cannot_be_restored_parks_until_it_is_settled(trial, case):
     driver, before, meanwhile, after = DOUBTS[case]
     source = f"""
+    import contextlib
     def make(statement, own=connect()):
         db = connect() if statement.startswith("other: ") else own
         if statement != "commit":
-            db.cursor().execute(statement.removeprefix("other: "))
+            with contextlib.suppress(*[driver.Error] * statement.startswith("fails: ")):
+                db.cursor().execute(statement.removeprefix("other: ").removeprefix("fails: "))
         if statement == "commit" or db is not own:
             db.commit()
         if db is not own:

@@ -1,6 +1,7 @@
 """PostgreSQL, MySQL, Redis, SMTP, gRPC and a bare TCP sink on loopback, each with a view of what it was sent."""
 
 import contextlib
+import glob
 import os
 import shutil
 import socket
@@ -9,6 +10,7 @@ import ssl
 import subprocess
 import threading
 from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
 
 import grpc
 import pymysql
@@ -50,7 +52,11 @@ def mysql_server(folder):
     """MariaDB's or MySQL's, whichever is installed."""
     port, program = free_port(), shutil.which("mysqld", path=os.environ["PATH"] + ":/usr/sbin")
     options = [program, "--no-defaults", f"--datadir={folder}", *["--user=root"] * (os.getuid() == 0)]
+    options.append(f"--tmpdir={folder}")  # A server that starts deletes the temporary tables of any other there.
     if b"MariaDB" in subprocess.check_output([program, "--version"]):
+        for tables in glob.glob("/usr/share/m*/m*_system_tables.sql")[:1]:  # Stored procedures need them.
+            text = "create database mysql;\nuse mysql;\n" + Path(tables).read_text()
+            subprocess.run([*options, "--bootstrap"], input=text, text=True, capture_output=True, check=True)
         options.append("--skip-grant-tables")
     else:
         subprocess.run([*options, "--initialize-insecure"], check=True, capture_output=True)
