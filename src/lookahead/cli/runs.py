@@ -108,7 +108,12 @@ def show(client: Client, run_id: str, as_json: bool) -> None:
 @run_argument
 def files(client: Client, run_id: str, into: str | None, force: bool, as_json: bool) -> None:
     """List or fetch the files that a cluster run made or changed."""
-    made = client.files(run_id, into, force)
+    try:
+        made = client.files(run_id, into, force)
+    except Conflict:
+        if into is not None and not as_json and client.show(run_id).state == "finished":
+            _print_files(client.files(run_id))  # To choose a folder by.
+        raise
     if as_json:
         print_json([*map(describe_file, made)])
     elif not made:
