@@ -10,4 +10,7 @@ also have been reset meanwhile. If the gateway was deposed, no failure of a side
 **Time limits.** Stopping the clock for each kind of wait had already missed two. Now it runs only for 0.5 s after each `Serving`
 message, which also covers a paused runner.
 
-**Still open.** A timer in the script itself, such as `asyncio.wait_for`, runs on through our stalls.
+**The script's own timers.** aiohttp's `total` and `asyncio.wait_for` ran on through a failover. Stopping the loop's clock needs word
+of a stall before it is over, which a paused gateway cannot give. So the timer asks as it runs out, and no answer means a wait.
+
+**Still open.** Alarms, threads' timed waits and uvloop's timers run on through our stalls.

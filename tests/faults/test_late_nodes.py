@@ -61,6 +61,22 @@ def test_an_idempotent_command_is_repeated_only_once_its_first_try_has_ended(clu
     assert (live := (tmp_path / "live").read_text().split()) == sorted(live) and live[-1] == "v2"
 
 
+def test_an_idempotent_tool_that_was_cut_short_on_a_socket_of_its_own_goes_again(clustered, endless):
+    clustered.start(
+        "import socket, time\n"
+        "@tool(idempotent=True)\n"
+        "def send():\n"
+        f"    socket.create_connection({endless.server_address}).close()\n"
+        "    is_first = not posix.fstat(traces.fileno()).st_size\n"
+        "    seen('sent'), time.sleep(600 * is_first)\n"
+        "print(send())"
+    )
+    wait_until(clustered.seen)
+    clustered.crash()
+    clustered.resume()
+    assert clustered.finish() == "None\n"
+
+
 LEDGER = """
 import time
 with open("{folder}/ledger", "{mode}", {buffering}) as ledger:
@@ -211,3 +227,48 @@ def test_a_resumed_pool_asks_for_no_consumed_answer_again(clustered):
         wait_until(lambda: opened() > before, timeout=4)
     clustered.scripts.sim.release()
     assert clustered.finish() == "9\n" and opened() == before
+
+
+IMPATIENT = """
+import asyncio, aiohttp
+from concurrent.futures import ThreadPoolExecutor
+
+async def post(total=None):
+    headers = {{"Authorization": "Bearer " + os.environ["AGENT_RUN"]}}
+    async with aiohttp.ClientSession(headers=headers, timeout=aiohttp.ClientTimeout(total=total)) as session:
+        return (await session.post(os.environ["AGENT_URL"] + "/tools/notify", json={{"text": "pay"}})).status
+
+try:
+    print({call})
+except TimeoutError:
+    print("timed out")
+"""
+OPEN = pytest.mark.xfail(reason="only an event loop's timeouts wait for the cluster")
+
+
+@pytest.mark.parametrize(
+    "call",
+    [
+        "asyncio.run(post(15))",
+        "asyncio.run(asyncio.wait_for(post(), 15))",
+        pytest.param("ThreadPoolExecutor().submit(notify, 'pay').result(15)", marks=OPEN),
+    ],
+    ids=["aiohttp", "asyncio", "thread"],
+)
+def test_a_scripts_own_timeout_does_not_run_out_while_the_cluster_holds_the_answer(clustered, call):
+    gateways = clustered.nodes.named("gateway")
+    clustered.steps("hold")
+    clustered.start(IMPATIENT.format(call=call))
+    clustered.await_call("pay")
+    clustered.nodes.signal(gateways, signal.SIGSTOP)
+    clustered.scripts.sim.release()
+    time.sleep(16)
+    clustered.nodes.signal(gateways, signal.SIGCONT)
+    assert clustered.finish() == "200\n" and len(clustered.calls()) == 1
+
+
+def test_a_scripts_own_timeout_runs_out_for_a_server_that_is_silent(clustered):
+    clustered.steps("hold")
+    clustered.start(IMPATIENT.format(call="asyncio.run(post(1))"))
+    assert clustered.finish() == "timed out\n"
+    clustered.scripts.sim.release()

@@ -158,6 +158,7 @@ class Attempt:
             return
         adopting.set_result(answer)
         if isinstance(answer, Rejoined):
+            self.session.held_up_at = time.monotonic()
             self._settle_streams(answer)
         else:
             self._adopted = None

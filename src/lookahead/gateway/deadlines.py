@@ -37,6 +37,11 @@ class Contact:
     def is_fresh(self) -> bool:
         return time.monotonic() - self._answered < _GAP_SECONDS
 
+    @property
+    def back_at(self) -> float:
+        """When the last gap in its beats ended."""
+        return self._back
+
     def excuse(self, silence: float, timeout: float) -> float:
         """For how much longer to wait for a server whose `silence` has reached the `timeout`."""
         if self.hurry is None:

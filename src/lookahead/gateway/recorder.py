@@ -7,6 +7,7 @@ into one row, and go with the attempt's next write if that comes first.
 from __future__ import annotations
 
 import asyncio
+import math
 import time
 from collections.abc import Callable
 
@@ -18,7 +19,7 @@ from lookahead.store.record import Mark, Record, Span, part_row, timeline_row, t
 
 _HELD_BYTES = 64 << 10
 _SPANS_A_ROW = 64
-_BEHIND_SECONDS = 0.25
+_BEHIND_SECONDS, _STALL_SECONDS = 0.25, 1.0
 _SPAN_SECONDS = 2.0  # So that the timeline of a live run is not far behind.
 
 
@@ -28,6 +29,7 @@ class Recorder:
         self._saver = hub.saver
         self._latest: Draft | None = None
         self._moved_at = 0.0  # When a write last ended, or began with none under way.
+        self.stalled_at = -math.inf  # When a write that had stalled last ended.
         self._flushed = asyncio.Event()
         self._flushed.set()
         self._intents = 0
@@ -159,7 +161,9 @@ class Recorder:
         return draft
 
     def _written_out(self, draft: Draft, fenced: bool) -> None:
-        self._moved_at = time.monotonic()
+        if (now := time.monotonic()) - self._moved_at > _STALL_SECONDS:
+            self.stalled_at = now
+        self._moved_at = now
         if draft is self._latest:
             self._latest = None
             self._flushed.set()

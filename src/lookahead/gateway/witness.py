@@ -13,7 +13,7 @@ import time
 from collections.abc import Iterable
 from typing import Any
 
-from lookahead.core.messages import Arrived, Exit, Leave, Need, Output
+from lookahead.core.messages import ALONE, CALM, Arrived, Exit, Leave, Need, Output
 from lookahead.core.nodes import Resting, Usage
 from lookahead.gateway.programs import Program
 from lookahead.gateway.steps import Steps
@@ -44,7 +44,7 @@ class Witness:
         """Whether this clears it of suspicion. A trail's entries go to `steps` first."""
         kind = type(message)
         self._rested = time.monotonic() if kind is Resting and not self.steps.is_acting else -math.inf
-        if kind is Need:
+        if kind is Need and not message.key.startswith((ALONE, CALM)):
             self._reads += not message.effect
             waits = message.request and message.key not in self._early
             self._awaited, self._answered = (message.key, math.inf) if waits else (None, 0.0)

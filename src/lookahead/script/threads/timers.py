@@ -9,6 +9,7 @@ import sys
 from contextvars import copy_context
 from functools import partial
 
+from lookahead.script.boundary import stalls
 from lookahead.script.origin import is_users
 from lookahead.script.patches import wrap
 from lookahead.transport import in_own_transport
@@ -28,6 +29,8 @@ def install(runtime: Runtime, asyncio: Any) -> None:
     @wrap(asyncio.BaseEventLoop, "call_at")
     def _(call_at: Any, loop: Any, when: float, callback: Any, *args: Any, context: Any = None) -> Any:
         scope, strand = runtime.scope.get(), runtime.strands.current()
+        if not runtime.local and stalls.is_timeout(callback):
+            call_at = partial(_unless_stalled, runtime, call_at)
         maker = "" if runtime.detached or scope.is_unrecorded else _maker(sys._getframe(2), strand.is_task)
         is_new = not (maker or runtime.detached or scope.is_unrecorded)  # Records before format 3 lack these.
         maker = _maker(sys._getframe(2), False, _GO_BETWEENS) if is_new else maker
@@ -55,6 +58,16 @@ def install(runtime: Runtime, asyncio: Any) -> None:
         job.add_done_callback(lambda _: _in_turn(runtime, loop, ticks, given.done, give))
         given.add_done_callback(lambda _: given.cancelled() and job.cancel())
         return given
+
+
+def _unless_stalled(
+    runtime: Runtime, call_at: Any, loop: Any, when: float, callback: Any, *args: Any, context: Any
+) -> Any:
+    fire = partial(
+        stalls.go_off, runtime, loop, max(0.0, when - loop.time()), lambda: handle.cancelled(), partial(callback, *args)
+    )
+    handle: Any = call_at(loop, when, fire, context=context)
+    return handle
 
 
 def _in_turn(
