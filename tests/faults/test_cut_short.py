@@ -116,6 +116,19 @@ def test_a_stream_whose_start_went_into_a_file_is_not_asked_again_unless_settled
     assert "streamed answer" in place.stderr and place.seen() == ["1.0", "1.1"] and len(server.heard) == 1
 
 
+def test_lines_appended_from_a_settled_stream_are_not_spliced_with_its_second_answer(place, server, tmp_path):
+    use = f"with open('{tmp_path}/answer', 'a') as file: print(word, file=file)\n    seen(word)"
+    place.start(STREAM.format(url=server.url, use=use).replace("transcript = ", "# "))
+    wait_until(lambda: len(place.seen()) == 2)
+    kill_all_and_resume(place)
+    place.finish(75)
+    while (settled := place.cli("settle", "--not-done", "--wait")).code == 75:
+        assert "forget a change" in settled.stderr and hasattr(place, "nodes")  # A cluster cannot prove them its own.
+    words = (tmp_path / "answer").read_text().split()
+    assert settled.code == 0 and words[-3:] == [f"{len(server.heard)}.{number}" for number in range(3)]
+    assert words[:-3] == ["1.0", "1.1"] * hasattr(place, "nodes")
+
+
 def test_a_printed_stream_that_is_settled_keeps_what_was_shown_and_prints_its_second_answer(clustered, server):
     clustered.start("print('before', flush=True)" + STREAM.format(url=server.url, use="print(word, flush=True)"))
     wait_until(lambda: clustered.cli("logs").stdout == "before\n1.0\n1.1\n")
