@@ -7,6 +7,7 @@ import json
 import tempfile
 import textwrap
 import threading
+import time
 from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
 from pathlib import Path
 from types import SimpleNamespace
@@ -46,6 +47,7 @@ class Handler(BaseHTTPRequestHandler):
         self.send_response(200)
         self.send_header("Content-Length", str(len(answer)))
         self.end_headers()
+        time.sleep(0.3 * (self.path == "/stream"))  # So that its body is a part by itself.
         self.wfile.write(answer)
 
     do_POST = do_GET

@@ -4,6 +4,7 @@ The server answers a lookup with whether the script's first call has been answer
 """
 
 import pytest
+from support.servers import redis_server
 
 HEAD = """
 import fcntl, mmap, queue, select, socket, subprocess
@@ -72,6 +73,11 @@ async def rest():
         "held = threading.Lock(); held.acquire()",
         "tool(writes='other')(lambda: held.acquire(timeout=0.2))(); print(status())",
     ),
+    "a wait between two reads of a response": (
+        "held = threading.Lock(); held.acquire()",
+        "page = tool(prefetch=True, quota='model')(urllib.request.urlopen)(URL + '/stream', b'1')\n"
+        "held.acquire(timeout=0.2); page.read(); print(status())",
+    ),
     "a wait at the end of a tool that may start early": (
         "held = threading.Lock(); held.acquire()",
         "tool(prefetch=True)(lambda: (http('/page'), held.acquire(timeout=0.2)))(); print(status())",
@@ -93,6 +99,18 @@ def test_a_lookup_is_not_answered_from_before(world, scripts, case):
     before, after = CASES[case]
     printed = world.run(f"sys.path.append({str(library)!r}){HEAD}{before}\nask('first')\n{after}")
     assert set(printed.split()) == {"answered"}
+
+
+def test_a_lookup_sees_a_database_write_in_a_tool_that_names_other_writes(world, tmp_path):
+    with redis_server(tmp_path) as store:
+        world.answer = lambda request: request.path == "/state" and (store.get("key") or b"too early").decode()
+        printed = world.run(f"""
+            import redis
+            save = tool(writes="other")(redis.Redis("127.0.0.1", {store.port}).set)
+            save("key", ask("first"))
+            print(look("/state"))
+        """)
+    assert printed == "<first>\n"
 
 
 def test_polls_with_no_wait_between_them_go_in_order(world):

@@ -34,7 +34,6 @@ class Actions:
             programs.expect(runtime.link)
         if kind == audit.SOCKET:
             runtime.fence.connecting(subject)
-            runtime.writes.unaddressed(scope.body)
         if kind in (audit.PROCESS, audit.SOCKET):
             runtime.crossings.stray(f"a {kind}")
             if not scope.body:

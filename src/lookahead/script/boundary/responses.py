@@ -151,6 +151,8 @@ class Response:
         runtime = self._runtime
         scope = runtime.scope.get()
         self._reader = get_ident()
+        if not self._is_first:
+            runtime.waits.goes_on()
         try:
             part = runtime.interrupts.wait(scope, PART, self._next_part)
         except _GivenUp:
