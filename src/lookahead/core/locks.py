@@ -23,7 +23,7 @@ class Lock:
     """It passes for the built-in, which cannot be subclassed."""
 
     __slots__ = ("__weakref__", "_plain")
-    __class__ = _Plain
+    __class__, __module__ = _Plain, "_thread"
 
     def __init__(self) -> None:
         self._plain = _thread.allocate_lock()
