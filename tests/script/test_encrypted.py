@@ -81,3 +81,23 @@ def test_data_in_a_file_named_like_a_credential_is_replayed(attempts):
     attempts.crash()
     (attempts.cwd / "answer_key.json").write_text("new")
     assert attempts.run().stdout != "new\n"
+
+
+IN_A_BACKUP = "tool(idempotent=True)(lambda: os.system('true'))()"
+IN_A_CLEAN_UP = "try:\n    1 / 0\nexcept Exception:\n    open('settings', 'w').close()"
+REMOVED = "try:\n    1 / 0\nexcept Exception:\n    os.remove('settings')"
+
+
+@pytest.mark.parametrize(
+    "source",
+    [
+        IN_A_BACKUP,
+        IN_A_CLEAN_UP,
+        pytest.param(REMOVED, marks=pytest.mark.xfail(strict=True, reason="a removed file is kept as a hard link")),
+    ],
+)
+def test_copies_of_files_are_encrypted(attempts, source):
+    (attempts.cwd / "settings").write_text(secret := uuid.uuid4().hex)
+    attempts.write(f"{source}\ntool(note)(1)\ncrash()")
+    attempts.crash()
+    assert places_of(secret, attempts.scripts.state) == []

@@ -127,3 +127,11 @@ def test_a_command_that_still_runs_is_not_started_again_and_one_settlement_wins(
     with ThreadPoolExecutor(4) as pool:
         codes = pool.map(lambda _: attempts.settle("--done").code, range(4))
     assert sorted(codes) == [0, 2, 2, 2] and attempts.notes() == ["paid"]
+
+
+def test_a_finished_runs_id_with_other_arguments_is_refused_and_keeps_its_output(attempts):
+    attempts.write("print(tool(note)(sys.argv[1]), sys.argv[1])")
+    how = {"options": ["--run-id", "r"], **attempts.how()}
+    assert attempts.scripts.ahead(attempts.path, "alice", **how).code == attempts.cli("show", "r").code == 0
+    assert attempts.scripts.ahead(attempts.path, "bob", **how).code == 2
+    assert attempts.cli("logs", "r").stdout == "None alice\n"

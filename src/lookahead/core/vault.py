@@ -21,9 +21,10 @@ if TYPE_CHECKING:
     from lookahead.core.sealing import Seal
 
 _MARK = b"\xc1"  # Begins nothing in MessagePack, so nothing that an earlier release stored in clear.
-_HEAD = 8  # A frame's length and checksum.
+HEAD = 8  # A frame's length and checksum.
 _KEY_BYTES = 32
 _vaults: dict[str, Vault] = {}
+_pinned: Vault | None = None
 
 
 class Vault:
@@ -71,7 +72,15 @@ class Vault:
             return not any(number in line and b" - tmpfs " in line for line in mounts)
 
 
+def pin() -> None:
+    """This process becomes a script's, which may change the variables that name the folders."""
+    global _pinned
+    _pinned = current()
+
+
 def current() -> Vault:
+    if _pinned:
+        return _pinned
     if (state := state_folder()) not in _vaults:
         _vaults[state] = Vault(state)
     return _vaults[state]
@@ -79,18 +88,18 @@ def current() -> Vault:
 
 def frame(data: bytes) -> bytes:
     """For a file that is added to. Its end may be cut short by a crash, which is no damage."""
-    return (len(data) << 32 | crc32(data)).to_bytes(_HEAD) + data
+    return (len(data) << 32 | crc32(data)).to_bytes(HEAD) + data
 
 
 def frames(data: bytes) -> tuple[list[bytes], int]:
     """The whole frames' contents, and where the last of them ends."""
     found, at = [], 0
     while size := int.from_bytes(data[at : at + 4]):
-        content = data[at + _HEAD : at + _HEAD + size]
-        if len(content) < size or crc32(content) != int.from_bytes(data[at + 4 : at + _HEAD]):
+        content = data[at + HEAD : at + HEAD + size]
+        if len(content) < size or crc32(content) != int.from_bytes(data[at + 4 : at + HEAD]):
             break
         found.append(content)
-        at += _HEAD + size
+        at += HEAD + size
     return found, at
 
 

@@ -52,6 +52,8 @@ def launch(script: str, args: Sequence[str], settings: Settings, is_again: bool 
         for level in state_folder(), os.path.dirname(folder), folder:
             os.makedirs(level, 0o700, exist_ok=True)
         lock = descriptors.keep(lock_run(folder, settings.run_id))
+        vault.pin()
+        _refuse_other_arguments(folder, args, settings.run_id)
         record = spool.Spool(spool.trail_of(settings.run_id))
         if record.saved:
             _restore_hashing(trail.decode(record.saved[0]).hash_seed)
@@ -90,6 +92,15 @@ def launch(script: str, args: Sequence[str], settings: Settings, is_again: bool 
 
             atexit.register(packages.suggest, path)  # After the traceback.
         raise
+
+
+def _refuse_other_arguments(folder: str, args: Sequence[str], run_id: str) -> None:
+    """A replay with other arguments would park a run that has finished, and empty its logs."""
+    with suppress(FileNotFoundError), open(os.path.join(folder, "launch"), "rb") as file:
+        if os.path.exists(os.path.join(folder, "done")) and wire.unpack(vault.current().open(file.read()))[2] != tuple(
+            args
+        ):
+            raise UsageError(f"run {run_id} has finished with other arguments: choose another --run-id")
 
 
 def _note_launch(folder: str, data: bytes) -> None:

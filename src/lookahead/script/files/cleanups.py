@@ -13,7 +13,7 @@ import sys
 from contextlib import suppress
 
 from lookahead.core.threads import get_ident
-from lookahead.script.files import notes, raw
+from lookahead.script.files import notes, raw, sealed
 
 TYPE_CHECKING = False
 if TYPE_CHECKING:
@@ -153,7 +153,7 @@ class Undo:
         for how, path, mode, _, detail, *stamp in self._steps:
             if self._after.get(path) != state(path) or (how == COPIED and detail is None):
                 return str(path)
-            if how == COPIED and stat.S_ISREG(mode) and stamp and [*raw.stamp(raw.status(detail))[1:2]] != stamp[1:]:
+            if how == COPIED and stat.S_ISREG(mode) and stamp and [sealed.size(detail)] != stamp[1:]:
                 return str(path)
         return None
 
@@ -196,6 +196,8 @@ def _chain(error: BaseException | None) -> Iterator[tuple[int, type] | None]:
 def _bring_back(path: str, mode: int, time: int, detail: Any) -> None:
     if not stat.S_ISREG(mode):
         return raw.make(path, mode, [detail])
+    if detail.endswith(sealed.SUFFIX):
+        return raw.make(os.path.realpath(path), mode, sealed.read(detail), time)
     with suppress(OSError):  # A removed file gets its inode back, by which an open handle is matched.
         posix.link(detail, path)
     found = raw.status(path)
