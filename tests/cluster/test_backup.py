@@ -123,3 +123,17 @@ def test_three_empty_disks_start_while_etcd_remembers_the_old_database(tmp_path)
         nodes.wait_until_ready()
         with nodes.connect(nodes.primary()) as connection:
             connection.execute("create table marks (number int primary key)")
+
+
+@pytest.mark.xfail(strict=True, reason="only the store and the gateways' disks know which ids came after a backup")
+def test_an_id_that_ran_after_the_backup_parks_though_every_disk_was_lost(replicas, scripts, tmp_path):
+    script, marks, file = scripts.write(MARKS), tmp_path / "marks", tmp_path / "store.backup"
+    flags = "--gateways=1", "--runners=1", "--postgres", replicas.conninfo(database := replicas.new_database())
+    for is_first in True, False:
+        with running_cluster(tmp_path / "cluster", *flags) as cluster:
+            if is_first:
+                cluster.command("backup", file)
+            Client(cluster.config).run(script, [str(marks)], run_id="later")
+        replicas.sql("DROP SCHEMA lookahead CASCADE", database)
+        cluster.command("restore", file)
+    assert marks.read_text() == "ran\n"

@@ -13,6 +13,7 @@ from support.waiting import wait_until
 
 from lookahead import Client
 from lookahead.cluster import control
+from lookahead.store.memory import Memory
 from lookahead.store.postgres import PostgresStore
 from lookahead.store.primary import Lane
 
@@ -146,5 +147,20 @@ async def test_a_commit_that_a_changed_setting_has_let_go_does_not_count():
             replicas.sql("ALTER SYSTEM RESET synchronous_standby_names")
             replicas.sql("SELECT pg_reload_conf()")
             await saving
+        finally:
+            await store.close()
+
+
+async def test_records_are_encrypted_only_once_no_older_gateway_is_left(tmp_path):
+    with closing(Replicas()) as replicas:
+        store = PostgresStore(replicas.conninfo("postgres"), "new/1", bytes(32))
+        try:
+            await store.open()
+            replicas.sql("INSERT INTO gateways VALUES ('old/1', 'live', 1, 0, '{}', '')")
+            await Memory(store, str(tmp_path), "new/1").begin()
+            assert not store.seals and replicas.sql("SELECT version <= 6 FROM version") == [(True,)]
+            replicas.sql("UPDATE gateways SET state = 'dead'")
+            await Memory(store, str(tmp_path), "new/1").begin()
+            assert store.seals and replicas.sql("SELECT version > 6 FROM version") == [(True,)]
         finally:
             await store.close()

@@ -4,6 +4,7 @@ import gzip
 import os
 import shutil
 import signal
+import subprocess
 from contextlib import closing
 from pathlib import Path
 
@@ -16,6 +17,7 @@ from support.waiting import wait_until
 
 import lookahead
 from lookahead import Client
+from lookahead.cluster.programs import postgres_folder
 from lookahead.core.config import load
 from lookahead.store.base import Kind
 
@@ -60,6 +62,8 @@ def test_a_released_store_opens_whole_and_its_unfinished_runs_go_on(tmp_path, du
         replicas.sql(gzip.decompress(dump.read_bytes()).decode())
         rows = "SELECT run, kind, key, number, data FROM records"
         stored = set(replicas.sql(rows))
+        options = ["--format=custom", "--schema=lookahead", "--file", tmp_path / "released.backup"]  # As it did.
+        subprocess.run([postgres_folder() / "pg_dump", *options, replicas.conninfo("postgres", "primary")], check=True)
         cluster.command("init", "--gateways=1", "--runners=1", "--postgres", replicas.conninfo("postgres"))
         cluster.config.write_text(cluster.config.read_text().replace(load(tmp_path).secret, SECRET))
         try:
@@ -76,6 +80,15 @@ def test_a_released_store_opens_whole_and_its_unfinished_runs_go_on(tmp_path, du
                 assert (result.code, result.stdout) == (0, before[run].splitlines()[0] + b"\ntold\nended\n")
             assert client.wait("queued").stdout == b"sealed\nended\n"
             assert stored <= set(replicas.sql(rows))
+            wait_until(lambda: not replicas.sql("SELECT hash FROM bundles WHERE substring(data FOR 1) = 'x'"))
+
+            cluster.command("stop", "gateway1")
+            cluster.command("restore", tmp_path / "released.backup", "--replace")
+            cluster.command("start", "gateway1")
+            assert {run.id for run in client.list()} == before.keys()
+            assert client.logs("finished")[0] == before["finished"] and client.show("running").state == "parked"
+            client.resume("queued")
+            assert client.wait("queued").stdout == b"sealed\nended\n"
         finally:
             cluster.command("down")
             discard_disks(tmp_path)

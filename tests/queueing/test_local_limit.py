@@ -34,3 +34,8 @@ def test_a_script_that_waits_for_its_rate_limit_outlives_its_time_limit(sim, tmp
         finally:
             process.terminate()
     assert code == "still waiting"
+
+
+def test_a_quota_with_two_numbers_of_slots_is_refused(scripts):
+    outcome = scripts.ahead(scripts.write(""), options=["--quota", "model=16,600"])
+    assert outcome.code == 2 and "slots twice" in outcome.stderr

@@ -8,7 +8,9 @@ from pathlib import Path
 
 import pytest
 
+from lookahead.core import vault
 from lookahead.script.calls.outcomes import Differs, Outcomes
+from lookahead.script.journal import trail
 from lookahead.script.journal.trail import Leg
 from lookahead.script.journal.version1 import PICKLED
 
@@ -48,3 +50,15 @@ def test_a_tool_that_could_reach_a_cursor_is_not_skipped():
     assert restore([]) == (0, "result")
     with pytest.raises(Differs, match="may have changed a Cursor"):
         restore(sqlite3.connect(":memory:").cursor())
+
+
+def test_a_command_that_it_ran_outside_any_tool_is_not_run_again(attempts):
+    (folder := attempts.scripts.state / "runs/r").mkdir(parents=True)
+    step = trail.Step(
+        1, 0, False, trail.OUTSIDE, "subprocess", "subprocess.0", "a subprocess", "script.py:1", "subprocess.0", 0
+    )
+    entries = trail.Start(1, bytes(32), "1", str(attempts.cwd)), step
+    (folder / "trail").write_bytes(b"".join(vault.frame(trail.encode(entry)) for entry in entries))
+    attempts.write("import subprocess\nsubprocess.run('echo ran >> $NOTES', shell=True)")
+    assert "used before" in attempts.park() and attempts.notes() == []
+    assert attempts.settle("--not-done").code == 0 and attempts.notes() == ["ran"]

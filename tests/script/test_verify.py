@@ -1,5 +1,7 @@
 import json
+import select
 import shutil
+import socket
 import sqlite3
 from contextlib import closing
 
@@ -132,3 +134,23 @@ def test_a_verify_changes_no_file(attempts, change, is_added_later):
     assert outcome.code in (0, 1) and not outcome.stderr
     if not is_added_later and "libc" not in change and "'a'" not in change and "'x')." not in change:
         assert outcome.code == 0, outcome.stdout
+
+
+def test_a_command_that_the_run_did_not_finish_is_not_run(attempts):
+    source = "tool(idempotent=True)(lambda: os.system('echo ran >> $NOTES; [ -e quick ] || sleep 999'))()"
+    attempts.write(source)
+    for seconds in 2, 8, 32, 128:  # Until the limit is long enough for the command to begin.
+        if attempts.run(f"--time-limit={seconds}").code == 124 and attempts.notes():
+            break
+    (attempts.cwd / "quick").touch()
+    before = attempts.notes()
+    assert attempts.cli("verify", "r").code == 1 and attempts.notes() == before != []
+
+
+def test_no_connection_is_opened(attempts):
+    attempts.write("")
+    attempts.finish()
+    with socket.create_server(("127.0.0.1", 0)) as server:
+        attempts.write(f"import socket\nsocket.create_connection({server.getsockname()})")
+        assert attempts.cli("verify", "r").code == 1
+        assert not select.select([server], [], [], 0)[0]
