@@ -909,3 +909,29 @@ def test_a_tool_that_is_settled_with_a_value_may_have_committed_the_transaction(
     run.crash(), run.parks()
     assert "may have committed it" in run.attempts.settle("--done", "--value", "0", env=run.env).stderr
     assert run.attempts.settle("--done", env=run.env).code == 0 and run.rows() == [1, 2]
+
+
+def test_logins_end_in_the_order_that_they_did(trial):
+    """A pool hands out its connections in that order."""
+    source = """
+    import threading
+    order, has_ended = [], threading.Event()
+
+    class Slow(driver.extensions.connection):
+        def __init__(self, *args):
+            "CRASH" in os.environ and has_ended.wait(120)
+            super().__init__(*args)
+
+    def log_in(name, factory):
+        with driver.connect(DSN, connection_factory=factory) as db:
+            order.append(name), has_ended.set()
+        db.close()
+
+    threads = [threading.Thread(target=log_in, args=args) for args in (("slow", Slow), ("quick", None))]
+    [thread.start() for thread in threads], [thread.join() for thread in threads]
+    stop()
+    print(order)
+    """
+    run = trial("psycopg2", source)
+    run.crash()
+    assert run.attempts.finish(env=run.env) == "['quick', 'slow']\n"
