@@ -72,6 +72,7 @@ async def test_a_healthy_host_takes_a_wide_plan_at_once(attempt, start_sim, run)
     sim = start_sim()
     sim.script(["hold"] * 200)
     script = await attempt(url=sim.url)
+    script.earn(200)
     script.guess(*map(str, range(200)))
     await until(lambda: sim.stats()["in_flight"] == 200)
     script.drop(*map(str, range(200)))
@@ -193,8 +194,8 @@ async def test_right_guesses_are_never_cut_off(attempt, start_sim, store, run):
     script = await attempt(url=start_sim(latency={"ask": 0.05}).url)
     keys = [str(n) for n in range(700)]
     script.guess(*keys)
-    await script.result(keys[-1])
     for key in keys:
+        await script.result(key)  # It comes before the script asks.
         await script.get(key)
     script.tell(Exit(0, {}))
     await script.session.idle()
@@ -206,6 +207,7 @@ async def test_a_few_failures_do_not_throttle_a_host(attempt, start_sim):
     sim.script([503, 503, 429], match="unlucky")
     sim.script(["hold"] * 101, match="held")
     script = await attempt(url=sim.url)
+    script.earn(101)
     script.guess("held", "unlucky")
     await script.result("unlucky")
     script.guess(*(f"held {n}" for n in range(100)))

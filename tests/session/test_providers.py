@@ -103,7 +103,7 @@ def test_a_run_that_fails_at_once_wastes_its_first_allowance_and_proven_code_sta
     provider = Provider(latency=(1, 1))
     (first, whole, proven, after_failure), summary = play(scenario, provider)
     assert first == after_failure and FIRST_TOKENS <= first <= FIRST_TOKENS + 15_000
-    assert whole == proven == 500_000
+    assert (whole, proven) == (500_000, 49 * 5000), "the limit on time lets 48 guesses go in the first round"
     assert summary.tokens + summary.extra_tokens == pytest.approx(provider.bill(), rel=0.08)
 
 
@@ -125,7 +125,7 @@ def test_wrong_guesses_that_are_quick_and_long_are_limited_by_their_tokens(max_w
 @pytest.mark.parametrize(("slots", "newcomers"), [(40, 8), (5000, 200)])
 def test_newcomers_start_at_once_behind_guesses_that_cannot_be_cancelled(slots, newcomers):
     async def scenario(fleet):
-        for number in range(1 + slots // 200):
+        for number in range(1 + slots // 48):
             script = fleet.script(f"wide{number}")
             await script.session.open(fresh=True)
             script.guess(script.keys(250))

@@ -6,6 +6,7 @@ from collections import defaultdict
 
 from lookahead.core.messages import Arrived, Call, Guess, Kept, Need, Plan, Request
 from lookahead.gateway.session import Session
+from lookahead.gateway.waste import Cost
 from lookahead.store.base import UNFENCED, Kind
 from lookahead.store.record import Record
 from support.waiting import until
@@ -73,6 +74,11 @@ class Attempt:
     def guess(self, *keys, odds=1.0, **options):
         call = Call("ask", "model", "script.py:1")
         self.tell(Plan(tuple(Guess(key, call, self.request(key, **options), odds) for key in keys), {}, ()))
+
+    def earn(self, calls):
+        """As if the script had used so many slow calls, which lets it guess as many."""
+        for _ in range(2 * calls):
+            self.session.waste("model").recall(Cost(60.0), was_used=True)
 
     def drop(self, *keys):
         self.tell(Plan((), {}, keys))

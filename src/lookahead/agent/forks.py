@@ -8,18 +8,18 @@ from contextlib import closing, suppress
 from typing import Any, NamedTuple
 
 from lookahead.core import proc, wire
-from lookahead.core.messages import Forked, Granted, Leave, Need
+from lookahead.core.messages import BORROWS, Forked, Granted, Leave, Need
 
 
 class _Asker(NamedTuple):
     writer: asyncio.StreamWriter | None  # None for the script itself.
     quota: str | None
     pid: int = 0  # 0 for the script itself.
-    lenders: tuple[int, ...] = ()  # Its ancestors, if it cannot know which slots they hold.
+    lenders: tuple[int, ...] = ()  # Its ancestors, if it may borrow their slots.
 
 
 class Forks:
-    """A tool that holds a slot may be waiting for a program that it has started, so that program can borrow it."""
+    """A tool that holds a slot may be waiting for processes that it has started, so one at a time can borrow it."""
 
     def __init__(self, to_script: Callable[[Any], None], to_gateway: Callable[[Any], None]) -> None:
         self._to_script, self._to_gateway = to_script, to_gateway
@@ -59,7 +59,7 @@ class Forks:
     async def _listen(self, address: str) -> None:
         def accept(stream: asyncio.StreamReader, writer: asyncio.StreamWriter) -> None:
             if pid := proc.own_peer(writer.get_extra_info("socket")):
-                self._spawn(self._serve(stream, writer, (0, *proc.ancestors(pid))))
+                self._spawn(self._serve(stream, writer, pid))
             else:
                 writer.close()
 
@@ -71,9 +71,7 @@ class Forks:
             with closing(server):
                 await asyncio.Event().wait()
 
-    async def _serve(
-        self, stream: asyncio.StreamReader, writer: asyncio.StreamWriter, lenders: tuple[int, ...] = ()
-    ) -> None:
+    async def _serve(self, stream: asyncio.StreamReader, writer: asyncio.StreamWriter, peer: int = 0) -> None:
         reader = wire.reader()
         try:
             with closing(writer), suppress(OSError):
@@ -82,6 +80,7 @@ class Forks:
                     for message in reader:
                         if type(message) is Need:
                             pid = int(message.key.rpartition("-")[2])
+                            lenders = (0, *proc.ancestors(peer or pid)) if message.key.startswith(BORROWS) else ()
                             self._askers[message.key] = _Asker(writer, message.call.quota, pid, lenders)
                             self._to_gateway(message)
                             self._lend()

@@ -231,6 +231,7 @@ class Attempt:
         if runner := self._part():
             has_ended = self.session.ended.done() and self.session.ended.result()
             is_leaving = cut is HANDED_OVER or (cut is None and not has_ended)
+            self.session.is_moving = is_leaving
             runner.channel.send((Release if is_leaving else Revoke)(self._claim.run, self._claim.epoch))
         self._stopped_at = self._stopped_at or time.monotonic()
         self.session.detach()

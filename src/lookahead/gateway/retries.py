@@ -7,6 +7,7 @@ hidden only while guesses may be the cause. Otherwise it is the call's result, a
 from __future__ import annotations
 
 import asyncio
+import math
 import time
 
 from lookahead.gateway.flight import Flight
@@ -20,6 +21,7 @@ _MOST_RESENDS = 12  # Of a needed call that fails without being refused.
 _FIRST_WAIT, _LONGEST_WAIT = 0.1, 4.0  # After a refusal that names no time.
 _PATIENCE = 30.0  # Seconds to wait for any guess to end, unless the script's own timeout is shorter.
 _LATELY = 2.0
+_TOGETHER, _LOOK = 0.1, 0.25  # Requests sent within the first of these reach a server in any order.
 _TRIES_AFTER_503 = 3  # Guesses are stopped for the last of them.
 
 
@@ -31,6 +33,7 @@ class Retries:
         self._failures = self._refusals = self._resends = 0
         self._gives_up_at: float | None = None
         self._paused: Host | None = None
+        self._is_queued = False  # Its last try timed out in what looks like a queue.
 
     def hides(self, flight: Flight) -> bool:
         """Whether to discard this try, of which the script has seen nothing yet."""
@@ -49,12 +52,19 @@ class Retries:
         if verdict is Verdict.FAILED or self._resends >= _MOST_RESENDS:
             return False
         if verdict is Verdict.TIMED_OUT:
-            return host is not None and (crowded or host.blame_ghosts())
+            return crowded or host.blame_ghosts() if host else self._blames_guesses_for_timeout(flight)
         # This is more often the call's own failure, so it gets few more tries unless the provider shows strain.
         lately = congestion.has_guessed(flight.gate.now(), within=now - flight.sent_at + _LATELY)
         return lately and (
             self._resends < (_TRIES_AFTER_503 if flight.status == 503 else 1) or congestion.phase is not Phase.CALM
         )
+
+    def _blames_guesses_for_timeout(self, flight: Flight) -> bool:
+        """Under a declared quota. A provider that answers later calls meanwhile has no queue for guesses to fill."""
+        congestion, now, took = flight.gate.quota.congestion, flight.gate.now(), time.monotonic() - flight.sent_at
+        self._is_queued = congestion.may_queue(now - took + _TOGETHER)
+        is_crowded = congestion.has_guessed(now, within=took)
+        return is_crowded and self._resends < (_TRIES_AFTER_503 if self._is_queued else 1)
 
     def withholds_until(self, flight: Flight, needed_at: float) -> float:
         """Until what time of day to keep the start of a model's answer from the script, since it may yet fail.
@@ -90,12 +100,14 @@ class Retries:
                 self._paused = flight.host
                 flight.host.pause(1)
             return flight.session.hub.watch(asyncio.create_task(self._wait_for_room(flight.host, flight.timeout)))
+        if flight.verdict is Verdict.TIMED_OUT and self._is_queued:
+            return flight.session.hub.watch(asyncio.create_task(self._clear_queue(flight)))
         if flight.verdict is Verdict.REFUSED or (flight.verdict is Verdict.DOUBTFUL and self._resends > 1):
             self._failures += 1
             wait = flight.retry_after or min(_FIRST_WAIT * 2 ** min(self._failures - 1, 8), _LONGEST_WAIT)
             self.not_before = max(self.not_before, time.monotonic() + min(wait, LONGEST_PAUSE))
             if self._resends >= _TRIES_AFTER_503 or gate.quota.congestion.phase is not Phase.CALM:
-                gate.quota.congestion.make_way(flight.run, gate.now(), wait, at_any_cost=self._failures > 1)
+                gate.quota.congestion.make_way(flight.run, gate.now(), wait, self._failures > 1, flight.scope)
                 gate.stir()
         return None
 
@@ -108,6 +120,17 @@ class Retries:
     def _obey(self, flight: Flight) -> None:
         if flight.retry_after and flight.retry_after <= LONGEST_PAUSE:
             self.not_before = time.monotonic() + flight.retry_after
+
+    async def _clear_queue(self, flight: Flight) -> None:
+        """Stop all guesses, and wait until those in flight, and the try that timed out, have ended or stand still."""
+        gate, patience = flight.gate, min(flight.timeout or _PATIENCE, _PATIENCE)
+        ahead, moved_at = math.inf, gate.now()
+        while ahead and gate.now() - moved_at < patience:
+            gate.quota.congestion.make_way(flight.run, gate.now(), _LOOK, ahead == math.inf, flight.scope)
+            gate.stir()
+            if (left := gate.quota.congestion.early + (not flight.ended)) < ahead:
+                ahead, moved_at = left, gate.now()
+            await asyncio.sleep(_LOOK if ahead else 0)
 
     async def _wait_for_room(self, host: Host, timeout: float | None) -> None:
         if not await host.wait_until_empty(min(timeout or _PATIENCE, _PATIENCE)):

@@ -7,12 +7,12 @@ gateway works out the same fair division from the demand that all of them report
 
 from __future__ import annotations
 
-from collections import deque
 from collections.abc import Mapping, Sequence
 from typing import NamedTuple
 
 from lookahead.quota.limit import Limit, reserve_of
 from lookahead.quota.machine import Demand
+from lookahead.quota.peak import Peak
 from lookahead.store.members import Bid, Member, Want
 
 MINUTE = 60.0
@@ -56,14 +56,15 @@ def want_of(pool: Pool, demand: Demand) -> Want:
         seats = demand.needed + demand.empty_seats + demand.runs_waiting
         guesses = seats + demand.guessing + demand.guesses_waiting
         want = Want(needed, seats, guesses, 0, waited, demand.longest_call, demand.busy, demand.guessing, scripts)
-        return want._replace(seated=seats - demand.runs_waiting)
+        return want._replace(seated=seats - demand.runs_waiting, priorities=demand.priorities)
     # Nobody knows what rate a waiting call will need, so ask for all of it.
     spent: int = getattr(demand, pool.kind)
     steady = spent + spent // 4 + pool.total // 10 if scripts else 0
     first = pool.total if demand.waiting else steady if needed else 0
     guesses = pool.total if demand.guesses_waiting else max(first, steady)
     lump = min(pool.total, spent + demand.next_tokens) if pool.kind == "tokens" and demand.waiting else 0
-    return Want(first, max(first, steady), guesses, pool.total, waited, demand.longest_call, spent, 0, scripts, lump)
+    want = Want(first, max(first, steady), guesses, pool.total, waited, demand.longest_call, spent, 0, scripts, lump)
+    return want._replace(priorities=tuple((priority, first) for priority, _ in demand.priorities[-1:]))
 
 
 def _fill(amount: int, room: Sequence[int], weights: Sequence[int]) -> list[int]:
@@ -110,6 +111,9 @@ def divide(total: int, wants: Mapping[str, Want], reserve: int = 0) -> tuple[dic
     scripts = [want.scripts for want in order]
     # Two large calls could each wait for ever on half of the tokens, so the first gets its whole lump.
     parts[0] = min(total, order[0].lump)
+    for least in sorted({priority for want in order for priority, _ in want.priorities}, reverse=True)[:-1]:
+        urgent = [sum(count for priority, count in want.priorities if priority >= least) for want in order]
+        meet(urgent, urgent)
     meet([want.needed for want in order], [want.needed for want in order])
     firm = meet([want.seats for want in order], scripts)
     # A few empty seats let a new run start without waiting for another gateway's guesses to end.
@@ -138,7 +142,7 @@ class Share:
         self.want = Want()
         self._waits: list[float] = []  # Of the other gateways.
         self._said_waiting = False
-        self._peaks: deque[tuple[float, int]] = deque()
+        self._recent = Peak(RECENT_SECONDS)
 
     def plan(self, want: Want, others: Sequence[Member], now: float) -> None:
         """`want.recent` and `want.turn` are filled in here."""
@@ -147,7 +151,8 @@ class Share:
         turn = self.want.turn if want.waited else 0
         if want.waited and not 0 < self.want.waited <= want.waited:
             turn = 1 + max((other.turn for other in live.values()), default=0)
-        self.want = want = want._replace(recent=max(want.recent, self._peak(want.guesses, now)), turn=turn)
+        self._recent.note(want.guesses, now)
+        self.want = want = want._replace(recent=max(want.recent, int(self._recent.at(now))), turn=turn)
         total = max(
             0, self.pool.total - sum(other.held.get(self.name, 0) for other in others if other.boot not in live)
         )
@@ -216,11 +221,3 @@ class Share:
         # The others hold their guesses until they hear that a wait is over, and most waits are over at once.
         held_back = 0 < max(self._waits) < 1.0 and want.guesses > want.seats + want.guessing
         return self._said_waiting or held_back
-
-    def _peak(self, value: int, now: float) -> int:
-        while self._peaks and self._peaks[-1][1] <= value:
-            self._peaks.pop()
-        self._peaks.append((now, value))
-        while self._peaks[0][0] < now - RECENT_SECONDS:
-            self._peaks.popleft()
-        return self._peaks[0][1]

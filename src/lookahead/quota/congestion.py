@@ -17,6 +17,7 @@ journal/congestion.md has the figures behind the constants.
 
 from __future__ import annotations
 
+import heapq
 import math
 from collections import Counter, OrderedDict, deque
 from collections.abc import Hashable, Mapping
@@ -37,6 +38,8 @@ _MOST_STRIKES = 4  # Each refusal while guesses return doubles the time of a ste
 _BRIEF_HOLD = 0.25  # Of the time of one call.
 _WORKED = 0.5  # Likewise. A call that fails later than this has had a place at the provider.
 _SHORT_PAUSE = 2.0  # A longer `Retry-After` tells of a limit on a rate, which no hang-up gives back.
+_NEWS = 0.5  # A pause that grows by this much is worth telling the other gateways.
+_MOST_SCOPES = 16
 _QUIET = 60.0
 _BESIDE_OTHERS, _BEFORE_OTHERS = 16, 32
 _GAP = 0.03  # A run takes about this long to come back with its next call.
@@ -49,6 +52,13 @@ class Phase(Enum):
     RETURNING = "returning"
 
 
+class Scope(NamedTuple):
+    """Whose limit a call counts against, as far as its request tells. Each is a short hash, or 0 if it is unknown."""
+
+    key: int = 0
+    route: int = 0
+
+
 class Signal(NamedTuple):
     """What a gateway tells the others about one provider. It holds no time of day, since their clocks differ."""
 
@@ -59,6 +69,19 @@ class Signal(NamedTuple):
     exposed: int = 0  # Runs.
     wants: bool = False  # It has guesses waiting.
     seats: int = 0
+    refused: tuple[tuple[int, int, float], ...] = ()  # Each `Scope` that has been refused, and its pause.
+
+
+_UNKNOWN = Scope()
+
+
+def _concerns(call: Scope, refused: Scope, seconds: float) -> bool:
+    """A short pause may be the whole server's, and one within a minute a whole key's. A longer one is a route's."""
+    if seconds <= _SHORT_PAUSE + _GRACE:
+        return True
+    if call.key and refused.key and call.key != refused.key:
+        return False
+    return seconds <= WINDOW or call.route == refused.route
 
 
 @dataclass(slots=True)
@@ -94,6 +117,8 @@ class Congestion:
         self._base = self._extra = self._strikes = self._alarms = 0
         self._stake = 0.0  # The last `Retry-After`.
         self._is_clearing = False  # A needed call has been refused twice.
+        self._refused: dict[Scope, tuple[float, float]] = {}  # When each one's pause ends, and how long it was.
+        self._overtaken = -math.inf  # When the latest call that has been answered was sent.
         self._others: Mapping[str, Signal] = {}
         self._heard: dict[str, int] = {}
         self._rank, self._sharers = 0, 1
@@ -125,32 +150,37 @@ class Congestion:
         """The rate-limit headers of a response."""
         self._budgets.note(budgets, self._calls[call].spent, now)
 
-    def doubted(self, call: Hashable, now: float) -> bool:
+    def doubted(self, call: Hashable, now: float, scope: Scope = _UNKNOWN) -> bool:
         """A call failed as a healthy server's also do now and then. Returns whether it is a refusal."""
         sent = self._calls[call]
         sent.refused = True
         self._doubts.append(place := sent.number)
         if is_refusal := sum(abs(place - other) < _NEIGHBOURS for other in self._doubts) >= _DOUBTS:
-            self.refused(call, now, None)
+            self.refused(call, now, None, scope)
         return is_refusal
 
-    def refused(self, call: Hashable, now: float, retry_after: float | None) -> None:
+    def refused(self, call: Hashable, now: float, retry_after: float | None, scope: Scope = _UNKNOWN) -> None:
         """The provider has no room for this call. Give `ended` next."""
         self._advance(now)
         sent = self._calls[call]
         sent.refused = True
+        seconds = min(min(1.0, self.typical) if retry_after is None else retry_after, LONGEST_PAUSE)
         if sent.at > self._began:  # Otherwise it was on its way when the last refusal came, and is the same news.
             was_probing = sent.level > self._proven or (0 < self._ceiling <= sent.level)
             self._alarms += 1
             self._stop(now, shrank=self.phase is Phase.STOPPED or not was_probing)
+        elif now + seconds > self._paused_until(scope, now) + _NEWS:
+            self._alarms += 1
         self._ceiling = min(self._ceiling, len(self._calls) - 1 + self._left)
-        self._pause(now, min(1.0, self.typical) if retry_after is None else retry_after)
+        self._pause(now, seconds)
+        self._note_refused(scope, now, seconds)
 
-    def make_way(self, run: str, now: float, seconds: float, at_any_cost: bool) -> None:
+    def make_way(self, run: str, now: float, seconds: float, at_any_cost: bool, scope: Scope = _UNKNOWN) -> None:
         """A needed call that has failed goes again in so long. No guess may get in ahead of it."""
         if self.phase is not Phase.STOPPED:
             self._stop(now, shrank=False)
         self._until = max(self._until, now + min(seconds, LONGEST_PAUSE) + _GRACE)
+        self._note_refused(scope, now, min(seconds, LONGEST_PAUSE) + _GRACE)
         if self._exposed.pop(run, None) is not None:
             self._exposed[run] = self._until
         if at_any_cost:
@@ -171,7 +201,7 @@ class Congestion:
         if sent.early and (not sent.refused or now - sent.at > _WORKED * self.typical):
             self._guessed_at = now
         if answered:
-            self._answers += 1
+            self._answers, self._overtaken = self._answers + 1, max(self._overtaken, sent.at)
             self.typical += (max(0.01, now - sent.at) - self.typical) / min(self._answers, 16)
             if sent.at > self._began:
                 self._proven = max(self._proven, sent.level)
@@ -188,6 +218,8 @@ class Congestion:
                 if self.phase is not Phase.STOPPED or signal.shrank:
                     self._stop(now, signal.shrank)
                 self._pause(now, signal.pause)
+                for key, route, seconds in signal.refused or [(*_UNKNOWN, signal.pause)]:
+                    self._note_refused(Scope(key, route), now, seconds)
         self._heard = {name: signal.alarms for name, signal in others.items()}
 
     # Decisions.
@@ -215,11 +247,15 @@ class Congestion:
             return 0
         return int(max(0, min(self._guesses, self._guesses + self._seats() - self._ceiling)))
 
-    def hold(self, now: float, credit: float) -> float:
+    def hold(self, now: float, credit: float, scope: Scope = _UNKNOWN) -> float:
         """How long to keep back a needed call that guesses would get refused. Its run can spare `credit` seconds."""
         if now >= self._until or not self.has_guessed(now):
             return 0.0
-        return max(0.0, min(self._until, max(self._hold_until, now + credit)) - now)
+        return max(0.0, min(self._paused_until(scope, now), max(self._hold_until, now + credit)) - now)
+
+    def may_queue(self, since: float) -> bool:
+        """Whether a call that was sent then may be in the provider's queue: none that came after it is answered."""
+        return self._overtaken <= since
 
     def has_guessed(self, now: float, within: float = math.inf) -> bool:
         """Whether any gateway's guesses may still count against the provider's limits."""
@@ -239,7 +275,14 @@ class Congestion:
     def signal(self, now: float, wants: bool) -> Signal:
         self._advance(now)
         pause, guessed = max(0.0, self._until - now), self._has_own_guesses(now)
-        return Signal(self._alarms, pause, not self._ceiling, guessed, len(self._exposed), wants, self._seats())
+        refused = tuple((*scope, until - now) for scope, (until, _) in self._refused.items() if until > now)
+        exposed = len(self._exposed)
+        return Signal(self._alarms, pause, not self._ceiling, guessed, exposed, wants, self._seats(), refused)
+
+    @property
+    def early(self) -> int:
+        """How many of the calls in flight were sent as guesses."""
+        return self._early
 
     @property
     def news(self) -> tuple[int, bool]:
@@ -272,6 +315,16 @@ class Congestion:
         self._until = max(self._until, now + min(seconds, LONGEST_PAUSE))
         self._stake = max(self._stake, min(seconds, LONGEST_PAUSE))
         self.phase = Phase.STOPPED
+
+    def _paused_until(self, scope: Scope, now: float) -> float:
+        pauses = self._refused.items()
+        return max((until for other, (until, seconds) in pauses if _concerns(scope, other, seconds)), default=now)
+
+    def _note_refused(self, scope: Scope, now: float, seconds: float) -> None:
+        if now + seconds > self._refused.get(scope, (-math.inf,))[0]:
+            self._refused[scope] = now + seconds, seconds
+        latest = heapq.nlargest(_MOST_SCOPES, self._refused.items(), key=lambda item: item[1])
+        self._refused = {scope: pause for scope, pause in latest if pause[0] > now}
 
     def _advance(self, now: float) -> None:
         self._expire(now)

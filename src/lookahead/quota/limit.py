@@ -7,6 +7,7 @@ from typing import NamedTuple
 
 from lookahead.core.errors import UsageError
 
+LONGEST_CALL = 30.0  # Seconds, unless a cluster's `longest_call_seconds` says otherwise.
 _UNITS = {"": "slots", "rpm": "requests", "tpm": "tokens"}
 
 

@@ -1,6 +1,6 @@
 """One quota as a state machine: events go in, and `step` says what to do. It has no clock and does no I/O.
 
-    need ──> ASKING ──> NEEDED ──abandon──> DRAINING ──release──> (cooling, after a hang-up) ──> free
+    need ──> ASKING ──> NEEDED ──abandon──> DRAINING ──release──> (resting, after a hang-up) ──> free
                            ^need               ^abandon, or `Preempt`
     guess ─> HOPING ──> GUESSING ──────────────┘
 
@@ -22,6 +22,7 @@ from typing import Generic, NamedTuple, TypeVar
 from lookahead.quota.congestion import Congestion
 from lookahead.quota.fairness import ANYONE, FairQueue, Owner
 from lookahead.quota.limit import Limit
+from lookahead.quota.peak import Peak
 from lookahead.quota.rates import WINDOW, Charge, Rates
 
 H = TypeVar("H", bound=Hashable)
@@ -29,9 +30,13 @@ H = TypeVar("H", bound=Hashable)
 COOLING = 0.1
 """Seconds for which a slot stays taken after a hang-up, so that the server sees that before the next request."""
 
+MOVING_SECONDS = 3.0
+"""For so long, the slot of a script that moves stays taken, so that its next gateway is first in line for it."""
+
 GUESS_BURST, GUESSES_A_SECOND = 300, 600
 """Guesses that start together also end together, and needed calls would queue for CPU behind that wave."""
 
+_MEMORY = 3600.0  # Seconds for which a long call is remembered.
 _TICK, _PACE_TICK = 0.05, 0.01
 
 
@@ -79,6 +84,7 @@ class Demand(NamedTuple):
     requests: int  # Sent in the last minute. This and `tokens` are counted only under a limit on either.
     tokens: int
     next_tokens: int  # The estimate for the needed call that goes next.
+    priorities: tuple[tuple[int, int], ...]  # Each priority, and its needed calls in flight or waiting.
     longest_call: float  # Those still in flight included.
 
     @property
@@ -101,6 +107,8 @@ class _Claim:
     leaving: bool = False  # It has been told to hang up.
     charge: Charge | None = None
     number: int | None = None
+    is_open: bool = False  # Its request does not limit the length of its answer, so `tokens` may be far too few.
+    leaves_later: bool = False
 
 
 @dataclass(slots=True)
@@ -129,6 +137,7 @@ class Quota(Generic[H]):
         self._returning: list[str] = []  # Those joining that still have a needed call, whose slot is their seat.
         self._ages = count()
         self._wants: Counter[str] = Counter()  # Each run's needed calls, waiting or in flight.
+        self._priorities: Counter[int] = Counter()  # The same, by priority.
         self._reserved = 0  # The sum over runs of the larger of its seat and its needed calls.
         self._busy = self._needed = self._speculative = self._leaving = 0
         self._rates = Rates()
@@ -137,12 +146,12 @@ class Quota(Generic[H]):
         self._is_congested = False  # Or it was the controller that kept them back.
         self._first_start = math.inf
         self._typical: float | None = None
-        self._longest = 0.0
+        self.longest = Peak(_MEMORY)  # Of the calls that were seen to end.
 
     # Events.
 
     def join(self, run: str, owner: Owner = ANYONE) -> None:
-        """A run is about to start. It gets `Seated` once no guess is in its seat."""
+        """A run is about to start. It gets `Seated` once no guess is in its seat, or as soon as it needs a call."""
         self._joining[run] = owner
         if self._wants[run]:
             self._returning.append(run)
@@ -158,11 +167,28 @@ class Quota(Generic[H]):
         if self._has_rates():
             self._rates.note_reached(now)
 
-    def need(self, holder: H, run: str, now: float, tokens: int = 0, owner: Owner = ANYONE) -> None:
-        self._claims[holder] = claim = _Claim(run, owner, State.ASKING, tokens, now)
+    def need(
+        self,
+        holder: H,
+        run: str,
+        now: float,
+        tokens: int = 0,
+        owner: Owner = ANYONE,
+        is_open: bool = False,
+        leaves_later: bool = False,
+    ) -> None:
+        """If it `leaves_later` than its start, it counts against the rates until a minute after it has `left`."""
+        claim = _Claim(run, owner, State.ASKING, tokens, now, is_open=is_open, leaves_later=leaves_later)
+        self._claims[holder] = claim
         self._asking.put(holder, owner)
         self._unblocked.append(claim)
-        self._want(run, 1)
+        self._want(claim, 1)
+        if run in self._joining:
+            self._returning.append(run)
+
+    def left(self, holder: H, now: float) -> None:
+        if charge := self._claims[holder].charge:
+            charge.date(now)
 
     def guess(
         self,
@@ -173,9 +199,10 @@ class Quota(Generic[H]):
         tokens: int = 0,
         owner: Owner = ANYONE,
         number: int | None = None,
+        is_open: bool = False,
     ) -> None:
         """Of a run's guesses with equal odds, the lowest `number` goes first."""
-        self._claims[holder] = _Claim(run, owner, State.HOPING, tokens, now, guess=True, number=number)
+        self._claims[holder] = _Claim(run, owner, State.HOPING, tokens, now, guess=True, number=number, is_open=is_open)
         self.rank(holder, odds)
 
     def rank(self, holder: H, odds: float) -> None:
@@ -191,7 +218,7 @@ class Quota(Generic[H]):
         claim.state, claim.guess = State.NEEDED, False
         self._speculative -= 1
         self._needed += 1
-        self._want(claim.run, 1)
+        self._want(claim, 1)
         self._hoping.gave_back(claim.owner)
         self._asking.took(claim.owner)
         self.congestion.promoted(holder)
@@ -201,17 +228,29 @@ class Quota(Generic[H]):
         claim = self._claims[holder]
         if claim.state is State.NEEDED:
             self._needed -= 1
-            self._want(claim.run, -1)
+            self._want(claim, -1)
         self._guessing.pop(holder, None)
         claim.state = State.DRAINING
 
-    def release(self, holder: H, now: float, *, hung_up: bool = False, tokens: int | None = None) -> None:
-        """A call has ended, or is withdrawn before its start. Give the `tokens` it used, or 0, if it ended well."""
+    def release(
+        self,
+        holder: H,
+        now: float,
+        *,
+        hung_up: bool = False,
+        tokens: int | None = None,
+        rest: float = 0.0,
+        unused: bool = False,
+    ) -> None:
+        """A call has ended, or is withdrawn before its start. Give the `tokens` it used, or 0, if it ended well.
+
+        If it was `hung_up` on, the server may work on it for `rest` more seconds. If `unused`, it sent nothing.
+        """
         claim = self._claims[holder]
         if claim.state is State.ASKING:
             self._asking.discard(holder)
             claim.state = State.DRAINING
-            self._want(claim.run, -1)
+            self._want(claim, -1)
         elif claim.state is State.HOPING:
             self._hoping.discard(holder)
         else:
@@ -221,16 +260,18 @@ class Quota(Generic[H]):
             self.congestion.ended(holder, now, answered=tokens is not None)
             took = now - self._flying.pop(holder)
             if hung_up and self.limit.slots is not None:
-                # A server that ignores hang-ups works on a shed guess for as long as it would have.
-                unseen = max(took, self._longest - took) if claim.leaving and not self.limit.cancellable else 0.0
-                heapq.heappush(self._cooling, (now + COOLING + unseen, claim.guess))
+                heapq.heappush(self._cooling, (now + COOLING + rest, claim.guess))
             else:
                 self._free(claim.guess)
-            self._longest = max(self._longest, took)
+                self.longest.note(took, now)
+            if claim.charge:
+                claim.charge.refund(now) if unused else claim.charge.date(now)
             if tokens is not None:
                 self._typical = took if self._typical is None else 0.9 * self._typical + 0.1 * took
                 if claim.charge:
                     claim.charge.amend(tokens, now)
+                if claim.is_open:
+                    self._rates.note_overrun(tokens - claim.tokens)
         del self._claims[holder]
 
     # Instructions.
@@ -245,7 +286,7 @@ class Quota(Generic[H]):
         todo: list[Start[H] | Preempt[H] | Seated] = []
         while self._asking and self._busy < slots:
             claim = self._claims[holder := self._asking.best()]
-            if not self._rates.admits_needed(self.limit, claim.tokens):
+            if not self._rates.admits_needed(self.limit, self._tokens(claim)):
                 break
             self._asking.discard(holder)
             todo.append(Start(holder, now - claim.since if claim.blocked else 0.0, claim.behind_guess))
@@ -264,7 +305,7 @@ class Quota(Generic[H]):
             goal = slots if self.limit.goal is None else self.limit.goal
             excess = self._committed() + len(self._joining) - self._leaving - len(self._cooling) - goal
             todo += self._preempt(excess, self._guessing.items())
-        if surplus := self.congestion.surplus(now):
+        if not self.drains and (surplus := self.congestion.surplus(now)):
             guesses = ((holder, claim) for holder in self._flying if (claim := self._claims[holder]).guess)
             todo += self._preempt(surplus - self._leaving, guesses)
         self._paced_to = max(self._paced_to, now - GUESS_BURST / GUESSES_A_SECOND)
@@ -275,7 +316,7 @@ class Quota(Generic[H]):
                 break
             holder = self._hoping.best()
             claim = self._claims[holder]
-            if has_rates and not self._rates.admits_guess(self.limit, claim.tokens, self._pace(now), self._newcomers):
+            if has_rates and not self._has_rate_for_guess(claim, now):
                 break
             if not self.congestion.admits_guess(now, claim.run, claim.tokens, slots == math.inf and not has_rates):
                 self._is_congested = True
@@ -309,7 +350,15 @@ class Quota(Generic[H]):
         self.congestion.sent(holder, claim.run, now, claim.guess, claim.tokens)
         self._first_start = min(self._first_start, now)
         if self._has_rates():
-            claim.charge = self._rates.charge(now, claim.tokens, claim.guess)
+            claim.charge = self._rates.charge(now, self._tokens(claim), claim.guess, claim.leaves_later)
+
+    def _tokens(self, claim: _Claim) -> int:
+        return claim.tokens + (self._rates.overrun or 0) * claim.is_open
+
+    def _has_rate_for_guess(self, claim: _Claim, now: float) -> bool:
+        if claim.is_open and self.limit.tokens is not None and self._rates.overrun is None:
+            return False  # Nobody knows yet how long an answer is.
+        return self._rates.admits_guess(self.limit, self._tokens(claim), self._pace(now), self._newcomers)
 
     def _free(self, guess: bool) -> None:
         self._busy -= 1
@@ -320,9 +369,9 @@ class Quota(Generic[H]):
             if claim.state is State.ASKING:
                 claim.blocked = True
                 short_of_slots = self._busy >= slots and self._speculative > 0
-                short_of_rate = not self._rates.admits_needed(self.limit, claim.tokens)
+                short_of_rate = not self._rates.admits_needed(self.limit, self._tokens(claim))
                 claim.behind_guess = short_of_slots or (
-                    short_of_rate and self._rates.admits_needed(self.limit, claim.tokens, without_guesses=True)
+                    short_of_rate and self._rates.admits_needed(self.limit, self._tokens(claim), without_guesses=True)
                 )
         self._unblocked.clear()
 
@@ -373,7 +422,11 @@ class Quota(Generic[H]):
         seat = self._seats.get(run)
         return max(self._wants[run], seat.size if seat else 0)
 
-    def _want(self, run: str, change: int) -> None:
+    def _want(self, claim: _Claim, change: int) -> None:
+        run, priority = claim.run, claim.owner.priority
+        self._priorities[priority] += change
+        if not self._priorities[priority]:
+            del self._priorities[priority]
         self._reserved -= self._reserved_for(run)
         self._wants[run] += change
         if seat := self._seats.get(run):
@@ -383,6 +436,14 @@ class Quota(Generic[H]):
         self._reserved += self._reserved_for(run)
 
     # Readings.
+
+    @property
+    def drains(self) -> bool:
+        """Whether a call that is hung up on may keep its place at the server, and so has to keep its slot."""
+        return self.limit.slots is not None and not self.limit.cancellable
+
+    def is_resting(self) -> bool:
+        return bool(self._cooling)
 
     def is_short(self) -> bool:
         """Whether anything waits."""
@@ -412,6 +473,7 @@ class Quota(Generic[H]):
             runs_waiting=len(self._joining),
             requests=used.requests,
             tokens=used.tokens,
-            next_tokens=self._claims[self._asking.best()].tokens if oldest else 0,
-            longest_call=max(self._longest, now - next(iter(self._flying.values()), now)),
+            next_tokens=self._tokens(self._claims[self._asking.best()]) if oldest else 0,
+            longest_call=max(self.longest.at(now), now - next(iter(self._flying.values()), now)),
+            priorities=tuple(sorted(self._priorities.items())),
         )

@@ -14,6 +14,7 @@ _RECENT = 10.0
 _SEAT_MARGIN = 1.5  # On the rate at which the seated scripts could make calls one after another.
 _DEMAND_MARGIN = 1.15  # On the rate at which scripts have been reaching calls.
 _LEAST_HEADROOM = 0.25
+_ANSWERS = 64  # The length of an answer with no `max_tokens` is judged by so many before it.
 _STREAM_OF_RUNS = 3  # With this many new runs in a minute, more are to be expected.
 
 
@@ -22,11 +23,24 @@ class Use(NamedTuple):
     tokens: int
 
 
-@dataclass(slots=True)
+@dataclass(slots=True, eq=False)
 class Charge:
     window: _Window
-    at: float
+    at: float  # Infinite until its request has left.
     tokens: int
+
+    def date(self, now: float) -> None:
+        """Its request has left, if it had not yet."""
+        if self.at == math.inf:
+            self.at, self.window.undated = now, self.window.undated - 1
+            self.window.charges.append(self)
+
+    def refund(self, now: float) -> None:
+        """No request was made."""
+        if self.at + self.window.seconds > now:
+            self.date(now)
+            self.window.charges.remove(self)
+            self.window.tokens -= self.tokens
 
     def amend(self, tokens: int, now: float) -> None:
         """The server counted this many tokens, or with 0, nobody knows how many."""
@@ -37,15 +51,17 @@ class Charge:
 
 class _Window:
     def __init__(self, seconds: float) -> None:
-        self.seconds, self.tokens = seconds, 0
+        self.seconds, self.tokens, self.undated = seconds, 0, 0
         self.charges: deque[Charge] = deque()
 
     def __len__(self) -> int:
-        return len(self.charges)
+        return len(self.charges) + self.undated
 
-    def add(self, now: float, tokens: int = 0) -> Charge:
-        self.charges.append(charge := Charge(self, now, tokens))
-        self.tokens += tokens
+    def add(self, now: float | None, tokens: int = 0) -> Charge:
+        charge = Charge(self, math.inf, tokens)
+        self.tokens, self.undated = self.tokens + tokens, self.undated + 1
+        if now is not None:
+            charge.date(now)
         return charge
 
     def next_expiry(self) -> float:
@@ -65,6 +81,8 @@ class Rates:
         self._all = (self._needed, self._guessed, self._reached, self._joined, self._just_guessed, self._just_reached)
         self._seats: deque[tuple[float, int]] = deque([(math.inf, 0)])  # Falling counts, and until when each stood.
         self._now = 0.0
+        self._overruns: deque[int] = deque(maxlen=_ANSWERS)
+        self.overrun: int | None = None  # The most by which such an answer has lately passed its estimate.
 
     def advance(self, now: float, seats: int) -> None:
         self._now = now
@@ -80,10 +98,14 @@ class Rates:
     def next_expiry(self) -> float:
         return min(window.next_expiry() for window in self._all)
 
-    def charge(self, now: float, tokens: int, guess: bool) -> Charge:
+    def charge(self, now: float, tokens: int, guess: bool, leaves_later: bool) -> Charge:
         if guess:
             self._just_guessed.add(now, tokens)
-        return (self._guessed if guess else self._needed).add(now, tokens)
+        return (self._guessed if guess else self._needed).add(None if leaves_later else now, tokens)
+
+    def note_overrun(self, tokens: int) -> None:
+        self._overruns.append(max(0, tokens))
+        self.overrun = max(self._overruns)
 
     def note_reached(self, now: float) -> None:
         self._reached.add(now)

@@ -48,7 +48,7 @@ class Span(NamedTuple):
 
 
 def span_of(made: Made) -> Span:
-    (tool, quota, line, writes), times = made.call, (made.started, made.ended, made.started)
+    (tool, quota, line, writes, _), times = made.call, (made.started, made.ended, made.started)
     span = Span(made.key, tool, line, quota, made.effect, 1.0, *times, "needed", 0.0, False, 0.0, writes)
     return span._replace(error=made.error) if made.error else span
 

@@ -31,6 +31,8 @@ from lookahead.core.messages import (
 from lookahead.core.threads import RLock, get_ident
 from lookahead.script import origin
 from lookahead.script.boundary import repeats
+from lookahead.script.boundary.own_responses import OwnResponse
+from lookahead.script.calls import idle_slots
 from lookahead.script.calls.interrupts import PART
 from lookahead.script.ends import describe
 from lookahead.script.journal.trail import Input, Settled
@@ -112,7 +114,7 @@ class Response:
         self._direct: Exchange | None = None
         self._fetch: Fetch | None = None
         self._inbox: deque[Any] = deque()
-        self._parts = self._repeats = self._size = 0
+        self._kept = self._repeats = self._size = 0
         self._start: list[Part] | None = None  # Of an answer whose id a follow-up may name.
         if step.write:
             follow_ups.forget(request)
@@ -306,6 +308,8 @@ class Response:
         need = Need(
             key, call, request._replace(is_paced=True) if relayed else None, bool(self._step.write), runtime.call_id()
         )
+        if not relayed and call.quota in runtime.tools.limited:
+            need = need._replace(own=request)
         if need.effect or self._is_replayed:
             about = describe(self._step, self._scope, None, "", is_unknown=need.effect)
             need = need._replace(may_repeat=self._may_repeat, is_consumed=self._is_consumed, about=about)
@@ -323,13 +327,19 @@ class Response:
                 if not self._is_given_up:
                     self._is_needed, runtime.link.inboxes[key], runtime.in_flight[key] = True, self._inbox, need.call_id
                     runtime.link_after_trail(need)
-            self._wait()
+            with idle_slots.wanted(call.quota):
+                self._wait()
         except BaseException:
             self._close()
             raise
         if type(self._inbox[0]) is Granted:
             self._inbox.popleft()
-            self._direct, self._is_replayed = direct(), False
+            self._direct, self._is_replayed = OwnResponse(runtime, direct(), key, call.quota, self._put), False
+
+    def _put(self, part: Part) -> None:
+        with self._lock:
+            if self._is_needed and not self._is_given_up:
+                self._runtime.link.send(Put(part))
 
     def _next_part(self) -> Part:
         self._hold_as_recorded()
@@ -343,14 +353,10 @@ class Response:
 
     def _next_saved(self) -> Part:
         if self._direct:
-            part = next(self._direct)._replace(key=self._step.key, number=self._parts)
-            self._parts += 1
-            with self._lock:
-                if not self._is_given_up:
-                    self._runtime.link.send(Put(part))
-            while self._wait().number < part.number:
+            part = next(self._direct)
+            while self._kept <= part.number:
+                self._kept = self._wait().number + 1
                 self._inbox.popleft()
-            self._inbox.popleft()
             return part
         if not (self._inbox or self._is_needed or self._is_given_up):
             raise StopIteration

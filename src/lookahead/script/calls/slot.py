@@ -3,20 +3,32 @@
 from __future__ import annotations
 
 from collections import deque
+from math import inf
+from time import monotonic
 
 from lookahead.core.errors import Unsaveable
 from lookahead.core.messages import Call, Leave, Need, Part, Put
+from lookahead.core.threads import allocate_lock, are_green, pause
+from lookahead.script import origin
+from lookahead.script.calls import idle_slots
 from lookahead.script.journal import values
 
 TYPE_CHECKING = False
 if TYPE_CHECKING:
     from lookahead.script.interfaces import Runtime
 
+_PATIENCE, _LOOK = 2.0, 0.05  # A generator that is left alone for the first of these gives way to a call that waits.
+
 
 class Slot:
     def __init__(self, runtime: Runtime, call: Call) -> None:
         self._runtime, self._call = runtime, call
         self.key: str | None = None  # Under which it is held or asked for.
+        self.request = ""  # The key of the tool's latest HTTP request, which has a slot of its own.
+        self.has_sent = False  # The tool has reached a server in another way.
+        self._idle_since = inf
+        self._gives_way = False  # Its generator has been in a waiting call's way, and keeps no slot across a yield.
+        self._watching = allocate_lock()
 
     def ask(self, key: str) -> None:
         self.key = key
@@ -35,11 +47,44 @@ class Slot:
         self.key = None
         return answer.data
 
-    def release(self, error: str = "") -> None:
-        if self.key:
-            key, self.key = self.key, None
-            del self._runtime.link.inboxes[key]
-            self._runtime.link.send(Leave(key, error))
+    def wait(self, closed_key: str | None) -> None:
+        with idle_slots.wanted(self._call.quota):
+            self._runtime.wait(self.is_granted, closed_key)
+
+    def release(self, error: str = "", for_request: bool = False) -> None:
+        """A tool's requests count against a rate, and its slot only if it has sent something before them."""
+        key, self.key = self.key, None
+        if key and self._runtime.link.inboxes.pop(key, None) is not None:
+            self._runtime.link.send(Leave(key, error, bool(self.request) or (for_request and not self.has_sent)))
+
+    def rest(self) -> None:
+        """Its generator has yielded. What that has started goes on, so it keeps the slot."""
+        if self._gives_way or are_green():
+            self.release()
+        elif self.key:
+            self._idle_since = monotonic()
+            idle_slots.offer(self._call.quota, self._give_way)
+
+    def go_on(self) -> None:
+        if self._idle_since < inf:
+            self._idle_since = inf
+            idle_slots.withdraw(self._call.quota, self._give_way)
+
+    def _give_way(self) -> None:
+        if self._watching.acquire(blocking=False):
+            with self._runtime.audit:
+                origin.start_relay(self._watch)
+
+    def _watch(self) -> None:
+        """The call that waits may be the very one that keeps the generator from being advanced."""
+        while self.key:
+            pause(_LOOK)
+            if monotonic() - self._idle_since > _PATIENCE and idle_slots.is_wanted(self._call.quota):
+                self._gives_way = True
+                self.release()
+        self._watching.release()
+        if self.key and self._idle_since < inf:  # It has taken a slot again meanwhile.
+            self._give_way()
 
     def put(self, key: str, value: object, quick: bool) -> None:
         """Hand in a closed function's value, which frees the slot too."""

@@ -11,7 +11,7 @@ from contextvars import ContextVar
 
 from lookahead.core import marks, proc
 from lookahead.core.errors import say
-from lookahead.core.messages import Call, Forked, Leave, Need
+from lookahead.core.messages import BORROWS, Call, Forked, Leave, Need
 from lookahead.core.threads import allocate_lock
 from lookahead.script import origin
 from lookahead.script.children import programs
@@ -66,7 +66,7 @@ class ChildRuntime:
     def __init__(
         self, listener: _socket.socket, limited: set[str] | None, held: frozenset[str], routes: Routes
     ) -> None:
-        """`held` names the quotas of which the forking tool call has a slot already.
+        """`held` names the quotas of which the forking tool call has a slot, which one child at a time may borrow.
 
         Another program does not know which are `limited`, has a connected `listener`, and may outlive the run.
         """
@@ -85,10 +85,12 @@ class ChildRuntime:
         os.register_at_fork(before=self._before_fork, after_in_parent=self._in_parent, after_in_child=self._in_child)
 
     def inherit(self, held: frozenset[str]) -> None:
-        self._held = ContextVar("lookahead.held", default=held)
+        self._lent = held
+        self._held: ContextVar[frozenset[str]] = ContextVar("lookahead.held", default=frozenset())
 
     def held(self) -> frozenset[str]:
-        return self._held.get()
+        """The quotas of which a child that began now might borrow a slot."""
+        return self._lent | self._held.get()
 
     def offer(self) -> _socket.socket | None:
         return offer(self._connect())
@@ -129,7 +131,8 @@ class ChildRuntime:
         for slot in self._delegated.copy():
             if slot[0] == quota:
                 self._give_back(slot[1])
-        link, key = self._connect(), f"slot.{os.urandom(8).hex()}-{os.getpid()}"
+        kind = BORROWS if quota in self._lent or self._limited is None else "slot."
+        link, key = self._connect(), f"{kind}{os.urandom(8).hex()}-{os.getpid()}"
         inbox = link.inboxes[key] = deque()
         link.send(Need(key, Call(name, quota, origin.line()), None))
         try:
@@ -190,6 +193,7 @@ class ChildRuntime:
             self._link.close()
             self._listener, self._link, self._connecting = self._next, None, allocate_lock()
             self._note_socket(self._listener)
+            self.inherit(self.held())
 
 
 class _Direct:

@@ -33,8 +33,8 @@ def take(runtime: Runtime, seconds: float) -> None:
     counts = not (body and body.key) and runtime.waits.is_watched
     if counts:
         runtime.waits.sleeps(seconds)
-    if body:
-        body.waits()
+    if body and not body.exchanged:
+        body.waits(sends=False)
     (_among_threads if runtime.root.earlier else _live)(runtime, scope, seconds)
     if counts:
         runtime.waits.left_call()

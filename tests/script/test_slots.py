@@ -1,0 +1,174 @@
+"""Real scripts keep to their quotas, and never wait for ever on a slot of their own."""
+
+import textwrap
+import threading
+import time
+from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
+
+import pytest
+
+HEAD = """
+import asyncio, multiprocessing, subprocess, sys, time, urllib.request
+from concurrent.futures import ThreadPoolExecutor
+import httpx, requests
+from lookahead import tool
+
+URL = sys.argv[1]
+FETCH = "import sys, urllib.request as r; [print(*line) for line in r.urlopen(sys.argv[1])]"
+WORK = [sys.executable, "-uc", FETCH, URL + "/work"]
+
+@tool(prefetch=True, quota="box")
+def ask():
+    return requests.get("http://box.test/quick", proxies={"http": URL}).text
+"""
+
+
+class Handler(BaseHTTPRequestHandler):
+    """`/work` and `/stream` send three lines, and only the first takes any time. It also serves as a proxy."""
+
+    def do_GET(self):
+        server, is_work = self.server, self.path.endswith("/work")
+        with server.lock:
+            server.now += is_work
+            server.peak = max(server.peak, server.now)
+        self.send_response(200)
+        self.end_headers()
+        for _ in range(2):
+            self.wfile.write(b"line\n")
+            time.sleep(0.5 * is_work)
+        with server.lock:
+            server.now -= is_work
+        self.wfile.write(b"last\n")
+
+    def log_message(self, *_):
+        pass
+
+
+@pytest.fixture
+def box():
+    with ThreadingHTTPServer(("127.0.0.1", 0), Handler) as server:
+        server.lock, server.now, server.peak = threading.Lock(), 0, 0
+        threading.Thread(target=server.serve_forever, daemon=True).start()
+        yield server
+        server.shutdown()
+
+
+def run(scripts, box, source, slots):
+    script = scripts.write(HEAD + textwrap.dedent(source))
+    outcome = scripts.ahead(script, f"http://127.0.0.1:{box.server_port}", options=["--quota", f"box={slots}"])
+    assert outcome.code == 0, outcome.stderr
+    return outcome.stdout
+
+
+CROWDS = {
+    "a request, then a command": """
+        @tool(quota="box")
+        def job(n):
+            requests.get(URL + "/token")
+            return subprocess.run(WORK, capture_output=True, check=True).stdout.count(b"\\n")
+
+        with ThreadPoolExecutor(4) as pool:
+            print(sum(pool.map(job, range(4))))
+    """,
+    "a generator": """
+        @tool(quota="box")
+        def job():
+            with subprocess.Popen(WORK, stdout=subprocess.PIPE) as process:
+                yield from process.stdout
+
+        with ThreadPoolExecutor(4) as pool:
+            print(sum(pool.map(lambda _: len(list(job())), range(4))))
+    """,
+    **{
+        f"workers inside a tool, by {method}": f"""
+        @tool(prefetch=True, quota="box")
+        def job(n):
+            return len(list(urllib.request.urlopen(URL + "/work")))
+
+        @tool(prefetch=True, quota="box")
+        def jobs():
+            with multiprocessing.get_context("{method}").Pool(4) as pool:
+                return sum(pool.map(job, range(4), 1))
+
+        if __name__ == "__main__":
+            print(jobs())
+        """
+        for method in ("fork", "spawn")
+    },
+}
+ASYNC_CROWD = """
+    @tool(quota="box")
+    async def job(client):
+        await client.get(URL + "/token")
+        process = await asyncio.create_subprocess_exec(*WORK, stdout=subprocess.PIPE)
+        return (await process.communicate())[0].count(b"\\n")
+
+    async def main():
+        async with httpx.AsyncClient() as client:
+            print(sum(await asyncio.gather(*(job(client) for _ in range(4)))))
+
+    asyncio.run(main())
+"""
+
+
+@pytest.mark.parametrize("name", CROWDS)
+def test_the_server_never_has_more_than_the_quota(scripts, box, name):
+    assert (run(scripts, box, CROWDS[name], 1), box.peak) == ("12\n", 1)
+
+
+@pytest.mark.xfail(reason="an async tool cannot wait for a slot again after its first request", raises=AssertionError)
+def test_an_async_tool_keeps_to_its_quota_after_a_request(scripts, box):
+    assert (run(scripts, box, ASYNC_CROWD, 1), box.peak) == ("12\n", 1)
+
+
+NESTED = {
+    "in a stream": """
+        @tool(prefetch=True, quota="box")
+        def lines():
+            with requests.get("http://box.test/stream", proxies={"http": URL}, stream=True) as reply:
+                yield from reply.iter_lines(1)
+
+        print(len([ask() for _ in lines()]))
+    """,
+    "after a dropped stream": """
+        opener = urllib.request.build_opener(urllib.request.ProxyHandler({"http": URL}))
+
+        @tool(prefetch=True, quota="box")
+        def first_line():
+            return (reply := opener.open("http://box.test/stream")), reply.readline()
+
+        print(len([first_line() for _ in range(3)]))
+    """,
+    "in an async stream": """
+        @tool(prefetch=True, quota="box")
+        async def lines(client):
+            async with client.stream("GET", "http://box.test/stream") as reply:
+                async for line in reply.aiter_lines():
+                    yield line
+
+        @tool(prefetch=True, quota="box")
+        async def check(client):
+            return (await client.get("http://box.test/quick")).text
+
+        async def main():
+            async with httpx.AsyncClient(proxy=URL) as client:
+                print(len([await check(client) async for _ in lines(client)]))
+
+        asyncio.run(main())
+    """,
+    "in a generator": """
+        @tool(quota="box")
+        def lines():
+            for line in range(3):
+                time.sleep(0.01)
+                yield line
+
+        with ThreadPoolExecutor(1) as pool:
+            print(len([pool.submit(ask).result() for _ in lines()]))
+    """,
+}
+
+
+@pytest.mark.parametrize("name", NESTED)
+def test_a_script_does_not_wait_for_ever_on_a_slot_of_its_own(scripts, box, name):
+    assert run(scripts, box, NESTED[name], 1) == "3\n"
