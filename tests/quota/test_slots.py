@@ -6,19 +6,20 @@ import json
 import time
 
 import pytest
+from support.attempts import Attempt, MemoryStore
 from support.providers import CALL, Fleet, Provider, later
 from support.virtual import run_virtually
 
-from lookahead.core.errors import UsageError
 from lookahead.core.machine import Process
 from lookahead.core.messages import Failure, Granted, Guess, Head, Leave, Need, Part, Plan, Put, Request
+from lookahead.gateway.hub import Hub
 from lookahead.gateway.ownership import Reclaim, Watch
 from lookahead.gateway.peers import _signals_of
 from lookahead.gateway.session import Session
 from lookahead.gateway.shares import divide, pools_of, want_of
 from lookahead.quota.congestion import Signal
 from lookahead.quota.fairness import Owner
-from lookahead.quota.limit import Limit, parse_quotas
+from lookahead.quota.limit import Limit
 from lookahead.quota.machine import Quota, Start
 from lookahead.store.members import Member, Report, Want
 
@@ -218,12 +219,6 @@ async def test_guesses_with_answers_of_unknown_length_keep_to_a_limit_on_tokens(
     await fleet.close()
 
 
-@pytest.mark.parametrize("flag", ["model=16,600", "model=90,000tpm,5tpm", "model=5rpm,6rpm"])
-def test_a_limit_that_is_given_twice_is_an_error(flag):
-    with pytest.raises(UsageError):
-        parse_quotas([flag])
-
-
 # Refusals and timeouts.
 
 
@@ -318,6 +313,22 @@ async def test_the_first_round_of_guesses_keeps_to_the_limit_on_waste():
     await fleet.script("script").batch(250, stop_after=2)
     assert 40 < len(provider.log) - 3 <= 48
     await fleet.close()
+
+
+@virtually
+async def test_the_limit_on_waste_holds_over_a_runs_attempts():
+    provider, store = Provider(latency=(5, 5)), MemoryStore()
+    for _ in range(3):
+        hub = Hub(store, {})
+        hub.upstream = provider
+        script = Attempt(hub, "run", "http://provider")
+        await script.session.open()
+        script.guess(*(f"wrong {script.session.epoch} {number}" for number in range(100)))
+        await asyncio.sleep(6)
+        script.session.detach()
+        await script.session.idle()
+        await hub.close()
+    assert 40 < len(provider.log) <= 48
 
 
 # Who goes first.

@@ -130,6 +130,7 @@ async def test_with_a_quota_of_one_the_next_call_is_admitted(attempt, new_hub, s
     sim = start_sim(quota=1, hang_up="at-once" if cancellable else "never", latency={"ask": 0.4})
     sim.script({"error": [500], "drop": ["drop"], "timeout": ["hold"]}.get(end, []))
     hub = new_hub(Limit(1, cancellable=cancellable))
+    hub.longest_call = 2  # A dead script's own call keeps its slot for so long.
     first, second = await attempt(hub, sim.url, "first"), await attempt(hub, sim.url, "second")
     first.need("a", own=end.startswith("own"), timeout=0.1 if end == "timeout" else None)
     await (first.hears(Granted) if end.startswith("own") else until(sim.log))

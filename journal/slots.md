@@ -1,0 +1,36 @@
+# How long a slot lasts
+
+**The rule:** a slot is held for as long as its server may be working on the call. Where nobody can see the call end, the
+slot rests until the call is as old as the longest call, as a lost gateway's share already did. `Flight._unseen_work` has the cases.
+
+## Options that were weighed
+
+These were reasoned about, and not built.
+
+| Option | Why not |
+|---|---|
+| Half-close a dead run's guesses, and free the slot when the server answers | Most servers close the connection on that and work on, which loses the only sign of their end. |
+| Let a dropped function run to its end, as a request is drained | Its process ends with the script, so the rest is needed anyway. Its late value would also have to be kept from the record. |
+| Rest a slot for the longest call that was measured, with no floor | Before any slow call has ended, that is too short. In the case that showed the bug, answered calls took 0.3 s and dropped ones 6 s. |
+| Break any wait on the run's own slots after 30 s | Four threads on two slots, with long commands, look the same at the gateway. So the script says which slots are idle. |
+| Always read the script's own streams on a thread | It would change every response behind a proxy, to mend a case that needs a second call. |
+
+A wrong first try: a generator that had given way took a slot again at its next `sleep`, and hung the second time. It now keeps none across a `yield`.
+
+## What cannot be had
+
+Each has an expected-failure test in `tests/quota/test_slots.py`.
+
+- **No wait behind a guess that cannot be cancelled.** Take a quota of N with one guess at the server. N needed calls may
+  come at any moment, from a thread pool or from new runs. Either one waits or the server has N + 1. So only a cluster that
+  never guesses keeps both promises. The wait is bounded by one call, since no guess starts while a needed call waits.
+- **A dead run's guesses, freed early.** The server has been declared to work on after a hang-up, so freeing the slot exceeds the quota.
+- **A lost gateway's share, freed early.** A call that began after its last report may be long, however short the others
+  were. The quota is kept at the cost of that wait. `longest_call_seconds` shortens most of it, but not the slots for stragglers.
+- **No harm from an undeclared limit.** A server with a limit and one without answer alike until the limit is met. After
+  that, a refused side effect could only be hidden by sending it twice, and a queue only left by waiting.
+
+## Not done
+
+An `async` tool that runs a command after a request holds no slot for it. The command starts in synchronous code on the event
+loop, where a wait would stop the tasks that hold the slots. The tool would have to keep its slot and lend it to its requests.
