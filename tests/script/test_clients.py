@@ -295,3 +295,21 @@ def test_settling_a_connection_does_not_repeat_the_tools_that_sent_on_it(attempt
         env = {"PORT": str(port)}
         assert [attempts.run(env=env | more).code for more in ({"CRASH": ""}, {})] == [-9, 75]
         assert attempts.settle("--not-done", env=env).code in (0, 75) and heard == ["one"]
+
+
+@pytest.mark.xfail(strict=True, reason="an upload's generator is drawn before the call begins")
+def test_a_grpc_upload_stops_drawing_once_its_call_has_ended(attempts):
+    source = """
+    import grpc
+    drawn = []
+    def chunks():
+        while len(drawn) < 20_000:
+            yield drawn.append(1) or bytes(1000)
+    try:
+        grpc.insecure_channel(f"127.0.0.1:{PORT}").stream_unary("/test/missing")(chunks())
+    except grpc.RpcError:
+        print(len(drawn) < 20_000)
+    """
+    attempts.write(HEAD + textwrap.dedent(source))
+    with grpc_server() as (port, _):
+        assert attempts.finish(env={"PORT": str(port)}) == "True\n"

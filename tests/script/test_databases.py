@@ -8,6 +8,7 @@ import signal
 import socket
 import textwrap
 import threading
+from pathlib import Path
 
 import psycopg
 import pymysql
@@ -935,3 +936,67 @@ def test_logins_end_in_the_order_that_they_did(trial):
     run = trial("psycopg2", source)
     run.crash()
     assert run.attempts.finish(env=run.env) == "['quick', 'slow']\n"
+
+
+GUARDED = """
+    import subprocess
+    (db := connect()).execute("select pg_advisory_lock(4)"), db.commit()
+    n = int({read})
+    stop()
+    db.execute("insert into t values (%s)", [n]), db.commit()
+"""
+READS = [
+    "subprocess.check_output(['cat', os.environ['NOTES']])",
+    pytest.param("open(os.environ['NOTES']).read()", marks=pytest.mark.xfail(strict=True, reason="it is not checked")),
+]
+
+
+@pytest.mark.parametrize("read", READS)
+def test_what_a_lost_lock_guarded_elsewhere_is_not_taken_for_granted(trial, read):
+    run = trial("psycopg", GUARDED.format(read=read))
+    (guarded := Path(run.attempts.how()["env"]["NOTES"])).write_text("1")
+    run.crash()
+    guarded.write_text("2")
+    run.attempts.run(env=run.env)
+    assert run.rows() == []
+
+
+@contextlib.contextmanager
+def router(port):
+    """It connects from another port, and does not pass on a close."""
+
+    def pump(source, sink):
+        with contextlib.suppress(OSError):
+            while data := source.recv(1 << 16):
+                sink.sendall(data)
+
+    def serve():
+        with contextlib.suppress(OSError):
+            while True:
+                opened.extend(ends := (listener.accept()[0], socket.create_connection(("127.0.0.1", port))))
+                for pair in ends, ends[::-1]:
+                    threading.Thread(target=pump, args=pair, daemon=True).start()
+
+    opened = [listener := socket.create_server(("127.0.0.1", 0))]
+    threading.Thread(target=serve, daemon=True).start()
+    try:
+        yield listener.getsockname()[1]
+    finally:
+        for sock in opened:
+            with contextlib.suppress(OSError), sock:
+                sock.shutdown(socket.SHUT_RDWR)
+
+
+@pytest.mark.xfail(strict=True, reason="MySQL does not tell a session's age")
+def test_a_dead_mysql_session_behind_a_router_is_ended(trial):
+    source = """
+    cursor = (db := connect()).cursor()
+    cursor.execute("set innodb_lock_wait_timeout = 1"), cursor.execute("insert into t values (1, 1)")
+    stop()
+    db.commit()
+    """
+    run = trial("pymysql", source)
+    with router(int(run.env["PORT"])) as port:
+        run.env["PORT"] = str(port)
+        run.crash()
+        run.attempts.finish(env=run.env)
