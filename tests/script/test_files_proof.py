@@ -2,6 +2,7 @@
 
 import fcntl
 import os
+import sqlite3
 import subprocess
 from contextlib import closing
 from pathlib import Path
@@ -329,18 +330,44 @@ finally:
     parks(attempts, "cwd/log as it stopped")
 
 
-def test_rows_that_a_clean_up_has_committed_park_the_run(attempts):
-    source = """
+BATCHES = """
 db, batch = sqlite3.connect("rows.db"), []
-db.execute("create table rows (n)")
+db.executescript("pragma journal_mode = {}; create table rows (n)")
 try:
     for n in range(3):
-        batch.append([call(n)])
+        db.execute("insert into rows values ('open')"), batch.append([call(n)])
 finally:
     db.executemany("insert into rows values (?)", batch), db.commit()
+    db.execute("insert into rows values ('ended')"), db.commit()
 """
-    stopped(attempts, source)
-    parks(attempts, "rows.db as it stopped")
+
+
+@pytest.mark.parametrize("mode", ["delete", "wal"])
+def test_rows_that_a_clean_up_has_committed_are_taken_back(attempts, tmp_path, mode):
+    stopped(attempts, BATCHES.format(mode))
+    stopped(attempts, BATCHES.format(mode), 2)
+    ends_as_plain(attempts, tmp_path)
+
+
+@pytest.mark.parametrize("mode", ["delete", "wal"])
+def test_they_park_the_run_once_another_has_committed(attempts, mode):
+    stopped(attempts, BATCHES.format(mode))
+    with closing(sqlite3.connect(attempts.cwd / "rows.db", isolation_level=None)) as database:
+        database.execute("insert into rows values ('theirs')")
+        parks(attempts, "rows.db as it stopped")
+
+
+@pytest.mark.xfail(strict=True, reason="a clean-up's lines cannot be cut out from among those of others")
+def test_a_clean_ups_line_in_a_shared_open_file_does_not_stay(attempts):
+    stopped(attempts, STOPS["a last line in a file that is appended to"])
+    subprocess.run("echo theirs >> rows", shell=True, cwd=attempts.cwd, check=True)
+    assert attempts.run().code == 75 or "ended at 1" not in (attempts.cwd / "rows").read_text()
+
+
+def test_a_partial_result_may_be_deleted_before_the_resume(attempts, tmp_path):
+    stopped(attempts, 'try:\n    call(0), call(1)\nexcept KeyboardInterrupt:\n    save("partial", 1)')
+    (attempts.cwd / "partial").unlink()
+    ends_as_plain(attempts, tmp_path)
 
 
 def test_a_change_for_an_error_that_was_handled_is_no_clean_up(attempts):
@@ -462,6 +489,17 @@ call(1), call(2)
 """
     crashed(attempts, source)
     assert attempts.finish() == "one 36\ntwo 36\nsix 36\n"
+
+
+def test_a_look_at_a_file_that_is_being_written_is_not_forgotten(attempts, tmp_path):
+    source = """
+file = open("rows", "a")
+call(0)
+size = os.path.getsize("rows")
+print("row", file=file, flush=True), IS_FIRST and libc.kill(os.getpid(), 9), print(size)
+"""
+    crashed(attempts, source)
+    ends_as_plain(attempts, tmp_path)
 
 
 BY_NAME = {
@@ -595,6 +633,19 @@ call(0), print(KEY, flush=True), call(1), call(2)
     assert "printed something else" in attempts.park()
 
 
+@pytest.mark.parametrize("how", ['save("progress", {})', 'Path("progress").write_text({})'])
+def test_a_thread_may_save_another_snapshot_of_its_data_on_replay(attempts, how):
+    crashed(attempts, f"elsewhere(lambda: [{how.format('KEY + n')} for n in '012']), call(0), call(1), call(2)")
+    attempts.finish(), attempts.finish()
+    assert {path.name: path.read_text() for path in attempts.cwd.iterdir()} == {"progress": "again2"}
+
+
+def test_a_line_may_have_an_address_or_the_id_of_a_thread(attempts):
+    line = 'f"<Agent object at 0x7f00c0de{int(IS_FIRST)}0> on 1401234567890{int(IS_FIRST)}0"'
+    crashed(attempts, f'add("events", {line}), call(0), call(1), call(2)')
+    attempts.finish()
+
+
 def test_the_process_id_may_differ_in_a_files_content_and_in_a_temporary_name(attempts):
     source = """
 save("status", {"pid": os.getpid(), "padding": "x" * 999}), add("rows", f"pid={os.getpid()}")
@@ -696,6 +747,19 @@ READS = {
 def test_c_code_may_read_a_file_that_has_not_changed_since(attempts, tmp_path, name):
     crashed(attempts, READS[name] + "\ncall(0), call(1), call(2)")
     ends_as_plain(attempts, tmp_path)
+
+
+@pytest.mark.xfail(strict=True, reason="C code's reads are not recorded, so only the time of the next call bounds them")
+def test_c_code_does_not_read_what_another_process_wrote_just_after_it_had_read(attempts):
+    (attempts.cwd / "old").write_text("old")
+    source = """
+text = c_read("old")
+IS_FIRST and libc.system(b"printf new > old")
+call(0), call(1), print(text)
+"""
+    crashed(attempts, source)
+    outcome = attempts.run()
+    assert outcome.code == 75 or outcome.stdout == "old\n"
 
 
 def test_c_code_may_list_folders_above_the_run_whoever_changes_them(attempts, tmp_path):
@@ -903,3 +967,10 @@ def test_an_equal_line_from_another_writer_costs_a_cluster_run_none(scripts, clu
     source = 'file = open(AWAY + "/out", "a")\nos.system("true"), call(2), print("yes", file=file, flush=True)'
     outcome = submit(scripts, cluster, tmp_path, source, "echo yes >> $AWAY/out")
     assert outcome.code == 75 or (tmp_path / "away/out").read_text() == "yes\nyes\n"
+
+
+@pytest.mark.xfail(strict=True, reason="only a local run takes back what C code makes on replay")
+def test_a_cluster_run_does_not_leave_c_codes_consumed_file_again(scripts, cluster, tmp_path):
+    source = 'c_save(AWAY + "/order", "text"), os.system("true"), call(2), os.system("true")'
+    submit(scripts, cluster, tmp_path, source, "rm $AWAY/order")
+    assert not (tmp_path / "away/order").exists()

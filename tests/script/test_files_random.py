@@ -57,6 +57,7 @@ WORK = [
 ]
 ENDINGS = ["pass", 'save("state", "ended")', 'add("rows", "ended")', "db.commit()", 'Path("count").unlink()']
 ENDINGS += ['print("ended", file=appended), print("ended", file=written)'] * 2
+ENDINGS += ['db.execute("insert into rows values (-1)"), db.commit()'] * 2
 
 
 def script(draw):

@@ -13,7 +13,13 @@ Three things need more than a note.
 * A place that does not have the earlier changes, such as a cluster run's fresh folder. `zones` tells those apart.
   There the script's changes are made again, and `snapshots` restores those of its commands.
 
-`endings` says what a resume forgets of an attempt's last moments, and `foreign` watches what C code opens, and
-`overwrites` takes back what it destroys. `vanished` knows what is missing. The rest of the runtime calls
-`tracker.Files`.
+Nothing is undone or overwritten without proof that it is the run's own, and untouched since. Otherwise the run parks.
+
+* `endings` says what a resume forgets of an attempt's last moments. `cleanups` takes back the changes of those, and
+  `signals` tells when they begin. `backups` takes the folder back for a command that runs again.
+* `accounts` checks that replay has come to every recorded change. `vanished` knows what is missing, `appenders` what
+  others have appended, and `power` what a power cut has taken.
+* `foreign` watches what C code opens, with the help of `ahead`, and `overwrites` takes back what it destroys.
+
+The rest of the runtime calls `tracker.Files`.
 """

@@ -10,6 +10,7 @@ import os
 import posix
 import stat
 import sys
+from _blake2 import blake2b
 from contextlib import suppress
 
 from lookahead.core.threads import get_ident
@@ -17,18 +18,20 @@ from lookahead.script.files import notes, raw, sealed
 
 TYPE_CHECKING = False
 if TYPE_CHECKING:
-    from collections.abc import Iterator
+    from collections.abc import Callable, Iterator
     from typing import Any
 
     from lookahead.script.files.contents import Contents
     from lookahead.script.files.earlier import Note
     from lookahead.script.files.recorder import Recorder
 
-ABSENT, APPENDED, COPIED, RENAMED = range(4)
+ABSENT, APPENDED, COPIED, RENAMED, COMMITTED = range(5)
 """The ways to take a change back. A copy that is None stands for a change that cannot be taken back."""
 
 FAILING, SIGNALLED, INTERRUPTED = 1, 2, 3
 """Why the script may be stopping: an exception is in flight; a signal's handler has returned; or it has raised."""
+
+_LARGEST_DATABASE = 64 << 20
 
 
 class CleanUp:
@@ -41,6 +44,7 @@ class CleanUp:
         self._why = 0  # As last noted.
         self._error: tuple[int, type] | None = None  # The exception itself would keep the script's frames alive.
         self._after: dict[str, tuple[int, ...] | None] = {}  # How each path was left. None while it is being changed.
+        self._databases: dict[str, object] = {}  # By path: what told of others' commits when it was copied.
         self.appended: dict[str, int] = {}  # By path: the size that it has if nobody else has added to it.
 
     def hear(self, has_raised: bool) -> None:
@@ -108,10 +112,28 @@ class CleanUp:
             self._after[path] = state(path)
             self._recorder.add(notes.AFTER, path, self._after[path])
 
-    def is_for_good(self, path: str) -> None:
-        """The script is about to make a change that cannot be taken back."""
-        if self.is_under_way():
-            self._give_up(path)
+    def before_commit(self, path: str, transaction: int, others: object) -> None:
+        """`others` changes when anyone else commits. To copy it for each error that is handled would cost too much."""
+        if not (self.is_interrupted and others):
+            return self._give_up(path)
+        name: str | None = ""
+        if path not in self._databases:
+            self._databases[path], name = others, None
+            with suppress(OSError):
+                other, fd = raw.scratch(os.O_RDONLY)
+                try:
+                    raw.write(fd, _image(path))
+                    name = self._contents.blob(path, False, fd)
+                finally:
+                    posix.close(other)
+                    posix.close(fd)
+        self._recorder.add(notes.UNDO, COMMITTED, path, 0, transaction, name)
+        return self._recorder.add(notes.AFTER, path, None)
+
+    def after_commit(self, path: str, others: Callable[[], object]) -> None:
+        if path in self._databases:
+            rows = _rows(path)
+            self._recorder.add(notes.AFTER, path, rows) if others() == self._databases[path] else self._give_up(path)
 
     def finish(self, code: int) -> None:
         self.changed(*(path for path, left in self._after.items() if left is None))
@@ -131,6 +153,7 @@ class CleanUp:
         if not why:
             self._after.clear()
             self.appended.clear()
+            self._databases.clear()
         self._recorder.add(notes.UNWINDING, why)
         self._why, self._recorder.is_cleaning_up = why, bool(why)
 
@@ -141,6 +164,7 @@ class Undo:
     def __init__(self, saved: list[Note]) -> None:
         self._steps = [note[1:] for note in saved if note[0] == notes.UNDO]
         self._after = {note[1]: note[2] for note in saved if note[0] == notes.AFTER}
+        self._is_interrupted = saved[0][1] == INTERRUPTED
 
     def trust(self, ended: int | None) -> None:
         """Format 2 has no notes of how the files were left, so the time of the attempt's end has to tell."""
@@ -150,8 +174,14 @@ class Undo:
 
     def obstacle(self) -> str | None:
         """A file whose change cannot be taken back."""
+        first = {step[1]: step[0] for step in reversed(self._steps)}
         for how, path, mode, _, detail, *stamp in self._steps:
-            if self._after.get(path) != state(path) or (how == COPIED and detail is None):
+            if self._is_interrupted and first[path] == ABSENT and not os.path.lexists(path):
+                continue  # It was not there before either.
+            if how in (COPIED, COMMITTED) and detail is None:
+                return str(path)
+            now = _rows(path) if how == COMMITTED else state(path)
+            if now is None or self._after.get(path) != now:
                 return str(path)
             if how == COPIED and stat.S_ISREG(mode) and stamp and [sealed.size(detail)] != stamp[1:]:
                 return str(path)
@@ -171,6 +201,10 @@ class Undo:
                     posix.truncate(path, detail)
                     with suppress(PermissionError):
                         posix.utime(path, ns=(time, time))
+                elif how == COMMITTED and detail:
+                    from lookahead.script.files.databases import images
+
+                    images.load(path, b"".join(raw.read_file(detail)))
                 elif how == COPIED:
                     _bring_back(path, mode, time, detail)
                     inodes[path] = sum(stamp[:1])
@@ -182,6 +216,22 @@ def state(path: str) -> tuple[int, ...]:
     """It changes when anyone changes or replaces the file, or the one that it links to."""
     found, target = raw.status(path, follow=False), raw.status(path)
     return raw.stamp(target) if target and stat.S_ISREG(target.st_mode) else raw.stamp(found)[:1]
+
+
+def _image(path: str) -> bytes:
+    """What has been committed to a database."""
+    from lookahead.script.files.databases import images
+
+    if posix.stat(path).st_size > _LARGEST_DATABASE:
+        raise OSError("it is too large")
+    return images.dump(path)
+
+
+def _rows(path: str) -> bytes | None:
+    """A digest of that, less the header, in which SQLite counts."""
+    with suppress(OSError):
+        return blake2b(_image(path)[100:], digest_size=16).digest()
+    return None
 
 
 def _chain(error: BaseException | None) -> Iterator[tuple[int, type] | None]:

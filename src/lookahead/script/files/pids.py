@@ -22,6 +22,13 @@ def without(data: bytes, pids: Iterable[int]) -> bytes:
     return data
 
 
+def without_addresses(data: bytes) -> bytes:
+    """A line of a log may also have an object's default `repr`, or the id of a thread, which is its stack's address."""
+    import re
+
+    return re.sub(rb"(?<= at 0x)[0-9a-f]{6,16}(?=[>,;])|(?<![\d.])(?:1[234]|2[78])\d{13}(?!\d)", b"\0", data)
+
+
 def is_in(data: bytes, pids: Iterable[int]) -> bool:
     return without(data, pids) != data
 
