@@ -117,17 +117,18 @@ class CleanUp:
         if not (self.is_interrupted and others):
             return self._give_up(path)
         name: str | None = ""
+        size = 0
         if path not in self._databases:
             self._databases[path], name = others, None
             with suppress(OSError):
                 other, fd = raw.scratch(os.O_RDONLY)
                 try:
                     raw.write(fd, _image(path))
-                    name = self._contents.blob(path, False, fd)
+                    name, size = self._contents.blob(path, False, fd), posix.fstat(fd).st_size
                 finally:
                     posix.close(other)
                     posix.close(fd)
-        self._recorder.add(notes.UNDO, COMMITTED, path, 0, transaction, name)
+        self._recorder.add(notes.UNDO, COMMITTED, path, 0, transaction, name, 0, size)
         return self._recorder.add(notes.AFTER, path, None)
 
     def after_commit(self, path: str, others: Callable[[], object]) -> None:
@@ -183,7 +184,8 @@ class Undo:
             now = _rows(path) if how == COMMITTED else state(path)
             if now is None or self._after.get(path) != now:
                 return str(path)
-            if how == COPIED and stat.S_ISREG(mode) and stamp and [sealed.size(detail)] != stamp[1:]:
+            has_copy = (how == COPIED and stat.S_ISREG(mode)) or (how == COMMITTED and detail)
+            if has_copy and stamp and [sealed.size(detail)] != stamp[1:]:
                 return str(path)
         return None
 
@@ -204,7 +206,7 @@ class Undo:
                 elif how == COMMITTED and detail:
                     from lookahead.script.files.databases import images
 
-                    images.load(path, b"".join(raw.read_file(detail)))
+                    images.load(path, b"".join(sealed.read(detail)))
                 elif how == COPIED:
                     _bring_back(path, mode, time, detail)
                     inodes[path] = sum(stamp[:1])
