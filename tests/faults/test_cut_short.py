@@ -129,6 +129,16 @@ def test_lines_appended_from_a_settled_stream_are_not_spliced_with_its_second_an
     assert words[:-3] == ["1.0", "1.1"] * hasattr(place, "nodes")
 
 
+def test_a_run_that_had_acted_on_a_cut_stream_can_be_finished_with_an_answer_that_begins_alike(place, server):
+    place.start(STREAM.format(url=server.url, use="notify(word), seen(word)"))
+    wait_until(lambda: len(place.seen()) == 2)
+    kill_all_and_resume(place)
+    place.finish(75)
+    assert "begins as the first answer did" in place.cli("settle", "--not-done", "--wait").stderr
+    assert place.cli("settle", "--done", "--value", r'"1.0\n1.1\nend"', "--wait").code == 0
+    assert [call["args"]["text"] for call in place.calls("notify")] == ["1.0", "1.1", "end"]
+
+
 def test_a_printed_stream_that_is_settled_keeps_what_was_shown_and_prints_its_second_answer(clustered, server):
     clustered.start("print('before', flush=True)" + STREAM.format(url=server.url, use="print(word, flush=True)"))
     wait_until(lambda: clustered.cli("logs").stdout == "before\n1.0\n1.1\n")

@@ -11,7 +11,7 @@ from support.waiting import until
 
 from lookahead.core.api import Conflict, UnknownRun
 from lookahead.core.limits import PASSED
-from lookahead.core.messages import Call, Exit, Head, Need, Output, Park, Part, Request, Trail
+from lookahead.core.messages import ALONE, Call, Exit, Head, Need, Output, Park, Part, Request, Trail
 from lookahead.core.nodes import Ended
 from lookahead.dialects.hints import hints_of
 from lookahead.dialects.reader import Reader
@@ -272,6 +272,19 @@ async def test_an_idempotent_request_is_not_repeated_while_its_sender_is_only_si
     await until(lambda: server.peers)
     rig.processes["gateway1"].send_signal(signal.SIGSTOP)
     assert "may still be carrying it out" in (await ask(await rig.next_attempt(), server)).reason
+
+
+async def test_a_step_whose_earlier_script_stays_silent_parks_and_can_be_settled_by_force(start_rig):
+    rig = await start_rig(patch="outcomes.PATIENCE_SECONDS = 0")
+    first = await rig.begin("run")
+    first.send(Trail(0, (b"entry",)))
+    await rig.add_runner()
+    first.runner.silent = True
+    (await rig.next_attempt()).send(Need(ALONE + "step.1", Call("deploy", None, "script.py:1"), None))
+    run, _ = await rig.result("run")
+    assert run.ending.park.key == "step.1"
+    await rig.ask("resume", "run", run.epoch, trail.settlement("step.1", False), True)
+    assert (await rig.next_attempt()).assign.epoch == run.epoch + 1
 
 
 async def begin_stream(rig, server):

@@ -57,7 +57,7 @@ class Outcomes:
 
     async def await_alone(self, run: str) -> bool:
         """Whether all of a run's scripts but the latest have ended, or do so in good time."""
-        for _ in range(round(PATIENCE_SECONDS / _POLL_SECONDS)):
+        for _ in range(1 + round(PATIENCE_SECONDS / _POLL_SECONDS)):
             record = Record(await self._store.rows(run, [Kind.PLACE, Kind.GONE]))
             record.gone.add(max(record.places, default=0))
             if not self._may_live(run, record):
