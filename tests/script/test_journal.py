@@ -110,3 +110,10 @@ def test_asking_a_cut_stream_again_keeps_what_other_threads_have_had():
 def test_a_reading_before_the_last_read_is_kept_only_if_something_may_depend_on_it(after, is_kept):
     past = past_of(Input(0, 0, "clock.monotonic", 5), request(1), *after)
     assert bool(past.root.inputs[0, "clock.monotonic"]) == is_kept != past.steps[1].is_optional
+
+
+def test_settling_one_threads_cut_stream_keeps_the_settlement_of_anothers():
+    tools = [Step(number, 0, False, trail.TOOL, "read", str(number), "", "", "", 0, (), number) for number in (1, 2)]
+    streams = [request(number + 2)._replace(parent=number, strand=number) for number in (1, 2)]
+    settlements = [Settled(key, False, "", 200) for key in ("key.4", "key.3")]
+    assert past_of(*tools, *streams, *settlements).settled.keys() == {"key.3", "key.4"}
