@@ -79,7 +79,7 @@ asyncio.run(main())
 async def main():
     try:
         async with asyncio.timeout(2):
-            FIRST and time.sleep(2.1)
+            FIRST and select.select([], [], [], 2.1)
             await asyncio.sleep(0.01 + 99 * FIRST)
     except TimeoutError:
         seen.append("late")
@@ -129,6 +129,19 @@ side_by_side(lambda: take(0), lambda: take(1))
 """
         for kind in ("Lock", "RLock", "Semaphore")
     },
+    "threads that need their lock in only one attempt": """
+lock = threading.Lock()
+def work(n):
+    FIRST and lock.acquire() and lock.release()
+    FIRST and not n and gates[0].wait()
+    httpx.get(f"{URL}/together/1/{n}"), seen.append(n), gates[0].set()
+side_by_side(lambda: work(0), lambda: work(1))
+""",
+    "a job that is given by keywords": """
+async def main():
+    seen.append(await asyncio.get_running_loop().run_in_executor(executor=None, func=int))
+asyncio.run(main())
+""",
     "a lock that was not free in time": """
 (lock := threading.Lock()).acquire()
 worker = threading.Thread(target=lambda: (FIRST and gates[0].wait(), lock.release(), gates[1].set(), gates[0].wait()))

@@ -46,6 +46,30 @@ def test_a_loop_gets_each_row_once(attempts, query, marks):
     assert attempts.notes() == [f"item {n}" for n in range(10)]
 
 
+def test_a_loop_over_equal_rows_goes_on_if_it_writes_only_to_another_table(attempts):
+    writes = 'db.execute("insert into log values (1)"), db.commit()'
+    change(attempts, "create table log (n)")
+    attempts.write(HEAD + LOOP.format(query="select kind from jobs where not done", change=writes))
+    attempts.crash("kind 0")
+    attempts.finish()
+    assert attempts.notes() == ["kind 0"] * 5 + ["kind 1"] * 5
+
+
+def test_a_transaction_that_read_back_a_default_of_chance_goes_on(attempts):
+    change(attempts, "create table log (n, drawn default (random()))")
+    steps = "db.execute('insert into log (n) values (1)'), db.execute('select * from log').fetchall()"
+    attempts.write(f"{HEAD}{steps}\npause(), crash(), db.commit()")
+    attempts.crash()
+    attempts.finish()
+
+
+def test_a_function_that_changes_nothing_may_be_called_any_number_of_times(attempts):
+    query = "db.execute('select sum(size(zeroblob(10000000 + id))) from jobs').fetchall()"
+    attempts.write(f"{HEAD}db.create_function('size', 1, len)\n{query}\npause(), crash()")
+    attempts.crash()
+    attempts.finish()
+
+
 def test_a_loop_whose_rows_now_come_in_another_order_parks(attempts):
     attempts.write(HEAD + LOOP.format(query="select kind, item from jobs order by kind, id", change="pass"))
     attempts.crash("item 2")

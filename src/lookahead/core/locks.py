@@ -19,7 +19,14 @@ def take(acquire: Callable[..., bool], blocking: Any, timeout: Any, forever: Any
     return acquire(blocking, timeout)
 
 
-class Lock:
+class _PassesForPlain(type):
+    """Scripts find the type of locks by making one."""
+
+    def __instancecheck__(cls, instance: object) -> bool:
+        return isinstance(instance, _Plain if cls is Lock else _PlainRLock)
+
+
+class Lock(metaclass=_PassesForPlain):
     """It passes for the built-in, which cannot be subclassed."""
 
     __slots__ = ("__weakref__", "_plain")
@@ -50,7 +57,7 @@ class Lock:
         return repr(self._plain)
 
 
-class RLock(_PlainRLock):  # type: ignore[misc]
+class RLock(_PlainRLock, metaclass=_PassesForPlain):  # type: ignore[misc]
     __slots__ = ()
     __module__ = "_thread"
 

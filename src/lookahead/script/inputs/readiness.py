@@ -18,13 +18,18 @@ if TYPE_CHECKING:
 
     from lookahead.script.inputs.hooks import Recorder
 
-_PATIENCE = 5.0  # Beyond the script's own timeout, for output that had come by then to come again.
+# Beyond the script's own timeout, for output that had come by then to come again: its first piece, and the others.
+_PATIENCE, _LESS_PATIENCE = 5.0, 0.25
 
 
 def install(recorder: Recorder) -> None:
+    patience = _PATIENCE
+
     def in_time(look: Callable[[float], Any], is_ready: Callable[[Any], bool], timeout: float) -> Any:
         """What `look` gives, or None if the wait ran out."""
+        nonlocal patience
         live: list[Any] = []
+        wait, patience = timeout + patience, _PATIENCE
 
         def was_ready() -> bool:
             live.append(look(timeout))
@@ -32,7 +37,8 @@ def install(recorder: Recorder) -> None:
 
         if not recorder.recorded("ready", was_ready):
             return None
-        if live or is_ready(found := look(timeout + _PATIENCE)):
+        if live or is_ready(found := look(wait)):
+            patience = _LESS_PATIENCE
             return live[0] if live else found
         while recorder.recorded("ready", bool):  # Replay has read at once what had come in several pieces.
             pass

@@ -6,8 +6,8 @@ woken holds the baton until it waits again. One that computes for long loses it,
 
 from __future__ import annotations
 
+import _thread
 import sys
-from _thread import get_native_id
 from collections import Counter
 from contextlib import suppress
 from time import monotonic
@@ -22,11 +22,19 @@ if TYPE_CHECKING:
 
     from lookahead.script.threads.strands import Strand
 
-SOON, LATER = 0.002, 0.05
-"""Seconds after which a waiter looks again unrung: if it has to watch another thread, and if not."""
+SOON, LATER, SELDOM = 0.002, 0.05, 1.0
+"""Seconds after which a waiter looks again unrung: if it watches another thread, the record, or nothing."""
 
 _MOST_ROUNDS = 50  # Of an event loop that never runs out of work.
 _CONSUMES_IN = 0.05
+_here = _thread._local()
+
+
+def get_native_id() -> int:
+    """It is kept, since a replay is traced, and so pays dearly for each system call."""
+    if not (known := vars(_here).get("id")):
+        known = _here.id = _thread.get_native_id()
+    return known
 
 
 class Bell:
@@ -132,7 +140,8 @@ class Baton:
             if self._hold or not is_next:
                 self._line[bell] = None
                 is_watching = self._hold and self._hold.thread != bell.thread
-                bell.seconds = min(LATER, SOON * len(self._line)) if is_watching else LATER
+                place = 1 if next(iter(self._line)) is bell else len(self._line)
+                bell.seconds = min(SELDOM, (SOON if is_watching else LATER) * place)
                 return False
             self._hold = hold = _Hold(strand, bell.thread, limit)
         if loop := _running_loop():
@@ -154,8 +163,9 @@ class Baton:
                     self._ring()
 
     def _ring(self) -> None:
-        if self._line and not self._hold:
-            next(iter(self._line)).ring()
+        """The first in line may take it, or has a new holder to watch."""
+        if (first := next(iter(self._line), None)) and not (self._hold and self._hold.thread == first.thread):
+            first.ring()
 
 
 class Consumers:

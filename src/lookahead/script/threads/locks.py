@@ -9,9 +9,8 @@ from functools import partial
 from lookahead.core import locks, marks
 from lookahead.core.threads import are_green
 from lookahead.script.calls.wrappers import sit_out
-from lookahead.script.origin import is_users
+from lookahead.script.origin import is_called_by_script, is_users
 from lookahead.script.patches import wrap
-from lookahead.script.threads.strands import is_for_script
 
 TYPE_CHECKING = False
 if TYPE_CHECKING:
@@ -24,6 +23,8 @@ _MOST = 1000  # Times that one thread takes a lock between two of its calls. The
 def _take(acquire: Callable[..., bool], blocking: Any, timeout: Any, forever: Any) -> bool:
     runtime: Any = marks.runtime
     if not hasattr(runtime, "order") or runtime.detached or (scope := runtime.scope.get()).is_unrecorded:
+        return acquire(blocking, timeout)
+    if not is_called_by_script():  # A condition takes its lock as often as it happens to be woken.
         return acquire(blocking, timeout)
     order, strand = runtime.order, runtime.strands.current()
     strand.takings += 1
@@ -77,8 +78,6 @@ def install(threading: Any) -> None:
     threading.Lock, threading.RLock = _Maker("Lock", (), {"__module__": "threading"}), make_rlock
 
     def take_permit(acquire: Any, semaphore: Any, blocking: bool = True, timeout: float | None = None) -> Any:
-        if not is_for_script():
-            return acquire(semaphore, blocking, timeout)
         return _take(partial(acquire, semaphore), blocking, timeout, None)
 
     wrap(threading.Semaphore, "acquire")(take_permit)

@@ -11,7 +11,7 @@ from time import monotonic, process_time, thread_time
 
 from lookahead.script import origin
 from lookahead.script.journal.trail import Woke
-from lookahead.script.threads.baton import LATER, Baton, Bell, Consumers
+from lookahead.script.threads.baton import LATER, SELDOM, Baton, Bell, Consumers
 
 TYPE_CHECKING = False
 if TYPE_CHECKING:
@@ -39,6 +39,9 @@ class Order:
         self._due = {wait: strand for wait, (_, strand) in past.wakes.items()} if past.has_threads else {}
         self._queue = deque(self._due)
         self._left = Counter(self._due.values())  # By strand.
+        self._own: dict[int, deque[object]] = {}  # By strand: its waits in order, and some that it has passed.
+        for wait, name in self._due.items():
+            self._own.setdefault(name, deque()).append(wait)
         self.has_others = past.has_threads  # A thread or task other than the main one has a place in the order.
         self._lacks_new_waits = past.start.version < 3
         self._bells: dict[Bell, object] = {}  # Those who are waiting for their turn, and their waits.
@@ -114,6 +117,11 @@ class Order:
         elif not (self._lacks_new_waits or is_replaying):
             yield from self.await_rest()
 
+    def skip_locks(self, name: int, until: object = None) -> None:
+        """A strand has gone past these without taking them, as when another has just done what the lock guards."""
+        while (first := self._first_of(name)) != until and _is_lock(first):
+            self.leave(first)
+
     def note_lock(self, wait: tuple[object, ...], is_replaying: bool) -> None:
         if not (self._queue or is_replaying):
             self._note(wait, self._strands.current())
@@ -169,7 +177,7 @@ class Order:
     def _await_timeout(self, strand: Strand) -> Iterator[Bell]:
         """If the next thing on record for this task is that its time ran out, its present wait did not end before."""
         if strand.name in self._timeouts.values():
-            first = next((wait for wait in list(self._queue) if self._due.get(wait) == strand.name), None)
+            first = self._first_of(strand.name)
             bell, deadline = Bell(), self._set_until.get(first, 0) + _LONGEST_LOCK
             while first in self._timeouts and monotonic() < deadline:
                 self.baton.rest_unless_in_loop()
@@ -186,10 +194,12 @@ class Order:
 
     def _await_head(self, wait: object, bell: Bell) -> Iterator[Bell]:
         last, since, idle_since, worked = None, 0.0, 0.0, 0.0
-        self._bells[bell] = wait
+        with self._journal.lock:
+            self._bells[bell] = wait
         self.consumers.leaves()
         if wait is not None:
             self._arrived[wait] = bell
+            self.skip_locks(self._due.get(wait, 0), wait)
         try:
             while (head := self._head()) is not None and head != wait and (wait is None or wait in self._due):
                 now, cpu = monotonic(), process_time() - self._spent_waiting
@@ -203,11 +213,24 @@ class Order:
                         self._patience = _LESS_PATIENCE
                         self._give_up(head)
                 self.baton.rest() if bell.blocks else self.baton.rest_unless_in_loop()
-                before, bell.seconds = thread_time(), LATER
+                with self._journal.lock:  # One is enough to watch for a wait that does not come.
+                    bell.seconds = LATER if next(iter(self._bells)) is bell else SELDOM
+                before = thread_time()
                 yield bell
                 self._spent_waiting += min(thread_time() - before, _CPU_OF_A_TICK) + _CPU_OF_A_TICK / 10
         finally:
-            del self._bells[bell]
+            with self._journal.lock:
+                was_watcher = next(iter(self._bells)) is bell
+                del self._bells[bell]
+                if was_watcher and self._bells:
+                    next(iter(self._bells)).ring()
+
+    def _first_of(self, name: int) -> object:
+        with self._journal.lock:
+            waits = self._own.get(name) or deque()
+            while waits and waits[0] not in self._due:
+                waits.popleft()
+            return waits[0] if waits else None
 
     def _head(self) -> object:
         with self._journal.lock:
@@ -218,5 +241,12 @@ class Order:
     def _give_up(self, wait: object) -> None:
         """A thread that has not come for one wait will not come for its later ones. The main thread may."""
         strand = self._due.get(wait)
+        if _is_lock(wait):
+            return self.skip_locks(strand or 0)
         for other in [other for other, whose in list(self._due.items()) if whose == strand] if strand else [wait]:
             self.leave(other)
+        return None
+
+
+def _is_lock(wait: object) -> bool:
+    return type(wait) is tuple and wait[2:3] == ("lock",)

@@ -47,8 +47,8 @@ def install(runtime: Runtime, asyncio: Any) -> None:
     runtime.strands.keep_originals(asyncio.BaseEventLoop, "run_in_executor")
 
     @wrap(asyncio.BaseEventLoop, "run_in_executor")
-    def _(run: Any, loop: Any, *args: Any) -> Any:
-        scope, strand, job = runtime.scope.get(), runtime.strands.current(), run(loop, *args)
+    def _(run: Any, loop: Any, /, *args: Any, **kwargs: Any) -> Any:
+        scope, strand, job = runtime.scope.get(), runtime.strands.current(), run(loop, *args, **kwargs)
         maker = "" if runtime.detached or scope.is_unrecorded else _maker(sys._getframe(2), strand.is_task)
         if not maker or in_own_transport.get():
             return job

@@ -4,12 +4,15 @@ from __future__ import annotations
 
 import re
 from _sqlite3 import Cursor as PlainCursor
+from collections import Counter
 
 TYPE_CHECKING = False
 if TYPE_CHECKING:
     from collections.abc import Sequence
     from typing import Any
 
+_FILTERS = frozenset({"where", "join", "having", "except", "intersect", "order"})
+_SCHEMA = "select name, type from sqlite_master"
 _UNIQUE = """
     select min(name) from pragma_table_info(:table) where pk having count(*) = 1
     union select min(info.name) from pragma_index_list(:table) list, pragma_index_info(list.name) info
@@ -17,17 +20,22 @@ _UNIQUE = """
 """
 
 
-def rows_after(known: list[Any], rows: list[Any], key: int | None, may_have_changed: bool) -> list[Any] | None:
+def rows_after(known: list[Any], rows: list[Any], key: int | None, may_have_left: bool) -> list[Any] | None:
     """Those of `rows` that follow the `known` ones, or None if that cannot be told. `key` is a unique column.
 
-    The run may have changed the rows that it has had, or taken the first of them out of the query.
+    The run may have changed the rows that it has had, and the first of them `may_have_left` the query.
     """
     old, new = ([repr(row if key is None else row[key]) for row in some] for some in (known, rows))
+    if key is None and not may_have_left:
+        distinct = [one for one in zip(*rows, strict=True) if len(set(map(repr, one))) == len(rows)]
+        starts_alike = any(had == one[: len(known)] for had in zip(*known, strict=True) for one in distinct)
+        if starts_alike or new[: len(old)] == old:
+            return rows[len(old) :]
     starts = (at for at in range(len(old)) if old[at : at + 1] == new[:1] and old[at:] == new[: len(old) - at])
     start = next(starts, len(old))
     if start and not set(old[:start]).isdisjoint(new):
         return None
-    if key is None and (start or may_have_changed):
+    if key is None and (start or may_have_left):
         if len(set(old)) < len(old) or len(set(new)) < len(new):  # Equal rows cannot be told apart.
             return None
         for gone, column in zip(zip(*known[:start], strict=True), zip(*rows, strict=True), strict=False):
@@ -35,6 +43,25 @@ def rows_after(known: list[Any], rows: list[Any], key: int | None, may_have_chan
             if len(values) == len(rows) and not values.isdisjoint(map(repr, gone)):  # It may be the same row, changed.
                 return None
     return rows[len(old) - start :]
+
+
+def without(known: list[Any], rows: list[Any]) -> list[Any]:
+    """One row less for each that is known."""
+    left, kept = Counter(map(repr, known)), []
+    for row in rows:
+        left[repr(row)] -= 1
+        kept += [row] * (left[repr(row)] < 0)
+    return kept
+
+
+def may_have_left(connection: Any, sql: str, changed: set[str]) -> bool:
+    """Whether statements with the words `changed` can have taken rows out of the query."""
+    words = set(re.findall(r"\w+", sql.lower()))
+    kinds = {str(name).lower(): kind for name, kind in PlainCursor(connection).execute(_SCHEMA)}
+    tables = words & kinds.keys()
+    if "trigger" in kinds.values() or "view" in map(kinds.get, tables):
+        return bool(changed)
+    return bool(tables & changed and (words & _FILTERS or changed & {"delete", "replace"}))
 
 
 def key_of(connection: Any, sql: str, columns: Sequence[str]) -> int | None:
