@@ -164,3 +164,19 @@ async def test_records_are_encrypted_only_once_no_older_gateway_is_left(tmp_path
             assert store.seals and replicas.sql("SELECT version > 6 FROM version") == [(True,)]
         finally:
             await store.close()
+
+
+@pytest.mark.xfail(strict=True, reason="PostgreSQL takes the page for a new one, and so does a standby's replay")
+def test_a_write_into_a_primarys_zeroed_page_leaves_the_standbys_rows():
+    with closing(Replicas()) as replicas:
+        replicas.sql("CREATE TABLE public.filled AS SELECT 'old' AS data")
+        [(path,)] = replicas.sql("SELECT pg_relation_filepath('public.filled')")
+        replicas.sql("CHECKPOINT")
+        replicas.stop("primary")
+        with (replicas.folder / "primary" / path).open("r+b") as file:
+            zero(file)
+        replicas.start("primary")  # This only empties its cache, as other work would.
+        replicas.sql("INSERT INTO public.filled VALUES ('new')")
+        [(position,)] = replicas.sql("SELECT pg_current_wal_lsn()::text")
+        wait_until(lambda: replicas.sql(f"SELECT pg_last_wal_replay_lsn() >= '{position}'", server="standby")[0][0])
+        assert ("old",) in replicas.sql("SELECT data FROM public.filled", server="standby")

@@ -180,3 +180,12 @@ def test_the_authority_that_browsers_get_vouches_only_for_the_gateways(tmp_path)
     for host in "bank.test", "10.1.2.4":
         with pytest.raises(ssl.SSLCertVerificationError, match="permitted subtree"):
             visit(config.node("gateway1")._replace(host=host))
+
+
+@pytest.mark.xfail(strict=True, reason="the store searches, cuts and compares these as they are")
+def test_what_a_run_was_given_and_printed_is_encrypted(cluster, scripts):
+    secret, run = uuid.uuid4().hex, uuid.uuid4().hex
+    scripts.submit(cluster, scripts.write("import sys\nprint(sys.argv[1])"), secret, options=["--run-id", run])
+    with psycopg.connect(load(cluster.dir).conninfo(), target_session_attrs="primary") as store:
+        query = "SELECT job || data FROM lookahead.runs JOIN lookahead.records ON run = id WHERE id = %s"
+        assert not any(secret.encode() in data for (data,) in store.execute(query, [run]))
