@@ -101,3 +101,16 @@ def test_copies_of_files_are_encrypted(attempts, source):
     attempts.write(f"{source}\ntool(note)(1)\ncrash()")
     attempts.crash()
     assert places_of(secret, attempts.scripts.state) == []
+
+
+def test_a_damaged_trail_is_refused_and_one_that_was_cut_short_is_not(attempts):
+    attempts.write("for n in range(3): os.system('echo ran >> $NOTES')\ncrash()")
+    attempts.crash()
+    whole = (path := attempts.scripts.state / "runs/r/trail").read_bytes()
+    for place in 0, 3, 5, 20, len(whole) // 2, len(whole) - 1:
+        path.write_bytes(damaged := whole[:place] + bytes([whole[place] ^ 1]) + whole[place + 1 :])
+        outcome = attempts.run()
+        assert outcome.code == 2 and "damaged" in outcome.stderr and path.read_bytes() == damaged
+    path.write_bytes(whole + whole[:30] + bytes(4096))
+    attempts.finish()
+    assert attempts.notes() == ["ran"] * 3

@@ -730,7 +730,7 @@ def test_a_credential_is_not_stored_and_a_resume_gets_the_new_one(attempts):
     crashed(attempts, 'token = Path("api_token.txt").read_text()\ncall(1)\nprint(token)')
     token.write_text("new")
     assert attempts.finish() == "new\n"
-    assert b"old-secret-value" not in (attempts.scripts.state / "runs/r/trail").read_bytes()
+    assert b"old-secret-value" not in b"".join(spool.read(str(attempts.scripts.state / "runs/r/trail")))
 
 
 def test_an_input_on_which_the_script_has_failed_can_be_put_right(attempts):
@@ -901,7 +901,7 @@ for n in range(3):
 """
     crashed(attempts, source, 2)
     assert attempts.finish() == " 0\nprivate 1\nprivateprivate 4\n"
-    assert b"privateprivate" not in (attempts.scripts.state / "runs/r/trail").read_bytes()
+    assert b"privateprivate" not in b"".join(spool.read(str(attempts.scripts.state / "runs/r/trail")))
 
 
 def test_a_pid_file_has_the_id_of_the_attempt_that_is_running(attempts):

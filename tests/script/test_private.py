@@ -3,6 +3,7 @@
 import uuid
 
 from lookahead import Client
+from lookahead.script.journal import spool
 
 HOLDS = """
     import os, subprocess
@@ -65,7 +66,7 @@ def test_a_variable_that_the_script_loads_counts_too(attempts):
     """)
     attempts.crash()
     assert attempts.finish() == "True\n" and len(attempts.notes()) == 3
-    assert str(7**30).encode() not in (attempts.scripts.state / "runs/r/trail").read_bytes()
+    assert str(7**30).encode() not in b"".join(spool.read(str(attempts.scripts.state / "runs/r/trail")))
 
 
 def test_on_a_cluster_every_env_value_counts(scripts, cluster):

@@ -22,6 +22,7 @@ if TYPE_CHECKING:
 
 _MARK = b"\xc1"  # Begins nothing in MessagePack, so nothing that an earlier release stored in clear.
 HEAD = 8  # A frame's length and checksum.
+_USUAL = 1 << 16  # Few frames are longer, and looking for those would take long.
 _KEY_BYTES = 32
 _vaults: dict[str, Vault] = {}
 _pinned: Vault | None = None
@@ -101,6 +102,18 @@ def frames(data: bytes) -> tuple[list[bytes], int]:
         found.append(content)
         at += HEAD + size
     return found, at
+
+
+def is_damage(rest: bytes) -> bool:
+    """Whether what follows the whole frames is more than a crash leaves: the start of one, perhaps with zeros."""
+    if rest[HEAD:].startswith(_MARK) and len(rest) == HEAD + int.from_bytes(rest[:4]) and bytes(8) not in rest:
+        return True
+    at = HEAD
+    while (at := rest.find(_MARK, at + 1)) > 0:
+        end = at + int.from_bytes(rest[at - HEAD : at - 4])
+        if at < end <= min(len(rest), at + _USUAL) and crc32(memoryview(rest)[at:end]) == int.from_bytes(rest[at - 4 : at]):
+            return True
+    return False
 
 
 def is_sealed(stored: bytes) -> bool:

@@ -5,6 +5,7 @@ from __future__ import annotations
 import os
 
 from lookahead.core import descriptors, vault
+from lookahead.core.errors import UsageError
 from lookahead.core.settings import run_folder
 
 TYPE_CHECKING = False
@@ -25,9 +26,11 @@ def _read(path: str) -> tuple[list[bytes], int]:
     """Each write is one encrypted frame, with a frame inside for each entry. Up to 0.2.0 there were only the latter."""
     try:
         with open(path, "rb") as file:
-            writes, length = vault.frames(file.read())
+            writes, length = vault.frames(whole := file.read())
     except FileNotFoundError:
         return [], 0
+    if vault.is_damage(whole[length:]):  # Going on from before it would repeat what the rest records.
+        raise UsageError(f"{path} is damaged at byte {length}: restore it, or delete its folder to forget the run")
     entries = []
     for data in writes:
         entries += vault.frames(vault.current().open(data))[0] if vault.is_sealed(data) else [data]

@@ -1,0 +1,9 @@
+# `verify` ran a command, and redid a transaction
+
+- **Found by:** A model that tested the operator's tools.
+- **How it showed:** An old deployment replaced a newer one.
+- **Cause:** A crossing that was cut short and may repeat went live.
+- **Fix:** No crossing goes live in a trial, and the kernel refuses connections. A run that ended inside a transaction
+  is still reported as a mismatch.
+- **Test:** `tests/script/test_verify.py`.
+- **Cost:** None.

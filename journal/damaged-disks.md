@@ -1,0 +1,27 @@
+# Damaged disks
+
+**Problem.** The start gate compared logs. A table's page could be changed or zeroed on a replica whose log was whole.
+
+**Rule.** Damage is looked for before a replica is trusted, and noticed when it is read. A damaged replica gives up its disk
+and copies the primary.
+
+| Check | Finds | When |
+|---|---|---|
+| `pg_basebackup --target=blackhole` | A wrong checksum | At the gate, and every six hours |
+| Blank pages and files' ends, against a peer's page that is older than this replica's checkpoint | Zeros, and a cut file | The same |
+| `sizes`, which triggers keep | Rows that a record or the table of runs has lost | At each read of a record, and before a backup |
+
+A gateway tells the store node by holding an advisory lock, which needs no new port and is harmless on an existing server.
+
+## Wrong guesses
+
+- `pg_stat_database.checksum_failures` was to show what the backup found. With PostgreSQL 15 it stayed 0 after one bad page,
+  so the program's own message is read.
+- A failover was to be enough. It was not: the damaged primary had marked the lost rows' index entries as dead, and by our reading
+  the log took those marks to the whole replicas, which lacked the run too. The new primary now rebuilds its indexes.
+- A replica was spared by one rule under Patroni and by another at the gate, and went back and forth every second.
+
+## Not mended
+
+A running primary that writes into a zeroed page takes it for new, and the standbys' replay then wipes their copy. `sizes`
+notices the loss, and only a backup has the rows. `pg_checksums` was not used, since it needs a clean shutdown.
