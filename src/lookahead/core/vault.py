@@ -111,7 +111,9 @@ def is_damage(rest: bytes) -> bool:
     at = HEAD
     while (at := rest.find(_MARK, at + 1)) > 0:
         end = at + int.from_bytes(rest[at - HEAD : at - 4])
-        if at < end <= min(len(rest), at + _USUAL) and crc32(memoryview(rest)[at:end]) == int.from_bytes(rest[at - 4 : at]):
+        if at < end <= min(len(rest), at + _USUAL) and crc32(memoryview(rest)[at:end]) == int.from_bytes(
+            rest[at - 4 : at]
+        ):
             return True
     return False
 
