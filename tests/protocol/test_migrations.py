@@ -85,6 +85,8 @@ def test_an_older_local_record_is_read_unchanged_and_upgraded_by_its_next_attemp
     monkeypatch.setenv("LOOKAHEAD_STATE", str(tmp_path))
     with contextlib.closing(sqlite.SqliteStore("run")) as store:
         store.commit([Batch("run", store.begin("script.py", ()), [Row(Kind.OUTPUT, "1", 0, b"old")])], 0)
+    with contextlib.closing(sqlite3.connect(Path(run_folder("run"), "record.db"))) as db, db:
+        db.execute("UPDATE rows SET data = ?", [b"old"])  # In clear, as an older release stored it.
     steps = sqlite._STEPS
     step = "UPDATE rows SET data = CAST(data || ', then new' AS BLOB) -- End."
     monkeypatch.setattr(sqlite, "_STEPS", [*steps, step, "SELECT nonsense"])
