@@ -22,6 +22,7 @@ if TYPE_CHECKING:
 
     from lookahead.script.interfaces import Runtime
 
+_STAND_INS = "lookahead.script.ordering."  # The one for `asyncio.sleep` is there.
 _GO_BETWEENS = "asyncio.", "anyio.", "contextlib", "tenacity"  # They set timers for the script, not for themselves.
 
 
@@ -84,8 +85,10 @@ def _in_turn(
 def _maker(frame: FrameType | None, is_task: bool, packages: tuple[str, ...] = ("asyncio.",)) -> str:
     """The outermost function of asyncio's through which the script sets the timer. Nothing if a library does."""
     name = "call_at"
-    while frame and str(frame.f_globals.get("__name__")).startswith(packages):
+    while frame and (module := str(frame.f_globals.get("__name__"))).startswith((*packages, _STAND_INS)):
         if frame.f_code.co_name == "_run":  # The loop itself, or a task that is just a call of `sleep` or `wait_for`.
             return name * is_task
-        name, frame = name if name == "sleep" and len(packages) > 1 else frame.f_code.co_name, frame.f_back
+        if not (module.startswith(_STAND_INS) or (name == "sleep" and packages is _GO_BETWEENS)):
+            name = frame.f_code.co_name
+        frame = frame.f_back
     return name if frame and is_users(frame.f_code.co_filename) else ""
