@@ -86,7 +86,7 @@ def _futures(runtime: Runtime, futures: Any) -> None:
     def _(begin: Any, future: Any) -> Any:
         is_running = begin(future)
         if is_running and future in jobs:
-            runtime.waits.job_begins()
+            runtime.waits.restart()
         return is_running
 
     def end(method: Any, future: Any, /, *args: Any, **kwargs: Any) -> Any:

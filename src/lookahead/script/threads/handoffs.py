@@ -103,7 +103,7 @@ def install(runtime: Runtime) -> None:
         runtime.waits.hands_over()
         if (job := latest[0]()) is None or job.done():
             offer()
-            runtime.waits.left_call()
+            runtime.waits.restart()  # The fork was no wait of the script's.
         latest[0] = ref(job := method(*args, **kwargs))
         return job
 

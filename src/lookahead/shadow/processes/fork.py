@@ -58,21 +58,26 @@ def snapshot(address: str, scene: Scene) -> None:
             _, resident, shared, *_ = map(int, sizes.read().split())
         megabytes = (resident - shared) * os.sysconf("SC_PAGE_SIZE") / 1e6
         if megabytes > float(most):
-            from lookahead.shadow.processes.protocol import Joined
-
-            os.close(connect(address, Joined("declined", 0.0, megabytes)))
-            return
+            return _decline(address, megabytes)
         mask = _signal.pthread_sigmask(_signal.SIG_BLOCK, ())
         try:
             _signal.pthread_sigmask(_signal.SIG_BLOCK, _signal.valid_signals())  # A fork handler would swallow Ctrl-C.
             with forks.Unheard(mask):
                 if not (child := _fork_quietly(interrupts)):
                     _become_snapshot(address, scene, megabytes)
-                forking.reap(child)
+                if not forking.reap(child):
+                    _decline(address, megabytes)
         finally:
             _signal.pthread_sigmask(_signal.SIG_SETMASK, mask)
     if interrupts:
         raise interrupts[0]
+
+
+def _decline(address: str, megabytes: float) -> None:
+    """The agent may then ask again."""
+    from lookahead.shadow.processes.protocol import Joined
+
+    os.close(connect(address, Joined("declined", 0.0, megabytes)))
 
 
 def _fork_quietly(interrupts: list[BaseException]) -> int:
