@@ -14,7 +14,9 @@ The library cannot tell which, because of three rules.
 
 from __future__ import annotations
 
+import sys
 from _contextvars import ContextVar
+from time import monotonic
 
 from lookahead.transport import digests
 from lookahead.transport.digests import digest_of, replay_digest_of
@@ -39,6 +41,18 @@ class Line:
     def __init__(self) -> None:
         self.is_given_up = False
         self.on_give_up: Callable[[], None] | None = None  # Set by the exchange.
+        self.deadline = 0.0  # By when the waiting task will hang up, if that is known.
+        self.await_loop: Callable[[], object] = bool  # Returns once a cancellation under way has reached the task.
+
+
+def trios_deadline() -> float:
+    """When this task's timeout runs out, or 0. A quick replay comes to a wait with more time left than the run had."""
+    try:
+        trio = sys.modules["trio"]
+        left: float = trio.current_effective_deadline() - trio.current_time()
+    except (KeyError, AttributeError, RuntimeError):
+        return 0.0
+    return monotonic() + left if left < float("inf") else 0.0
 
 
 line: ContextVar[Line | None] = ContextVar("lookahead.line", default=None)

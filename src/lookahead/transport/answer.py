@@ -124,6 +124,10 @@ class Answer:
         """Whether parts are still to come."""
         return self._exchange is not None
 
+    @property
+    def is_whole(self) -> bool:
+        return self._part.last and not self._part.failure
+
     def close(self) -> None:
         exchange, self._exchange, self._send = self._exchange, None, _closed
         if exchange:

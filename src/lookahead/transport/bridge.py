@@ -14,7 +14,7 @@ import contextvars
 import sys
 from collections import deque
 from collections.abc import AsyncGenerator, Callable
-from queue import SimpleQueue
+from queue import Empty, SimpleQueue
 from typing import Any
 
 from lookahead import transport
@@ -24,6 +24,10 @@ from lookahead.transport.answer import CLOSED, Answer, Failed, Pieces, Upload
 AsyncPieces = AsyncGenerator[Head | bytes | Part, None]
 _Ask = tuple[str, Callable[[Any], None]]  # A step for the thread to take, and where its outcome goes.
 _BEGIN, _READ = "begin", "read"
+_CANCELLED_IN, _LONGEST_ROUND = (
+    10,
+    10.0,
+)  # Rounds of the loop, for a cancellation to pass through nested tasks; seconds.
 
 
 class Errand:
@@ -53,6 +57,13 @@ class _Loop:
             self.event, self.call_soon = trio.Event, token.run_sync_soon
             self.run = lambda function: trio.from_thread.run(function, trio_token=token)
 
+    def await_rounds(self) -> None:
+        rounds: SimpleQueue[None] = SimpleQueue()
+        with contextlib.suppress(RuntimeError, Empty):  # The loop has ended, or is busy.
+            for _ in range(_CANCELLED_IN):
+                self.call_soon(rounds.put, None)
+                rounds.get(timeout=_LONGEST_ROUND)
+
     def _run_on(self, loop: asyncio.AbstractEventLoop, coroutine: Any) -> Any:
         """If the loop ends first, that is the script hanging up, and no failure of the request."""
         try:
@@ -74,10 +85,11 @@ class AsyncAnswer:
 
     def __init__(self, request: Request, send: Callable[[], AsyncPieces], upload: Upload | None = None) -> None:
         self.ready: deque[bytes] = deque()  # Pieces that have come, and have not been read.
-        self._is_closed = False
+        self._is_closed = self._is_whole = False
         self._deliver: Callable[[Any], None] | None = None  # To the task that is waiting.
         self._line = transport.Line()
         self._loop = loop = _Loop()
+        self._line.await_loop = loop.await_rounds
         self._errand = Errand()
         self._asks: SimpleQueue[_Ask | None] = SimpleQueue()
         arguments = self._asks, lambda: Answer(request, lambda: _blocking(loop, send()), upload, wait=False)
@@ -89,13 +101,15 @@ class AsyncAnswer:
         return bool(await self._next(_BEGIN))
 
     async def head(self) -> Head:
-        first: tuple[Head, list[bytes]] = await self._next()
-        head, batch = first
+        first: tuple[Head, list[bytes], bool] = await self._next()
+        head, batch, self._is_whole = first
         self.ready += batch
         return head
 
     async def read(self) -> bytes:
         while not self.ready:
+            if self._is_whole and self._is_closed:
+                return b""
             if (batch := await self._next()) is None:
                 return b""
             self.ready += batch
@@ -125,6 +139,7 @@ class AsyncAnswer:
             with contextlib.suppress(RuntimeError):  # The loop has ended.
                 loop.call_soon(ready.set)
 
+        self._line.deadline = transport.trios_deadline()
         self._asks.put((step, deliver))
         try:
             self._deliver = deliver
@@ -152,7 +167,7 @@ def _serve(take_over: Callable[[], None], asks: SimpleQueue[_Ask | None], begin:
             elif batches is None:
                 answer.wait_for_head()
                 batches = answer.batches()
-                deliver((answer.head, next(batches)))
+                deliver((answer.head, next(batches), answer.is_whole))
             else:
                 deliver(next(batches, None))
         except BaseException as error:

@@ -2,6 +2,7 @@
 
 from __future__ import annotations
 
+from _weakrefset import WeakSet
 from itertools import count
 
 TYPE_CHECKING = False
@@ -32,6 +33,7 @@ class Client:
         self.name = str(next(_numbers))
         self.turns: Any = None  # A semaphore for the pool's limit on connections.
         self.idle: dict[Any, Any] = {}  # For a library whose own pool cannot hold the connections that it opened.
+        self.calls: WeakSet[Any] = WeakSet()  # Closing the pool closes their responses.
         self._sent_itself = False
 
     def changes_sender(self, portable: bool) -> bool:

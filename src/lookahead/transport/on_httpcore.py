@@ -42,6 +42,8 @@ def hook(core: Any) -> None:
 
     @functools.wraps(close)
     def closing(self: Any) -> None:
+        for call in list(clients.client_of(self).calls):
+            call.close()
         clients.client_of(self).close()
         close(self)
 
@@ -202,6 +204,7 @@ class _Call:
                 connection.close()
         if described.portable:
             self._take_turn(client)
+            client.calls.add(self)
         try:
             return self._respond(described)
         except BaseException:

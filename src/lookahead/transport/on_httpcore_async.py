@@ -27,6 +27,8 @@ def hook(core: Any) -> None:
 
     @functools.wraps(close)
     async def aclose(self: Any) -> None:
+        for call in list(clients.client_of(self).calls):
+            await call.aclose()
         clients.client_of(self).close()
         await close(self)
 
@@ -82,6 +84,7 @@ class _Call:
                 await connection.aclose()
         if described.portable:
             await self._take_turn(client)
+            client.calls.add(self)
         try:
             return await self._respond(described)
         except BaseException:

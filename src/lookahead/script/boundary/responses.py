@@ -37,6 +37,7 @@ from lookahead.script.calls.interrupts import PART
 from lookahead.script.ends import describe
 from lookahead.script.journal.trail import Input, Settled
 from lookahead.script.threads import tasks
+from lookahead.script.threads.give_ups import GRACE
 from lookahead.transport import clients, follow_ups, framing
 from lookahead.transport.answer import CLOSED
 
@@ -54,9 +55,9 @@ if TYPE_CHECKING:
 _UNKNOWN = ("disconnected", "read_timeout")
 _AGAIN = 10**9  # Added to the end of a key, it gives one that no other call has, under which to send it anew.
 _MOST_REPEATS = 3  # In one attempt, of an idempotent request that a fault of ours has cut short.
-# Seconds that a replay allows the script to hang up where it did: beyond the time that it took, and with none known.
-_HANGS_UP_IN, _HANGS_UP_AT_LAST = 2.0, 10.0
+_HANGS_UP_AT_LAST = 10.0  # Seconds that a replay allows the script to hang up, if the record has no time for it.
 _LOOK_SECONDS = 0.05
+_LONGEST_BATCH = 0.6  # Seconds for which the gateway may hold data that has come.
 _LOOPBACK = ("localhost", "127.", "[::1]", "0.0.0.0")
 _OPTIONAL_CODINGS = {"br": "brotli", "zstd": "zstandard"}  # And the package that a client needs for each.
 
@@ -253,7 +254,7 @@ class Response:
 
     def _hold_as_recorded(self) -> None:
         if (saved := self._hang_up_on_record()) and saved[0] == self._taken:
-            self._await_hang_up(saved[1] + _HANGS_UP_IN)
+            self._await_hang_up(saved[1] + GRACE)
             kind, earlier = f"hung up {self._step.key}", self._runtime.root.earlier  # It was a signal's doing.
             assert earlier
             earlier.inputs[-1, kind].append(None)
@@ -264,8 +265,11 @@ class Response:
     def _await_hang_up(self, seconds: float) -> None:
         """Returns only if the script does not. The timer that makes it may be among the waits yet to be replayed."""
         runtime, deadline = self._runtime, monotonic() + seconds
+        deadline = max(deadline, self._line.deadline + GRACE) if self._line else deadline
         while not self._is_given_up and (monotonic() < deadline or runtime.order.awaits_timer()):
             runtime.link.wait(lambda: self._is_given_up, monotonic() + _LOOK_SECONDS)
+        if self._line and not self._is_given_up:
+            self._line.await_loop()
         if self._is_given_up:
             raise _GivenUp
 
@@ -390,9 +394,10 @@ class Response:
             if self._fetch:
                 self._fetch.pass_on(self._is_ready)
             elif self._taken and self._timeout is not None and not self._direct:
-                runtime.wait(self._is_ready, key, monotonic() + self._timeout)
+                is_shortened = self._timeout < (self._request.read_timeout or float("inf"))
+                runtime.wait(self._is_ready, key, monotonic() + self._timeout + _LONGEST_BATCH * is_shortened)
                 if not self._is_ready():
-                    runtime.link.send(Overdue(key, self._taken))
+                    runtime.link.send(Overdue(key, self._taken, is_shortened))
             runtime.wait(self._is_ready, key)
         if self._is_given_up:
             raise _GivenUp
@@ -410,11 +415,20 @@ class Response:
         if head and head.status in (401, 407) and not self._direct:
             clients.challenged.add(self._request.client or "none")
             self._note_owner()
-        if head and self._is_replayed:
-            coding = framing.header(head.headers, "content-encoding").lower()
-            if coding in _OPTIONAL_CODINGS and coding not in framing.header(self._request.headers, "accept-encoding"):
-                package = _OPTIONAL_CODINGS[coding]
-                self.park(f"was answered in {coding}, which cannot be read here. Install {package}, then resume")
+        if head and (coding := framing.header(head.headers, "content-encoding").lower()) in _OPTIONAL_CODINGS:
+            self._check_coding(coding)
+
+    def _check_coding(self, coding: str) -> None:
+        """A client that no longer asks for it has lost the package. One that never did gets what it got before."""
+        if coding in framing.header(self._request.headers, "accept-encoding"):
+            return
+        kind, earlier = f"unasked coding {self._step.key}", self._runtime.root.earlier
+        if not self._is_replayed:
+            self._runtime.journal.add(Input(0, -1, kind, True))
+        elif not (earlier and earlier.inputs.get((-1, kind))):
+            self.park(
+                f"was answered in {coding}, which cannot be read here. Install {_OPTIONAL_CODINGS[coding]}, then resume"
+            )
 
     def _note_owner(self) -> None:
         """The gateway may now keep a connection for this client alone."""

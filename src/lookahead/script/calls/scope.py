@@ -137,9 +137,11 @@ class Scope:
             return
         if self._turns and not step.ordered:
             yield from self._turns.await_others(step)
-        is_recorded = self.earlier.ordered if step.ordered else self._turns and self._turns.has(step)
-        if self.order and not (is_recorded or self.earlier.end):
+        if self.order and not (self.has_recorded(step) or self.earlier.end):
             yield from self.order.await_rest()
+
+    def has_recorded(self, step: Any) -> bool:
+        return bool(self.earlier and (self.earlier.ordered if step.ordered else self._turns and self._turns.has(step)))
 
     def check_end(self) -> None:
         """A body may leave out reads, as when a cache has filled. The script may leave out nothing."""

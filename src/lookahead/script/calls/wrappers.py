@@ -3,13 +3,14 @@
 from __future__ import annotations
 
 import sys
+from time import monotonic
 from types import CoroutineType, GeneratorType
 
 from lookahead.core.marks import without_runtime_frames
 from lookahead.core.threads import pause
 from lookahead.script.calls.body import Body
 from lookahead.script.calls.scope import Diverged
-from lookahead.script.calls.states import SKIPPING
+from lookahead.script.calls.states import NEW, RESUMING, SKIPPING
 from lookahead.script.journal.values import RAISED, RETURNED, YIELDED
 
 TYPE_CHECKING = False
@@ -142,10 +143,27 @@ def _generate(body: Body, made: Any, guard: _Guard) -> Any:
                 advance, sent = made.throw, error
 
 
+async def _begin_async(body: Body, made: Any) -> None:
+    """A call that was cancelled as it waited for its slot never ran, so replay must not run it either."""
+    began = monotonic()
+    try:
+        await await_out(body.begin(made))
+    except BaseException:
+        if body.state != NEW:
+            body.give_up().note(began)
+        raise
+    if body.state == RESUMING:
+        try:
+            await await_out(body.give_up().hold(began))
+        except BaseException:
+            body.free_slot()
+            raise
+
+
 async def _await(body: Body, made: Any, guard: _Guard) -> Any:
     with guard:
         try:
-            await await_out(body.begin(made))
+            await _begin_async(body, made)
             return (await _run_async(body, lambda: made, RETURNED))[1]
         finally:
             made.close()
@@ -153,7 +171,7 @@ async def _await(body: Body, made: Any, guard: _Guard) -> Any:
 
 async def _generate_async(body: Body, made: Any, guard: _Guard) -> Any:
     with guard:
-        await await_out(body.begin(made))
+        await _begin_async(body, made)
         advance, sent = made.asend, None
         while True:
             how, value = await _run_async(body, lambda: advance(sent), YIELDED)  # noqa: B023

@@ -27,9 +27,21 @@ _GO_BETWEENS = "asyncio.", "anyio.", "contextlib", "tenacity"  # They set timers
 
 
 def install(runtime: Runtime, asyncio: Any) -> None:
-    @wrap(asyncio.BaseEventLoop, "call_at")
+    _order(runtime, asyncio, asyncio.BaseEventLoop, "call_at")
+
+
+def install_on_uvloop(runtime: Runtime, kind_of_loop: Any) -> None:
+    """Its `call_at` calls `call_later`."""
+    kind_of_loop.run_in_executor = kind_of_loop.run_in_executor  # It is inherited from a class in C.
+    _order(runtime, sys.modules["asyncio"], kind_of_loop, "call_later")
+
+
+def _order(runtime: Runtime, asyncio: Any, kind_of_loop: Any, setter: str) -> None:
+    @wrap(kind_of_loop, setter)
     def _(call_at: Any, loop: Any, when: float, callback: Any, *args: Any, context: Any = None) -> Any:
         scope, strand = runtime.scope.get(), runtime.strands.current()
+        if setter == "call_later":
+            call_at, when = partial(_after, call_at, when), loop.time() + when
         if not runtime.local and stalls.is_timeout(callback):
             call_at = partial(_unless_stalled, runtime, call_at)
         maker = "" if runtime.detached or scope.is_unrecorded else _maker(sys._getframe(2), strand.is_task)
@@ -45,9 +57,9 @@ def install(runtime: Runtime, asyncio: Any) -> None:
         handle: Any = call_at(loop, when, fire, context=context)
         return handle
 
-    runtime.strands.keep_originals(asyncio.BaseEventLoop, "run_in_executor")
+    runtime.strands.keep_originals(kind_of_loop, "run_in_executor")
 
-    @wrap(asyncio.BaseEventLoop, "run_in_executor")
+    @wrap(kind_of_loop, "run_in_executor")
     def _(run: Any, loop: Any, /, *args: Any, **kwargs: Any) -> Any:
         scope, strand, job = runtime.scope.get(), runtime.strands.current(), run(loop, *args, **kwargs)
         maker = "" if runtime.detached or scope.is_unrecorded else _maker(sys._getframe(2), strand.is_task)
@@ -59,6 +71,10 @@ def install(runtime: Runtime, asyncio: Any) -> None:
         job.add_done_callback(lambda _: _in_turn(runtime, loop, ticks, given.done, give))
         given.add_done_callback(lambda _: given.cancelled() and job.cancel())
         return given
+
+
+def _after(call_later: Any, delay: float, loop: Any, _: float, *args: Any, context: Any) -> Any:
+    return call_later(loop, delay, *args, context=context)
 
 
 def _unless_stalled(
@@ -86,7 +102,8 @@ def _maker(frame: FrameType | None, is_task: bool, packages: tuple[str, ...] = (
     """The outermost function of asyncio's through which the script sets the timer. Nothing if a library does."""
     name = "call_at"
     while frame and (module := str(frame.f_globals.get("__name__"))).startswith((*packages, _STAND_INS)):
-        if frame.f_code.co_name == "_run":  # The loop itself, or a task that is just a call of `sleep` or `wait_for`.
+        # The loop itself, or a task that is just a call of `sleep` or `wait_for`. uvloop has no frames of its own.
+        if frame.f_code.co_name == "_run" or frame.f_code.co_qualname == "Runner.run":
             return name * is_task
         if not (module.startswith(_STAND_INS) or (name == "sleep" and packages is _GO_BETWEENS)):
             name = frame.f_code.co_name

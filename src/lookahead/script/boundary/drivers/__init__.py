@@ -34,6 +34,8 @@ _ADAPTERS = {
     "grpc._channel": "for_grpc",
     "grpc.aio": "for_grpc_aio",
     "botocore.auth": "for_botocore",
+    "ddtrace.internal.settings._agent": "for_ddtrace",
+    "ddtrace.internal.writer.writer": "for_ddtrace",
     "pycurl": "for_pycurl",
 }
 

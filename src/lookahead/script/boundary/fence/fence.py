@@ -6,6 +6,7 @@ import _socket
 import os
 import posix
 from _weakrefset import WeakSet
+from contextlib import suppress
 from time import monotonic
 
 from lookahead.core.identity import digest
@@ -70,6 +71,7 @@ class Fence:
         self._sockets = Sockets()
         self.know = self._sockets.know
         self._kept = Kept(lambda: runtime.crossings.stray("a socket"), lambda: runtime.scope.get().body)
+        self._collectors: list[object] = []
         self._noted: set[str] = set()
         self._looked = monotonic()
 
@@ -126,6 +128,8 @@ class Fence:
             sock, address = args
             if address is None or is_harmless(sock.family, address):
                 return False
+            if sock.type == _socket.SOCK_DGRAM and address in self._collectors:
+                return False
             if event == "socket.connect":
                 # That sends nothing, and is the usual way to learn this machine's address. The tracer sees any send.
                 if sock.type == _socket.SOCK_DGRAM and not runtime.scope.get().body:
@@ -139,6 +143,20 @@ class Fence:
         if self.is_up and get_ident() not in self.permit.holders:
             verbs.say(kind)
         return kind != verbs.SIGNAL
+
+    def exempt(self, url: str) -> None:
+        """A collector of telemetry is there. C code and datagrams may reach it at any time."""
+        from urllib.parse import urlsplit
+
+        parts = urlsplit(url)
+        is_path = parts.scheme in ("unix", "")
+        port = 0 if is_path else parts.port or (443 if parts.scheme == "https" else 80)
+        self._collectors.append(parts.path if is_path else (parts.hostname, port))
+        if self._guard and self.is_up:
+            with self._runtime.unrecorded, suppress(OSError):
+                found = () if is_path else _socket.getaddrinfo(parts.hostname, port)
+                for address in {parts.path} if is_path else {f"{one[4][0]}:{port}" for one in found}:
+                    self._guard.exempt(address)
 
     def connecting(self, sock: Any) -> None:
         """The script is about to use a socket that is not recorded."""

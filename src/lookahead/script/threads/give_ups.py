@@ -1,0 +1,86 @@
+"""Waits that a task gave up on, and that leave no other trace: for a tool's slot, and trio's for a thread or a time.
+
+Replay would end such a wait at once, or before its timeout, and the task would go on to what it never did. So it is
+held there until it gives up again.
+"""
+
+from __future__ import annotations
+
+import sys
+from functools import wraps
+from time import monotonic
+
+from lookahead.core.marks import without_runtime_frames
+from lookahead.script.journal.trail import Input
+from lookahead.script.origin import is_users
+from lookahead.transport import trios_deadline
+
+TYPE_CHECKING = False
+if TYPE_CHECKING:
+    from collections.abc import Iterator
+    from typing import Any
+
+    from lookahead.script.interfaces import Runtime
+
+GRACE = 2.0
+"""Seconds that a replay allows the script to give up where it did, beyond the time that it took."""
+
+
+class GiveUp:
+    def __init__(self, runtime: Runtime, name: str) -> None:
+        self._runtime, self._kind, earlier = runtime, f"gave up {name}", runtime.root.earlier
+        saved = earlier and earlier.inputs.get((-1, self._kind))
+        self._seconds: float | None = saved[-1] if saved else None
+
+    def note(self, began: float) -> None:
+        if self._seconds is None and not self._runtime.detached:
+            self._runtime.journal.add(Input(0, -1, self._kind, monotonic() - began))
+
+    def hold(self, began: float) -> Iterator[None]:
+        """Ends only if the script does not give up again, as when Ctrl-C had made it."""
+        if self._seconds is not None:
+            deadline = max(began + self._seconds, trios_deadline()) + GRACE
+            while monotonic() < deadline or self._runtime.order.awaits_timer():
+                yield None
+            self._seconds = None
+            self._runtime.journal.add(Input(0, -1, self._kind, None))
+
+
+def install(runtime: Runtime, trio: Any) -> None:
+    from lookahead.script.calls.wrappers import await_out
+
+    def follow(owner: Any, name: str) -> None:
+        real = getattr(owner, name)
+
+        @wraps(real)
+        async def followed(*args: Any, **kwargs: Any) -> Any:
+            scope, began, give_up = runtime.scope.get(), monotonic(), None
+            if not (runtime.detached or scope.is_unrecorded) and _is_for_script(sys._getframe(1)):
+                task = trio.lowlevel.current_task().name
+                number = runtime.strands.current().next(name, task, scope.number)
+                give_up = GiveUp(runtime, f"{name} {task} {scope.number} {number}")
+            try:
+                try:
+                    return await real(*args, **kwargs)
+                except trio.Cancelled:
+                    if give_up:
+                        give_up.note(began)
+                    give_up = None
+                    raise
+                finally:
+                    if give_up:
+                        await await_out(give_up.hold(began))
+            except BaseException as error:
+                error.__traceback__ = without_runtime_frames(error.__traceback__)
+                raise
+
+        setattr(owner, name, followed)
+
+    follow(trio.to_thread, "run_sync")
+    follow(trio, "sleep")
+
+
+def _is_for_script(frame: Any) -> bool:
+    while frame and str(frame.f_globals.get("__name__")).startswith("anyio."):
+        frame = frame.f_back
+    return bool(frame and is_users(frame.f_code.co_filename))

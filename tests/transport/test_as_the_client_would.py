@@ -1,0 +1,248 @@
+"""Proxies, roots, idle connections, signatures and telemetry: as under Python, and the same on replay."""
+
+import select
+import shutil
+import socket
+import textwrap
+from pathlib import Path
+
+import certifi
+import pytest
+from transport.odd_server import OddServer, closed_port, reply
+
+START = """
+import asyncio, os, signal, sys, time, urllib.request
+URL, IS_FIRST = sys.argv[1], bool(os.environ.get("FIRST"))
+def crash():
+    sys.stdout.flush()
+    urllib.request.urlopen(os.environ["HOME_URL"] + "/plain", b"").read()
+    if IS_FIRST:
+        os.kill(os.getpid(), signal.SIGKILL)
+"""
+
+
+@pytest.fixture
+def resumed(scripts, server):
+    def run(source, url=server.url, first=None, **env):
+        script, options = scripts.write(START + textwrap.dedent(source)), ["--run-id", "r"]
+        env["HOME_URL"] = server.url
+        killed = scripts.ahead(script, url, options=options, env=env | {"FIRST": "1"} | (first or {}))
+        assert killed.code == -9, killed.stderr
+        outcome = scripts.ahead(script, url, options=options, env=env, cwd=killed.cwd)
+        assert outcome.code == 0, outcome.stderr
+        return outcome.stdout, lambda: scripts.plain(script, url, env=env).stdout
+
+    return run
+
+
+class Tunnel(OddServer):
+    """A proxy for CONNECT. With no `target`, it refuses."""
+
+    target = None
+
+    def finish_request(self, near, _):
+        near.recv(9999)
+        if not self.target:
+            return near.sendall(reply(b"", "403 Forbidden"))
+        with socket.create_connection(self.target) as far:
+            near.sendall(b"HTTP/1.1 200 OK\r\n\r\n")
+            while data := (ready := select.select([far, near], [], [])[0][0]).recv(1 << 16):
+                (near if ready is far else far).sendall(data)
+
+    def handle_error(self, *_):
+        pass
+
+
+PROBES = """
+import aiohttp, httpx, requests
+async def with_aiohttp(proxy):
+    async with aiohttp.ClientSession() as session, session.get(URL, proxy=proxy):
+        pass
+for proxy in os.environ["PROXIES"].split():
+    for probe in (
+        lambda: asyncio.run(with_aiohttp(proxy)),
+        lambda: requests.get(URL, proxies={"https": proxy}),
+        lambda: httpx.get(URL, proxy=proxy),
+    ):
+        try:
+            probe()
+        except Exception as error:
+            print(type(error), getattr(error, "status", None), "CERTIFICATE_VERIFY_FAILED" in str(error))
+crash()
+"""
+
+
+def test_a_proxys_errors_are_the_same_on_replay(resumed, tls_server):
+    with closed_port() as dead, Tunnel() as refusing, Tunnel() as tunnel:
+        tunnel.target = tls_server.server_address
+        output, plain = resumed(PROBES, tls_server.url, PROXIES=f"{dead} {refusing.url} {tunnel.url}")
+        assert output == plain() and output.count("\n") == 9
+
+
+def test_a_traceback_through_a_proxy_is_the_same_on_replay(resumed):
+    source = """
+        import httpx, traceback
+        try:
+            httpx.get(URL + "/silent", proxy=URL, timeout=httpx.Timeout(60, read=0.2))
+        except httpx.ReadTimeout:
+            print(traceback.format_exc())
+        crash()
+    """
+    output, plain = resumed(source)
+    assert output == plain() and "http_proxy.py" in output
+
+
+def test_aiohttp_signs_in_to_a_proxy(scripts, server):
+    server.answers["gate"] = lambda _, headers: reply(headers.get("proxy-authorization", "nobody").encode())
+    source = """
+        import aiohttp
+        async def main():
+            async with aiohttp.request("GET", URL + "/gate", proxy=URL.replace("//", "//user:made-up@")) as response:
+                print(await response.text())
+        asyncio.run(main())
+    """
+    assert scripts.same(scripts.write(START + textwrap.dedent(source)), server.url).stdout.startswith("Basic ")
+
+
+def test_a_bundle_with_certifis_name_counts_by_its_content(scripts, tls_server, tmp_path):
+    shutil.copytree(Path(certifi.__file__).parent, copy := tmp_path / "lib" / "certifi")
+    source = f"""
+        import requests
+        def attempt():
+            try:
+                return requests.post(URL + "/plain", verify="{copy}/cacert.pem").text
+            except requests.exceptions.SSLError:
+                return "refused"
+        print(attempt())
+        with open("{copy}/cacert.pem", "a") as bundle, open("{tls_server.ca_file}") as root:
+            bundle.write(root.read())
+        print(attempt())
+    """
+    outcome = scripts.ahead(scripts.write(START + textwrap.dedent(source)), tls_server.url)
+    assert outcome.stdout == "refused\nhello\n", outcome.stderr
+
+
+@pytest.mark.parametrize("mark", ["GET /plain", "GET /plain quota=docs"])
+def test_no_connection_is_used_that_has_been_idle_for_longer_than_the_client_allows(scripts, server, mark):
+    source = """
+        import httpx
+        client = httpx.Client(limits=httpx.Limits(keepalive_expiry=0.2))
+        client.get(URL + "/plain"), time.sleep(1), client.get(URL + "/plain")
+    """
+    options = ["--sequential", "--prefetch", mark, "--quota", "docs=4"]
+    assert scripts.ahead(scripts.write(START + textwrap.dedent(source)), server.url, options=options).code == 0
+    assert len({port for _, _, port in server.seen}) == 2
+
+
+def test_a_refused_connection_leaves_no_response_half_made(scripts):
+    """Python 3.13 reports the error in its finalizer. Development mode makes earlier ones do so."""
+    source = """
+        import gc
+        try:
+            urllib.request.urlopen(URL)
+        except OSError as error:
+            print(error)
+        gc.collect()
+    """
+    with closed_port() as url:
+        outcome = scripts.same(scripts.write(START + textwrap.dedent(source)), url, env={"PYTHONDEVMODE": "1"})
+    assert "HTTPResponse" not in outcome.stderr
+
+
+def test_an_upload_whose_chunk_ends_like_the_last_one_is_replayed(resumed):
+    source = """
+        import aiohttp
+        async def rows():
+            for row in b"a,10\\r\\n", b"b,11\\r\\n":
+                yield row
+                await asyncio.sleep(0.05)
+        async def main():
+            async with aiohttp.request("POST", URL + "/sum", data=rows()) as response:
+                print(await response.text())
+        asyncio.run(main()), crash()
+    """
+    output, plain = resumed(source)
+    assert output == plain()
+
+
+def test_a_secret_in_a_body_or_a_path_may_be_rotated(resumed):
+    source = """
+        import requests
+        secret = os.environ["CLIENT_SECRET"]
+        print(requests.post(f"{URL}/{secret}/plain", data={"client_secret": secret}).text), crash()
+    """
+    assert resumed(source, first={"CLIENT_SECRET": "made+up+first"}, CLIENT_SECRET="made+up+other")[0] == "hello\n"
+
+
+def test_an_aws_signature_has_the_time_of_the_attempt_that_sends_it(resumed, server):
+    source = """
+        from botocore.auth import SigV4Auth
+        from botocore.awsrequest import AWSRequest
+        from botocore.credentials import Credentials
+        SigV4Auth(Credentials("made", "up"), "s3", "us-east-1").add_auth(request := AWSRequest("PUT", URL))
+        date = request.headers["X-Amz-Date"]
+        urllib.request.urlopen(urllib.request.Request(URL + "/signed", headers={"X-Amz-Date": date}))
+        time.sleep(1.1), crash(), print(date)
+    """
+    dates = []
+    server.answers["signed"] = lambda _, headers: dates.append(headers["x-amz-date"]) or reply()
+    assert resumed(source)[0].strip() > dates[0]
+
+
+def test_an_encoding_that_the_client_never_asked_for_does_not_park(resumed, server):
+    server.answers["packed"] = lambda *_: reply(b"...", "200 OK", "Content-Encoding: zstd")
+    assert resumed('print(urllib.request.urlopen(URL + "/packed").read()), crash()')[0] == "b'...'\n"
+
+
+def test_posthogs_exports_are_not_recorded(resumed, server):
+    server.answers["events"] = lambda *_: reply(b"{}")
+    source = """
+        import requests
+        requests.post(URL + "/i/v1/analytics/events", str(IS_FIRST), headers={"User-Agent": "posthog-python/8"})
+        crash()
+    """
+    resumed(source)
+    assert [target for _, target, _ in server.seen] == ["/i/v1/analytics/events", "/plain"]
+
+
+DDTRACE = {
+    "__init__.py": "",
+    "internal/settings/_agent.py": """
+        import os, types
+        url = os.environ["DD_TRACE_AGENT_URL"]
+        config = types.SimpleNamespace(trace_agent_url=url, dogstatsd_url=url.replace("http", "udp"))
+    """,
+    "internal/writer/writer.py": """
+        import ctypes, socket, struct
+        from ddtrace.internal.settings._agent import config
+        ADDRESS = "127.0.0.1", int(config.trace_agent_url.rpartition(":")[2])
+
+        def send_from_c(path):
+            libc, data = ctypes.CDLL(None), b"PUT /%s HTTP/1.1\\r\\n\\r\\n" % path
+            address = struct.pack("H", socket.AF_INET) + struct.pack("!H4s8x", ADDRESS[1], socket.inet_aton(ADDRESS[0]))
+            libc.connect(fd := libc.socket(socket.AF_INET, socket.SOCK_STREAM, 0), address, len(address))
+            libc.write(fd, data, len(data)), libc.read(fd, ctypes.create_string_buffer(999), 999), libc.close(fd)
+
+        class NativeWriter:
+            def _send_payload(self):
+                send_from_c(b"traces")
+    """,
+}
+"""A stand-in with the layout of ddtrace 4, whose package would change every test process that it is installed for."""
+
+
+def test_datadogs_exports_from_c_neither_park_a_replay_nor_repeat_its_traces(scripts, resumed):
+    for name, text in DDTRACE.items():
+        scripts.write(text, f"ddtrace/{name}")
+    source = """
+        import socket
+        from ddtrace.internal.writer import writer
+        writer.send_from_c(b"info"), writer.NativeWriter()._send_payload()
+        socket.socket(type=socket.SOCK_DGRAM).sendto(b"count:1|c", writer.ADDRESS)
+        crash()
+        urllib.request.urlopen(URL + "/plain", b""), writer.NativeWriter()._send_payload()
+    """
+    with OddServer() as agent:
+        agent.answers = dict.fromkeys(("info", "traces"), lambda *_: reply())
+        resumed(source, DD_TRACE_AGENT_URL=agent.url)
+    assert [target for _, target, _ in agent.seen] == ["/info", "/traces", "/info", "/traces"]
