@@ -145,3 +145,4 @@ def test_a_printed_stream_that_is_settled_keeps_what_was_shown_and_prints_its_se
     kill_all_and_resume(clustered)
     clustered.finish(75)
     assert clustered.cli("settle", "--not-done", "--wait").stdout == "before\n1.0\n1.1\n2.0\n2.1\n2.2\n"
+    assert clustered.cli("verify").code == 0

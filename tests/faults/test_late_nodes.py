@@ -216,16 +216,17 @@ def test_a_resumed_pool_asks_for_no_consumed_answer_again(clustered):
     def opened():
         return sum("open " in str(call["args"]) for call in clustered.calls())
 
-    clustered.steps("hold", match="close 0")
+    clustered.steps(*["hold"] * 20, match="close 0")  # A guess at it may be dropped, and then it is sent again.
     clustered.start(POOL)
-    clustered.await_call("close", 9)
+    for topic in range(9):
+        clustered.await_call(f"close {topic}")
     clustered.crash()
     before = opened()
     clustered.resume()
     wait_until(lambda: len(clustered.seen()) == 2)
     with suppress(AssertionError):
         wait_until(lambda: opened() > before, timeout=4)
-    clustered.scripts.sim.release()
+    wait_until(lambda: (clustered.scripts.sim.release(), clustered.process.poll() is not None)[1], timeout=200)
     assert clustered.finish() == "9\n" and opened() == before
 
 

@@ -155,5 +155,11 @@ def _lines(data: bytes) -> list[bytes]:
     return re.findall(rb"[^\r\n]+[\r\n]?|[\r\n]", data)
 
 
+def is_replay_of(saved: Saved, printed: bytes) -> bool:
+    """Whether a whole replay has printed what is saved, but for what steps printed before they were made again."""
+    stream = Printed(saved)
+    return not (stream.take(printed) or stream.finish() or stream.differs or stream.replaying)
+
+
 def stream_of(number: int, written: tuple[int, str], saved: Saved | None) -> Stream:
     return Stream(number, *written) if saved is None else Printed(saved) if number == 1 else Logged(saved)
