@@ -139,13 +139,30 @@ async def test_a_call_that_has_moved_with_its_script_is_first_in_line_for_its_sl
     await fleet.close()
 
 
+async def endless(key):
+    yield Part(key, 0, b"data: ready\n\n", False, Head(200, "", (("Content-Type", "text/event-stream"),)))
+    await asyncio.Event().wait()
+
+
+@pytest.mark.parametrize(("method", "seconds"), [("GET", 30), ("POST", 600)])
+@virtually
+async def test_an_endless_stream_gives_way_to_a_call_that_the_script_makes_in_the_middle_of_it(method, seconds):
+    fleet = Fleet(Answers(lambda _, key: endless(key)), limit=Limit(1))
+    script = Own(fleet, "script")
+    script.tell(Need("log", CALL, Request(method, "http://provider/log", (), b"")))
+    await asyncio.sleep(1)
+    script.tell(Need("job", CALL, None, reading=("log",)))
+    assert await script.wait("job") == pytest.approx(seconds, abs=2)
+    script.tell(Leave("log"))
+    script.tell(Leave("job"))
+    await asyncio.sleep(1)
+    assert not fleet.hubs[0].gates["model"].demand().busy
+    await fleet.close()
+
+
 @pytest.mark.parametrize(("method", "least", "most"), [("GET", 0.5, 2), ("POST", 25, 31)])
 @virtually
 async def test_an_endless_stream_that_the_script_has_closed_gives_its_slot_back(method, least, most):
-    async def endless(key):
-        yield Part(key, 0, b"data: ready\n\n", False, Head(200, "", (("Content-Type", "text/event-stream"),)))
-        await asyncio.Event().wait()
-
     fleet = Fleet(Answers(lambda _, key: endless(key)), limit=Limit(1))
     script = Own(fleet, "script")
     script.tell(Need("log", CALL, Request(method, "http://provider/log", (), b"")))

@@ -24,7 +24,7 @@ def ask():
 
 
 class Handler(BaseHTTPRequestHandler):
-    """`/work` and `/stream` send three lines, and only the first takes any time. It also serves as a proxy."""
+    """It sends three lines: slowly for `/work`, and for `/endless` the last only after a hang-up. It is a proxy too."""
 
     def do_GET(self):
         server, is_work = self.server, self.path.endswith("/work")
@@ -36,6 +36,8 @@ class Handler(BaseHTTPRequestHandler):
         for _ in range(2):
             self.wfile.write(b"line\n")
             time.sleep(0.5 * is_work)
+        if self.path.endswith("/endless"):
+            self.rfile.read(1)
         with server.lock:
             server.now -= is_work
         self.wfile.write(b"last\n")
@@ -155,6 +157,15 @@ NESTED = {
                 print(len([await check(client) async for _ in lines(client)]))
 
         asyncio.run(main())
+    """,
+    "in an endless stream": """
+        @tool(prefetch=True, quota="box")
+        def follow():
+            return urllib.request.urlopen(URL + "/endless")
+
+        with follow() as log:
+            log.readline()
+            print(len([ask() for _ in range(3)]))
     """,
     "in a generator": """
         @tool(quota="box")

@@ -17,10 +17,10 @@ from lookahead.core.messages import Made, Need, Park, Pull, Trail, hung_up
 from lookahead.core.nodes import SERVING_SECONDS, Assign, Cleared, Envelope, Queued, Revoke, Saved, Serving
 from lookahead.gateway.fleet import Fleet, Runner
 from lookahead.gateway.hub import Hub
-from lookahead.gateway.ownership import SLOWEST_SECONDS
 from lookahead.gateway.session import Orphan, Session
 from lookahead.gateway.witness import Witness
 from lookahead.quota.fairness import Owner
+from lookahead.quota.limit import SLOWEST_SECONDS
 from lookahead.store.queue import Claim
 from lookahead.store.record import Place, Record, place_row
 

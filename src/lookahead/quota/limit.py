@@ -8,6 +8,7 @@ from typing import NamedTuple
 from lookahead.core.errors import UsageError
 
 LONGEST_CALL = 30.0  # Seconds, unless a cluster's `longest_call_seconds` says otherwise.
+SLOWEST_SECONDS = 600.0  # After this long, the model SDKs give a call up.
 _UNITS = {"": "slots", "rpm": "requests", "tpm": "tokens"}
 
 

@@ -298,6 +298,7 @@ class Response:
         """Its outcome is unknown, and the user has said that it may be made again. So it settles itself."""
         runtime, key = self._runtime, self._step.key
         self._inbox.clear()
+        idle_slots.responses.pop(key, None)
         del runtime.link.inboxes[key], runtime.in_flight[key]
         self._is_needed, self._repeats = False, self._repeats + 1
         self._may_repeat = self._repeats < _MOST_REPEATS
@@ -312,8 +313,9 @@ class Response:
         need = Need(
             key, call, request._replace(is_paced=True) if relayed else None, bool(self._step.write), runtime.call_id()
         )
-        if not relayed and call.quota in runtime.tools.limited:
-            need = need._replace(own=request)
+        if call.quota in runtime.tools.limited:
+            need = need._replace(own=None if relayed else request, reading=idle_slots.reading(call.quota))
+            idle_slots.responses[key] = call.quota, lambda: self._taken > 0 and self._reader is None
         if need.effect or self._is_replayed:
             about = describe(self._step, self._scope, None, "", is_unknown=need.effect)
             need = need._replace(may_repeat=self._may_repeat, is_consumed=self._is_consumed, about=about)
@@ -439,6 +441,7 @@ class Response:
         runtime, body, key = self._runtime, self._scope.body, self._step.key
         with self._lock:
             is_needed, self._is_needed = self._is_needed, False
+        idle_slots.responses.pop(key, None)
         if is_needed:
             del runtime.link.inboxes[key], runtime.in_flight[key]
             if self._step.write and not (body and body.write):

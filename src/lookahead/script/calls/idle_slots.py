@@ -18,6 +18,13 @@ if TYPE_CHECKING:
 _lock = RLock()
 _waiting: Counter[str | None] = Counter()
 _offers: defaultdict[str | None, dict[Callable[[], None], None]] = defaultdict(dict)
+responses: dict[str, tuple[str | None, Callable[[], bool]]] = {}
+"""By key, those that have begun under a quota: which quota, and whether nobody is waiting for more just now."""
+
+
+def reading(quota: str | None) -> tuple[str, ...]:
+    """For `Need.reading`. A stream may never end, and only the gateway can take its slot away."""
+    return tuple(key for key, (its, is_idle) in list(responses.items()) if its == quota and is_idle())
 
 
 def is_wanted(quota: str | None) -> bool:

@@ -33,7 +33,7 @@ class Slot:
     def ask(self, key: str) -> None:
         self.key = key
         self._runtime.link.inboxes[key] = deque()
-        self._runtime.link.send(Need(key, self._call, None))
+        self._runtime.link.send(Need(key, self._call, None, reading=idle_slots.reading(self._call.quota)))
 
     def is_granted(self) -> bool:
         return not self.key or bool(self._runtime.link.inboxes[self.key])
