@@ -14,7 +14,6 @@ if TYPE_CHECKING:
 
     from lookahead.core.marks import Tool
     from lookahead.core.messages import Call
-    from lookahead.script.calls.slot import Slot
     from lookahead.script.threads.order import Order
     from lookahead.script.threads.strands import Strand
     from lookahead.script.threads.turns import Turns
@@ -30,7 +29,6 @@ if TYPE_CHECKING:
         places: int
         resources: tuple[str, ...]
         scope: Scope
-        slot: Slot
         state: str
         tool: Tool
 
@@ -49,6 +47,7 @@ if TYPE_CHECKING:
         def stray(self, what: str) -> None: ...
         def dies(self) -> None: ...
         def free_slot(self) -> None: ...
+        def note_request(self, key: str) -> None: ...
         def printed(self, place: int, data: str | bytes | None) -> None: ...
         def forbid_skip(self, why: str) -> None: ...
         def waits(self, sends: bool = True) -> None: ...
