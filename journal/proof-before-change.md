@@ -20,7 +20,8 @@ Each bug has its own file in `bugs/`.
   parked, so the handlers are wrapped. After such a handler the changes may be ordinary ones, so if they cannot be taken
   back they are replayed.
 - **Flushing buffers as replay goes live** was not enough by itself. It moves the points at which Python writes, so a second
-  resume would have doubled lines. The next mark now repeats the flush on replay.
+  resume would have doubled lines. The next mark now repeats the flush on replay. Flushing every file also put
+  the script's lines ahead of its commands', so only an appended file with unnoted bytes is flushed.
 - **Parking for any commit in a clean-up** parked every Ctrl-C of a script with a status row. Such commits are now taken
   back through SQLite's backup interface. Putting the old file in place was rejected, since an idle connection elsewhere
   could keep stale pages.

@@ -145,6 +145,14 @@ with open("rows", "a") as file:
     finally:
         print("ended at", n, file=file)
 """,
+    **{
+        f"a buffer and commands in mode {mode}": f"""
+with open("report", "{mode}") as file:
+    for n in range(4):
+        print("script", n, file=file), subprocess.run(["echo", str(n)], stdout=file), call(n)
+"""
+        for mode in "wa"
+    },
     "a commit in finally": """
 db = sqlite3.connect("rows.db")
 db.execute("create table rows (n)")
@@ -599,6 +607,7 @@ DIFFERENCES = {
     "a file that also has the process id": 'Path("out").write_text(f"{os.getpid()} {int(IS_FIRST)}")',
     "a line that also has the process id": 'add("out", f"{os.getpid()} {KEY}")',
     "the last of many files": '[Path(str(n)).write_text("x" * 9999) for n in range(300)], save("out", KEY)',
+    "under another temporary name": 'Path(KEY).write_text(KEY), os.replace(KEY, "out")',
     "a large file": 'save("out", KEY * 500_000)',
     "a file that is called a log": 'add("out.log", KEY)',
     "a file that is open for reading too": 'print(KEY, file=(file := open("out", "a+")), flush=True)',
@@ -650,6 +659,7 @@ def test_the_process_id_may_differ_in_a_files_content_and_in_a_temporary_name(at
     source = """
 save("status", {"pid": os.getpid(), "padding": "x" * 999}), add("rows", f"pid={os.getpid()}")
 Path(part := f"part{os.getpid()}").write_text("text"), os.replace(part, "out")
+Path(KEY).write_text("text"), os.replace(KEY, "out")
 call(0), call(1), call(2), call(3)
 """
     crashed(attempts, source), attempts.crash(2), attempts.finish()
@@ -884,6 +894,7 @@ import posix
 AWAY = os.environ["AWAY"]
 
 def crash(place):
+    place == 2 and os.system("true")  # All that came before a command is saved.
     if place == 2 and not posix.access(AWAY + "/../crashed", 0):
         posix.mkdir(AWAY + "/../crashed"), libc.system(os.environ["THEN"].encode()), libc.kill(os.getpid(), 9)
 """

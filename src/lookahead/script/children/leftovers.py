@@ -67,7 +67,8 @@ class Leftovers:
     def after_command(self, first: int, shown: str) -> None:
         last = _last_pid()
         pids = range(first + 1, last + 1) if 0 <= last - first < _MOST_PROBES else proc.pids()
-        for pid in self._orphans(pid for pid in pids if first < pid or last < first):
+        new = (pid for pid in pids if (first < pid if first <= last else not last < pid <= first))  # Ids wrap around.
+        for pid in self._orphans(self._orphans(new)):  # One that is starting or ending can look like an orphan.
             if pid not in self._running and pid not in self._earlier and (born := birth(pid)):
                 self._running[pid] = born, shown
                 self._recorder.add(notes.LEFT, pid, born, shown)

@@ -7,23 +7,26 @@ The other half of the account is `Operations.guard`, which keeps replay from mak
 from __future__ import annotations
 
 import os
+from zlib import crc32
 
 from lookahead.script.files import notes, pids
 from lookahead.script.files.earlier import OPERATION, PATH
 
 TYPE_CHECKING = False
 if TYPE_CHECKING:
-    from lookahead.script.files.earlier import Key
+    from lookahead.script.files.earlier import Answer, Key
     from lookahead.script.files.recorder import Recorder
     from lookahead.script.files.zones import Zones
     from lookahead.script.journal.past import Past
 
+_NO_DIGITS = str.maketrans("", "", "0123456789")
 _HARMLESS = "mkdir", "chmod", "chown", "utime"  # To make one of these again, or never, costs no data.
 
 
 class Accounts:
-    def __init__(self, recorder: Recorder, zones: Zones, past: Past) -> None:
-        """Make it before replay takes any step from `past`."""
+    def __init__(self, recorder: Recorder, zones: Zones, past: Past, made: set[str]) -> None:
+        """Make it before replay takes any step from `past`. This attempt adds to `made` the paths that it makes."""
+        self._made = made
         self._recorder, self._earlier, self._zones = recorder, recorder.earlier, zones
         self.is_open = bool(self._earlier.attempts) and not recorder.is_trial
         self._is_main_done = False
@@ -48,6 +51,8 @@ class Accounts:
             path = recorder.full(key[PATH])
             is_temporary = key[PATH] in unmade and not os.path.lexists(path) and earlier.removals[key[PATH]] > 0
             is_named = pids.is_in(os.fsencode(key[PATH]), earlier.pids)
+            if answer.attempt < len(earlier.attempts) - len(earlier.pids) and self._is_usual_in_format2(key, answer):
+                continue
             if key[OPERATION] != "rename" and (is_temporary or is_named):
                 continue
             if not (recorder.is_fresh and self._zones.is_rebuilt(path, answer.attempt)):
@@ -56,6 +61,16 @@ class Accounts:
                 earlier.void(key)
                 recorder.add(notes.VOID, key)
                 self._zones.keep_standing()
+
+    def _is_usual_in_format2(self, key: Key, answer: Answer) -> bool:
+        """That has no process ids, and keeps the note of a clean-up's commit, even if that has added no statement."""
+        if key[OPERATION] != "sql":
+            ours = {path.translate(_NO_DIGITS) for path in self._made if pids.is_in(os.fsencode(path), [os.getpid()])}
+            return key[OPERATION] != "rename" and self._recorder.full(key[PATH]).translate(_NO_DIGITS) in ours
+        if not (answer.value and (transaction := answer.value[4]) and key[-1] == crc32(b"commit")):
+            return False
+        left = (one for other, all in self._earlier.answers.items() if other[OPERATION] == "sql" for one in all)
+        return not any(one.value and one.value[4] == transaction and not one.is_change for one in left)
 
     def _is_expected(self, key: Key, has_threads: bool) -> bool:
         if key[0] not in self._steps or key[OPERATION] in _HARMLESS or key in self._earlier.chores:
