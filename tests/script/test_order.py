@@ -142,6 +142,7 @@ async def main():
     seen.append(await asyncio.get_running_loop().run_in_executor(executor=None, func=int))
 asyncio.run(main())
 """,
+    "what a timer had left": "signal.setitimer(0, 999), seen.append(signal.setitimer(0, 0))",
     "a lock that was not free in time": """
 (lock := threading.Lock()).acquire()
 worker = threading.Thread(target=lambda: (FIRST and gates[0].wait(), lock.release(), gates[1].set(), gates[0].wait()))
@@ -313,6 +314,22 @@ def add(n):
         pass
     seen.append(n)
 side_by_side(lambda: add(0), lambda: add(1))
+"""
+        + END
+    )
+    assert crash(attempts, env) == attempts.finish(env=env)
+
+
+@pytest.mark.xfail(reason="the outcome of a timed wait on a condition or a barrier is not recorded")
+def test_a_conditions_wait_that_ran_out_does_so_again(attempts, env):
+    attempts.write(
+        PRELUDE
+        + """
+worker = threading.Thread(target=lambda: (FIRST and gates[0].wait(), gates[1].set()))
+worker.start(), FIRST or worker.join()
+with (condition := threading.Condition()):
+    seen.append(condition.wait_for(gates[1].is_set, 0.01))
+gates[0].set(), worker.join()
 """
         + END
     )

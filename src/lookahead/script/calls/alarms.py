@@ -89,12 +89,13 @@ def install(runtime: Any, signal: Any) -> None:
 
     def alarm(seconds: int, /) -> int:
         check(left := plain_alarm(seconds), seconds)
-        return int(left)
+        return int(runtime.recorded("alarm had", lambda: left))
 
     def set_timer(which: int, seconds: float, interval: float = 0.0, /) -> tuple[float, float]:
         was: tuple[float, float] = setitimer(which, seconds, interval)
         if which == ITIMER_REAL:
             check(was[0], seconds)
+            was = tuple(runtime.recorded("timer had", lambda: was))
         return was
 
     replace(signal, "alarm", alarm)
