@@ -69,4 +69,4 @@ def test_it_installs_and_speeds_up_a_script(scripts, tmp_path, package):
     assert scripts.cli("-c", packing, program=[venv / "bin" / "python"]).code == 0
     scripts.cli("cluster", "init", "--tls", "--dir", tmp_path / "far")
     refused = scripts.cli("submit", "--cluster", tmp_path / "far", script, **installed)
-    assert refused.code == 2 and "[cluster]" in refused.stderr
+    assert refused.code == 69 and "Traceback" not in refused.stderr  # It has all that TLS needs, and no gateway runs.

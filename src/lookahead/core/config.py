@@ -10,7 +10,7 @@ import re
 import tomllib
 from typing import TYPE_CHECKING, Any, NamedTuple, NoReturn
 
-from lookahead.core.errors import UsageError, likeliest, missing_extra
+from lookahead.core.errors import UsageError, likeliest
 
 if TYPE_CHECKING:
     import ssl
@@ -86,10 +86,8 @@ class Config(NamedTuple):
         """For connecting to a gateway's ports. None if the cluster does not use TLS."""
         if not self.tls:
             return None
-        try:
-            from lookahead.core.tls import client_context
-        except ModuleNotFoundError as error:
-            raise missing_extra(error) from None
+        from lookahead.core.tls import client_context
+
         return client_context(self)
 
     def server_tls(self, node: Node) -> ssl.SSLContext | None:

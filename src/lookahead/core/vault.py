@@ -56,6 +56,7 @@ class Vault:
     def prepare(self) -> Seal:
         """Find or make the key to write with. A script's process does so before the script starts."""
         if not self._writer:
+            os.makedirs(self._state, 0o700, exist_ok=True)
             with suppress(OSError):
                 if not (os.path.exists(self._own) or self._may_outlive_users_key()):
                     self._writer = _load(self._users) or _make(self._users)
@@ -80,9 +81,11 @@ def pin() -> None:
 
 
 def current() -> Vault:
-    if _pinned:
-        return _pinned
-    if (state := state_folder()) not in _vaults:
+    return _pinned or of(state_folder())
+
+
+def of(state: str) -> Vault:
+    if state not in _vaults:
         _vaults[state] = Vault(state)
     return _vaults[state]
 

@@ -57,7 +57,7 @@ class Workshop:
     def __init__(self, config: Config, node: Node) -> None:
         data, self.folders = Path(node.data), Folders(config.key("folder paths"))
         self.seal = Seal(config.key("folders"))
-        self._hidden = hiding.secret_places(config)
+        self._hidden = hiding.secret_places(config, node)
         self._bundles = data / "bundles"
         self.branch_counts = data / "branches"
         for folder in (self._bundles, self.branch_counts):

@@ -17,6 +17,10 @@ def trail_of(run_id: str) -> str:
     return os.path.join(run_folder(run_id), "trail")
 
 
+def _vault_of(path: str) -> vault.Vault:
+    return vault.of(os.path.abspath(os.path.join(path, "../../..")))
+
+
 def read(path: str) -> list[bytes]:
     """The whole entries. Those of a write that a crash cut short are left out."""
     return _read(path)[0]
@@ -33,7 +37,7 @@ def _read(path: str) -> tuple[list[bytes], int]:
         raise UsageError(f"{path} is damaged at byte {length}: restore it, or delete its folder to forget the run")
     entries = []
     for data in writes:
-        entries += vault.frames(vault.current().open(data))[0] if vault.is_sealed(data) else [data]
+        entries += vault.frames(_vault_of(path).open(data))[0] if vault.is_sealed(data) else [data]
     return entries, length
 
 
@@ -49,7 +53,7 @@ def append(run_id: str, entry: bytes) -> None:
 class Spool:
     def __init__(self, path: str) -> None:
         self.saved, length = _read(path)
-        self._vault = vault.current()
+        self._vault = _vault_of(path)
         self._vault.prepare()
         self._fd = descriptors.keep(os.open(path, os.O_WRONLY | os.O_CREAT | os.O_APPEND, 0o600))
         os.ftruncate(self._fd, length)
