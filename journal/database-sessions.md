@@ -24,3 +24,6 @@ What went wrong on the way:
   had made. Our own statements now run in no transaction.
 - Closing a dropped psycopg connection in its finalizer broke `connect().pgconn.exec_(...)`. It is now freed once nothing holds it.
 - A hook for psycopg's pool, set while that package was half imported, raised, and the whole adapter was undone. It has its own.
+- A DO block beside another statement, and a stable function that builds SQL, parked every resume. Each block is now read.
+- A script that changes what it read under an advisory lock parks, where it used to resume. Forgetting a read once the script
+  writes that table would bring the lost update back. Reading everything again after each commit would be sound, and was not built.

@@ -576,6 +576,12 @@ TRANSPARENT = {
         own.close(), stop()
         print([one.payload for one in heard])
         """,
+    "a schema with blocks and functions that leave nothing": """
+        cursor.execute('''create table u (a text default 'x'); do $$ begin perform 1; end $$;
+            create function built() returns int stable language plpgsql
+                as $f$ declare n int; begin execute 'select 1' into n; return n; end $f$''')
+        cursor.execute("select built()"), db.commit()
+        """,
     "a read under a lock that has been let go": """
         for statement in "pg_advisory_lock(3)", "count(*) from t", "pg_advisory_unlock(3)":
             cursor.execute("select " + statement)
@@ -705,6 +711,7 @@ TENANT = "perform set_config('app.tenant', 'a', false)"
 ID = "create table ids (id int primary key auto_increment)", "insert into ids values ()", "commit"
 DOUBTS = {  # The driver, what it does before the crash, what another client does then, and what it does afterwards.
     "a function's setting": ("psycopg", [FUNCTION.format("int", TENANT), "select f()", "commit"], "", []),
+    "a block's setting": ("psycopg", [f"select ';'; do $$ begin {TENANT}; end $$; select $$a$$", "commit"], "", []),
     "a trigger's setting": (
         "psycopg2",
         [
@@ -1000,3 +1007,16 @@ def test_a_dead_mysql_session_behind_a_router_is_ended(trial):
         run.env["PORT"] = str(port)
         run.crash()
         run.attempts.finish(env=run.env)
+
+
+@pytest.mark.xfail(strict=True, reason="its own write cannot be told from another holder's")
+def test_a_script_that_changed_what_it_read_under_a_lock_resumes_unaided(trial):
+    source = """
+    (db := connect()).autocommit = True
+    db.execute("select pg_advisory_lock(5)"), db.execute("select count(*) from t")
+    db.execute("insert into t values (1)")
+    stop()
+    """
+    run = trial("psycopg", source)
+    run.crash()
+    run.attempts.finish(env=run.env)

@@ -15,12 +15,14 @@ from lookahead.script.boundary.drivers import statements
 from lookahead.script.boundary.drivers.statements import MYSQL, POSTGRES
 
 # Each row is a name, when it counts, and code. It counts if it is called, named, or named by a write.
+# The server lets a function that is not volatile make no SET and no write, so it may build SQL.
 # In place of code, "?" may do anything, and "!" does something that a rollback does not undo.
 QUERIES = {
     POSTGRES: [
         """
         select proname::text, 'called', case
             when nspname = 'pg_catalog' then '!' when lanname not in ('sql', 'plpgsql') then '?'
+            when provolatile <> 'v' and prosrc <> '' then replace(lower(prosrc), 'execute ', '')
             when prosrc = '' then pg_catalog.pg_get_functiondef(p.oid) else prosrc end
         from pg_catalog.pg_proc p join pg_catalog.pg_namespace n on n.oid = pronamespace
             join pg_catalog.pg_language l on l.oid = prolang
@@ -63,7 +65,8 @@ _SETS = {
 _DYNAMIC = re.compile(r"\bexecute\b")
 _OUTLASTS = re.compile(r"\bcopy\b.*\b(program|to) ''|\binto (outfile|dumpfile)\b|\b(setval|next value)\b")
 _WRITES = re.compile(r"\b(insert|update|delete|merge|replace|truncate|copy|load)\b")
-_DOLLARS = re.compile(r"[^$']*(\$\w*\$)(.*)\1\s*(language plpgsql)?[\s;]*", re.S | re.I)
+_BLOCK = re.compile(r"do( language plpgsql)? ''( language plpgsql)?")
+_NAMES_CODE = re.compile(r"(create( or replace)?|drop|alter|comment on) (function|procedure)\b")  # And calls none.
 
 
 class Use(NamedTuple):
@@ -82,10 +85,17 @@ _ANYTHING = Use(leaves=True, outlasts=True)
 def use_of(text: str, dialect: str) -> Use:
     """For a statement of the script's. `classify` tells what that leaves by itself."""
     words = statements.bare(text, dialect)
-    if dialect == POSTGRES and re.search(r"(^|; ?)do\b", words):
-        block = words.rstrip("; ") in ("do ''", "do '' language plpgsql") and _DOLLARS.fullmatch(text)
-        return _use_of_code(block[2], dialect) if block else _ANYTHING
-    return _mentions(words)
+    if dialect != POSTGRES:
+        return _mentions(words)
+    uses, strings, place = [], statements.strings_of(text) if re.search(r"(^|; ?)do\b", words) else [], 0
+    for part in map(str.strip, words.split(";")):
+        if re.match(r"do\b", part):
+            uses.append(_use_of_code(strings[place], dialect) if _BLOCK.fullmatch(part) else _ANYTHING)
+        elif not _NAMES_CODE.match(part):
+            uses.append(_mentions(part))
+        place += part.count("''")
+    names, calls, *flags = zip(Use(), *uses, strict=True)
+    return Use(frozenset().union(*names), frozenset().union(*calls), *map(any, flags))
 
 
 def _mentions(words: str) -> Use:

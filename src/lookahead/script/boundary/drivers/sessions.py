@@ -88,7 +88,8 @@ class Session:
             if outcome.error:  # The transaction may have failed, and its commit would then save nothing.
                 self._park(f"{reason}.")
             self.doubt(
-                f"{reason}, or settle it as not done to let the script go on with the results that it had.",
+                f"{reason}, or settle it as not done to let the script go on with the results that it had. That "
+                "is right if only its own later writes have changed them.",
                 f"redo.{calls[-1].number}",
             )
 
