@@ -15,7 +15,10 @@ These were reasoned about, and not built.
 | Break any wait on the run's own slots after 30 s | Four threads on two slots, with long commands, look the same at the gateway. So the script says which slots are idle. |
 | Always read the script's own streams on a thread | It would change every response behind a proxy, to mend a case that needs a second call. |
 
-A wrong first try: a generator that had given way took a slot again at its next `sleep`, and hung the second time. It now keeps none across a `yield`.
+Newcomers at first took any free slot at once. Live scripts could then wait for a newcomer whose own seat was half a second
+away, so a new run's calls now wait for up to 5 s.
+
+Another wrong first try: a generator that had given way took a slot again at its next `sleep`, and hung the second time. It now keeps none across a `yield`.
 
 ## What cannot be had
 
