@@ -348,6 +348,24 @@ async def test_the_limit_on_waste_holds_over_a_runs_attempts():
     assert 40 < len(provider.log) <= 48
 
 
+@virtually
+async def test_early_results_that_a_resume_uses_are_no_waste():
+    provider, store, keys = Provider(latency=(5, 5)), MemoryStore(), [str(number) for number in range(96)]
+    for guessed in keys[:48], keys[48:]:
+        hub = Hub(store, {})
+        hub.upstream = provider
+        script = Attempt(hub, "run", "http://provider")
+        await script.session.open()
+        for key in keys[: keys.index(guessed[0])]:
+            script.need(key)
+        script.guess(*guessed)
+        await asyncio.sleep(6)
+        script.session.detach()
+        await script.session.idle()
+        await hub.close()
+    assert len(provider.log) == 96
+
+
 # Who goes first.
 
 
@@ -423,6 +441,17 @@ async def test_a_dead_runs_guesses_free_their_slots():
     busy = fleet.hubs[0].gates["model"].demand().guessing
     await fleet.close()
     assert not busy
+
+
+@open_bug("nobody can tell when such a call ends")
+@virtually
+async def test_an_unseen_call_of_any_length_keeps_its_slot():
+    fleet = Fleet(Provider(), limit=Limit(1))
+    await (lost := Own(fleet, "lost")).take("a call of 100 s", OWN)
+    lost.session.detach()
+    seconds = await Own(fleet, "next").take("b")
+    await fleet.close()
+    assert seconds >= 100
 
 
 @open_bug("nobody can tell when a lost gateway's calls end")
