@@ -31,7 +31,8 @@ def isolated(command: Sequence[str]) -> list[str]:
     unshare = ["unshare", *user, "--net", "--mount", "--pid", "--kill-child", "--mount-proc"]
     if refusal := subprocess.run([*unshare, "true"], capture_output=True, text=True).stderr:
         raise UsageError(f"faults need namespaces, and this system says: {refusal.strip()}; try as root")
-    return [*unshare, "sh", "-c", '"$@"; exit $?', "sh", *command]  # The shell is init, and reaps orphans.
+    # The shell is init, and reaps orphans. Mounts are shared as under systemd, so an unmount reaches scripts too.
+    return [*unshare, "sh", "-c", 'mount --make-rshared / && "$@"; exit $?', "sh", *command]
 
 
 def _ip(*commands: str, prefix: Sequence[str] = ()) -> None:
