@@ -122,7 +122,7 @@ def test_a_call_that_was_cancelled_only_as_the_script_failed_is_asked_about(atte
         print(await slow)"""
     write(attempts, calls)
     assert attempts.run(env={"FAILS": "", "HANGS": "ann"}).code == 1
-    assert "cancelled as the last attempt failed" in attempts.park()
+    assert "is lost" in attempts.park()
     assert '"to": "ann"' in attempts.settle("--not-done").stderr
     assert attempts.settle("--done", "--value", '"sent"').stdout == "sent\n"
     assert attempts.notes() == ["ann"]
@@ -140,6 +140,24 @@ def test_an_answer_that_was_cut_in_the_middle_counts_as_none(attempts):
         print((start + child.stdout.readline()).decode(), end="")
     """)
     assert attempts.run(env={"CRASH": "", "KILLS": "yes"}).code == -9
+    attempts.park()
+    assert "`pay null`" in attempts.settle("--not-done").stderr
+    assert attempts.settle("--not-done").stdout == '{"jsonrpc": "2.0", "id": 1, "result": 5}\n'
+
+
+def test_an_error_with_which_a_server_ended_a_call_as_it_was_closed_is_no_answer(attempts):
+    attempts.write("""
+        import subprocess
+        server = '''read line; if [ -n "$FAILS" ]; then read end; echo '{"jsonrpc": "2.0", "id": 1, "error": {}}'
+            while kill -0 $PPID; do sleep 0.1; done; exit; fi
+            echo '{"jsonrpc": "2.0", "id": 1, "result": 5}' '''
+        child = subprocess.Popen(server, shell=True, stdin=-1, stdout=-1, stderr=subprocess.DEVNULL, bufsize=0)
+        child.stdin.write(b'{"jsonrpc": "2.0", "id": 1, "method": "pay"}\\n')
+        if "FAILS" in os.environ:
+            child.stdin.close(), child.stdout.readline(), crash()
+        print(child.stdout.readline().decode(), end="")
+    """)
+    assert attempts.run(env={"FAILS": "yes", "CRASH": ""}).code == -9
     attempts.park()
     assert "`pay null`" in attempts.settle("--not-done").stderr
     assert attempts.settle("--not-done").stdout == '{"jsonrpc": "2.0", "id": 1, "result": 5}\n'

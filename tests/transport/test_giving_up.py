@@ -295,6 +295,16 @@ RESENDS = {
             await send("hold/pay")
         asyncio.run(pay())
     """,
+    "in its body": """
+        import aiohttp
+        @tool
+        async def pay():
+            for _ in range(2):
+                async with aiohttp.request("POST", URL + "/stream/pay") as response:
+                    with contextlib.suppress(TimeoutError):
+                        await asyncio.wait_for(response.read(), 1)
+        asyncio.run(pay())
+    """,
     "in a pool": """
         from concurrent.futures import ThreadPoolExecutor
         def twice():
@@ -310,7 +320,24 @@ RESENDS = {
 def test_a_tool_parks_before_it_sends_again_what_it_gave_up_on(run, server, how):
     outcome = run(RESENDS[how])
     assert outcome.code == PARKED and "about to send it again" in outcome.stderr
-    assert server.events.count("hold/pay") <= 1
+    assert server.events.count("hold/pay") + server.events.count("stream/pay") <= 1
+
+
+def test_a_tool_may_send_again_what_was_answered_and_a_poll_that_it_gave_up_on(run):
+    source = """
+        import aiohttp
+        @tool
+        async def work():
+            for _ in range(3):
+                async with aiohttp.request("POST", URL + "/stream/beat") as response:
+                    await asyncio.sleep(0.1)
+                async with httpx.AsyncClient(timeout=None) as client:
+                    with contextlib.suppress(TimeoutError):
+                        await asyncio.wait_for(client.get(URL + "/hold/status"), 0.2)
+        asyncio.run(work())
+    """
+    outcome = run(source)
+    assert outcome.code == 0, outcome.stderr
 
 
 def test_a_resume_does_not_wait_for_the_stream_of_an_mcp_servers_notices(resumed):

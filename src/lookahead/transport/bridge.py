@@ -85,7 +85,7 @@ class AsyncAnswer:
 
     def __init__(self, request: Request, send: Callable[[], AsyncPieces], upload: Upload | None = None) -> None:
         self.ready: deque[bytes] = deque()  # Pieces that have come, and have not been read.
-        self._is_closed = self._is_whole = False
+        self.is_read_ahead = self._is_closed = self._is_whole = False
         self._deliver: Callable[[Any], None] | None = None  # To the task that is waiting.
         self._line = transport.Line()
         self._loop = loop = _Loop()
@@ -120,7 +120,7 @@ class AsyncAnswer:
         deliver, self._deliver, self._is_closed = self._deliver, None, True
         if deliver:  # The script has given up, so it must hang up.
             deliver(Failed(CLOSED))
-            self._line.is_given_up = True
+            self._line.is_read_ahead, self._line.is_given_up = self.is_read_ahead, True
             if self._line.on_give_up:
                 self._line.on_give_up()
             if running := self._loop.running:

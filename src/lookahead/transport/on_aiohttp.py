@@ -5,6 +5,7 @@ from __future__ import annotations
 import asyncio
 import functools
 import os
+import sys
 import socket
 from typing import Any
 
@@ -107,6 +108,7 @@ class _Wire(asyncio.Transport):
         self._tap: Tap | None = None  # The real connection, if the script sends the request itself.
         self._upload: Upload | None = None
         self._length: int | None = None
+        self._reader: bridge.AsyncAnswer | None = None
         self._task: asyncio.Task[None] | None = None
         self._opened: asyncio.Future[Exception | None] | None = None
         self._head: tuple[str, Headers] | None = None
@@ -172,6 +174,8 @@ class _Wire(asyncio.Transport):
     def close(self, error: Exception | None = None) -> None:
         if not self._closing:
             self._closing = True
+            if self._reader:  # A read of the script's that is cancelled or times out closes the connection.
+                self._reader.is_read_ahead = not isinstance(sys.exception(), asyncio.CancelledError | TimeoutError)
             if self._task:
                 self._task.cancel()
             self._protocol._loop.call_soon(self._protocol.connection_lost, error)
@@ -228,6 +232,7 @@ class _Wire(asyncio.Transport):
 
     async def _answer(self, request: Request) -> None:
         answer, protocol = bridge.AsyncAnswer(request, self._send, self._upload), self._protocol
+        self._reader = answer
         try:
             if self._upload and not (stack.in_shadow() or await answer.is_direct()):
                 await self._read_upload(self._upload)
@@ -249,6 +254,7 @@ class _Wire(asyncio.Transport):
             self._report(error)
         finally:
             answer.close()
+            self._reader = None
         self._task = None
         self.close()
 

@@ -37,7 +37,7 @@ from lookahead.script.calls.interrupts import PART
 from lookahead.script.ends import describe
 from lookahead.script.journal.trail import Input, Settled
 from lookahead.script.threads import tasks
-from lookahead.script.threads.give_ups import GRACE
+from lookahead.script.threads.give_ups import GRACE, patience
 from lookahead.transport import clients, follow_ups, framing
 from lookahead.transport.answer import CLOSED
 
@@ -52,6 +52,7 @@ if TYPE_CHECKING:
     from lookahead.script.interfaces import Runtime
     from lookahead.script.journal.past import Earlier
 
+_POLLS = ("GET", "HEAD", "OPTIONS")  # A tool may give up on one of these, and ask again.
 _UNKNOWN = ("disconnected", "read_timeout")
 _AGAIN = 10**9  # Added to the end of a key, it gives one that no other call has, under which to send it anew.
 _MOST_REPEATS = 3  # In one attempt, of an idempotent request that a fault of ours has cut short.
@@ -238,10 +239,12 @@ class Response:
             if self._is_given_up or self._is_over or runtime.detached:
                 return
             self._is_given_up = True
-            if self._effect and (self._reader or not self._taken):
+            is_awaited = not self._taken or (self._reader and not (self._line and self._line.is_read_ahead))
+            if self._effect and is_awaited and self._request.method not in _POLLS:
                 _in_doubt[self._effect, self._step.asked] = self._step, "the script gave up on it"
             if not self._hang_up_on_record():
-                runtime.journal.add(Input(0, -1, f"hung up {self._step.key}", (self._taken, monotonic() - self._began)))
+                seconds = patience(runtime, self._began)
+                runtime.journal.add(Input(0, -1, f"hung up {self._step.key}", (self._taken, seconds)))
             if not (self._is_needed or (self._scope.body and self._scope.body.write)):
                 runtime.writes.end(self._step.write)
             self._leave()

@@ -7,6 +7,7 @@ as one. Replay holds an event back until the script has sent as many again.
 from __future__ import annotations
 
 from lookahead.core.messages import MAX_RESULT
+from lookahead.script.children import sessions
 from lookahead.script.files import notes, raw
 from lookahead.script.journal import private
 
@@ -26,6 +27,7 @@ STDIN = 6  # How much was ready on the script's own stdin, and how much of that 
 SESSION = 7  # It has been sent a request of JSON-RPC.
 CANCELS = 8  # The size of the input so far, and the seconds since. The next input only cancels such requests.
 REOPENED = 9  # Another process has taken up its session, so how it ended does not count.
+CLOSED = 10  # The script has ended its session, or has failed and cancelled its requests for that reason.
 
 Gate = tuple[int, int]
 
@@ -64,7 +66,7 @@ class Events:
         """That is its exit, a line that it left unfinished, and what a failing script cancelled before it ended it."""
         inputs = [at for at, event in enumerate(self.earlier) if event[0] == INPUT]
         marks = [at for at, event in enumerate(self.earlier) if event[0] == CANCELS]
-        was_ended = self.of(EXIT) or any(gate[1] or not any(data) for _, gate, data in self.of(OUTPUT))
+        was_ended = self.of(EXIT) or self.of(CLOSED)
         gone = set()
         while was_ended and marks and inputs and marks[-1] > max(inputs[-2:-1], default=-1):
             gone |= {marks.pop(), inputs.pop()}
@@ -77,9 +79,11 @@ class Events:
                 if fd == 1 and is_torn:
                     data = data[: data.rfind(b"\n") + 1]
                     is_torn = not data
+                if fd == 1 and (gate[0] > size or gate[1]):
+                    data = sessions.without_errors(data)
                 if data:
                     kept.append((OUTPUT, fd, (min(gate[0], size), 0), private.cut(data)))
-            elif event[0] != EXIT and at not in gone:
+            elif event[0] not in (EXIT, CLOSED) and at not in gone:
                 kept.append(event)
         self.earlier = kept[::-1]
 

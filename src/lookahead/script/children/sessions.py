@@ -61,6 +61,11 @@ def only_cancels(data: bytes) -> bool:
     return _CANCELLED.encode() in data and all(one.get("method") == _CANCELLED for one in _messages(data))
 
 
+def without_errors(output: bytes) -> bytes:
+    """A server that is being closed fails the requests in hand, whether or not they took effect."""
+    return b"".join(line for line in output.splitlines(keepends=True) if "error" not in _parse(line))
+
+
 class Session:
     def __init__(self, output: bytes, settle: Callable[[dict[int, str]], dict[int, Settled]]) -> None:
         """`output` is what the old server had written. `settle` gets unanswered requests by place, and may park."""

@@ -12,6 +12,7 @@ import stat
 import sys
 from _blake2 import blake2b
 from contextlib import suppress
+from time import monotonic
 
 from lookahead.core.threads import get_ident
 from lookahead.script.files import notes, raw, sealed
@@ -40,7 +41,7 @@ class CleanUp:
     def __init__(self, recorder: Recorder, contents: Contents) -> None:
         self._recorder, self._contents = recorder, contents
         self.signal = 0  # `SIGNALLED` or `INTERRUPTED`, once one has come.
-        self.signals = 0  # How many have come.
+        self.signals, self.heard_at = 0, 0.0  # How many have come, and when the last did.
         self._why = 0  # As last noted.
         self._error: tuple[int, type] | None = None  # The exception itself would keep the script's frames alive.
         self._after: dict[str, tuple[int, ...] | None] = {}  # How each path was left. None while it is being changed.
@@ -49,7 +50,7 @@ class CleanUp:
 
     def hear(self, has_raised: bool) -> None:
         """Called from a signal's handler, which may have interrupted anything. So it notes nothing itself."""
-        self.signals += 1
+        self.signals, self.heard_at = self.signals + 1, monotonic()
         self.signal = max(self.signal, INTERRUPTED if has_raised else SIGNALLED)
 
     @property

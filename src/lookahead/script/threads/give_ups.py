@@ -26,6 +26,11 @@ GRACE = 2.0
 """Seconds that a replay allows the script to give up where it did, beyond the time that it took."""
 
 
+def patience(runtime: Runtime, began: float) -> float:
+    """For how long a replay has to wait for the script to give up again. What Ctrl-C ended will not end so again."""
+    return 0.0 if runtime.files.operations.endings.clean_up.heard_at > began else monotonic() - began
+
+
 class GiveUp:
     def __init__(self, runtime: Runtime, name: str) -> None:
         self._runtime, self._kind, earlier = runtime, f"gave up {name}", runtime.root.earlier
@@ -34,7 +39,7 @@ class GiveUp:
 
     def note(self, began: float) -> None:
         if self._seconds is None and not self._runtime.detached:
-            self._runtime.journal.add(Input(0, -1, self._kind, monotonic() - began))
+            self._runtime.journal.add(Input(0, -1, self._kind, patience(self._runtime, began)))
 
     def hold(self, began: float) -> Iterator[None]:
         """Ends only if the script does not give up again, as when Ctrl-C had made it."""
