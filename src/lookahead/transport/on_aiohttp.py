@@ -5,8 +5,8 @@ from __future__ import annotations
 import asyncio
 import functools
 import os
-import sys
 import socket
+import sys
 from typing import Any
 
 from lookahead.core import marks
