@@ -287,6 +287,20 @@ async def test_a_step_whose_earlier_script_stays_silent_parks_and_can_be_settled
     assert (await rig.next_attempt()).assign.epoch == run.epoch + 1
 
 
+async def test_a_run_with_a_call_in_flight_starts_again_as_soon_as_a_runner_has_room(start_rig, server):
+    rig = await start_rig(patch="from lookahead.gateway import host; host.ROOM_WAIT_SECONDS = 0.25")
+    first = await rig.begin("run")
+    await rig.add_runner(capacity=0)
+    ask(first, server)
+    await until(lambda: server.peers)
+    first.runner.die()
+    while (await rig.ask("run", "run")).epoch == 1:
+        await asyncio.sleep(0.1)
+    await asyncio.sleep(1)
+    await rig.add_runner()
+    assert (await rig.next_attempt()).assign.epoch == 2
+
+
 async def begin_stream(rig, server):
     attempt = await rig.begin("run")
     answer = ask(attempt, server)

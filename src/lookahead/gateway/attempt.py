@@ -74,6 +74,11 @@ class Attempt:
         return self.witness.suspicions > 0
 
     @property
+    def has_calls(self) -> bool:
+        """Whether any is in flight that this gateway would have to see through before it let go of the run."""
+        return any(flight.owner for flight in self.session.flights)
+
+    @property
     def is_placed(self) -> bool:
         return self._runner is not None and self._adopting is None
 
@@ -102,7 +107,7 @@ class Attempt:
         runner = await fleet.find(place.runner, place.boot)
         if runner is None and await fleet.await_return(place, until - time.monotonic()):  # Only its connection broke.
             runner = fleet.by_boot(place.boot)
-        if runner is None and not fleet.hears_any():
+        if runner is None and not (fleet.hears_any() or (self.has_calls and fleet.is_dead(place))):
             self.stop(HANDED_OVER)  # The first runner to call is unlikely to be that one.
         if runner is None or self.cut.done():
             return None
@@ -247,7 +252,7 @@ class Attempt:
 
     async def answered(self) -> None:
         """After `stop`, wait until the calls that the script waited for are saved. Guesses may still be draining."""
-        while any(flight.owner for flight in self.session.flights):
+        while self.has_calls:
             await self._wait_for_calls()
         await self.session.flushed()
 

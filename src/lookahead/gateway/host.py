@@ -14,7 +14,7 @@ from typing import Any
 from lookahead.core.job import Job
 from lookahead.core.nodes import BEAT_SECONDS
 from lookahead.gateway.admission import Admission
-from lookahead.gateway.attempt import HANDED_OVER, TAKEOVER_SECONDS, Attempt, Cut
+from lookahead.gateway.attempt import HANDED_OVER, LAST_SECONDS, TAKEOVER_SECONDS, Attempt, Cut
 from lookahead.gateway.fleet import WARM_SECONDS, Fleet, Runner
 from lookahead.gateway.hub import Hub
 from lookahead.gateway.outcomes import Outcomes
@@ -326,7 +326,9 @@ class Host:
         claim, avoid = owned.claim, owned.runner.name if owned.runner else None
         cores = self._admission.programs[claim.job.program].cores
         resumed = claim.job.program * (claim.epoch > claim.base + 1)
-        for _ in range(round(ROOM_WAIT_SECONDS / 0.25)):
+        for tries in range(round(LAST_SECONDS / 0.25)):
+            if tries * 0.25 >= ROOM_WAIT_SECONDS and not (owned.attempt and owned.attempt.has_calls):
+                break
             if runner := self._fleet.choose(avoid, cores, resumed, claim.crashes.suspicions):
                 return runner
             await asyncio.sleep(0.25)
