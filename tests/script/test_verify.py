@@ -6,6 +6,7 @@ import sqlite3
 from contextlib import closing
 
 import pytest
+from support.replicas import Replicas
 
 SOURCE = """
 from agent_tools import ask, notify
@@ -154,3 +155,18 @@ def test_no_connection_is_opened(attempts):
         attempts.write(f"import socket\nsocket.create_connection({server.getsockname()})")
         assert attempts.cli("verify", "r").code == 1
         assert not select.select([server], [], [], 0)[0]
+
+
+@pytest.mark.xfail(strict=True, reason="replay tries to redo the open transaction, which a verify may not")
+def test_a_run_that_failed_inside_a_transaction_is_verified(attempts):
+    with closing(Replicas()) as replicas:
+        replicas.sql("CREATE TABLE public.invoices (id serial)")
+        attempts.write(f"""
+            import psycopg
+            db = psycopg.connect({replicas.conninfo("postgres", "primary")!r})
+            db.execute("insert into invoices default values")
+            raise ValueError
+        """)
+        assert attempts.run().code == 1
+        outcome = attempts.cli("verify", "r")
+        assert outcome.code == 0, outcome.stdout
