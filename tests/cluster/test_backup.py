@@ -7,6 +7,7 @@ from contextlib import closing
 from pathlib import Path
 
 import psutil
+import psycopg
 import pytest
 from support.clusters import running_cluster
 from support.replicas import Replicas
@@ -98,6 +99,7 @@ def test_a_lagging_standby_is_not_copied_and_a_restore_runs_nothing_again(script
             client.submit(script, [str(marks), str(go)], run_id="cancelled")
             wait_until(lambda: client.logs("cancelled")[0])
             client.cancel("cancelled")
+            client.delete(client.run(script, [str(tmp_path / "other")], run_id="after").run.id)
             cluster.command("backup", file)
         finally:
             receiver.resume()
@@ -112,6 +114,8 @@ def test_a_lagging_standby_is_not_copied_and_a_restore_runs_nothing_again(script
         assert marks.read_text() == "ran\n" * 3
         client.resume("after")
         assert client.wait("after").code == client.run(script, [str(marks)], run_id="new").code == 0
+        with psycopg.connect(client.config.conninfo(), target_session_attrs="primary") as store:
+            assert not store.execute("SELECT id FROM lookahead.runs WHERE owners[epoch] IS NULL").fetchall()
 
 
 def test_three_empty_disks_start_while_etcd_remembers_the_old_database(tmp_path):

@@ -8,10 +8,8 @@ DECLARE
 BEGIN
     DELETE FROM lookahead.forgotten WHERE id = NEW.id RETURNING ending INTO why;
     IF FOUND THEN
-        IF NEW.state = 'running' THEN
-            NEW.owners := NEW.owners[:NEW.epoch - 1];
-            NEW.epoch := NEW.epoch - 1;
-        END IF;
+        NEW.epoch := NEW.base;
+        NEW.owners := array_fill(''::text, ARRAY[sign(NEW.base)::int], ARRAY[NEW.base]);  -- Indexed by epoch.
         NEW.state := 'parked';
         NEW.ending := why;
         NEW.ended := now();
