@@ -43,6 +43,10 @@ cause was a handler's exception inside the runtime's own bookkeeping. With that 
 2 parked and 7 differed: 6 by asyncio's own report of the stop in a log, which is kept, and one by a clean-up's line after
 two stops.
 
+With all fixes but one, 1,000 new seeds of the first kind gave none wrong and 7 parks. Those had one cause, since mended: the
+runtime's own copy of a database was taken for C code's write. 240 more stops by a timer gave no park, and 3 logs with
+asyncio's report. These trials were all local.
+
 ## Still open
 
 A rollback cannot tell a command's changes from another process's. A command's changes to unnamed paths are not on the

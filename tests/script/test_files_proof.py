@@ -353,6 +353,7 @@ finally:
 @pytest.mark.parametrize("mode", ["delete", "wal"])
 def test_rows_that_a_clean_up_has_committed_are_taken_back(attempts, tmp_path, mode):
     stopped(attempts, BATCHES.format(mode))
+    stopped(attempts, BATCHES.format(mode))  # This one is still being watched as it cleans up.
     stopped(attempts, BATCHES.format(mode), 2)
     ends_as_plain(attempts, tmp_path)
 

@@ -227,7 +227,8 @@ def _image(path: str) -> bytes:
 
     if posix.stat(path).st_size > _LARGEST_DATABASE:
         raise OSError("it is too large")
-    return images.dump(path)
+    with raw.permit:
+        return images.dump(path)
 
 
 def _rows(path: str) -> bytes | None:
