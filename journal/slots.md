@@ -37,3 +37,18 @@ Each has an expected-failure test in `tests/quota/test_slots.py`.
 
 An `async` tool that runs a command after a request holds no slot for it. The command starts in synchronous code on the event
 loop, where a wait would stop the tasks that hold the slots. The tool would have to keep its slot and lend it to its requests.
+
+## The 5% promise
+
+Where nothing can overlap, each step is recorded before the script goes on. `tests/script/test_overhead.py` counts the function
+calls in one step, and checks that they do not grow with the run. No speed work was done. The times are medians of five
+pairs of other, larger scripts, on 32 cores at a load average of 40 to 60, so they are rough.
+
+| Step | Calls under Python, and here | Time over Python |
+|---|---|---|
+| A GET of 10 ms | not counted | 1.4x |
+| A POST of 10 ms | not counted | 1.8x |
+| A command | 238, 1,915 | 1.1x |
+| Writing a file | 28, 390 | 2.6x |
+| An SQLite statement | 3, 44 | 7.7x |
+| A clock reading and a UUID | 10, 42 | 1.3x |

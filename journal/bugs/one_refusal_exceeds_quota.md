@@ -6,3 +6,4 @@
 - **Fix:** It sheds none that the quota would drain.
 - **Test:** `tests/quota/test_slots.py::test_a_refusal_does_not_free_the_slots_of_guesses_that_the_server_goes_on_with`.
 - **Cost:** If that provider shrinks, needed calls are retried until the guesses end.
+  In `benchmarks/congestion.py`, the slowest chain then takes 1.06 times its time in order, where it took 1.01.
