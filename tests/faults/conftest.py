@@ -46,7 +46,7 @@ class Local:
     """One run, which has the same name in lookahead and in the simulator's log."""
 
     def __init__(self, scripts):
-        self.scripts, self.flags = scripts, []
+        self.scripts, self.flags, self.options = scripts, [], []
         self.run = uuid.uuid4().hex
         self.traces = scripts.folder.parent / "traces.txt"
         self.process = None
@@ -55,7 +55,7 @@ class Local:
         return self.scripts.sim.env(self.run) | {"TRACES": str(self.traces)}
 
     def command(self):
-        return ["run", *QUOTAS, "--run-id", self.run, self.script]
+        return ["run", *QUOTAS, *self.options, "--run-id", self.run, self.script]
 
     def start(self, source=None):
         if source:
@@ -100,7 +100,7 @@ class Clustered(Local):
 
     def command(self):
         shipped = [f"--env={name}={value}" for name, value in self.env().items()]
-        return ["submit", *self.flags, "--run-id", self.run, *shipped, "--wait", self.script]
+        return ["submit", *self.flags, *self.options, "--run-id", self.run, *shipped, "--wait", self.script]
 
     def crash(self):
         self.nodes.signal(self.nodes.named("runner"), signal.SIGKILL)

@@ -144,6 +144,8 @@ print(stubborn())
 
 def crash_between_tries(place, go, tries, mark, log=""):
     """The script has consumed exactly `tries` answers when it is killed, and has sent no other request."""
+    if "prefetch" in mark:  # If a save is slow, a shadow sends the second try as a guess, whose 500 is hidden.
+        place.options.append("--sequential")
     place.steps(500, 500, 200)
     process = place.start(STUBBORN.format(mark=mark, log=log, tries=tries, go=str(go)))
     assert "between tries\n" in process.stderr

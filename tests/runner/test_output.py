@@ -107,3 +107,9 @@ def test_a_piece_of_a_file_is_offered_soon_after_any_outage():
         saving.cancel()
 
     run_virtually(scenario())
+
+
+@pytest.mark.xfail(strict=True, reason="until the script says that replay is over, equal lines cannot be told apart")
+def test_a_new_line_on_standard_error_is_kept_though_it_equals_one_that_replay_did_not_write():
+    before = Saved(2, b"export failed\n")
+    assert replay(Logged(before), before, [b"report\n", b"export failed\n"], 100).data.count(b"export failed") == 2
