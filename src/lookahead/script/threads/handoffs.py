@@ -93,7 +93,8 @@ def _is_waiting(frame: FrameType | None) -> bool:
 
 def install(runtime: Runtime) -> None:
     def offer() -> None:
-        if _is_free(runtime):
+        # A shadow redoes a library's call in progress, and one that has begun may send something else the second time.
+        if _is_free(runtime) and not (runtime.shadowed and _is_in_package(sys._getframe())):
             runtime.link.poll()
             runtime.serve_snapshot(None)
 
