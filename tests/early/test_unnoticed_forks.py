@@ -81,6 +81,50 @@ stop.append(True)
 }
 
 
+HELD = """
+import ctypes, threading, time
+libc, mutex, lock = ctypes.CDLL(None), ctypes.create_string_buffer(64), threading.Lock()
+
+def hold(release):
+    libc.pthread_mutex_lock(mutex), lock.acquire()
+    while not release():
+        time.sleep(0.01)
+    libc.pthread_mutex_unlock(mutex), lock.release()
+
+def use():
+    USE
+"""
+
+
+@pytest.mark.parametrize("use", ["with lock: pass", "libc.pthread_mutex_lock(mutex), libc.pthread_mutex_unlock(mutex)"])
+def test_a_snapshot_that_is_stuck_on_another_threads_lock_is_replaced(world, scripts, use):
+    library = scripts.write(HELD.replace("USE", use), "site-packages/held.py").parent
+    world.run(f"""
+        sys.path.append({str(library)!r})
+        import held
+        from lookahead.core import marks
+        runtime = marks.runtime
+        is_over = lambda: runtime is None or (runtime.shadowed and not runtime.audit._overlooked)
+        threading.Thread(target=held.hold, args=[is_over]).start()
+        while runtime and not held.lock.locked():
+            pass
+        ask("first")
+        held.use()
+    """)
+
+
+def test_a_future_that_cannot_be_hashed_works(world):
+    world.same("""
+        from concurrent.futures import Future
+
+        class Job(Future):
+            __hash__ = None
+
+        (job := Job()).set_result(ask("first"))
+        print(job.result())
+    """)
+
+
 @pytest.mark.parametrize("case", CASES)
 def test_a_snapshot_leaves_no_trace(world, case):
     world.same(CASES[case])

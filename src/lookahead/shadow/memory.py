@@ -93,6 +93,8 @@ def fingerprint(*values: Any) -> str:
 
 def call_name(function: Any, values: list[Any], keywords: Iterable[str]) -> Any:
     """The same for the arguments of a function that is named apart. Most are texts, which need no outline."""
+    if type(function) is FunctionType:  # Lambdas that a loop makes differ only in their defaults.
+        values = [*values, *(function.__defaults__ or ()), *(function.__kwdefaults__ or {}).values()]
     if _SIMPLE.issuperset(map(type, values)) and not getattr(function, "__closure__", None):
         return hash((*values, *map(type, values), *keywords))
     return fingerprint(function, values, *keywords)

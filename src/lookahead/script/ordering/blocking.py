@@ -5,6 +5,7 @@ from __future__ import annotations
 import sys
 from functools import partial, wraps
 
+from lookahead.core.copies import identity
 from lookahead.core.marks import without_runtime_frames
 from lookahead.script import origin
 from lookahead.script.patches import replace, wrap
@@ -78,19 +79,19 @@ def _queues(runtime: Runtime, queue: Any) -> None:
 
 def _futures(runtime: Runtime, futures: Any) -> None:
     """A job's end may be awaited in many ways, so its waits are passed on as it ends."""
-    from weakref import WeakSet
+    from weakref import WeakValueDictionary
 
-    jobs: WeakSet[Any] = WeakSet()  # The script's own, as against a package's.
+    jobs: WeakValueDictionary[int, Any] = WeakValueDictionary()  # The script's own, as against a package's.
 
     @wrap(futures.Future, "set_running_or_notify_cancel")
     def _(begin: Any, future: Any) -> Any:
         is_running = begin(future)
-        if is_running and future in jobs:
+        if is_running and identity(future) in jobs:
             runtime.waits.restart()
         return is_running
 
     def end(method: Any, future: Any, /, *args: Any, **kwargs: Any) -> Any:
-        if future in jobs:
+        if identity(future) in jobs:
             runtime.waits.goes_on()
             if _has_only_waited(runtime, future):
                 runtime.waits.happens(for_main=True)
@@ -103,7 +104,7 @@ def _futures(runtime: Runtime, futures: Any) -> None:
     def _(initialise: Any, future: Any) -> None:
         initialise(future)
         if origin.modules() <= {"asyncio", "concurrent"} and origin.users_frame():
-            jobs.add(future)
+            jobs[identity(future)] = future
 
 
 def _select(runtime: Runtime, select: Any) -> None:
