@@ -5,5 +5,6 @@
 - **Cause:** A pattern matched "input." anywhere, and imports were followed by their first folder only.
 - **Fix:** The syntax tree is read. A first version ignored comments, which broke a script that says "stdin" in one for
   click.
+  A second took any `Prompt` or `getpass`, and any module of the same name, for a read.
 - **Test:** `tests/client/test_folder.py`.
 - **Cost:** A parse of files that mention input.

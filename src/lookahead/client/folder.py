@@ -50,15 +50,25 @@ class Shipment(NamedTuple):
         """Whether the script, or a module of its folder that it names, may read standard input."""
         unseen = {path: data for path, data, *_ in self.entries if data and path.endswith(b".py")}
         sources = [data or b"" for path, data, *_ in self.entries if path == os.fsencode(self.script)]
+        searched = {b"src"}  # The names of folders that may be on the search path.
         for source in sources:
             if reads_stdin(source):
                 return True
             words = set(re.findall(rb"[\w\x80-\xff]+", b" ".join(re.findall(rb"(?m)^.*import.*$", source))))
-            # Any folder may be on the search path, and a module may be named in a string, as for `runpy`.
+            if b"sys.path" in source or b"addsitedir" in source:
+                searched.update(re.findall(rb"""["'/]([\w.-]+)(?=["'/])""", source))
+            # A module may be named in a string, as for `runpy`.
             words.update(re.findall(rb"""(\w+)(?:\.py)?["']""", b" ".join(re.findall(_RUNS_BY_NAME, source))))
-            named = [path for path in unseen if not words.isdisjoint(path.removesuffix(b".py").split(b"/"))]
+            named = [path for path in unseen if _is_named(path, words, searched)]
             sources += map(unseen.pop, named)
         return False
+
+
+def _is_named(path: bytes, imported: set[bytes], searched: set[bytes]) -> bool:
+    for part in path.removesuffix(b".py").split(b"/"):
+        if part in imported or part not in searched:
+            return part in imported
+    return False
 
 
 def pack(script: str | os.PathLike[str], private: Collection[str] = (), salt: bytes = b"") -> Shipment:

@@ -6,9 +6,10 @@ import re
 import warnings
 
 _MENTION = re.compile(
-    rb"stdin|\b(input|fileinput|FileType|click|typer|getpass|Prompt|Confirm)\b|\b(open|fdopen|read|FileIO)\(\s*0\b"
+    rb"stdin|\b(input|fileinput|FileType|click|typer|getpass|rich\.prompt)\b|\b(open|fdopen|read|FileIO)\(\s*0\b"
 )
-_NAMES = frozenset({"stdin", "__stdin__", "fileinput", "FileType", "getpass", "Prompt", "Confirm"})
+_NAMES = frozenset({"stdin", "__stdin__", "fileinput", "FileType"})
+_IN_A_COMMAND = re.compile(r"^stdin$|/dev/stdin|--[\w-]*stdin\b")
 _IN_A_COMMENT = re.compile(rb"#.*\bstdin\b")  # The way to say so of a library that does the reading.
 _OF_A_CHILD = frozenset({"write", "writelines", "flush", "close", "drain", "write_eof", "send"})
 
@@ -37,6 +38,10 @@ def reads_stdin(source: bytes) -> bool:
                 return True
             case ast.Attribute(value=ast.Name(id="click" | "typer"), attr="confirm" | "prompt" | "File"):
                 return True
+            case ast.Call(func=ast.Name(id="getpass") | ast.Attribute(attr="getpass")):
+                return True
+            case ast.ImportFrom(module="rich.prompt") | ast.alias(name="rich.prompt"):
+                return True
             case ast.Name(id="input") if not is_variable:
                 return True
             case ast.Name(id=name) | ast.Attribute(attr=name) | ast.alias(name=name) | ast.ImportFrom(module=name) if (
@@ -47,6 +52,6 @@ def reads_stdin(source: bytes) -> bool:
                 name in ("open", "fdopen", "read", "FileIO")
             ):
                 return True
-            case ast.Constant(value=str(text)) if text == "stdin" or "/dev/stdin" in text:
+            case ast.Constant(value=str(text)) if _IN_A_COMMAND.search(text):
                 return True
     return False
