@@ -51,3 +51,10 @@ asyncio's report. These trials were all local.
 
 A rollback cannot tell a command's changes from another process's. A command's changes to unnamed paths are not on the
 next machine. What C code reads is not recorded. Closing any of these takes a record of the system calls of the live run.
+
+## Parks in `benchmarks/resume`
+
+One run of all 200 on a heavily loaded machine gave 152 right, 45 parked, 1 wrong and 2 that the harness never killed. Six
+were run again: the wrong one, whose own 1.5 s timeouts had run out, those two, and three that had not parked earlier that
+day. Five were then right. That makes 157 right and 43 parked, where 43 parked before. `arrow_lists_folder` was wrong and
+now parks. `pg_copy_advisory` parks on a cluster, for a database lock that the crash let go.
