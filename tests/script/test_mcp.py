@@ -161,3 +161,12 @@ def test_an_error_with_which_a_server_ended_a_call_as_it_was_closed_is_no_answer
     attempts.park()
     assert "`pay null`" in attempts.settle("--not-done").stderr
     assert attempts.settle("--not-done").stdout == '{"jsonrpc": "2.0", "id": 1, "result": 5}\n'
+
+
+@pytest.mark.xfail(strict=True, reason="A call that fills its memory cannot be told from one that sends a mail.")
+def test_a_server_that_is_started_again_has_the_state_that_its_calls_had_left(attempts):
+    write(attempts, 'await mail("ann"), crash(), print(await mail("bob"))', mark="tool(idempotent=True)")
+    counting = SERVER.replace('return f"sent to {to}"', "return str(waiting.append(to) or len(waiting))")
+    attempts.scripts.write(counting, "server.py")
+    attempts.crash()
+    assert attempts.finish() == "2\n"

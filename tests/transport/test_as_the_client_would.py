@@ -246,3 +246,65 @@ def test_datadogs_exports_from_c_neither_park_a_replay_nor_repeat_its_traces(scr
         agent.answers = dict.fromkeys(("info", "traces"), lambda *_: reply())
         resumed(source, DD_TRACE_AGENT_URL=agent.url)
     assert [target for _, target, _ in agent.seen] == ["/info", "/traces", "/info", "/traces"]
+
+
+@pytest.mark.parametrize("how", ["httpx.get(URL + '/plain', verify=context)", "session.get(URL + '/plain')"])
+def test_a_certificate_that_truststore_refused_is_refused_alike_on_replay(resumed, tls_server, how):
+    source = f"""
+        import httpx, requests, ssl, truststore
+        context, session = truststore.SSLContext(ssl.PROTOCOL_TLS_CLIENT), requests.Session()
+        session.get_adapter(URL).init_poolmanager(1, 1, ssl_context=context)
+        try:
+            {how}
+        except Exception as error:
+            print(type(error), error)
+        crash()
+    """
+    output, plain = resumed(source, tls_server.url)
+    assert output == plain() and "CERTIFICATE_VERIFY_FAILED" in output
+
+
+@pytest.mark.xfail(strict=True, reason="Replay rebuilds the error without the frames of httpcore's own code.")
+def test_a_traceback_through_a_tunnel_is_the_same_on_replay(resumed, tls_server):
+    source = """
+        import httpx, ssl, traceback
+        context = ssl.create_default_context(cafile=os.environ["ROOT"])
+        try:
+            httpx.get(URL + "/drop", proxy=os.environ["TUNNEL"], verify=context, timeout=60)
+        except httpx.HTTPError:
+            text = traceback.format_exc()
+        crash(), print(text)
+    """
+    with Tunnel() as tunnel:
+        tunnel.target = tls_server.server_address
+        output, plain = resumed(source, tls_server.url, TUNNEL=tunnel.url, ROOT=str(tls_server.ca_file))
+        assert output == plain()
+
+
+@pytest.mark.xfail(strict=True, reason="The value of `key` is taken for a credential, which may be rotated.")
+def test_a_resume_that_asks_for_another_key_does_not_get_the_first_ones_answer(scripts, server):
+    server.answers["get"] = lambda target, _: reply(target.encode())
+    source = "text = urllib.request.urlopen(f'{URL}/get?key={IS_FIRST}').read()\ncrash(), print(text)"
+    script, options, env = scripts.write(START + source), ["--run-id", "r"], {"HOME_URL": server.url}
+    first = scripts.ahead(script, server.url, options=options, env=env | {"FIRST": "1"})
+    assert "key=True" not in scripts.ahead(script, server.url, options=options, env=env, cwd=first.cwd).stdout
+
+
+@pytest.mark.xfail(strict=True, reason="Only botocore's signing reads the real clock. Any other gets the recorded one.")
+def test_a_token_that_a_resume_sends_is_not_made_from_the_time_before_the_crash(scripts, server):
+    server.answers["signed"] = lambda _, headers: reply(headers["authorization"].encode())
+    source = """
+        from lookahead import tool
+        @tool
+        def pay():
+            token = repr(time.time())
+            urllib.request.urlopen(URL + "/plain", b"").read()
+            if IS_FIRST:
+                print(token, file=sys.stderr, flush=True), os.kill(os.getpid(), signal.SIGKILL)
+            return urllib.request.urlopen(urllib.request.Request(URL + "/signed", b"", {"Authorization": token})).read()
+        print(pay().decode())
+    """
+    script, options = scripts.write(START + textwrap.dedent(source)), ["--run-id", "r"]
+    first = scripts.ahead(script, server.url, options=options, env={"FIRST": "1"})
+    outcome = scripts.ahead(script, server.url, options=options, cwd=first.cwd)
+    assert float(outcome.stdout) > float(first.stderr.split()[-1])
