@@ -136,16 +136,21 @@ class Fleet:
                 return enough
         return room
 
-    def choose(self, avoid: str | None, cores: float = 0.0, resumed: str = "", suspicions: int = 0) -> Runner | None:
+    def choose(
+        self, avoid: str | None, cores: float = 0.0, resumed: str = "", suspicions: int = 0, protocol: int = 0
+    ) -> Runner | None:
         """The least pressed of a few. Taking the best of all would send every gateway to the same one.
 
         `cores` is the script's cost, and `resumed` its program if it has run before. Suspects are kept apart.
+        The runner has to speak at least this `protocol`.
         """
         few = random.sample(self.runners, len(self.runners) if suspicions else min(_CHOICES, len(self.runners)))
         if resumed and not suspicions and not any(runner.is_warm_for(resumed) and runner.room for runner in few):
             warm = [runner for runner in self.runners if runner.is_warm_for(resumed)]
             few += random.sample(warm, min(_CHOICES, len(warm)))
         open_ = [runner for runner in few if runner.room] or [runner for runner in self.runners if runner.room]
+        if protocol and any(runner.channel.protocol < protocol for runner in open_):
+            open_ = [runner for runner in self.runners if runner.room and runner.channel.protocol >= protocol]
         if suspicions > 1:
             open_ = [runner for runner in open_ if not runner.expected_suspects]
         loads = {runner.machine: 0.0 for runner in open_}

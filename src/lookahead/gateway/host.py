@@ -326,10 +326,11 @@ class Host:
         claim, avoid = owned.claim, owned.runner.name if owned.runner else None
         cores = self._admission.programs[claim.job.program].cores
         resumed = claim.job.program * (claim.epoch > claim.base + 1)
+        protocol = owned.attempt.witness.steps.protocol if owned.attempt else 0
         for tries in range(round(LAST_SECONDS / 0.25)):
             if tries * 0.25 >= ROOM_WAIT_SECONDS and not (owned.attempt and owned.attempt.has_calls):
                 break
-            if runner := self._fleet.choose(avoid, cores, resumed, claim.crashes.suspicions):
+            if runner := self._fleet.choose(avoid, cores, resumed, claim.crashes.suspicions, protocol):
                 return runner
             await asyncio.sleep(0.25)
         return None

@@ -12,12 +12,18 @@ class Steps:
 
     def __init__(self) -> None:
         self.progress = 0
+        self.version = 0  # The newest format that an attempt has written.
         self._ended: set[int] = set()
         self._open: set[int] = set()  # Steps that act from the script's process, and that a resume would park on.
 
     @property
     def is_acting(self) -> bool:
         return bool(self._open)
+
+    @property
+    def protocol(self) -> int:
+        """The least that a runner must speak to replay it. Format 3 came with protocol 3."""
+        return 3 if self.version >= 3 else 0
 
     def add(self, entries: Iterable[bytes]) -> None:
         for entry in entries:
@@ -47,5 +53,7 @@ class Steps:
         elif kind is trail.Withdrawn:
             self._open.discard(trail.decode(data).step)
             self.progress -= 1
+        elif kind in (trail.Start, trail.Attempt):
+            self.version = max(self.version, trail.decode(data).version)
         elif kind is None:  # A later release has written it.
             self.progress += 1
