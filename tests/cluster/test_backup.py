@@ -100,6 +100,7 @@ def test_a_lagging_standby_is_not_copied_and_a_restore_runs_nothing_again(script
             wait_until(lambda: client.logs("cancelled")[0])
             client.cancel("cancelled")
             client.delete(client.run(script, [str(tmp_path / "other")], run_id="after").run.id)
+            assert client.run(scripts.write("while True: pass", "endless.py"), run_id="slow", time_limit=1).code == 124
             cluster.command("backup", file)
         finally:
             receiver.resume()
@@ -108,7 +109,8 @@ def test_a_lagging_standby_is_not_copied_and_a_restore_runs_nothing_again(script
         cluster.command("restore", file, "--replace")
         cluster.command("start", "gateway1")
 
-        assert {run.id: run.state for run in client.list()} == {"before": "finished", "cancelled": "parked"}
+        states = {run.id: run.state for run in client.list()}
+        assert states == {"before": "finished", "cancelled": "parked", "slow": "parked"}
         again = client.run(script, [str(marks)], run_id="after")
         assert again.code == 75 and "lost an earlier run" in again.run.ending.park.reason
         assert marks.read_text() == "ran\n" * 3

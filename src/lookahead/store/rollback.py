@@ -3,10 +3,13 @@
 from __future__ import annotations
 
 from lookahead.core.errors import PARKED
+from lookahead.core.limits import PASSED
 from lookahead.core.messages import Park
 from lookahead.core.wire import pack
 from lookahead.store.base import Ending
 
+# A run that passed a limit counts as finished, but a submit with a higher one continues it.
+_MAY_GO_ON = f"(state <> 'finished' OR position(decode('{pack(PASSED).hex()}', 'hex') IN ending) > 0)"
 _MAY_REPEAT = "Whatever this run did after that is not in its record, and a resume would do it again"
 
 
@@ -25,7 +28,7 @@ def fail_unfinished(cause: str, until: float) -> str:
     """
     ending = _literal(Ending(1, None, {"error": f"the store {cause}. {_MAY_REPEAT}"}))
     return (
-        f"UPDATE runs SET state = 'failed', ended = now(), doubt = NULL, ending = {ending} WHERE state <> 'finished' "
+        f"UPDATE runs SET state = 'failed', ended = now(), doubt = NULL, ending = {ending} WHERE {_MAY_GO_ON} "
         f"AND greatest((changes -> -1 -> 0)::numeric, extract(epoch FROM greatest(submitted, ended))) <= {until}"
     )
 
@@ -34,8 +37,7 @@ def park_unfinished(cause: str) -> str:
     """A statement that parks every run that could be resumed. `cause` completes "the store"."""
     reason = f"the store {cause}. {_MAY_REPEAT}"
     return (
-        f"UPDATE runs SET state = 'parked', ended = now(), doubt = NULL, ending = {_ending(reason)} "
-        "WHERE state <> 'finished'"
+        f"UPDATE runs SET state = 'parked', ended = now(), doubt = NULL, ending = {_ending(reason)} WHERE {_MAY_GO_ON}"
     )
 
 
