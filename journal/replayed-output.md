@@ -12,3 +12,7 @@ is taken back, a settled run can finish, and any other difference on replay stil
 Parking on any difference in standard error was rejected: progress bars, process ids and warnings of failed exports differ in
 ordinary runs. Its lines are matched as a multiset until the script says `CaughtUp`. A script with threads never says so. There, a new line
 is dropped if it equals a saved one that replay did not write.
+
+The price is that a line with a process id shows again at each resume. Comparing lines without their digits was not taken: it
+would drop "skipped row 5" for a saved "skipped row 3". The fault campaign's checker reports a settled stream's first lines as wrong
+output. They had been shown, so the choice is between that and taking them back.

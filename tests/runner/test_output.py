@@ -113,3 +113,9 @@ def test_a_piece_of_a_file_is_offered_soon_after_any_outage():
 def test_a_new_line_on_standard_error_is_kept_though_it_equals_one_that_replay_did_not_write():
     before = Saved(2, b"export failed\n")
     assert replay(Logged(before), before, [b"report\n", b"export failed\n"], 100).data.count(b"export failed") == 2
+
+
+@pytest.mark.xfail(strict=True, reason="to ignore digits would drop new lines that differ only in a number")
+def test_a_replayed_line_on_standard_error_shows_once_though_it_holds_a_process_id():
+    before = Saved(2, b"4711 charged\n")
+    assert replay(Logged(before), before, [b"4712 charged\n"], 100).data.count(b"charged") == 1
