@@ -157,16 +157,20 @@ def test_no_connection_is_opened(attempts):
         assert not select.select([server], [], [], 0)[0]
 
 
-@pytest.mark.xfail(strict=True, reason="replay tries to redo the open transaction, which a verify may not")
-def test_a_run_that_failed_inside_a_transaction_is_verified(attempts):
+REDONE = pytest.mark.xfail(strict=True, reason="replay tries to redo the open transaction, which a verify may not")
+
+
+@pytest.mark.parametrize("ending", ["db.commit()", pytest.param("raise ValueError", marks=REDONE)])
+def test_a_run_that_used_a_database_is_verified_without_it(attempts, ending):
     with closing(Replicas()) as replicas:
         replicas.sql("CREATE TABLE public.invoices (id serial)")
         attempts.write(f"""
             import psycopg
             db = psycopg.connect({replicas.conninfo("postgres", "primary")!r})
             db.execute("insert into invoices default values")
-            raise ValueError
+            {ending}
         """)
-        assert attempts.run().code == 1
+        attempts.run()
         outcome = attempts.cli("verify", "r")
+        assert replicas.sql("SELECT last_value, is_called FROM public.invoices_id_seq") == [(1, True)]
         assert outcome.code == 0, outcome.stdout

@@ -22,7 +22,7 @@ import tempfile
 import threading
 from collections.abc import Iterator
 from contextlib import contextmanager, suppress
-from itertools import count
+from itertools import count, islice, takewhile
 
 # For each call, the places among its arguments of each folder's descriptor and path. A path of None is the descriptor.
 _AT, _PLAIN, _OPEN_FILE = ((0, 1),), ((None, 0),), ((0, None),)
@@ -45,7 +45,7 @@ _STREAMS = {"stdin": "fd/0", "stdout": "fd/1", "stderr": "fd/2"}
 
 _NOTICE, _REPLY, _NEW_FD = struct.Struct("QIIiIQ6Q"), struct.Struct("QqiI"), struct.Struct("QIIII")
 _RECEIVE, _SEND, _ADD_FD = 0xC0502100, 0xC0182101, 0x40182103
-_AT_FDCWD, _CARRY_ON = -100, 1
+_AT_FDCWD, _CARRY_ON, _LISTENING = -100, 1, "0A"
 
 
 def _numbers() -> dict[int, str]:
@@ -119,7 +119,7 @@ class _Guard:
             paths = [_path(task, arguments, *places, follows) for places in _CALLS[name]]
             if name == "connect":  # That of a datagram socket sends nothing, and looking up a name needs it.
                 kind = os.getxattr(f"/proc/{task}/fd/{ctypes.c_int(arguments[0]).value}", "system.sockprotoname")
-                if not kind.startswith((b"UDP", b"NETLINK")):
+                if not (kind.startswith((b"UDP", b"NETLINK")) or _listens_at(task, arguments[1])):
                     raise OSError(errno.EACCES, name)
             elif name not in ("open", "openat", "creat"):
                 value = self._change(name, *paths)
@@ -183,6 +183,23 @@ class _Guard:
                 self._copies.get(paths[0], paths[0]), paths[1] if self._is_own(paths[1]) else self._copy(paths[1])
             )
         return 0
+
+
+def _listens_at(task: int, address: int) -> bool:
+    """Whether the process itself listens at this loopback address, as it does to stand in for a database."""
+    with open(f"/proc/{task}/mem", "rb", buffering=0) as memory:
+        family, port, host = struct.unpack("=H2s4s", os.pread(memory.fileno(), 8, address))
+    if family != socket.AF_INET or host[0] != 127:
+        return False
+    place = f"{struct.unpack('=I', host)[0]:08X}:{port.hex().upper()}"
+    with open(f"/proc/{task}/net/tcp") as table:  # Listeners come first.
+        rows = takewhile(lambda row: row[3] == _LISTENING, map(str.split, islice(table, 1, None)))
+        listeners = {f"socket:[{row[9]}]" for row in rows if row[1] == place}
+    for fd in os.listdir(f"/proc/{task}/fd") if listeners else ():
+        with suppress(FileNotFoundError):
+            if os.readlink(f"/proc/{task}/fd/{fd}") in listeners:
+                return True
+    return False
 
 
 def _path(task: int, arguments: list[int], folder: int | None, text: int | None, follows: bool) -> str:
