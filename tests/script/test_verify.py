@@ -157,10 +157,7 @@ def test_no_connection_is_opened(attempts):
         assert not select.select([server], [], [], 0)[0]
 
 
-REDONE = pytest.mark.xfail(strict=True, reason="replay tries to redo the open transaction, which a verify may not")
-
-
-@pytest.mark.parametrize("ending", ["db.commit()", pytest.param("raise ValueError", marks=REDONE)])
+@pytest.mark.parametrize("ending", ["db.commit()", "raise ValueError"])
 def test_a_run_that_used_a_database_is_verified_without_it(attempts, ending):
     with closing(Replicas()) as replicas:
         replicas.sql("CREATE TABLE public.invoices (id serial)")

@@ -198,7 +198,7 @@ class Fence:
             import gc
 
             gc.collect()  # A connection that the script has dropped must not get its transaction back.
-        for session in list(self.behind):
+        for session in () if self._runtime.files.recorder.is_trial else list(self.behind):  # A verify redoes nothing.
             session.on_caught_up()
         if prepare := self.waiting.get(get_ident()):
             prepare()
