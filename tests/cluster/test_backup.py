@@ -3,7 +3,7 @@
 import fcntl
 import gzip
 import subprocess
-from contextlib import closing
+from contextlib import closing, suppress
 from pathlib import Path
 
 import psutil
@@ -90,8 +90,11 @@ def test_a_lagging_standby_is_not_copied_and_a_restore_runs_nothing_again(script
         standby = next(node for node in cluster.nodes("store") if not node["primary"])
 
         def find_receiver():
-            children = psutil.Process(standby["pid"]).children(recursive=True)
-            return next((child for child in children if "walreceiver" in "".join(child.cmdline())), None)
+            for child in psutil.Process(standby["pid"]).children(recursive=True):
+                with suppress(psutil.NoSuchProcess):  # Each query has a process, which may have ended.
+                    if "walreceiver" in "".join(child.cmdline()):
+                        return child
+            return None
 
         (receiver := wait_until(find_receiver)).suspend()
         try:

@@ -1,5 +1,6 @@
 """Faults that users of similar systems have reported, each acted out through the command line."""
 
+import itertools
 import json
 import signal
 import time
@@ -161,6 +162,22 @@ def test_a_crash_between_the_attempts_of_a_call_that_goes_500_500_200(place, mar
     crash_between_tries(place, tmp_path / "go", tries_before, mark)
     assert place.finish() == "[500, 500, 200]\n"
     assert len(place.calls()) == 3
+
+
+@pytest.mark.parametrize("tries_before", [1, 2])
+def test_the_same_crash_while_a_shadow_may_guess_the_next_try(place, tries_before, tmp_path):
+    """A guess may use up a failure unseen. Each has its own status, so a try that is sent again still shows."""
+    place.steps(*(served := [500, 502, 504, 200]))
+    go, log = tmp_path / "go", "print('so far', statuses, file=sys.stderr, flush=True)"
+    process = place.start(STUBBORN.format(mark="tool(prefetch=True)", log=log, tries=tries_before, go=str(go)))
+    lines = list(itertools.takewhile(lambda line: line != "between tries\n", process.stderr))
+    consumed = json.loads(lines[-1].removeprefix("so far"))
+    place.crash()
+    go.touch()
+    place.resume()
+    statuses = json.loads(place.finish())
+    assert len(consumed) == tries_before and statuses[:tries_before] == consumed
+    assert statuses == [status for status in served if status in statuses] and statuses[-1] == 200
 
 
 def test_a_side_effect_that_also_writes_a_file_elsewhere_goes_on_after_the_same_crash(place, tmp_path):

@@ -61,7 +61,12 @@ def test_its_files_end_as_after_one_plain_run(resume, scripts, tmp_path):
 )
 def test_a_file_that_has_been_changed_since_parks_it_each_time(resume, tmp_path, change, name):
     subprocess.run(change, shell=True, cwd=tmp_path / "old/cwd", check=True)
-    paths = [path for path in (tmp_path / "old/cwd").rglob("*") if path.is_file()]
-    before = [path.read_bytes() for path in paths]
-    for outcome in resume(), resume():
-        assert outcome.code == 75 and name in outcome.stderr and [path.read_bytes() for path in paths] == before
+
+    def state():  # Not `tree`, which would open the database and so remove its log.
+        paths = (tmp_path / "old/cwd").rglob("*")
+        return {path: (path.stat().st_mode, path.is_file() and path.read_bytes()) for path in paths}
+
+    before = state()
+    for _ in range(2):
+        outcome = resume()
+        assert outcome.code == 75 and name in outcome.stderr and state() == before

@@ -98,12 +98,12 @@ FIRST and (print(seen, flush=True), crash())
     "a thread that ended during a request": """
 worker = threading.Thread(target=lambda: (time.sleep(0.01 if FIRST else 1), seen.append("worker")))
 worker.start(), FIRST and worker.join()
-httpx.get(URL + "/together/1/0"), seen.append("main")
+httpx.get(URL + "/together/1/0", timeout=None), seen.append("main")
 """,
     "a signal whose handler only notes it": """
 signal.signal(signal.SIGUSR1, lambda *_: seen.append("signal"))
 FIRST and signal.raise_signal(signal.SIGUSR1)
-httpx.get(URL + "/together/1/0"), seen.append("main")
+httpx.get(URL + "/together/1/0", timeout=None), seen.append("main")
 """,
     "jobs that tasks give to threads": """
 def job(n):
@@ -134,7 +134,7 @@ lock = threading.Lock()
 def work(n):
     FIRST and lock.acquire() and lock.release()
     FIRST and not n and gates[0].wait()
-    httpx.get(f"{URL}/together/1/{n}"), seen.append(n), gates[0].set()
+    httpx.get(f"{URL}/together/1/{n}", timeout=None), seen.append(n), gates[0].set()
 side_by_side(lambda: work(0), lambda: work(1))
 """,
     "a job that is given by keywords": """
@@ -153,7 +153,9 @@ gates[0].set(), worker.join()
     "a thread that reads the clock often": """
 side_by_side(lambda: seen.append(sum(time.time_ns() for _ in range(3000))))
 """,
-    "a library's reading on a thread": "side_by_side(lambda: seen.append(httpx.get(URL + '/together/1/0').elapsed))",
+    "a library's reading on a thread": """
+side_by_side(lambda: seen.append(httpx.get(URL + '/together/1/0', timeout=None).elapsed))
+""",
     "the event loop's clock": """
 async def main():
     seen.append(asyncio.get_running_loop().time())
@@ -284,7 +286,7 @@ def test_replay_leaves_a_timer_the_time_that_it_had_left(attempts, env):
         + """
 signal.setitimer(signal.ITIMER_REAL, 9000)
 FIRST and __import__("_signal").setitimer(signal.ITIMER_REAL, 1000)  # As if the request took that long.
-httpx.get(URL + "/together/1/0")
+httpx.get(URL + "/together/1/0", timeout=None)
 seen.append(signal.getitimer(signal.ITIMER_REAL)[0] < 2000)
 """
         + END

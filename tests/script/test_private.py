@@ -43,6 +43,8 @@ def test_it_is_in_no_state_file_and_a_resume_gets_the_new_one(attempts):
     assert resumed == attempts.scripts.plain(attempts.path, **attempts.how(now)).stdout
     for path in attempts.scripts.state.rglob("*"):
         assert not (path.is_file() and old.encode() in path.read_bytes())
+    trail = b"".join(spool.read(str(attempts.scripts.state / "runs/r/trail")))
+    assert b"false" in trail and old.encode() not in trail
 
 
 def test_a_variable_that_the_script_loads_counts_too(attempts):

@@ -246,10 +246,10 @@ def test_closing_a_stream_wakes_its_reader(run, closer, closed):
 
 def test_a_response_that_came_whole_can_be_read_after_its_client_is_closed(run):
     source = """
-        with httpx.Client() as client:
+        with httpx.Client(timeout=60) as client:
             response = client.send(client.build_request("GET", URL + "/note"), stream=True)
         async def main():
-            async with httpx.AsyncClient() as client:
+            async with httpx.AsyncClient(timeout=60) as client:
                 response = await client.send(client.build_request("GET", URL + "/note"), stream=True)
             return await response.aread()
         print(response.read(), asyncio.run(main()))

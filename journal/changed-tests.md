@@ -1,0 +1,43 @@
+# Review of the tests that changed after 0.2.0
+
+A model that wrote none of the changes read every edit to a test, to the tests' support code and to the chaos checker
+since 18ea7df. For each it asked whether the old test was wrong or outdated by a right fix, and whether the new one is
+as strict. Edits that only add cases or follow a changed signature are not listed.
+
+No fault test's limits, timing or seed changed. One workload had been eased, and is covered again.
+
+## Weaker than before, and mended
+
+| Test | What was lost | Mend |
+|---|---|---|
+| `faults/test_reported.py`, the crash between tries | The old count of requests did depend on a race with the shadow. But adding `--sequential` left the fault untested at the defaults. | A second test keeps the shadow on. Each failure has its own status, so a repeated try shows whoever wins the race. |
+| `script/test_files_format1.py`, a changed file parks | It compared only the bytes of files that were there before, and so missed new files and modes. | It compares the whole folder again, after each resume. |
+| `script/test_private.py`, a secret is in no state file | It was not edited, but encryption made its search pass whatever was saved. | It also searches the decrypted trail. |
+
+## Outdated by a right fix, and as strict
+
+| Test | Verdict |
+|---|---|
+| `client/test_folder.py`, links | It expected copies, so a write through a link missed its file. It now checks each link's target. |
+| `script/test_files.py`, an edit to an open file | It expected a settlement to overwrite the edit. It now checks the exact content, with the edit. |
+| `script/test_files.py`, `test_private.py`, `test_resume.py`, secrets | They search the decrypted trail. Rows of `record.db` are searched only as stored. |
+| `script/test_format1.py` | A changed variable now parks. The same output is expected after the settlement. |
+| `faults/test_cut_short.py`, `test_checker.py`, `chaos/check.py` | Withdrawing shown output was the bug. The checker now refuses that, and excuses fewer parks and repeats. It leaves only the cut line out of its comparison with Python. |
+| `faults/test_chaos.py`, `faults/conftest.py`, `chaos/machine.py` | The same bug is planted where `save` is now defined. Traces use the new flag. Unmounts now reach scripts too. |
+| `protocol/test_postgres.py`, `test_migrations.py` | The setup saves an intent, or a row in clear. The checks are the same. |
+| `install/test_install.py` | A base install now has what TLS needs, so the old refusal cannot happen. |
+| `core/test_identity.py`, `transport/test_identity.py`, `script/test_polls.py` | They expected stale or wrong matches. Each now checks both sides of the new rule. |
+| `shadow/keeping.txt`, `transport/test_scripts.py` | Requests with a fresh id must not go early. `early/test_ids.py` checks that. The counts are the same. |
+| `transport/test_alone.py` | Its trigger had to bypass `os`, as snapshots skip the script's fork handlers. |
+| `support/providers.py` | The mock states a length. A body without one has its own test. |
+| `script/test_other_threads.py` | The function that it tested is gone. Its successor has a test. |
+
+## Outdated by a right fix that costs speed
+
+These promise less overlap than before, because the system gives less. None accepts a wrong answer.
+
+| Test | Verdict |
+|---|---|
+| `session/test_guesses.py`, `test_providers.py` | A new run's 100 to 700 unclaimed guesses broke the limit on waste. Runs now earn that allowance first, or are more. Proven code starts 48 guesses, not all. `quota/test_slots.py` checks the limit. |
+| `session/test_guesses.py`, a quota of one | A dead script's own call now keeps its slot for a time, which the test sets to 2 s. `quota/test_slots.py` checks the default. |
+| `script/test_adoption.py` | Unmarked functions are no longer adopted, so the cases for their list of libraries went with that code. An object that holds an open file is now refused. The whole script adopts one call, not one of four, and checks the same. |
