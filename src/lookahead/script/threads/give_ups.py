@@ -17,7 +17,7 @@ from lookahead.transport import trios_deadline
 
 TYPE_CHECKING = False
 if TYPE_CHECKING:
-    from collections.abc import Iterator
+    from collections.abc import Awaitable, Callable, Iterator
     from typing import Any
 
     from lookahead.script.interfaces import Runtime
@@ -51,9 +51,7 @@ class GiveUp:
             self._runtime.journal.add(Input(0, -1, self._kind, None))
 
 
-def install(runtime: Runtime, trio: Any) -> None:
-    from lookahead.script.calls.wrappers import await_out
-
+def install(runtime: Runtime, await_out: Callable[[Iterator[None]], Awaitable[None]], trio: Any) -> None:
     def follow(owner: Any, name: str) -> None:
         real = getattr(owner, name)
 
