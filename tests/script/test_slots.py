@@ -167,6 +167,29 @@ NESTED = {
             log.readline()
             print(len([ask() for _ in range(3)]))
     """,
+    "in a tool's pool, after a request and a command": """
+        @tool(quota="box")
+        def job():
+            ask(), subprocess.run(["true"])
+            with ThreadPoolExecutor(1) as pool:
+                return len(list(pool.map(lambda _: ask(), range(3))))
+
+        print(job())
+    """,
+    "in a generator that is advanced while it waits": """
+        @tool(quota="box")
+        def ticks():
+            subprocess.run(["true"])
+            while True:
+                yield
+
+        with ThreadPoolExecutor(1) as pool:
+            next(ticking := ticks())
+            asked = pool.submit(lambda: len([ask() for _ in range(3)]))
+            while not asked.done():
+                next(ticking), time.sleep(0.3)
+        print(asked.result())
+    """,
     "in a generator": """
         @tool(quota="box")
         def lines():

@@ -17,7 +17,9 @@ TYPE_CHECKING = False
 if TYPE_CHECKING:
     from lookahead.script.interfaces import Runtime
 
-_PATIENCE, _LOOK = 2.0, 0.05  # A generator that is left alone for the first of these gives way to a call that waits.
+# Seconds for which a generator may be left alone: in all while a call waits, and otherwise at a stretch.
+_PATIENCE, _LONGEST_REST = 2.0, 10.0
+_LOOK = 0.05
 
 
 class Slot:
@@ -59,32 +61,32 @@ class Slot:
 
     def rest(self) -> None:
         """Its generator has yielded. What that has started goes on, so it keeps the slot."""
-        if self._gives_way or are_green():
+        if self._gives_way or are_green() or not self.has_sent:
             self.release()
         elif self.key:
             self._idle_since = monotonic()
-            idle_slots.offer(self._call.quota, self._give_way)
+            self._start_watching()
 
     def go_on(self) -> None:
-        if self._idle_since < inf:
-            self._idle_since = inf
-            idle_slots.withdraw(self._call.quota, self._give_way)
+        self._idle_since = inf
 
-    def _give_way(self) -> None:
+    def _start_watching(self) -> None:
         if self._watching.acquire(blocking=False):
             with self._runtime.audit:
                 origin.start_relay(self._watch)
 
     def _watch(self) -> None:
-        """The call that waits may be the very one that keeps the generator from being advanced."""
+        """A call that waits, here or in a worker, may be the very one that the generator's reader is waiting for."""
+        in_the_way = 0.0
         while self.key:
             pause(_LOOK)
-            if monotonic() - self._idle_since > _PATIENCE and idle_slots.is_wanted(self._call.quota):
+            in_the_way += _LOOK * (self._idle_since < inf and idle_slots.is_wanted(self._call.quota))
+            if in_the_way > _PATIENCE or monotonic() - self._idle_since > _LONGEST_REST:
                 self._gives_way = True
                 self.release()
         self._watching.release()
         if self.key and self._idle_since < inf:  # It has taken a slot again meanwhile.
-            self._give_way()
+            self._start_watching()
 
     def put(self, key: str, value: object, quick: bool) -> None:
         """Hand in a closed function's value, which frees the slot too."""
