@@ -47,16 +47,32 @@ def test_local_runs_that_could_be_resumed_go_only_when_named(scripts):
     assert states(scripts) == {}
 
 
-def test_a_run_that_ctrl_c_ended_does_not_expire(scripts, monkeypatch):
+def test_a_run_that_ctrl_c_or_a_limit_ended_does_not_expire(scripts, monkeypatch):
     monkeypatch.setenv("LOOKAHEAD_STATE", str(scripts.state))
     script = scripts.write(ENDINGS)
     for name in ("finished", "interrupted"):
         scripts.cli("run", "--run-id", name, script, name)
-    assert len(states(scripts)) == 2
+    assert scripts.cli("run", "--run-id", "slow", "--time-limit", "1", script, "slow").code == 124
+    assert len(states(scripts)) == 3
     for path in scripts.state.rglob("*"):
         os.utime(path, (0, time.time() - sqlite.KEEP_SECONDS - 1))
     sqlite.expire(60)
-    assert states(scripts) == {"interrupted": "interrupted"}
+    assert states(scripts) == {"interrupted": "interrupted", "slow": "finished"}
+
+
+@pytest.mark.parametrize("where", ["local", "cluster"])
+def test_a_run_that_passed_a_limit_is_deleted_only_like_one_that_can_be_resumed(start_cluster, scripts, where):
+    flags = ["--cluster", start_cluster("--gateways=1", "--runners=1").config] if where == "cluster" else []
+    start, script = ["submit", *flags, "--wait"] if flags else ["run"], scripts.write(ENDINGS)
+    assert scripts.cli(*start, "--run-id", "slow", "--time-limit", "1", script, "slow").code == 124
+    assert scripts.cli(*start, "--run-id", "own", scripts.write("raise SystemExit(124)", "own.py")).code == 124
+    wait_until(lambda: set(states(scripts, *flags).values()) == {"finished"})
+    prune = ["prune", *flags, "--older-than=0", "--json"]
+    assert json.loads(scripts.cli(*prune, "--dry-run").stdout)["resumable"] == {"interrupted": 1}
+    wait_until(lambda: scripts.cli(*prune).code == 0 and "own" not in states(scripts, *flags))
+    assert "--force" in scripts.cli("delete", *flags, "slow").stderr
+    assert list(states(scripts, *flags)) == ["slow"]
+    wait_until(lambda: scripts.cli(*prune, "--state=interrupted").code == 0 and not states(scripts, *flags))
 
 
 def test_a_cluster_deletes_and_prunes_and_the_id_is_free_again(start_cluster, scripts):

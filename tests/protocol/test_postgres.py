@@ -10,6 +10,7 @@ from support.waiting import until
 
 from lookahead.core.api import Conflict, NoBundle
 from lookahead.core.errors import UsageError
+from lookahead.core.limits import PASSED
 from lookahead.core.messages import Output, Park
 from lookahead.store import postgres
 from lookahead.store.base import Batch, Ending, Kind, Row
@@ -138,6 +139,14 @@ async def test_the_end_of_the_output_is_read_alone(a):
     await a.write([Batch("run", 1, [Row(Kind.OUTPUT, "1", 3 * n, b"abc") for n in range(70)])])
     tails = [await a.tail("run", stream, most) for stream, most in [(1, 4), (1, 1000), (2, 4)]]
     assert tails == [(210, b"cabc"), (210, b"abc" * 70), (0, b"")]
+
+
+async def test_a_run_that_passed_a_limit_does_not_expire(a):
+    for run, notes in ("limited", {PASSED: "time"}), ("exited", {}):
+        await a.queue.submit(run, JOB, {}, take=True)
+        await a.write([Batch(run, 1, [RESULT], ending=Ending(124, None, notes))])
+    await a.expire(0)
+    assert [run.id for run in await a.runs()] == ["limited"]
 
 
 async def test_ended_runs_expire_with_their_records_and_folders(a, replicas, database):

@@ -8,7 +8,7 @@ from collections.abc import Collection, Iterable, Iterator, Mapping, Sequence
 from typing import TYPE_CHECKING, Any, NamedTuple
 
 from lookahead.client import folder
-from lookahead.client.describe import ACTIVE, STATES, STOPPABLE, STOPPED, exit_code, tally_of
+from lookahead.client.describe import ACTIVE, STATES, STOPPABLE, STOPPED, exit_code, kept_as, tally_of
 from lookahead.client.folder import Shipment
 from lookahead.client.remote import Remote
 from lookahead.core import config, job
@@ -200,8 +200,8 @@ class Client:
         run = self.show(run_id)
         if run.state in ACTIVE:
             raise Conflict(f"run {run_id} is {run.state}: stop it with `lookahead cancel`, then delete it")
-        if run.state != "finished" and not force:
-            raise Conflict(f"run {run_id} is {run.state}, and could be resumed: to delete it anyway, add --force")
+        if (state := kept_as(run)) != "finished" and not force:
+            raise Conflict(f"run {run_id} is {state}, and could be resumed: to delete it anyway, add --force")
         self._backend.delete(run_id)
 
     def prune(

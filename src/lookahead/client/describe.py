@@ -107,3 +107,8 @@ def _reason(run: Run) -> str | None:
     if run.ending is None:
         return None
     return run.ending.park.reason if run.ending.park else run.ending.notes.get("error")
+
+
+def kept_as(run: Run) -> str:
+    """The state that `prune` and `delete` go by. A run that passed a limit can go on, like an interrupted one."""
+    return "interrupted" if run.state == "finished" and run.ending and run.ending.has_passed_limit else run.state

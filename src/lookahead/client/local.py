@@ -14,7 +14,7 @@ from contextlib import contextmanager, suppress
 from pathlib import Path
 
 from lookahead.client.backend import Origin
-from lookahead.client.describe import ACTIVE, STOPPABLE
+from lookahead.client.describe import ACTIVE, STOPPABLE, kept_as
 from lookahead.core.api import Conflict, UnknownRun
 from lookahead.core.errors import UsageError
 from lookahead.core.messages import Output
@@ -121,8 +121,8 @@ class Local:
         before, counts = time.time() - seconds, Counter[str]()
         for run in self.runs(sys.maxsize, None):
             with suppress(FileNotFoundError):  # Something else has just deleted it.
-                if run.state in states and _last_used(run) <= before:
-                    counts[run.state] += dry or self._delete_unless_resumed(run)
+                if (state := kept_as(run)) in states and _last_used(run) <= before:
+                    counts[state] += dry or self._delete_unless_resumed(run)
         return dict(+counts)
 
     def _delete_unless_resumed(self, run: Run) -> bool:

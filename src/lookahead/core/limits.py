@@ -7,7 +7,7 @@ import re
 from lookahead.core.errors import UsageError
 
 OUT_OF_TIME, OUT_OF_ROOM = 124, 137  # As `timeout` and the kernel's killer of large processes give.
-PASSED = "passed_limit"  # In the notes of a cluster run's ending: time or memory.
+PASSED = "passed_limit"  # In the notes of a run's ending: time or memory.
 _NUMBER = r"(\d*\.?\d+) ?"
 
 

@@ -6,6 +6,7 @@ from collections.abc import Collection, Sequence
 from enum import IntEnum
 from typing import Any, NamedTuple, Protocol
 
+from lookahead.core.limits import PASSED
 from lookahead.core.messages import Park
 from lookahead.core.wire import record
 
@@ -53,6 +54,11 @@ class Ending(NamedTuple):
     code: int  # The exit code, which is 75 for a parked run. Negative for a signal.
     park: Park | None
     notes: dict[str, Any]  # The agent's account of the lookahead.
+
+    @property
+    def has_passed_limit(self) -> bool:
+        """Then the run counts as finished, but goes on if it is started again with a higher limit."""
+        return PASSED in self.notes
 
 
 class Batch(NamedTuple):

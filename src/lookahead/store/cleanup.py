@@ -9,6 +9,7 @@ from collections.abc import Callable, Collection, Sequence
 
 from lookahead.store.postgres import TURN, PostgresStore
 from lookahead.store.primary import Lane
+from lookahead.store.rollback import PASSED_LIMIT
 
 STOPPING_SECONDS = 2.0  # By then, a gateway that still works for a stopped run has told the others so.
 _PAGE = 200
@@ -22,8 +23,11 @@ _QUIET = f"""
         AND NOT EXISTS (SELECT FROM gateways WHERE boot = owners[epoch] AND gateways.state = 'deposed')
     )
 """
-_CHOSEN = """
-    state = %(state)s AND submitter = coalesce(%(submitter)s, submitter)
+# A run that passed a limit can go on, so it is pruned with the interrupted ones.
+_CHOSEN = f"""
+    state IN (%(state)s, CASE %(state)s WHEN 'interrupted' THEN 'finished' END)
+    AND (state <> 'finished' OR {PASSED_LIMIT} = (%(state)s = 'interrupted'))
+    AND submitter = coalesce(%(submitter)s, submitter)
     AND submitted <= to_timestamp(%(before)s) AND ended <= to_timestamp(%(before)s)
 """
 

@@ -9,7 +9,8 @@ from lookahead.core.wire import pack
 from lookahead.store.base import Ending
 
 # A run that passed a limit counts as finished, but a submit with a higher one continues it.
-_MAY_GO_ON = f"(state <> 'finished' OR position(decode('{pack(PASSED).hex()}', 'hex') IN ending) > 0)"
+PASSED_LIMIT = f"coalesce(position(decode('{pack(PASSED).hex()}', 'hex') IN ending) > 0, false)"
+_MAY_GO_ON = f"(state <> 'finished' OR {PASSED_LIMIT})"
 _MAY_REPEAT = "Whatever this run did after that is not in its record, and a resume would do it again"
 
 

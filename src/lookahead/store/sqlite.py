@@ -127,7 +127,7 @@ class SqliteStore:
                 self._db.executemany("INSERT OR IGNORE INTO rows VALUES (?, ?, ?, ?)", map(self._sealed, rows))
         if durable and self._trail is not None:
             getattr(os, "fdatasync", os.fsync)(self._trail)  # The script has been at it meanwhile, so it is quick.
-        if not fenced and any(ending and not ending.park and ending.code >= 0 for *_, ending in batches):
+        if not fenced and any(ending and not _may_go_on(ending) for *_, ending in batches):
             with contextlib.suppress(OSError):
                 os.close(os.open(os.path.join(self._folder, _DONE), os.O_CREAT | os.O_WRONLY, 0o600))
         return fenced
@@ -368,11 +368,15 @@ def expire(seconds: float = 0.2) -> None:
     os.close(os.open(stamp, os.O_CREAT | os.O_WRONLY | os.O_TRUNC, 0o600))
 
 
+def _may_go_on(ending: Ending) -> bool:
+    """A script that a limit or a signal ended, such as Ctrl-C's, can be resumed."""
+    return bool(ending.park) or ending.code < 0 or ending.has_passed_limit
+
+
 def _has_exited(folder: str) -> bool:
-    """A script that a signal ended, such as Ctrl-C's, can be resumed."""
     adopt(folder)
     run = _run_in(folder, idle=True)
-    return run is None or (run.state == "finished" and not (run.ending and run.ending.code < 0))
+    return run is None or (run.state == "finished" and not (run.ending and _may_go_on(run.ending)))
 
 
 def delete(folder: str, is_due: Callable[[str], bool] = lambda folder: True) -> bool:
