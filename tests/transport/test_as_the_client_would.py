@@ -281,13 +281,26 @@ def test_a_traceback_through_a_tunnel_is_the_same_on_replay(resumed, tls_server)
         assert output == plain()
 
 
-@pytest.mark.xfail(strict=True, reason="The value of `key` is taken for a credential, which may be rotated.")
-def test_a_resume_that_asks_for_another_key_does_not_get_the_first_ones_answer(scripts, server):
+LIKE_A_KEY = pytest.mark.xfail(strict=True, reason="A random value is taken for a credential, which may be rotated.")
+
+
+@pytest.mark.parametrize(
+    "query", ["key=", "a=1&token=reports%2F2024%2FSummary-", pytest.param("key=9f86d081884c7d659a2f", marks=LIKE_A_KEY)]
+)
+def test_a_resume_that_asks_for_another_key_does_not_get_the_first_ones_answer(scripts, server, query):
     server.answers["get"] = lambda target, _: reply(target.encode())
-    source = "text = urllib.request.urlopen(f'{URL}/get?key={IS_FIRST}').read()\ncrash(), print(text)"
+    source = f"text = urllib.request.urlopen(f'{{URL}}/get?{query}{{IS_FIRST}}').read()\ncrash(), print(text)"
     script, options, env = scripts.write(START + source), ["--run-id", "r"], {"HOME_URL": server.url}
     first = scripts.ahead(script, server.url, options=options, env=env | {"FIRST": "1"})
-    assert "key=True" not in scripts.ahead(script, server.url, options=options, env=env, cwd=first.cwd).stdout
+    assert first.code == -9, first.stderr
+    assert "True" not in scripts.ahead(script, server.url, options=options, env=env, cwd=first.cwd).stdout
+
+
+@pytest.mark.parametrize("key", ["{os.environ['MAPS_KEY']}", "MadeUp-9f86d081884c7d65{IS_FIRST}", "the-same"])
+def test_an_api_key_in_a_query_may_be_rotated(resumed, server, key):
+    server.answers["get"] = lambda *_: reply(b"found")
+    source = f"""print(urllib.request.urlopen(f"{{URL}}/get?key={key}").read().decode()), crash()"""
+    assert resumed(source, first={"MAPS_KEY": "made-up-1"}, MAPS_KEY="made-up-2")[0] == "found\n"
 
 
 @pytest.mark.xfail(strict=True, reason="Only botocore's signing reads the real clock. Any other gets the recorded one.")

@@ -4,6 +4,7 @@ from __future__ import annotations
 
 from lookahead.script.journal import private
 from lookahead.script.journal.trail import Input
+from lookahead.transport.digests import with_data_kept
 
 TYPE_CHECKING = False
 if TYPE_CHECKING:
@@ -35,9 +36,14 @@ def named(data: bytes) -> bytes:
 
 def comparable(runtime: Runtime, request: Request) -> Request:
     url, body = named(plain := request.url.encode(errors="surrogatepass")), named(request.body)
-    if (url == plain and body == request.body) or not is_by_name(runtime):
+    if (url != plain or body != request.body) and is_by_name(runtime):
+        request = request._replace(url=url.decode(errors="surrogatepass"), body=body)
+    elif url != plain:
         return request
-    return request._replace(url=url.decode(errors="surrogatepass"), body=body)
+    # Runs that began in an earlier format left every `key` and `token` out of their records.
+    if "?" in request.url and runtime.crossings.version >= 3 and (kept := with_data_kept(request.url)) != request.url:
+        return request._replace(url=kept)
+    return request
 
 
 def _escaped(value: bytes) -> tuple[bytes, ...]:
