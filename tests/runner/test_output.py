@@ -115,7 +115,14 @@ def test_a_new_line_on_standard_error_is_kept_though_it_equals_one_that_replay_d
     assert replay(Logged(before), before, [b"report\n", b"export failed\n"], 100).data.count(b"export failed") == 2
 
 
+@pytest.mark.parametrize("size", [1, 100])
+def test_a_replayed_line_on_standard_error_shows_once_though_it_holds_a_process_id(size):
+    stream = Logged(before := Saved(2, b"[  998] charged 0\n[  998] retry 1\n[ 4711] charged 1\n"))
+    stream.pid, new = 10004, b"[10004] retry 2\n[10004] charged 1\n[10005] retry 1\n"
+    assert replay(stream, before, [b"[10004] charged 0\n[10004] charged 1\n", new], size).data == before.data + new
+
+
 @pytest.mark.xfail(strict=True, reason="to ignore digits would drop new lines that differ only in a number")
-def test_a_replayed_line_on_standard_error_shows_once_though_it_holds_a_process_id():
-    before = Saved(2, b"4711 charged\n")
-    assert replay(Logged(before), before, [b"4712 charged\n"], 100).data.count(b"charged") == 1
+def test_a_replayed_line_on_standard_error_shows_once_though_it_holds_a_duration():
+    before = Saved(2, b"471 ms: charged\n")
+    assert replay(Logged(before), before, [b"12 ms: charged\n"], 100).data.count(b"charged") == 1

@@ -6,19 +6,23 @@ of what is saved, a range is marked *loose*. In it, replay drops the lines that 
 goes on after the range. Every later replay finds the same way through.
 
 Standard error often differs on replay, harmlessly. There the lines that were saved are dropped, and all others are new.
+A line that holds the script's process id counts as saved if a saved one has another number in just those places.
 """
 
 from __future__ import annotations
 
 import hashlib
 import re
-from collections import Counter
+from collections import Counter, deque
+from itertools import islice
 
 from lookahead.core.job import MAX_OUTPUT
 from lookahead.core.messages import Loose, Output
 from lookahead.core.nodes import Saved
 
 _LONGEST_LINE = 64 << 10  # That is held back until it ends.
+_NUMBER = re.compile(rb"(\d+)")
+_NEAREST = 20  # So many saved lines are searched for one with another process id.
 
 
 class Stream:
@@ -26,6 +30,7 @@ class Stream:
 
     def __init__(self, number: int, saved: int, saved_hash: str = "") -> None:
         self.number, self.length = number, saved  # With what is saved.
+        self.pid = 0  # The script's, in this attempt.
         self.differs = False  # The replayed bytes are not the saved ones.
         self.has_skipped = False  # Replay has just left the last of the saved bytes behind.
         self._at, self._end = 0, saved  # Replay's place among the saved bytes.
@@ -119,6 +124,7 @@ class Logged(Stream):
         super().__init__(saved.stream, len(saved.data))
         self._saved, self._held = saved.data, b""
         self._unseen: Counter[bytes] | None = None  # The saved lines not yet replayed, once replay has strayed.
+        self._in_order: deque[bytes] = deque()  # The same, with some that have been replayed since.
 
     def finish(self) -> Output | None:
         if not self.replaying:
@@ -133,7 +139,8 @@ class Logged(Stream):
                 self._at += len(again)
                 return data[len(again) :]
             start = max(self._saved.rfind(end, 0, self._at) for end in (b"\n", b"\r")) + 1
-            self._held, self._unseen = self._saved[start : self._at], Counter(_lines(self._saved[start:]))
+            self._held, self._in_order = self._saved[start : self._at], deque(_lines(self._saved[start:]))
+            self._unseen = Counter(self._in_order)
         lines = _lines(self._held + data)
         is_open = not lines[-1].endswith((b"\n", b"\r")) and len(lines[-1]) < _LONGEST_LINE
         self._held = lines.pop() if is_open else b""
@@ -142,12 +149,26 @@ class Logged(Stream):
     def _new_of(self, lines: list[bytes]) -> bytes:
         new = bytearray()
         for line in lines:
-            if self._unseen and self._unseen[line] > 0:
-                self._unseen[line] -= 1
+            if self._unseen and self._unseen[saved := self._as_saved(line, self._unseen)] > 0:
+                self._unseen[saved] -= 1
             else:
                 new += line
         needs_break = new and self.length == self._end and not self._saved.endswith((b"\n", b"\r"))
         return b"\n" * bool(needs_break) + new
+
+    def _as_saved(self, line: bytes, unseen: Counter[bytes]) -> bytes:
+        """The line as an earlier attempt wrote it, with its own process id."""
+        if unseen[line] or not self.pid or (pid := b"%d" % self.pid) not in line:
+            return line
+        while self._in_order and not unseen[self._in_order[0]]:
+            self._in_order.popleft()
+        pieces = _NUMBER.split(line)
+        for saved in islice(self._in_order, _NEAREST):
+            if unseen[saved] and len(others := _NUMBER.split(saved, len(pieces))) == len(pieces):
+                pairs = zip(pieces, others, strict=True)
+                if all(ours == pid or ours.strip(b" ") == theirs.strip(b" ") for ours, theirs in pairs):
+                    return saved
+        return line
 
 
 def _lines(data: bytes) -> list[bytes]:
