@@ -125,6 +125,19 @@ def test_cancel_ends_a_script_that_reads_a_stream_on_its_own_connection(clustere
     wait_until(lambda: not script.is_running())
 
 
+@pytest.mark.xfail(reason="`cancel` waits only 5 s for a silent runner, and does not say that it gave up")
+def test_cancel_succeeds_only_once_the_script_has_ended(clustered):
+    clustered.start("import time\nseen('asleep'), time.sleep(600)")
+    wait_until(clustered.seen)
+    script = psutil.Process(int(clustered.traces.read_text().split()[1]))
+    places = record(clustered).places
+    clustered.nodes.signal([runner := places[max(places)].runner], signal.SIGSTOP)
+    code, is_alive = clustered.cli("cancel").code, script.is_running()
+    clustered.nodes.signal([runner], signal.SIGCONT)
+    wait_until(lambda: not script.is_running())
+    assert code or not is_alive
+
+
 @pytest.fixture
 def endless():
     class Endless(BaseHTTPRequestHandler):

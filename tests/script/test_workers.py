@@ -76,6 +76,24 @@ if __name__ == "__main__":
     assert resumed.code == PARKED and len(scripts.calls(resumed, "notify")) == 1
 
 
+@pytest.mark.xfail(reason="What a worker does is not recorded, so it may have had a side effect.")
+def test_a_resume_goes_on_after_a_pool_that_only_computed(scripts):
+    path = scripts.write(
+        POOL
+        + """
+if __name__ == "__main__":
+    with pool(1) as workers:
+        print(workers.submit(pow, 2, 10).result(), flush=True)
+    notify("team", "once")
+    if os.environ.get("FIRST"):
+        os.kill(os.getpid(), signal.SIGKILL)
+"""
+    )
+    first = scripts.ahead(path, "spawn", options=["--run-id", "pure"], env={"FIRST": "1"}, run="pure-pool")
+    resumed = scripts.ahead(path, "spawn", options=["--run-id", "pure"], cwd=first.cwd, run="pure-pool")
+    assert resumed[:2] == (0, "1024\n"), resumed.stderr
+
+
 WORKER = """
 import os, sys
 from agent_tools import ask

@@ -340,6 +340,23 @@ def test_a_tool_may_send_again_what_was_answered_and_a_poll_that_it_gave_up_on(r
     assert outcome.code == 0, outcome.stderr
 
 
+@pytest.mark.xfail(reason="A heartbeat cannot be told from a payment whose outcome is unknown.")
+def test_a_tool_may_send_again_a_heartbeat_that_it_cancelled(run):
+    source = """
+        @tool
+        async def work():
+            async with httpx.AsyncClient(timeout=None) as client:
+                for _ in range(2):
+                    beat = asyncio.create_task(client.post(URL + "/hold/beat"))
+                    await asyncio.sleep(1)
+                    beat.cancel()
+                    await asyncio.wait([beat])
+        asyncio.run(work())
+    """
+    outcome = run(source)
+    assert outcome.code == 0, outcome.stderr
+
+
 def test_a_resume_does_not_wait_for_the_stream_of_an_mcp_servers_notices(resumed):
     source = """
         headers = {"Accept": "text/event-stream", "Mcp-Session-Id": "1"}
