@@ -170,3 +170,26 @@ def test_a_server_that_is_started_again_has_the_state_that_its_calls_had_left(at
     attempts.scripts.write(counting, "server.py")
     attempts.crash()
     assert attempts.finish() == "2\n"
+
+
+def test_another_json_rpc_server_of_an_idempotent_tool_gets_all_its_input_again(attempts):
+    attempts.write(
+        """
+        import json, subprocess
+        SUMS = "import json, sys\\ntotal = 0\\nfor one in map(json.loads, sys.stdin):\\n"
+        SUMS += " total += one['params']; print(json.dumps(dict(jsonrpc='2.0', id=one['id'], result=total)))"
+
+        @tool(idempotent=True)
+        def add_up():
+            with subprocess.Popen([sys.executable, "-uc", SUMS], stdin=-1, stdout=-1, text=True) as child:
+                for n in range(1, 7):
+                    print(json.dumps(dict(jsonrpc="2.0", id=n, method="add", params=n)), file=child.stdin, flush=True)
+                    total = json.loads(child.stdout.readline())["result"]
+                    tool(int)(), crash(n)
+            return total
+
+        print(add_up())
+        """
+    )
+    attempts.crash(4)
+    assert attempts.finish() == "21\n"

@@ -28,6 +28,9 @@ class Handler(BaseHTTPRequestHandler):
 
     def do_GET(self):
         server, is_work = self.server, self.path.endswith("/work")
+        if self.path.endswith("/mute"):  # This one gets no answer.
+            self.rfile.read(1)
+            return
         with server.lock:
             server.now += is_work
             server.peak = max(server.peak, server.now)
@@ -206,3 +209,21 @@ NESTED = {
 @pytest.mark.parametrize("name", NESTED)
 def test_a_script_does_not_wait_for_ever_on_a_slot_of_its_own(scripts, box, name):
     assert run(scripts, box, NESTED[name], 1) == "3\n"
+
+
+@pytest.mark.xfail(reason="the slot of a request that the script sent itself and gave up on rests for 30 s")
+def test_a_cancelled_request_does_not_make_a_later_call_time_out(scripts, box):
+    source = """
+        @tool(prefetch=True, quota="box")
+        async def get(client, path):
+            return (await client.get("http://box.test" + path)).text
+
+        async def main():
+            async with httpx.AsyncClient(proxy=URL, timeout=None) as client:
+                await asyncio.wait([endless := asyncio.create_task(get(client, "/mute"))], timeout=2)
+                endless.cancel()
+                print(len(await asyncio.wait_for(get(client, "/quick"), 5)))
+
+        asyncio.run(main())
+    """
+    assert run(scripts, box, source, 1) == "15\n"

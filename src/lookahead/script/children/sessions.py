@@ -1,7 +1,8 @@
 """Starts an MCP server again in the middle of its session, without repeating a request that may have had an effect.
 
 The script is played the old answers. The new server is sent what sets up a session, and what was never answered. Of
-those, the operator is asked about each that is not known to be harmless. Any server of JSON-RPC lines counts.
+those, the operator is asked about each that is not known to be harmless. Any server of JSON-RPC lines counts,
+unless its tool is idempotent: then it may be sent everything again, which restores its state.
 """
 
 from __future__ import annotations
@@ -23,6 +24,7 @@ LOST_STATE = (
     "relies on such state, do not go on"
 )
 _CANCELLED = "notifications/cancelled"
+_RESULTS = frozenset({"protocolVersion", "supportedVersions", "resultType"})
 _SET_UP = (
     "initialize",
     "notifications/initialized",
@@ -46,15 +48,17 @@ _HARMLESS = (
 
 
 def has_request(data: bytes) -> bool:
-    """Whether input begins a line with one, which need not be whole."""
-    return any(
-        line[:1] == b"{" and b'"jsonrpc"' in line and b'"method"' in line and b'"id"' in line
-        for line in data.split(b"\n")
-    )
+    """Whether input starts with one, which need not be whole. A language server's starts with a header."""
+    line = data.partition(b"\n")[0]
+    return line[:1] == b"{" and b'"jsonrpc"' in line and b'"method"' in line and b'"id"' in line
 
 
 def has_answer(output: bytes) -> bool:
-    return b'"jsonrpc"' in output and any("jsonrpc" in one and _is_answer(one) for one in _messages(output))
+    """Whether output has an answer that only an MCP server gives."""
+    return b'"jsonrpc"' in output and any(
+        _is_answer(one) and type(result := one.get("result")) is dict and not _RESULTS.isdisjoint(result)
+        for one in _messages(output)
+    )
 
 
 def only_cancels(data: bytes) -> bool:
