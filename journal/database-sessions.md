@@ -5,7 +5,7 @@ statement, and took the rest as harmless. About twenty bugs came from that: see 
 
 | Option | Outcome |
 |---|---|
-| Restore only listed forms, and park after any other function | Tried before this round. It closed 19 reproductions, 17 of them by parking, and parked two documented resumes. One `nextval` or `random()` made a run start afresh. |
+| Restore only listed forms, and park after any other function | Tried earlier. It closed 19 reproductions, 17 of them by parking, and parked two documented resumes. One `nextval` or `random()` made a run start afresh. |
 | Ask the server for the session's state after each statement | Not built. It costs a round trip for each, changes what MySQL's `ROW_COUNT()` gives, and `pg_settings` does not show custom settings such as a tenant's. |
 | Know the statement's own form, and follow its names through the server's catalog at the resume | Kept. It costs nothing without a crash. It closes all the reproductions, and both documented resumes still work. |
 

@@ -28,7 +28,7 @@ no mark. No other workload lost over 30%, and every run was right. These rules w
 - A poll, or a lookup to a host that the script throttles, is counted by the shadow but not proposed.
 
 Twenty crowded chains took 1.12 to 1.22 times plain Python's time at loads of 25 to 60, against 1.10 and 1.13 before. That is
-with all of the round's other fixes, and was not split up.
+with all of this release's other fixes, and was not split up.
 
 ## Tried, and dropped
 

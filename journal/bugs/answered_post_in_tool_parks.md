@@ -1,6 +1,6 @@
 # A tool parked when it repeated a request that had been answered
 
-- **Found by:** A model that attacked this round's fixes
+- **Found by:** A model that attacked this release's fixes
 - **How it showed:** An aiohttp heartbeat that looked only at the status parked at its second beat. So did a poll under
   `wait_for`.
 - **Cause:** Our own fix for cancelled requests. aiohttp always reads ahead, so leaving a body unread looked like giving

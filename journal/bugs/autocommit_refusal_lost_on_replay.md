@@ -1,6 +1,6 @@
 # Autocommit refusal lost on replay
 
-- **Found by:** A model that tested the drivers in this round
+- **Found by:** A model that tested the drivers
 - **How it showed:** Replay let `autocommit` change inside a transaction.
 - **Cause:** The real connection was idle.
 - **Fix:** The driver's error is raised by the status that replay shows.

@@ -1,6 +1,6 @@
 # Callproc lock lost
 
-- **Found by:** A model that tested the drivers in this round
+- **Found by:** A model that tested the drivers
 - **How it showed:** A lock taken by `callproc` was not held after a resume.
 - **Cause:** Every procedure counted as a plain write.
 - **Fix:** It counts as the SELECT that the driver sends.

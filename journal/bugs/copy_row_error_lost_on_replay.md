@@ -1,6 +1,6 @@
 # Copy row error lost on replay
 
-- **Found by:** A model that tested the drivers in this round
+- **Found by:** A model that tested the drivers
 - **How it showed:** Rows that COPY had refused were not refused on replay.
 - **Cause:** Replay only kept the data.
 - **Fix:** It goes through the driver's formatter, with no server.

@@ -1,6 +1,6 @@
 # Ctrl c in transaction never resumes
 
-- **Found by:** A model that tested the drivers in this round
+- **Found by:** A model that tested the drivers
 - **How it showed:** Every resume raised KeyboardInterrupt again.
 - **Cause:** The rollback was a step after it.
 - **Fix:** Calls that change nothing are forgotten with it.

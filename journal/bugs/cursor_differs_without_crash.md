@@ -1,6 +1,6 @@
 # Cursor differs without crash
 
-- **Found by:** A model that tested the drivers in this round
+- **Found by:** A model that tested the drivers
 - **How it showed:** Rows after a scroll, `rownumber`, a failed export and a closed connection all differed.
 - **Cause:** The saved rows stood in for too much.
 - **Fix:** Rows are converted anew after a scroll, and the rest follows the driver.

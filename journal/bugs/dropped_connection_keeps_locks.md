@@ -1,6 +1,6 @@
 # Dropped connection keeps locks
 
-- **Found by:** A model that tested the drivers in this round
+- **Found by:** A model that tested the drivers
 - **How it showed:** A dropped connection kept its locks after a caught error.
 - **Cause:** The error and its outcome held each other.
 - **Fix:** An outcome lets go of its error as it raises it.

@@ -1,6 +1,6 @@
 # Dropped connection parks
 
-- **Found by:** A model that tested the drivers in this round
+- **Found by:** A model that tested the drivers
 - **How it showed:** A connection dropped without `close` parked every resume.
 - **Cause:** libpq's goodbye met the fence.
 - **Fix:** It is sent under a permit.

@@ -1,6 +1,6 @@
 # Grpc cancel hangs
 
-- **Found by:** A model that tested the drivers in this round
+- **Found by:** A model that tested the drivers
 - **How it showed:** Cancelling an open stream hung.
 - **Cause:** We waited for a text that grpcio never sets then.
 - **Fix:** The text is read if it is there.

@@ -1,6 +1,6 @@
 # Grpc upload ignores deadline
 
-- **Found by:** A model that tested the drivers in this round
+- **Found by:** A model that tested the drivers
 - **How it showed:** An upload's deadline did not cover its generator.
 - **Cause:** That ran before the call.
 - **Fix:** Drawing stops at the deadline, and the call gets what is left of it.

@@ -1,6 +1,6 @@
 # Mysql call hangs resume
 
-- **Found by:** A model that tested the drivers in this round
+- **Found by:** A model that tested the drivers
 - **How it showed:** A resume hung after a CALL that gave rows.
 - **Cause:** The new connection waited for a replayed statement's next result.
 - **Fix:** A replayed result is dropped before the next command.

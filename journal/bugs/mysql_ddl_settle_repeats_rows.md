@@ -1,6 +1,6 @@
 # Mysql ddl settle repeats rows
 
-- **Found by:** A model that tested the drivers in this round
+- **Found by:** A model that tested the drivers
 - **How it showed:** Settling an ALTER as not done wrote earlier rows twice.
 - **Cause:** It had committed them first.
 - **Fix:** The operator is asked about those too.

@@ -1,6 +1,6 @@
 # Mysql failed call loses rows
 
-- **Found by:** A model that tested the drivers in this round
+- **Found by:** A model that tested the drivers
 - **How it showed:** Rows that a failed procedure had written were lost.
 - **Cause:** An error has no status, so the transaction counted as over.
 - **Fix:** The status is learnt by a ping.

@@ -1,6 +1,6 @@
 # Mysql ping reconnect forgotten
 
-- **Found by:** A model that tested the drivers in this round
+- **Found by:** A model that tested the drivers
 - **How it showed:** A resume raised InterfaceError after `ping(reconnect=True)`.
 - **Cause:** The new connection was not recorded.
 - **Fix:** It is, and replay connects again too.

@@ -1,6 +1,6 @@
 # Named cursor invalid after set
 
-- **Found by:** A model that tested the drivers in this round
+- **Found by:** A model that tested the drivers
 - **How it showed:** A named cursor was invalid after a resume.
 - **Cause:** Restoring settings committed, which moves psycopg2's mark.
 - **Fix:** They are made in no transaction.

@@ -1,6 +1,6 @@
 # Notifications lost on replay
 
-- **Found by:** A model that tested the drivers in this round
+- **Found by:** A model that tested the drivers
 - **How it showed:** Received notifications were gone on replay.
 - **Cause:** They were not recorded.
 - **Fix:** They are saved as notices are.

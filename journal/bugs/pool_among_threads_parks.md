@@ -1,6 +1,6 @@
 # Threads that shared SQLAlchemy's pool could not be resumed
 
-- **Found by:** A lead from the last round, reproduced by the model that fixed it
+- **Found by:** A suspicion from the tests of 0.2.0, reproduced by the model that fixed it
 - **How it showed:** Three of four drivers parked as diverged, with four threads on one engine.
 - **Cause:** Logins ended in another order on replay, so other threads pinged a connection or ran the dialect's first queries.
 - **Fix:** The end of a login takes its place in the order of threads. The same script then resumed 12 times of 12.

@@ -1,6 +1,6 @@
 # Pool putconn parks
 
-- **Found by:** A model that tested the drivers in this round
+- **Found by:** A model that tested the drivers
 - **How it showed:** `putconn` in a transaction parked every resume.
 - **Cause:** The pool asks libpq for the status.
 - **Fix:** It is rolled back as it was.

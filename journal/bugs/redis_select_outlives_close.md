@@ -1,6 +1,6 @@
 # Redis select outlives close
 
-- **Found by:** A model that tested the drivers in this round
+- **Found by:** A model that tested the drivers
 - **How it showed:** A SELECT was made again after its connection had been closed.
 - **Cause:** Nothing cleared the pool's settings.
 - **Fix:** A disconnect does.

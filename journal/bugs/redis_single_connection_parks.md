@@ -1,6 +1,6 @@
 # Redis single connection parks
 
-- **Found by:** A model that tested the drivers in this round
+- **Found by:** A model that tested the drivers
 - **How it showed:** `single_connection_client=True` parked every resume.
 - **Cause:** It connects outside any command.
 - **Fix:** That counts as a login.

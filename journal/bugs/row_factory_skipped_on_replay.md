@@ -1,6 +1,6 @@
 # Row factory skipped on replay
 
-- **Found by:** A model that tested the drivers in this round
+- **Found by:** A model that tested the drivers
 - **How it showed:** A resume handed out the same numbers twice.
 - **Cause:** Rows were saved after the script's factory had made them.
 - **Fix:** Tuples are saved, and the factory runs at each fetch.

@@ -1,6 +1,6 @@
 # Savepoint error parks redo
 
-- **Found by:** A model that tested the drivers in this round
+- **Found by:** A model that tested the drivers
 - **How it showed:** A transaction with a caught error could never be made again.
 - **Cause:** Replay had closed the cursor that failed.
 - **Fix:** Such a cursor is only shown as closed.

@@ -1,6 +1,6 @@
 # Set encoding drops rows
 
-- **Found by:** A model that tested the drivers in this round
+- **Found by:** A model that tested the drivers
 - **How it showed:** `set_client_encoding` rolled back a transaction, with no crash.
 - **Cause:** Our hook did so even for the encoding in force.
 - **Fix:** It does so only for another, as the driver does.

@@ -1,6 +1,6 @@
 # Set session undone by redo
 
-- **Found by:** A model that tested the drivers in this round
+- **Found by:** A model that tested the drivers
 - **How it showed:** A read-only session wrote after a resume.
 - **Cause:** `set_session` came before earlier settings.
 - **Fix:** Those are made first.

@@ -1,6 +1,6 @@
 # Settled connect repeats tools
 
-- **Found by:** A model that tested the drivers in this round
+- **Found by:** A model that tested the drivers
 - **How it showed:** Settling a socket's connect repeated every tool that had sent on it.
 - **Cause:** Only a tool's own sockets told of later sends.
 - **Fix:** Any socket tells of those made in a tool.

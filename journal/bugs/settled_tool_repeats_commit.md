@@ -1,6 +1,6 @@
 # Settled tool repeats commit
 
-- **Found by:** A model that tested the drivers in this round
+- **Found by:** A model that tested the drivers
 - **How it showed:** Settling a tool with a value wrote its transaction again.
 - **Cause:** Its commit was skipped with its body.
 - **Fix:** The operator is asked whether the rows are there.

@@ -1,6 +1,6 @@
 # Smtp sock none after resume
 
-- **Found by:** A model that tested the drivers in this round
+- **Found by:** A model that tested the drivers
 - **How it showed:** A script that checked `smtp.sock` skipped its mail.
 - **Cause:** Replay left it None.
 - **Fix:** It holds a stand-in that opens the session when used.

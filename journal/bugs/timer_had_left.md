@@ -1,6 +1,6 @@
 # What a timer had left differed on replay
 
-- **Found by:** A model that tested the core, as a lead
+- **Found by:** A model that tested the core, as a suspicion
 - **How it showed:** `signal.alarm(0)` and `setitimer` returned other values after a resume.
 - **Cause:** They were not recorded.
 - **Fix:** They are.

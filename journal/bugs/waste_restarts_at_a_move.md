@@ -1,6 +1,6 @@
 # The limits on waste began afresh with each attempt
 
-- **Found by:** A model that tested the cluster, as a lead.
+- **Found by:** A model that tested the cluster, as a suspicion.
 - **How it showed:** By reading.
 - **Cause:** A session knew nothing of earlier ones.
 - **Fix:** It reads their spans from the timeline.
