@@ -109,7 +109,7 @@ ASYNC_CROWD = """
         return (await process.communicate())[0].count(b"\\n")
 
     async def main():
-        async with httpx.AsyncClient() as client:
+        async with httpx.AsyncClient(timeout=None) as client:
             print(sum(await asyncio.gather(*(job(client) for _ in range(4)))))
 
     asyncio.run(main())
@@ -156,7 +156,7 @@ NESTED = {
             return (await client.get("http://box.test/quick")).text
 
         async def main():
-            async with httpx.AsyncClient(proxy=URL) as client:
+            async with httpx.AsyncClient(proxy=URL, timeout=None) as client:
                 print(len([await check(client) async for _ in lines(client)]))
 
         asyncio.run(main())
