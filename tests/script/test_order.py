@@ -336,3 +336,18 @@ gates[0].set(), worker.join()
         + END
     )
     assert crash(attempts, env) == attempts.finish(env=env)
+
+
+def test_no_shadow_is_forked_at_a_pool_whose_calls_are_yet_to_be_replayed(attempts, env):
+    attempts.write(
+        PRELUDE
+        + """
+from lookahead.core import marks
+offers, serve = [], marks.runtime.serve_snapshot
+marks.runtime.serve_snapshot = lambda *args: (offers.append(args), serve(*args))
+job = ThreadPoolExecutor().submit(lambda: (gates[0].wait(), tool(abs)(1)))
+print(bool(offers), file=sys.stderr), gates[0].set(), job.result(), crash()
+"""
+    )
+    assert attempts.run(env=env | {"CRASH": ""}).stderr == "True\n"
+    assert attempts.run(env=env).stderr == "False\n"
