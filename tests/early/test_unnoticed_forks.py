@@ -67,7 +67,8 @@ fd = libc.open(b"pipe", os.O_NONBLOCK)
 print(libc.read(fd, ctypes.create_string_buffer(99), 99))
 """,
     "a thread inside OpenBLAS": """
-import numpy
+import numpy, os
+vars(os).pop("pidfd_open", None)  # Some builds of Python lack it.
 matrix, stop = numpy.ones((400, 400)), []
 
 def multiply():
