@@ -54,7 +54,7 @@ def test_a_run_that_ctrl_c_or_a_limit_ended_does_not_expire(scripts, monkeypatch
         scripts.cli("run", "--run-id", name, script, name)
     assert scripts.cli("run", "--run-id", "slow", "--time-limit", "1", script, "slow").code == 124
     assert len(states(scripts)) == 3
-    for path in scripts.state.rglob("*"):
+    for path in scripts.stored():
         os.utime(path, (0, time.time() - sqlite.KEEP_SECONDS - 1))
     sqlite.expire(60)
     assert states(scripts) == {"interrupted": "interrupted", "slow": "finished"}

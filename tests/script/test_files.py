@@ -652,7 +652,7 @@ def test_appending_to_a_huge_file_or_replacing_one_copies_neither(attempts):
     attempts.crash(0)
     attempts.finish()
     assert [(attempts.cwd / name).stat().st_size for name in ("log", "checkpoint")] == [(1 << 30) + 1, 1]
-    assert sum(path.stat().st_size for path in attempts.scripts.state.rglob("*")) < 1 << 22
+    assert sum(path.stat().st_size for path in attempts.scripts.stored()) < 1 << 22
 
 
 def test_a_log_has_each_line_once_however_often_the_run_is_resumed(attempts):

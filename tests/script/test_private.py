@@ -41,7 +41,7 @@ def test_it_is_in_no_state_file_and_a_resume_gets_the_new_one(attempts):
     now = {"SERVICE_KEY": "rotated", "OTHER_TOKEN": other}
     resumed = attempts.finish(env=now | {"PATH": "/nowhere"})  # So no command can run again.
     assert resumed == attempts.scripts.plain(attempts.path, **attempts.how(now)).stdout
-    for path in attempts.scripts.state.rglob("*"):
+    for path in attempts.scripts.stored():
         assert not (path.is_file() and old.encode() in path.read_bytes())
     trail = b"".join(spool.read(str(attempts.scripts.state / "runs/r/trail")))
     assert b"false" in trail and old.encode() not in trail

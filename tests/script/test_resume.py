@@ -368,7 +368,7 @@ def test_credentials_are_in_no_state_file(attempts):
     )
     assert attempts.finish(env={"KEY": "sk-very-secret"}) == "200\n"
     assert attempts.cli("show", "r").code == 0
-    stored = b"".join(path.read_bytes() for path in attempts.scripts.state.rglob("*") if path.is_file())
+    stored = b"".join(path.read_bytes() for path in attempts.scripts.stored() if path.is_file())
     assert b"hello" not in stored
     stored += b"".join(spool.read(str(attempts.scripts.state / "runs/r/trail")))
     assert b"hello" in stored and b"sk-very-secret" not in stored and b"hunter2222" not in stored

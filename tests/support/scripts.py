@@ -107,6 +107,10 @@ class Scripts:
         assert self.effects(ahead) == self.effects(plain)
         return ahead
 
+    def stored(self):
+        """All paths in the state folder, but for the empty file that a sidecar removes just after its script ends."""
+        return [path for path in self.state.rglob("*") if not path.name.startswith("alive-")]
+
     def calls(self, outcome, tool=None):
         return [entry for entry in self.sim.log(outcome.run) if tool in (None, entry["tool"])]
 
