@@ -2,10 +2,11 @@
 
 import shutil
 import uuid
+from pathlib import Path
 
 import pytest
 
-from lookahead.script.files.contents import is_credential
+from lookahead.script.files.credentials import fits, is_credential, outline
 
 LEAKS = """
 import json, secrets, subprocess, urllib.request
@@ -74,13 +75,43 @@ def test_a_file_is_a_credential_only_if_that_is_what_its_name_calls_it():
     assert [name for name in data + credentials if is_credential(f"/home/me/{name}")] == credentials
 
 
-@pytest.mark.xfail(strict=True, reason="a changed file that is named like a credential is taken for a rotated one")
-def test_data_in_a_file_named_like_a_credential_is_replayed(attempts):
+ROTATIONS = [
+    ("api_token.txt", "{}\n"),
+    ("secrets/database", "{}"),
+    (".env", "MODEL=small\nSERVICE_KEY={}\nDATABASE_URL=postgres://me:{}@host/db\n"),
+    (".netrc", "machine host login me password {}"),
+    ("token.json", '{{"access_token": "{}", "expiry": "{}", "scope": "read"}}'),
+    ("tls.pem", "-----BEGIN KEY-----\n{}\n-----END KEY-----"),
+    ("service_key.json", '{{"id": "0123456789abcdef{}"}}'),
+    (".aws/config", "anything {} at all"),
+]
+CHANGES = [
+    ("answer_key.json", '{{"first": "{}"}}'),
+    ("answer_key.txt", "{}"),
+    ("secrets/list.txt", "alice gives {} a book"),
+    (".env", "MODEL={}\nSERVICE_KEY=same\n"),
+    (".env", "MAX_TOKENS={}"),
+    ("token.json", '{{"access_token": "same", "scope": "{}"}}'),
+]
+
+
+@pytest.mark.parametrize(("name", "form"), ROTATIONS + CHANGES)
+def test_only_the_secrets_in_a_credential_may_differ(tmp_path, monkeypatch, name, form):
+    monkeypatch.chdir(tmp_path)
+    (path := Path(name)).parent.mkdir(exist_ok=True)
+    path.write_text(form.format("old", "old"))
+    old = outline(f"./{name}")
+    path.write_text(form.format("newer", "newer") + "\nADDED=1" * (name == ".env"))
+    assert is_credential(f"./{name}") and fits(f"./{name}", old) == ((name, form) in ROTATIONS)
+
+
+def test_data_in_a_file_named_like_a_credential_is_not_read_anew(attempts):
     (attempts.cwd / "answer_key.json").write_text("old")
     attempts.write("text = open('answer_key.json').read()\ntool(note)(1)\ncrash()\nprint(text)")
     attempts.crash()
     (attempts.cwd / "answer_key.json").write_text("new")
-    assert attempts.run().stdout != "new\n"
+    assert "answer_key.json, which has changed" in attempts.park()
+    assert attempts.settle("--not-done").stdout == "new\n"
 
 
 IN_A_BACKUP = "tool(idempotent=True)(lambda: os.system('true'))()"

@@ -366,11 +366,40 @@ def test_they_park_the_run_once_another_has_committed(attempts, mode):
         parks(attempts, "rows.db as it stopped")
 
 
-@pytest.mark.xfail(strict=True, reason="a clean-up's lines cannot be cut out from among those of others")
 def test_a_clean_ups_line_in_a_shared_open_file_does_not_stay(attempts):
     stopped(attempts, STOPS["a last line in a file that is appended to"])
     subprocess.run("echo theirs >> rows", shell=True, cwd=attempts.cwd, check=True)
-    assert attempts.run().code == 75 or "ended at 1" not in (attempts.cwd / "rows").read_text()
+    assert "what the run appended as it stopped" in attempts.park()
+    assert attempts.settle("--not-done").code == 0
+    assert (attempts.cwd / "rows").read_text() == "0\nended at 1\ntheirs\n1\n4\n9\nended at 3\n"
+
+
+def test_lines_that_a_stop_has_only_flushed_need_no_operator_among_those_of_others(attempts):
+    stopped(attempts, STOPS["buffered appends"], 2)
+    subprocess.run("echo theirs >> rows", shell=True, cwd=attempts.cwd, check=True)
+    attempts.finish()
+    assert (attempts.cwd / "rows").read_text() == "0\n1\ntheirs\n4\n9\n"
+
+
+@pytest.mark.parametrize(
+    ("before", "lines"),
+    [
+        ('IS_FIRST and libc.system(b"echo yes >> out")', 3),
+        ('print("yes", file=file, flush=True)', 3),
+        ('os.write(file.fileno(), b"yes\\n")', 3),
+        ("pass", 2),
+    ],
+)
+def test_a_line_from_just_before_the_crash_is_the_runs_own_only_if_it_had_begun_to_append(attempts, before, lines):
+    source = f"""
+print("yes", file=(file := open("out", "a")), flush=True), os.system("true")
+{before}
+IS_FIRST and libc.kill(os.getpid(), 9)
+print("yes", file=file)
+"""
+    crashed(attempts, source)
+    attempts.finish()
+    assert (attempts.cwd / "out").read_text() == "yes\n" * lines
 
 
 def test_a_partial_result_may_be_deleted_before_the_resume(attempts, tmp_path):
@@ -974,11 +1003,32 @@ print(Path("../outputs/other").read_text().split(), Path("../outputs/rows").read
     assert outcome.stdout == "['command'] ['0', '1', '4', '9']\n", outcome.stderr
 
 
-@pytest.mark.xfail(reason="only a local run knows how long a file was at the crash")
 def test_an_equal_line_from_another_writer_costs_a_cluster_run_none(scripts, cluster, tmp_path):
     source = 'file = open(AWAY + "/out", "a")\nos.system("true"), call(2), print("yes", file=file, flush=True)'
     outcome = submit(scripts, cluster, tmp_path, source, "echo yes >> $AWAY/out")
-    assert outcome.code == 75 or (tmp_path / "away/out").read_text() == "yes\nyes\n"
+    assert (outcome.code, (tmp_path / "away/out").read_text()) == (0, "yes\nyes\n"), outcome.stderr
+
+
+LOSES_NOTES = """
+from lookahead.core import marks
+recorder = marks.runtime.files.recorder
+if not posix.access(AWAY + "/../crashed", 0):  # The notes that nothing has waited for are lost with the runner.
+    recorder.flush = recorder.hand_over = lambda: None
+    recorder.save = lambda: (type(recorder).hand_over(recorder), marks.runtime.journal.save())
+with open(AWAY + "/out", "w") as file:
+    print("ours", file=file, flush=True)
+    if not posix.access(AWAY + "/../crashed", 0):
+        posix.mkdir(AWAY + "/../crashed"), libc.system(os.environ["THEN"].encode()), libc.kill(os.getpid(), 9)
+    print("more", file=file)
+"""
+
+
+@pytest.mark.parametrize(
+    ("then", "code", "content"), [("", 0, "ours\nmore\n"), ("echo edited > $AWAY/out", 75, "edited\n")]
+)
+def test_an_open_whose_note_was_lost_does_not_empty_the_file_again(scripts, cluster, tmp_path, then, code, content):
+    outcome = submit(scripts, cluster, tmp_path, LOSES_NOTES, then)
+    assert (outcome.code, (tmp_path / "away/out").read_text()) == (code, content), outcome.stderr
 
 
 @pytest.mark.xfail(strict=True, reason="only a local run takes back what C code makes on replay")

@@ -1,7 +1,8 @@
-"""Tells the lines that others appended to a file while a local run was down from the run's own last lines.
+"""Tells the lines that others have appended to a file from the run's own last lines.
 
-Neither has a note, and they may be equal. So the script lists the files that it appends to, and when it ends, its
-sidecar writes down their lengths.
+Neither has a note, and they may be equal. So the first append after each mark is announced: without that note, nothing
+past the mark is the run's. A local script also lists the files that it appends to, and when it ends, its sidecar writes
+down their lengths.
 """
 
 from __future__ import annotations
@@ -10,9 +11,12 @@ import os
 from contextlib import suppress
 
 from lookahead.script.files import notes, raw
+from lookahead.script.journal import trail
 
 TYPE_CHECKING = False
 if TYPE_CHECKING:
+    from collections.abc import Iterable
+
     from lookahead.script.files.handle import Handle
     from lookahead.script.files.recorder import Recorder
 
@@ -23,6 +27,24 @@ class Appenders:
         self._recorder = recorder
         self._listed: set[str] = set()
         self._others = list(recorder.earlier.rest.get(notes.OTHERS, ()))
+        woken = {number for (number,) in recorder.earlier.rest.get(notes.WAKES, ())}
+        last = {handle: number for handle, number in recorder.earlier.rest.get(notes.QUIET, ())}
+        self.quiet = {handle: number for handle, number in last.items() if number not in woken}
+
+    def rest(self, writers: Iterable[Handle]) -> None:
+        """Call after a mark that has the size of each."""
+        for handle in writers:
+            if handle.is_counted and not (handle.quiet or handle.is_shared or handle.is_rebuilt) and handle.scratch < 0:
+                handle.quiet = self._recorder.number()
+                self._recorder.add(notes.QUIET, handle.number, handle.quiet)
+
+    def wake(self, handle: Handle) -> None:
+        """Call before its real file may grow. The caller may hold that file's lock, so this takes no recorder's."""
+        if number := handle.quiet:
+            journal = self._recorder.runtime.journal
+            journal.add(trail.Files([(notes.WAKES, number)]))
+            journal.save(sync=False)
+            handle.quiet = 0
 
     def note_others(self, was_end_seen: bool) -> None:
         """Call before replay appends anything."""

@@ -36,7 +36,7 @@ def as_clean_up(saved: list[Note], root: str, is_fresh: bool) -> list[Note]:
             found += _undo(note[1][PATH], root, is_fresh)
         elif note[0] == notes.CLOSED:
             path, size = opened.pop(note[1])
-            is_sole = note[6:] == (notes.SOLE,) and sizes.get(path, size) == size
+            is_sole = note[6:7] == (notes.SOLE,) and sizes.get(path, size) == size
             found += _undo(path, root, is_fresh, (size, note[3:6]) if is_sole else None)
             sizes[path] = note[4]
         found.append(note)
