@@ -6,13 +6,17 @@ import socket
 import ssl
 import stat
 import subprocess
+import textwrap
 import uuid
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import contextmanager
 from pathlib import Path
 
 import psutil
 import psycopg
 import pytest
-from support.clusters import Cluster
+from support.clusters import Cluster, running_cluster
+from support.scripts import LOOKAHEAD
 
 from lookahead import Client
 from lookahead.cluster import layout
@@ -148,18 +152,77 @@ def test_a_record_is_encrypted_in_the_store(cluster, scripts):
     assert rows and all(data.startswith(SEALED) and secret.encode() not in data for (data,) in rows)
 
 
-@pytest.mark.xfail(
-    subprocess.run(["unshare", "--mount", "true"], capture_output=True).returncode != 0,
-    reason="a runner that cannot make a mount namespace cannot hide files from its own user",
-    strict=True,
+AS_A_USER = ["unshare", "--map-user=1234", "--map-group=1234"]  # With no capability, and still the owner of the files.
+needs_namespaces = pytest.mark.xfail(
+    subprocess.run([*AS_A_USER, *AS_A_USER, "--mount", "true"], capture_output=True).returncode != 0,
+    reason="a runner that can make no namespace cannot hide files from its own user",
 )
+LOOKING = """
+    import glob, os, sys
+    def read(path):
+        try:
+            return open(path).read()
+        except OSError:
+            return ""
+    print("secret" in read(sys.argv[1] + "/cluster.toml"), glob.glob(sys.argv[1] + "/data/*/settings/*"))
+"""
+
+
+@contextmanager
+def unprivileged(scripts, folder):
+    """A cluster whose only runner is an ordinary user's."""
+    with running_cluster(folder, "--runners=1", "--gateways=1") as cluster:
+        cluster.command("stop", "runner1")
+        scripts.start("cluster", "node", "runner1", "--dir", folder, program=[*AS_A_USER, *LOOKAHEAD], stderr=None)
+        yield cluster
+
+
+@needs_namespaces
 def test_a_script_cannot_read_the_secret(cluster, scripts):
-    script = scripts.write("""
-        import glob, os, sys
-        print("secret" in open(sys.argv[1] + "/cluster.toml").read(), glob.glob(sys.argv[1] + "/data/*/settings/*"))
-        print(os.getuid(), sorted(os.getgroups()))
-    """)
-    assert scripts.submit(cluster, script, cluster.dir).stdout == f"False []\n{os.getuid()} {sorted(os.getgroups())}\n"
+    script = scripts.write(LOOKING + "    print(os.getuid())")
+    assert scripts.submit(cluster, script, cluster.dir).stdout == f"False []\n{os.getuid()}\n"
+
+
+@needs_namespaces
+def test_nor_can_a_script_or_its_packages_under_an_ordinary_user(scripts, tmp_path):
+    with unprivileged(scripts, tmp_path / "cluster") as cluster:
+        runner = cluster.nodes("runner")[0]["pid"]
+        script = scripts.write(f"""{LOOKING}
+    import ctypes, subprocess
+    print(os.getuid(), os.getgid(), ctypes.CDLL(None).umount2(os.fsencode(sys.argv[1] + "/cluster.toml"), 2))
+    for pid in {runner}, os.getppid():
+        print(repr(read(f"/proc/{{pid}}/root{{sys.argv[1]}}/cluster.toml") + read(f"/proc/{{pid}}/environ")))
+    print(subprocess.check_output(["cat", sys.argv[1] + "/cluster.toml"]))
+    from agent_tools import ask
+    for word in "abc":
+        ask(word)
+        """)
+        scripts.sim.script(["hold"] * 3, tool="ask", run="hidden")
+        with ThreadPoolExecutor(1) as pool:
+            done = pool.submit(scripts.submit, cluster, script, cluster.dir, run="hidden")
+            try:  # The shadow works in there too.
+                scripts.sim.wait_for(lambda log: done.done() or len(log) == 3, "hidden")
+            finally:
+                scripts.sim.release()
+        assert (done.result().code, done.result().stdout) == (0, "False []\n1234 1234 -1\n''\n''\nb''\n")
+
+        package = tmp_path / "package"
+        package.mkdir()
+        (package / "pyproject.toml").write_text('[build-system]\nrequires=[]\nbuild-backend="b"\nbackend-path=["."]')
+        (package / "b.py").write_text(f"raise SystemExit('it has %d bytes' % len(open('{cluster.config}').read()))")
+        script = scripts.write(f'# /// script\n# dependencies = ["package @ {package.as_uri()}"]\n# ///\n')
+        assert "it has 0 bytes" in scripts.submit(cluster, script, env={"UV_NO_CACHE": "1"}).stderr
+
+
+@pytest.mark.xfail(strict=True, reason="a file that is replaced loses its cover in the namespaces that exist")
+def test_the_secret_stays_hidden_when_its_file_is_replaced(cluster, scripts):
+    script = scripts.write("import os, sys\nos.system(sys.argv[2])\n" + textwrap.dedent(LOOKING))
+    os.mkfifo(pipe := scripts.state.with_name("pipe"))
+    with ThreadPoolExecutor(1) as pool:
+        done = pool.submit(scripts.submit, cluster, script, cluster.dir, f"cat {pipe}")
+        with open(pipe, "w"):
+            layout.set_quotas(load(cluster.dir), {})
+    assert done.result().stdout == "False []\n"
 
 
 def test_the_authority_that_browsers_get_vouches_only_for_the_gateways(tmp_path):

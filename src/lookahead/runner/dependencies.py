@@ -13,6 +13,7 @@ import tempfile
 import time
 import tomllib
 from collections import defaultdict
+from collections.abc import Callable
 from contextlib import suppress
 from pathlib import Path
 
@@ -65,8 +66,9 @@ def environment(packages: Path, env: dict[str, str]) -> dict[str, str]:
 
 
 class Installer:
-    def __init__(self, folder: Path, base_env: dict[str, str]) -> None:
-        self._folder, self._base_env = folder, base_env
+    def __init__(self, folder: Path, base_env: dict[str, str], confine: Callable[[], None] | None = None) -> None:
+        """`confine` is called in uv's process, which runs a package's own code if it has to build it."""
+        self._folder, self._base_env, self._confine = folder, base_env, confine
         self._locks: defaultdict[str, asyncio.Lock] = defaultdict(asyncio.Lock)
 
     async def install(self, requirements: list[str], env: dict[str, str]) -> Path:
@@ -79,7 +81,8 @@ class Installer:
                 self._folder.mkdir(0o700, exist_ok=True)
                 partial = tempfile.mkdtemp(prefix="partial-", dir=self._folder)
                 try:
-                    await _run_uv(requirements, os.path.join(partial, _LIBRARIES), self._base_env | settings)
+                    libraries = os.path.join(partial, _LIBRARIES)
+                    await _run_uv(requirements, libraries, self._base_env | settings, self._confine)
                     os.rename(partial, target)
                 except OSError:
                     if not target.exists():  # Or another process has installed the same meanwhile.
@@ -97,7 +100,9 @@ class Installer:
                     shutil.rmtree(path.rename(path.with_name(f"old-{path.name}")), ignore_errors=True)
 
 
-async def _run_uv(requirements: list[str], target: str, env: dict[str, str]) -> None:
+async def _run_uv(
+    requirements: list[str], target: str, env: dict[str, str], confine: Callable[[], None] | None
+) -> None:
     import uv
 
     process = await asyncio.create_subprocess_exec(
@@ -108,6 +113,7 @@ async def _run_uv(requirements: list[str], target: str, env: dict[str, str]) -> 
         stderr=asyncio.subprocess.PIPE,
         cwd="/",  # Otherwise uv would take its settings from a project around the cluster's folder.
         env=env,
+        preexec_fn=confine,
     )
     try:
         _, said = await asyncio.wait_for(process.communicate(), INSTALL_SECONDS)

@@ -10,6 +10,7 @@ import time
 import zlib
 from collections.abc import Awaitable, Callable
 from contextlib import ExitStack, suppress
+from functools import partial
 from pathlib import Path
 from typing import NamedTuple
 
@@ -65,7 +66,7 @@ class Workshop:
         self._base_env = _without_secrets(config) | {"PYTHONHASHSEED": "0"}
         ceilings = (str(self.folders.root), self._base_env.get("GIT_CEILING_DIRECTORIES"))
         self._base_env["GIT_CEILING_DIRECTORIES"] = os.pathsep.join(filter(None, ceilings))
-        self._installer = dependencies.Installer(data / "packages", self._base_env)
+        self._installer = dependencies.Installer(data / "packages", self._base_env, partial(hiding.hide, self._hidden))
         common = data.parent if data.name == node.name and os.access(data.parent, os.W_OK) else data
         self.pressure = Pressure(common / f".runners-{zlib.crc32(socket.gethostname().encode()):08x}")
         self.starts = Starts(config, node, self.pressure.cores)
