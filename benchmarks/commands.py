@@ -19,6 +19,7 @@ from pathlib import Path
 
 from lookahead import Client
 from lookahead.core.settings import run_folder
+from lookahead.core.wire import pack
 from lookahead.sim.process import Simulator
 from lookahead.store.base import Batch, Ending
 from lookahead.store.sqlite import SqliteStore
@@ -41,7 +42,8 @@ for _ in range(int(sys.argv[2]) // 100_000):
 """
 COPIES = f"""
     INSERT INTO runs (id, ticket, title, job, env, bundle, state, epoch, ending, submitted, ended)
-    SELECT id || n, ticket, title, job, env, bundle, state, epoch, ending, submitted, ended
+    SELECT id || n, ticket, '\\x{pack(("small.py", ())).hex()}', job, env, bundle, state, epoch,
+        '\\x{pack(Ending(0, None, {})).hex()}', submitted, ended
     FROM runs, generate_series(1, {RUNS}) n WHERE id = 'small' ON CONFLICT DO NOTHING
 """
 

@@ -16,6 +16,8 @@ import psycopg
 
 from lookahead import Client
 from lookahead.core.wire import pack
+from lookahead.store.base import Ending
+from lookahead.store.cipher import Cipher
 from lookahead.store.search import words_of
 
 PAGES = [
@@ -52,17 +54,17 @@ def fill(client, count):
             for n in range(count):
                 run, script = f"run-{n:07}", "backfill.py" if n < count // 10 else "triage.py"
                 args, submitter = (f"ticket{n * 7919 % 100_000}", "--fast"), f"user{n % 20}"
-                words = " ".join(words_of(run, script, args, submitter))
+                words = " ".join(words_of(run, script, args, submitter, Cipher()))
                 copy.write_row((n, run, pack((script, args)), submitter, words))
         db.execute(
             """
             INSERT INTO runs (id, ticket, title, job, env, bundle, state, epoch, ending, submitter, submitted, ended)
             SELECT made.id, ticket, made.title, job, env, bundle, CASE n %% 1000 WHEN 0 THEN 'cancelled' ELSE state END,
-                1, ending, made.submitter, at, at + random() * interval '300 s'
+                1, %s, made.submitter, at, at + random() * interval '300 s'
             FROM made, runs, LATERAL (SELECT now() - (%s - n + 3000) * interval '0.1 s') moment (at)
             WHERE runs.id = 'first'
             """,
-            [count],
+            [pack(Ending(0, None, {})), count],
         )
         db.execute("INSERT INTO words SELECT id, array_to_tsvector(string_to_array(words, ' ')) FROM made")
         db.execute("ANALYZE runs, words")

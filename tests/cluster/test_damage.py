@@ -158,10 +158,10 @@ async def test_records_are_encrypted_only_once_no_older_gateway_is_left(tmp_path
             await store.open()
             replicas.sql("INSERT INTO gateways VALUES ('old/1', 'live', 1, 0, '{}', '')")
             await Memory(store, str(tmp_path), "new/1").begin()
-            assert not store.seals and replicas.sql("SELECT version <= 6 FROM version") == [(True,)]
+            assert not store.cipher.is_on and replicas.sql("SELECT version <= 6 FROM version") == [(True,)]
             replicas.sql("UPDATE gateways SET state = 'dead'")
             await Memory(store, str(tmp_path), "new/1").begin()
-            assert store.seals and replicas.sql("SELECT version > 6 FROM version") == [(True,)]
+            assert store.cipher.is_on and replicas.sql("SELECT version > 6 FROM version") == [(True,)]
         finally:
             await store.close()
 

@@ -20,6 +20,7 @@ from support.scripts import LOOKAHEAD
 
 from lookahead import Client
 from lookahead.cluster import layout
+from lookahead.cluster.programs import postgres_folder
 from lookahead.core import channel, tls
 from lookahead.core.config import load
 from lookahead.store.base import SEALED
@@ -245,10 +246,27 @@ def test_the_authority_that_browsers_get_vouches_only_for_the_gateways(tmp_path)
             visit(config.node("gateway1")._replace(host=host))
 
 
-@pytest.mark.xfail(strict=True, reason="the store searches, cuts and compares these as they are")
-def test_what_a_run_was_given_and_printed_is_encrypted(cluster, scripts):
-    secret, run = uuid.uuid4().hex, uuid.uuid4().hex
-    scripts.submit(cluster, scripts.write("import sys\nprint(sys.argv[1])"), secret, options=["--run-id", run])
-    with psycopg.connect(load(cluster.dir).conninfo(), target_session_attrs="primary") as store:
-        query = "SELECT job || data FROM lookahead.runs JOIN lookahead.records ON run = id WHERE id = %s"
-        assert not any(secret.encode() in data for (data,) in store.execute(query, [run]))
+def test_what_a_run_was_given_printed_and_parked_on_is_in_no_backup(cluster, scripts, tmp_path):
+    word, run, client, file = "w" + uuid.uuid4().hex, uuid.uuid4().hex, Client(cluster.config), tmp_path / "backup"
+    script = scripts.write("""
+        import os, sys
+        print(sys.argv[1], input(), flush=True)
+        print(sys.argv[1], file=sys.stderr, flush=True)
+        from lookahead import tool
+        @tool
+        def pay(account):
+            os.system(f"kill -9 {os.getpid()} # {account}")
+        pay(sys.argv[1])
+    """)
+    done = scripts.submit(cluster, script, word, options=["--run-id", run], stdin=word)
+    assert (done.code, done.stdout) == (75, f"{word} {word}\n") and word in client.show(run).ending.park.reason
+    client.settle(run, done=True, value=0)  # Its history keeps the reason.
+    assert client.wait(run).code == 0
+
+    config = load(cluster.dir)
+    for path in f"/runs?q={word[:9].upper()}", f"/run?id={run}":
+        page = ask(config.node("gateway1"), "api", path, Authorization=f"Bearer {config.secret}")[1].decode()
+        assert run in page and word in page
+    cluster.command("backup", file)
+    dump = subprocess.check_output([postgres_folder() / "pg_restore", "--file=-", file], text=True)
+    assert run in dump and word not in dump and word.encode().hex() not in dump

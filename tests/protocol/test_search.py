@@ -17,6 +17,7 @@ from lookahead.store.search import ORDERS, Query, Search
 @pytest.fixture
 async def store(replicas, database):
     async with joined(replicas.conninfo(database)) as joined_store:
+        joined_store.cipher.is_on = True
         yield joined_store
 
 
@@ -33,6 +34,7 @@ async def test_pages_give_each_match_once_and_in_order(store, replicas, database
     rng, fruits = random.Random(1), {}
     for number in range(60):
         fruits[f"r{number:02}"] = fruit = rng.choice(["apple", "apple", "apple", "apricot", "it's & (fig)\\"])
+        store.cipher.is_on = number % 3 > 0  # The rest are as an earlier release stored them.
         await store.queue.submit(f"r{number:02}", JOB._replace(args=(fruit,)), {}, take=False)
     # Many runs share a time or a duration, and a third of them were stored with no words.
     replicas.sql(
@@ -41,7 +43,7 @@ async def test_pages_give_each_match_once_and_in_order(store, replicas, database
         "WHERE id > 'r09'; UPDATE lookahead.words SET words = NULL WHERE run < 'r20'",
         database,
     )
-    finder, runs = Search(store.primary), await store.runs()
+    finder, runs = Search(store), await store.runs()
     assert await finder.fill_in() and not await finder.fill_in()
     for order in ORDERS:
         by_time = order in ("newest", "oldest")
@@ -63,7 +65,7 @@ async def test_a_life_says_why_each_attempt_ended(store):
     await store.queue.reopen("run", 2)
     await store.queue.claim(1)
     await store.write([Batch("run", 3, [], ending=Ending(4, None, {}))])
-    assert [(phase.state, phase.why) for phase in phases(await History(store.primary).life("run"), {}, 0.0)] == [
+    assert [(phase.state, phase.why) for phase in phases(await History(store).life("run"), {}, 0.0)] == [
         ("queued", "a gateway took it"),
         ("running", "its runner died"),
         ("running", "it failed: no such package"),
@@ -74,7 +76,7 @@ async def test_a_life_says_why_each_attempt_ended(store):
 
 
 async def test_activity_adds_up_over_gateways_and_is_saved_once(store):
-    history = History(store.primary)
+    history = History(store)
     for boot in "a", "a", "b":
         await history.note(boot, {(10, 600): {"saved_seconds": 2, "queued": 5}, (10, 610): {"saved_seconds": 1}})
     assert await history.activity(600, 60) == {600: {"saved_seconds": 6, "queued": 5}}

@@ -14,6 +14,8 @@ from lookahead.cluster.programs import postgres_folder
 
 _USER = "nobody" if os.getuid() == 0 else None
 _SETTINGS = "listen_addresses='127.0.0.1'\nunix_socket_directories=''\nsynchronous_standby_names='ANY 1 (*)'\n"
+# pg_ctl detaches a server, so it would outlive a test run that is killed. This ends them once its input is closed.
+_SWEEP = 'read -r _; for data in "$1"/*/; do "$0" stop -D "$data" -m immediate; done; rm -rf "$1"'
 
 # Outside the range that the kernel hands out, where another program could take a stopped server's port.
 _reservation = tempfile.TemporaryDirectory(prefix="ports-")  # The ports are this process's for as long as it exists.
@@ -25,6 +27,15 @@ class Replicas:
         self.folder = Path(tempfile.mkdtemp(prefix="replicas"))
         if _USER:
             shutil.chown(self.folder, _USER)
+        self._sweeper = subprocess.Popen(
+            ["sh", "-c", _SWEEP, postgres_folder() / "pg_ctl", self.folder],
+            stdin=subprocess.PIPE,
+            stdout=subprocess.DEVNULL,
+            stderr=subprocess.DEVNULL,
+            cwd="/",
+            user=_USER,
+            start_new_session=True,
+        )
         self.ports = {"primary": free_port(), "standby": free_port()}
         self._names = itertools.count()
         self._run("initdb", "-D", "primary", "-U", "test", "-A", "trust", "--no-sync", "-E", "UTF8", "--locale=C")
@@ -71,6 +82,4 @@ class Replicas:
         return name
 
     def close(self):
-        for name in self.ports:
-            self.stop(name)
-        shutil.rmtree(self.folder)
+        self._sweeper.communicate(b"\n")

@@ -13,10 +13,10 @@ REPORT = Report("gateway", Process.current(), {})
 
 @asynccontextmanager
 async def joined(conninfo, boot="a", key=b"k" * 32):
-    store = PostgresStore(conninfo, boot)
+    store = PostgresStore(conninfo, boot, key)
     try:
         await store.open()
-        store.queue, store.members = Queue(store.primary, boot, key), Members(store.primary, boot)
+        store.queue, store.members = Queue(store.primary, boot, key, store.cipher), Members(store.primary, boot)
         await store.members.beat(REPORT, {}, False)
         await store.put_bundle(JOB.bundle, b"folder")
         yield store

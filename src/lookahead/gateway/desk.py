@@ -154,7 +154,7 @@ class Desk:
             await self._outcomes.fence(found, force)
         if entry is not None:
             row = trail_row(Trail(len(Record(await self.store.rows(run, [Kind.TRAIL])).trail), (entry,)))
-        await self._queue.reopen(run, epoch, row and self.store.close_row(run, row), turn, ticket)
+        await self._queue.reopen(run, epoch, row and self.store.cipher.close_row(run, row), turn, ticket)
         self._peers.hurry()
         if ticket is None or (found := await self.run(run)).turn == ticket.hex():
             return

@@ -17,7 +17,7 @@ class Kind(IntEnum):
     TRAIL = 1  # number: the index of its first entry.
     RESULT = 2  # One part of a call that may be prefetched. key: the call's. number: the part's.
     INTENT = 3  # A side effect is about to start. key: the call's. number: the sender's epoch.
-    OUTPUT = 4  # key: "1" or "2". number: the offset in that stream. data: the bytes as they are.
+    OUTPUT = 4  # key: "1" or "2". number: the offset in that stream. data: the bytes.
     TIMELINE = 5  # key: the epoch. number: counts that epoch's rows.
     OUTCOME = 6  # One part of a side effect's result, laid out like RESULT.
     UNSENT = 7  # Takes back the INTENT with this key and number: it never started, and never will.

@@ -8,10 +8,10 @@ from typing import Any, NamedTuple
 
 from psycopg.types.json import Jsonb
 
-from lookahead.core.wire import unpack
 from lookahead.store.base import Run
-from lookahead.store.postgres import RUN_COLUMNS, run_of
-from lookahead.store.primary import Lane, Primary
+from lookahead.store.cipher import UNREADABLE
+from lookahead.store.postgres import RUN_COLUMNS, PostgresStore, run_of
+from lookahead.store.primary import Lane
 
 STEPS = {10: 2 * 3600, 300: 2 * 86400, 3600: 35 * 86400}
 """Activity is counted in intervals of each of these lengths, which are kept for so many seconds."""
@@ -45,8 +45,8 @@ class Backlog(NamedTuple):
 class History:
     """It has connections of its own, so that pages never hold up the saving of runs."""
 
-    def __init__(self, primary: Primary) -> None:
-        self._reads, self._writes = Lane(primary, 2), Lane(primary)
+    def __init__(self, store: PostgresStore) -> None:
+        self._reads, self._writes, self._cipher = Lane(store.primary, 2), Lane(store.primary), store.cipher
 
     async def life(self, run: str) -> Life | None:
         statement = f"SELECT {RUN_COLUMNS}, changes, owners[base + 1:] FROM runs WHERE id = %s"
@@ -54,9 +54,9 @@ class History:
             return None
         changes, owners = found[0][-2:]
         return Life(
-            run_of(found[0]),
+            run_of(found[0], self._cipher),
             [
-                Change(at, state, epoch, cause, data and unpack(bytes.fromhex(data)))
+                Change(at, state, epoch, cause, data and self._cipher.unpack(run, bytes.fromhex(data), UNREADABLE))
                 for at, state, epoch, cause, data in changes
             ],
             [boot.partition("/")[0] for boot in owners],

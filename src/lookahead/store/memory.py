@@ -69,8 +69,10 @@ class Memory:
         [(self._last,)] = await self._lane.run(_MARK, self._names | {"last": self._last})
         with suppress(OSError):
             await asyncio.to_thread(self._save, self._last)
-        if not self._store.seals:
-            [(self._store.seals,)] = await self._lane.run(_BEGIN_SEALING, [migrations.number_of("062_marks.sql")])
+        if not self._store.cipher.is_on:
+            [(self._store.cipher.is_on,)] = await self._lane.run(
+                _BEGIN_SEALING, [migrations.number_of("062_marks.sql")]
+            )
 
     def _save(self, mark: int) -> None:
         self._mark.touch(0o600)

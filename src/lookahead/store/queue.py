@@ -24,6 +24,7 @@ from lookahead.core.limits import PASSED
 from lookahead.core.sealing import Seal
 from lookahead.core.wire import pack, record, unpack
 from lookahead.store.base import UNFENCED, Ending, Row
+from lookahead.store.cipher import UNREADABLE, Cipher
 from lookahead.store.postgres import TURN
 from lookahead.store.primary import Lane, Primary
 from lookahead.store.search import words_of
@@ -38,6 +39,7 @@ _OPEN = f"{_REOPEN}, opening = %(ticket)b, opened = now()"
 _IN_TURN = f"{TURN} = coalesce(%(turn)s, {TURN})"
 _CANCEL = "UPDATE runs SET state = 'cancelled', ending = NULL, ended = now()"
 _STOPPABLE = ["queued", "running", "parked"]
+_NO_JOB = Job("", "")  # For one that was encrypted under another secret, as its environment then was.
 _CANCEL_PAGE = 2000
 _IDLE_LINES = 200  # Of one submitter's lines with no run going, only so many are looked at.
 _LINES = f"""
@@ -102,9 +104,9 @@ def _allows_more(job: Job, before: Job, limit: str | None) -> bool:
 class Queue:
     """One gateway's side. A statement may run twice, so a claim can be made and its answer lost: see `owned`."""
 
-    def __init__(self, primary: Primary, boot: str, key: bytes) -> None:
+    def __init__(self, primary: Primary, boot: str, key: bytes, cipher: Cipher) -> None:
         self._lane, self._submits = Lane(primary, 2), Lane(primary, 4)  # A flood of submits holds up no takeover.
-        self._boot, self._seal = boot, Seal(key)
+        self._boot, self._seal, self._cipher = boot, Seal(key), cipher
         self.waited = 0.0  # Seconds that the runs which this gateway has claimed had spent in the queue.
         self.on_submitted: Callable[[str], None] = lambda run: None
 
@@ -112,11 +114,14 @@ class Queue:
         self, run: str, job: Job, env: Mapping[str, str], take: bool, base: int | None = None
     ) -> tuple[bool, Claim | None]:
         """Whether the run is new, and with `take`, perhaps its first claim. Raises `Superseded` for a wrong `base`."""
-        ticket, packed = os.urandom(16), pack(job)
+        ticket, packed = os.urandom(16), self._cipher.pack(run, job)
         values = {"run": run, "ticket": ticket, "job": packed, "me": self._boot, "take": take, "bundle": job.bundle}
-        values |= {"title": pack((job.script, job.args)), "env": self._seal.close(run, pack(dict(env)))}
+        values |= {
+            "title": self._cipher.pack(run, (job.script, job.args)),
+            "env": self._seal.close(run, pack(dict(env))),
+        }
         values |= {"submitter": job.submitter, "priority": job.priority, "program": job.program}
-        values |= {"words": words_of(run, job.script, job.args, job.submitter), "base": base}
+        values |= {"words": words_of(run, job.script, job.args, job.submitter, self._cipher), "base": base}
         try:
             [(base, made_by, other, state, epoch, ending)] = await self._submits.run(
                 f"""
@@ -146,16 +151,17 @@ class Queue:
             raise NoBundle(f"the store has no folder with hash {job.bundle}: upload it, then submit again") from None
         if made_by is None:
             raise Superseded(base)
-        limit = unpack(ending).notes.get(PASSED) if state == "finished" else None
-        if other is not None and _allows_more(job, before := unpack(other), limit):
+        limit = self._cipher.unpack(run, ending, UNREADABLE).notes.get(PASSED) if state == "finished" else None
+        before = job if other is None else self._cipher.unpack(run, other, _NO_JOB)
+        if _allows_more(job, before, limit):
             raised = before._replace(time_limit=job.time_limit, memory_limit=job.memory_limit)
             await self._submits.run(
                 f"UPDATE runs SET {_OPEN}, job = %(job)b "
                 "WHERE id = %(run)s AND base = %(base)s AND state = 'finished' AND job = %(before)b",
-                {"run": run, "base": base, "ticket": ticket, "job": pack(raised), "before": other},
+                {"run": run, "base": base, "ticket": ticket, "job": self._cipher.pack(run, raised), "before": other},
             )
             return await self.submit(run, job, env, False, base)
-        if other is not None and _essence(unpack(other)) != _essence(job):
+        if _essence(before) != _essence(job):
             raise Conflict(
                 f"run {run} was submitted before with other code, arguments or settings: "
                 "choose another --run-id, or submit exactly the same again to follow that run"
@@ -223,7 +229,14 @@ class Queue:
     def _claims(self, found: Sequence[tuple[Any, ...]]) -> list[Claim]:
         self.waited += sum(max(0.0, row[-1]) for row in found)
         return [
-            Claim(run, epoch, unpack(job), self._unseal(run, env), unpack(crashes) if crashes else Crashes(), base)
+            Claim(
+                run,
+                epoch,
+                self._cipher.unpack(run, job, _NO_JOB),
+                self._unseal(run, env),
+                unpack(crashes) if crashes else Crashes(),
+                base,
+            )
             for _, run, epoch, job, env, crashes, base, _ in sorted(found)
         ]
 
@@ -254,7 +267,7 @@ class Queue:
         await self._lane.run(
             "UPDATE runs SET state = 'failed', ending = %b, ended = now() "
             "WHERE id = %s AND epoch = %s AND state = 'running'",
-            [pack(Ending(1, None, {"error": reason})), run, epoch],
+            [self._cipher.pack(run, Ending(1, None, {"error": reason})), run, epoch],
         )
 
     async def owned(self, among: Sequence[str] | None = None) -> dict[str, int]:
@@ -276,7 +289,7 @@ class Queue:
 
     async def job(self, run: str) -> Job | None:
         found = await self._lane.run("SELECT job FROM runs WHERE id = %s", [run], barrier=False)
-        return unpack(found[0][0]) if found else None
+        return self._cipher.unpack(run, found[0][0]) if found else None
 
     async def cancel(self, run: str, turn: str | None = None) -> None:
         await self._lane.run(
@@ -298,7 +311,10 @@ class Queue:
             {"states": (states := [each for each in _STOPPABLE if state in (None, each)]), "name": submitter},
             barrier=False,
         )
-        chosen, cancelled = [run for run, title in found if script is None or unpack(title)[0] == script], []
+        chosen, cancelled = (
+            [run for run, title in found if script is None or self._cipher.title(run, title)[0] == script],
+            [],
+        )
         for start in range(0, len(chosen), _CANCEL_PAGE):
             cancelled += await self._submits.run(
                 f"""

@@ -6,10 +6,10 @@ import re
 from collections.abc import Sequence
 from typing import Any, NamedTuple
 
-from lookahead.core.wire import unpack
 from lookahead.store.base import Run
-from lookahead.store.postgres import RUN_COLUMNS, run_of
-from lookahead.store.primary import Lane, Primary
+from lookahead.store.cipher import Cipher
+from lookahead.store.postgres import RUN_COLUMNS, PostgresStore, run_of
+from lookahead.store.primary import Lane
 
 FIELDS = ("id", "script", "argument", "submitter")
 ORDERS = ("newest", "oldest", "longest", "shortest")
@@ -41,16 +41,28 @@ def _words(text: str) -> list[str]:
     return list(dict.fromkeys(word[:_LONGEST_WORD] for word in _WORD.findall(text.casefold())))[:MOST_WORDS]
 
 
-def words_of(run: str, script: str, args: Sequence[str], submitter: str) -> list[str]:
-    """Each word has the number of its field before it."""
+def words_of(run: str, script: str, args: Sequence[str], submitter: str, cipher: Cipher) -> list[str]:
     fields = run, script, " ".join(args)[: MOST_WORDS * _LONGEST_WORD], submitter
-    return [f"{number}{word}" for number, text in enumerate(fields) for word in _words(text)]
+    return [
+        _forms(field, word, cipher)[-1 if cipher.is_on else 0]
+        for field, text in zip(FIELDS, fields, strict=True)
+        for word in _words(text)
+    ]
 
 
-def _wanted(query: Query) -> str:
+def _forms(field: str, word: str, cipher: Cipher) -> list[str]:
+    """In clear, after the number of its field. An argument may be a secret, so it also has a form that hides it."""
+    clear = f"{FIELDS.index(field)}{word}"
+    return [clear, f"{len(FIELDS)}{cipher.blind(word)}"] if field == "argument" else [clear]
+
+
+def _wanted(query: Query, cipher: Cipher) -> str:
     """As a tsquery. A word has only letters and digits, so it cannot leave its quotes."""
-    numbers = [number for number, field in enumerate(FIELDS) if query.field in ("", field)]
-    choices = (" | ".join(f"'{number}{word}':*" for number in numbers) for word in _words(query.text))
+    fields = [field for field in FIELDS if query.field in ("", field)]
+    choices = (
+        " | ".join(f"'{form}':*" for field in fields for form in _forms(field, word, cipher))
+        for word in _words(query.text)
+    )
     return " & ".join(f"({choice})" for choice in choices)
 
 
@@ -74,12 +86,12 @@ def _ordered(query: Query, source: str, limit: int) -> str:
 
 
 class Search:
-    def __init__(self, primary: Primary) -> None:
-        self._lane = Lane(primary, 2)
+    def __init__(self, store: PostgresStore) -> None:
+        self._lane, self._cipher = Lane(store.primary, 2), store.cipher
 
     async def page(self, query: Query, size: int) -> tuple[list[Run], Cursor | None]:
         """The runs, and the start of the next page if there is one."""
-        wanted = _wanted(query)
+        wanted = _wanted(query, self._cipher)
         if query.text.strip() and not wanted:
             return [], None
         if not wanted:
@@ -100,15 +112,15 @@ class Search:
                 ) matches"""
                 found = await self._read(query, _ordered(query, matches, size + 1), size)
         if len(found) <= size:
-            return [run_of(row) for row in found], None
+            return [run_of(row, self._cipher) for row in found], None
         last = found[size - 1]
-        return [run_of(row) for row in found[:size]], Cursor(
+        return [run_of(row, self._cipher) for row in found[:size]], Cursor(
             query.after.now if query.after else last[-2], last[-1], last[0]
         )
 
     async def _read(self, query: Query, ordered: str, size: int) -> list[Any]:
         way = "DESC" if query.order in ("newest", "longest") else "ASC"
-        values = {"wanted": _wanted(query), "state": query.state, "now": None}
+        values = {"wanted": _wanted(query, self._cipher), "state": query.state, "now": None}
         return await self._lane.run(
             f"""
             SELECT {RUN_COLUMNS}, (extract(epoch FROM now()) * 1e6)::bigint, (extract(epoch FROM value) * 1e6)::bigint
@@ -127,7 +139,10 @@ class Search:
             barrier=False,
         )
         if found:
-            texts = [" ".join(words_of(run, *unpack(title), submitter)) for run, title, submitter in found]  # type: ignore[call-arg]
+            texts = [
+                " ".join(words_of(run, *self._cipher.title(run, title), submitter, self._cipher))
+                for run, title, submitter in found
+            ]
             await self._lane.run(
                 "UPDATE words SET words = array_to_tsvector(string_to_array(text, ' ')) "
                 "FROM unnest(%b::text[], %b::text[]) made (id, text) WHERE run = id",

@@ -29,7 +29,7 @@ _LAST_SAVE_SECONDS = 0.5
 def mounter(config: Config, gateway: Node) -> Callable[[web.Application, Desk], None]:
     def mount(app: web.Application, desk: Desk) -> None:
         session = open_session(config, gateway)
-        fleet, history, search = Fleet(config, desk, session), History(desk.store.primary), Search(desk.store.primary)
+        fleet, history, search = Fleet(config, desk, session), History(desk.store), Search(desk.store)
         activity = Activity(desk, history, search, fleet)
         metrics = Metrics(desk, fleet, history, activity)
         pages = Pages(config, gateway, desk, fleet, history, search)

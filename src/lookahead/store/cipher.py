@@ -1,0 +1,72 @@
+"""Encrypts what the cluster's store holds of a run: its record and output, its job and title, and how it ended.
+
+Earlier releases stored all of that in clear. So whatever lacks the mark of encryption is read as it is.
+"""
+
+from __future__ import annotations
+
+import hmac
+from base64 import urlsafe_b64encode
+from typing import Any
+
+from lookahead.core.errors import UsageError
+from lookahead.core.limits import PASSED
+from lookahead.core.sealing import Seal
+from lookahead.core.wire import pack, unpack
+from lookahead.store.base import SEALED, Ending, Kind, Row
+
+_SEALED_OUTPUT = SEALED + b"\xffsealed\x00"  # Output in clear can begin with any byte.
+_FLAG = pack(PASSED)  # The store's statements look for this in an ending.
+_ANOTHER_SECRET = "encrypted under another secret: restore that secret"
+UNREADABLE = Ending(1, None, {"error": f"its ending was {_ANOTHER_SECRET}"})
+
+
+class Cipher:
+    def __init__(self, key: bytes | None = None) -> None:
+        self._seal = Seal(key) if key else None
+        self._words_key = hmac.digest(key or b"", b"words", "sha256")
+        self.is_on = False  # Until then it only reads, since gateways of 0.2.0 could not.
+
+    def close_row(self, run: str, row: Row) -> Row:
+        if not (self.is_on and self._seal and row.data):
+            return row
+        return row._replace(data=_mark(row) + self._seal.close(_row_name(run, row), row.data))
+
+    def open_row(self, run: str, row: Row) -> Row:
+        if not (self._seal and row.data.startswith(mark := _mark(row))):
+            return row
+        if (data := self._seal.open(_row_name(run, row), row.data[len(mark) :])) is None:
+            raise UsageError(f"the record of run {run} was {_ANOTHER_SECRET}")
+        return row._replace(data=data)
+
+    def pack(self, run: str, value: object) -> bytes:
+        """For a column of `runs`."""
+        if not (self.is_on and self._seal):
+            return pack(value)
+        flag = _FLAG if isinstance(value, Ending) and value.has_passed_limit else b""
+        return SEALED + flag + self._seal.close(f"run {run}", pack(value))
+
+    def unpack(self, run: str, stored: bytes, otherwise: Any = None) -> Any:
+        """Gives `otherwise` if it was encrypted under another secret, so that one such run spoils no list of them."""
+        if not stored.startswith(SEALED):
+            return unpack(stored)
+        data = self._seal and self._seal.open(f"run {run}", stored[len(SEALED) :].removeprefix(_FLAG))
+        return unpack(data) if data else otherwise
+
+    def title(self, run: str, stored: bytes) -> tuple[str, tuple[str, ...]]:
+        """A run's script and arguments."""
+        script, args = self.unpack(run, stored, ("(encrypted)", ()))
+        return script, args
+
+    def blind(self, word: str) -> str:
+        """A keyed hash of each of a word's beginnings, in a row. So the result begins with that for any of them."""
+        beginnings = (word[:end].encode() for end in range(1, len(word) + 1))
+        return urlsafe_b64encode(b"".join(hmac.digest(self._words_key, it, "sha256")[:6] for it in beginnings)).decode()
+
+
+def _mark(row: Row) -> bytes:
+    return _SEALED_OUTPUT if row.kind == Kind.OUTPUT else SEALED
+
+
+def _row_name(run: str, row: Row) -> str:
+    return f"{row.kind:d} {row.number} {row.key} {run}"
