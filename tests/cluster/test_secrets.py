@@ -252,11 +252,7 @@ def test_what_a_run_was_given_printed_and_parked_on_is_in_no_backup(cluster, scr
         import os, sys
         print(sys.argv[1], input(), flush=True)
         print(sys.argv[1], file=sys.stderr, flush=True)
-        from lookahead import tool
-        @tool
-        def pay(account):
-            os.system(f"kill -9 {os.getpid()} # {account}")
-        pay(sys.argv[1])
+        os.system(f"kill -9 $PPID # {sys.argv[1]}")
     """)
     done = scripts.submit(cluster, script, word, options=["--run-id", run], stdin=word)
     assert (done.code, done.stdout) == (75, f"{word} {word}\n") and word in client.show(run).ending.park.reason
