@@ -6,6 +6,7 @@ import sys
 
 import pytest
 
+from lookahead.cli.cluster import cluster
 from lookahead.cluster import layout, programs
 from lookahead.core.config import Quota, load
 from lookahead.core.errors import UsageError
@@ -100,3 +101,10 @@ def test_root_adds_a_runner_for_systemd_and_the_nodes_can_still_read_the_file(pa
     assert subprocess.run(command, capture_output=True, text=True).stdout == "runner2\n"
     assert (path.stat().st_uid, path.stat().st_gid, path.stat().st_mode & 0o777) == (1234, 5678, 0o600)
     assert not (path.parent / "run").exists()
+
+
+def test_up_keeps_the_limits_that_it_is_not_given(tmp_path, monkeypatch):
+    monkeypatch.setattr("lookahead.cluster.control.up", lambda config: None)
+    for options in "--quota=model=16,600rpm --cancellable=model", "--quota=model=32", "--quota=model=9000tpm":
+        cluster.main(["up", "--dir", str(tmp_path), *options.split()], standalone_mode=False)
+    assert load(tmp_path).quotas == {"model": Quota(32, True, 600, 9000)}

@@ -13,6 +13,7 @@ import pytest
 from support.clusters import Cluster, discard_disks
 from support.replicas import Replicas
 from support.scripts import TOOLS
+from support.stores import joined
 from support.waiting import wait_until
 
 import lookahead
@@ -20,6 +21,7 @@ from lookahead import Client
 from lookahead.cluster.programs import postgres_folder
 from lookahead.core.config import load
 from lookahead.store.base import Kind
+from lookahead.store.memory import Memory
 
 SECRET = "the-secret-of-the-stored-cluster"  # As in released/make.py.
 CHAIN = """
@@ -92,6 +94,17 @@ def test_a_released_store_opens_whole_and_its_unfinished_runs_go_on(tmp_path, du
         finally:
             cluster.command("down")
             discard_disks(tmp_path)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only folders are encrypted at the upgrade")
+async def test_what_an_earlier_release_stored_is_encrypted_after_the_upgrade(tmp_path):
+    with closing(Replicas()) as replicas:
+        replicas.sql(
+            gzip.decompress(Path(__file__).with_name("released").joinpath("0.2.0.sql.gz").read_bytes()).decode()
+        )
+        async with joined(replicas.conninfo("postgres"), "gateway1/new") as store:
+            await Memory(store, str(tmp_path), "gateway1/new").begin()
+            assert not replicas.sql("SELECT run FROM records WHERE position('told' IN data) > 0")
 
 
 def test_a_rolling_upgrade_and_a_step_back_disturb_no_run(start_cluster, scripts, tmp_path, monkeypatch):

@@ -277,7 +277,8 @@ def _quotas(sizes: tuple[str, ...], cancellable: tuple[str, ...], before: dict[s
     slots, rates = parse_quotas(sizes)
     quotas = dict(before)
     for name in [*slots, *rates]:
-        quotas[name] = Quota(slots.get(name), before.get(name, Quota()).cancellable, *rates.get(name, (None, None)))
+        given = Quota(slots.get(name), False, *rates.get(name, (None, None)))._asdict()
+        quotas[name] = before.get(name, Quota())._replace(**{limit: size for limit, size in given.items() if size})
     for name in cancellable:
         if name not in quotas and (meant := likeliest(name, quotas.keys() - cancellable)):
             raise UsageError(f"--cancellable {name}: no quota has that name; did you mean {meant}?")
