@@ -16,6 +16,9 @@ record is the order in which the baton was taken. So what happens between two wa
 | Before each turn, read every thread's state from /proc | Right, but 400 calls took 22 to 37 s on a loaded machine. The first guess was that too many threads were read. The cause was that a replay is traced, so each system call costs two switches. |
 | Track who waits on a `threading.Condition`, and read /proc only for a thread that blocks elsewhere | Kept. The same 400 calls took 7.7 s under that load. |
 | Order locks by patching the built-in type | Rejected: it would slow every lock, and reach the runtime's own. The script's own locks get a stand-in. |
+| Make trio's tasks strands, with a baton and no reversing of batches | Taken back. Four scripts with no timeout went from wrong to right, 5 of 5 each. But one with `move_on_after` went wrong 5 of 5, since trio's deadlines run on while a task waits for its turn. Ordering them takes trio's private heap of deadlines. |
+
+Threads that race on a plain variable cannot be put in order, short of running one at a time, since nothing shows the race.
 
 ## Cost
 

@@ -8,7 +8,7 @@ from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
 import pytest
 
 PRELUDE = """
-import asyncio, datetime, httpx, logging, select, selectors, subprocess, threading, uuid
+import asyncio, ctypes, datetime, httpx, logging, queue, select, selectors, subprocess, threading, uuid
 from concurrent.futures import ThreadPoolExecutor
 
 FIRST, URL, seen = "CRASH" in os.environ, os.environ["URL"], []
@@ -150,6 +150,92 @@ worker.start(), FIRST or gates[1].wait()
 seen.append(lock.acquire(timeout=0.01))
 gates[0].set(), worker.join()
 """,
+    "a condition whose wait ran out": """
+worker = threading.Thread(target=lambda: (FIRST and gates[0].wait(), gates[1].set()))
+worker.start(), FIRST or worker.join()
+with (condition := threading.Condition()):
+    seen.append(condition.wait_for(gates[1].is_set, 0.01))
+gates[0].set(), worker.join()
+""",
+    **{
+        f"{name} whose wait ran out before a call ended": f"""
+import multiprocessing.pool
+barrier, full = threading.Barrier(2), queue.Queue(1)
+full.put(0)
+job = multiprocessing.pool.ThreadPool(1).apply_async(lambda: (tool(lambda: FIRST and gates[0].wait())(), {then}))
+try:
+    seen.append({wait})
+except Exception as error:
+    seen.append(type(error).__name__)
+gates[0].set(), job.wait()
+"""
+        for name, wait, then in [
+            ("a barrier", "barrier.wait(1)", "barrier.wait()"),
+            ("a full queue", "full.put(1, timeout=1)", "full.get()"),
+            ("a pool's result", "job.get(1)", "0"),
+        ]
+    },
+    **{
+        f"workers of {name}": f"""
+import multiprocessing.pool
+def job(n):
+    tool(abs)(n), together.wait()
+    return threading.current_thread().name
+def of_queue(jobs=queue.Queue(), done=queue.Queue()):
+    def work():
+        while True:
+            done.put(((n := jobs.get()), job(n)))
+    [threading.Thread(target=work, daemon=True).start() for _ in range(6)]
+    return lambda _, ns: [jobs.put(n) for n in ns] and sorted(done.get() for _ in ns)
+together, each = threading.Barrier(6), {each}
+for _ in range(5):
+    seen.extend(each(job, range(6)))
+"""
+        for name, each in {
+            "a queue": "of_queue()",
+            "an executor": "ThreadPoolExecutor(6).map",
+            "a thread pool": "multiprocessing.pool.ThreadPool(6).imap",
+        }.items()
+    },
+    "commands that threads wait for": """
+last = subprocess.Popen(["cat"], stdin=subprocess.PIPE)
+first = subprocess.Popen(["true"])
+side_by_side(
+    lambda: (FIRST and gates[0].wait(), last.communicate(), seen.append("last")),
+    lambda: (FIRST or select.select([], [], [], 1), first.wait(), seen.append("first"), gates[0].set()),
+)
+""",
+    "commands that tasks wait for": """
+async def one(n, after):
+    child = await asyncio.create_subprocess_shell(f"while [ ! -e {after} ]; do sleep 0.01; done; echo {n}", stdout=-1)
+    seen.append(await child.communicate())
+    FIRST and ctypes.CDLL(None).mkdir(f"{os.environ['NOTES']}.{n}".encode(), 0o700)
+async def main():
+    await asyncio.gather(*(one(n, f"$NOTES.{n + 1}" if n < 3 else "/") for n in range(4)))
+asyncio.run(main())
+""",
+    "a command that was late, and was killed": """
+async def main():
+    child = await asyncio.create_subprocess_shell("echo begun; exec sleep 999", stdout=-1)
+    seen.append(await child.stdout.readline())
+    try:
+        seen.append(await asyncio.wait_for(child.communicate(), 1))
+    except TimeoutError:
+        seen.append(child.returncode), child.kill(), seen.append(await child.wait())
+asyncio.run(main())
+""",
+    "a command whose output came too late": """
+async def main():
+    child = await asyncio.create_subprocess_shell("until [ -e $NOTES.go ]; do sleep 0.01; done; echo x", stdout=-1)
+    try:
+        async with asyncio.timeout(1):
+            seen.append(await child.stdout.readline())
+    except TimeoutError:
+        FIRST and ctypes.CDLL(None).mkdir(f"{os.environ['NOTES']}.go".encode(), 0o700)
+        seen.append(["late", await child.stdout.read()]), await child.wait()
+asyncio.run(main())
+""",
+    "clocks by their numbers": "seen += time.thread_time(), time.clock_gettime_ns(0), time.clock_gettime(7)",
     "a thread that reads the clock often": """
 side_by_side(lambda: seen.append(sum(time.time_ns() for _ in range(3000))))
 """,
@@ -322,19 +408,35 @@ side_by_side(lambda: add(0), lambda: add(1))
     assert crash(attempts, env) == attempts.finish(env=env)
 
 
-@pytest.mark.xfail(reason="the outcome of a timed wait on a condition or a barrier is not recorded")
-def test_a_conditions_wait_that_ran_out_does_so_again(attempts, env):
-    attempts.write(
-        PRELUDE
-        + """
-worker = threading.Thread(target=lambda: (FIRST and gates[0].wait(), gates[1].set()))
+@pytest.mark.xfail(reason="trio's tasks, and waits on a queue that is written in C, have no place in the order")
+@pytest.mark.parametrize(
+    "script",
+    [
+        """
+import trio
+async def one(n):
+    await trio.to_thread.run_sync(lambda: n == FIRST or gates[0].wait())
+    seen.append(n), gates[0].set()
+async def main():
+    async with trio.open_nursery() as nursery:
+        nursery.start_soon(one, 0), nursery.start_soon(one, 1)
+trio.run(main)
+""",
+        """
+jobs = queue.SimpleQueue()
+worker = threading.Thread(target=lambda: (FIRST and gates[0].wait(), jobs.put("in time")))
 worker.start(), FIRST or worker.join()
-with (condition := threading.Condition()):
-    seen.append(condition.wait_for(gates[1].is_set, 0.01))
+try:
+    seen.append(jobs.get(timeout=0.01))
+except queue.Empty:
+    seen.append("late")
 gates[0].set(), worker.join()
-"""
-        + END
-    )
+""",
+    ],
+    ids=["trio", "SimpleQueue"],
+)
+def test_other_waits_end_as_they_did(attempts, env, script):
+    attempts.write(PRELUDE + script + END)
     assert crash(attempts, env) == attempts.finish(env=env)
 
 

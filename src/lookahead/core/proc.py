@@ -5,6 +5,7 @@ from __future__ import annotations
 import _socket
 from os import O_RDONLY, close, getuid, listdir, read, sysconf
 from os import open as open_fd  # Bound now, as a script may replace these.
+from time import clock_gettime as clock_gettime  # The same goes for this, which a shadow reads.
 
 TYPE_CHECKING = False
 if TYPE_CHECKING:

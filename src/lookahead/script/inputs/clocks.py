@@ -12,6 +12,7 @@ from __future__ import annotations
 
 import sys
 import time
+from functools import partial
 from itertools import repeat, starmap
 
 from lookahead.core.threads import RLock, get_ident
@@ -229,6 +230,13 @@ class _Clock:
         return _Series(f"clock.{self._name}.{package}.{function}", package)
 
 
+def _read_by_number(recorder: Recorder, real: Any, readers: dict[int, Callable[[], float]], /, *args: Any) -> Any:
+    now = real(*args)
+    if read := readers.get(args[0]):
+        return read()
+    return recorder.recorded(f"clock.{args[0]}", lambda: now) if _is_scripts(sys._getframe(1)) else now
+
+
 class Clocks:
     """Creating it replaces the clocks in `time` and `datetime`."""
 
@@ -240,11 +248,20 @@ class Clocks:
             counter = _Clock("counter", "perf_counter", recorder, steady=True)
             counter.tie_to(wall)
         cpu = _Clock("cpu", "process_time", recorder, steady=True)
+        thread = _Clock("thread", "thread_time", recorder, steady=True)
         calendar = _Clock("calendar", "time", recorder, steady=False)
-        self._all = tuple(dict.fromkeys((wall, monotonic, counter, cpu, calendar)))
+        self._all = tuple(dict.fromkeys((wall, monotonic, counter, cpu, thread, calendar)))
         calendar_functions.install(calendar.reader(2))
-        for name, clock in ("time", wall), ("monotonic", monotonic), ("perf_counter", counter), ("process_time", cpu):
+        named = {"time": wall, "monotonic": monotonic, "perf_counter": counter, "process_time": cpu}
+        for name, clock in (named | {"thread_time": thread}).items():
             clock.stand_ins += replace(time, name, clock.reader(1, 1e9)), replace(time, f"{name}_ns", clock.reader(1))
+        numbered = {
+            time.CLOCK_REALTIME: wall, time.CLOCK_MONOTONIC: monotonic,
+            time.CLOCK_PROCESS_CPUTIME_ID: cpu, time.CLOCK_THREAD_CPUTIME_ID: thread,
+        }  # fmt: skip
+        for name, unit in ("clock_gettime", 1e9), ("clock_gettime_ns", 0):
+            readers = {number: clock.reader(2, unit) for number, clock in numbered.items()}
+            replace(time, name, partial(_read_by_number, recorder, getattr(time, name), readers))
         if sessions := sys.modules.get("requests.sessions"):  # Imported in advance by a runner.
             sessions.preferred_clock = time.time  # type: ignore[attr-defined]
 

@@ -56,6 +56,11 @@ class Order:
     def is_over(self) -> bool:
         return not self._due
 
+    @property
+    def has_given_up(self) -> bool:
+        """Whether some recorded wait did not come."""
+        return self._patience != _PATIENCE
+
     def awaits_timer(self) -> bool:
         """Whether a timer that ran out in the record has been set again, and has yet to."""
         return any(wait in self._due for wait in list(self._set_until))
@@ -119,7 +124,7 @@ class Order:
 
     def skip_locks(self, name: int, until: object = None) -> None:
         """A strand has gone past these without taking them, as when another has just done what the lock guards."""
-        while (first := self._first_of(name)) != until and _is_lock(first):
+        while (first := self.first_of(name)) != until and _is_lock(first):
             self.leave(first)
 
     def note_lock(self, wait: tuple[object, ...], is_replaying: bool) -> None:
@@ -177,7 +182,7 @@ class Order:
     def _await_timeout(self, strand: Strand) -> Iterator[Bell]:
         """If the next thing on record for this task is that its time ran out, its present wait did not end before."""
         if strand.name in self._timeouts.values():
-            first = self._first_of(strand.name)
+            first = self.first_of(strand.name)
             bell, deadline = Bell(), self._set_until.get(first, 0) + _LONGEST_LOCK
             while first in self._timeouts and monotonic() < deadline:
                 self.baton.rest_unless_in_loop()
@@ -206,7 +211,7 @@ class Order:
                 is_asleep = self._due.get(head) in self._strands.asleep or now < self._set_until.get(head, 0)
                 if head is not last or is_asleep:
                     last, since, idle_since, worked = head, now, now, cpu
-                elif now > idle_since + (_LONGEST_LOCK if head in self._arrived else self._patience):
+                elif now > idle_since + (_LONGEST_LOCK if self._may_get_lock(head) else self._patience):
                     if cpu - worked > self._patience / 4 and now < since + _LONGEST_WORK:
                         idle_since, worked = now, cpu
                     else:
@@ -225,7 +230,12 @@ class Order:
                 if was_watcher and self._bells:
                     next(iter(self._bells)).ring()
 
-    def _first_of(self, name: int) -> object:
+    def _may_get_lock(self, head: object) -> bool:
+        """Whether the thread whose turn it is waits for a lock, and another is free to release that."""
+        with self._journal.lock:
+            return head in self._arrived and sum(bell.blocks for bell in self._bells) < origin.other_threads()
+
+    def first_of(self, name: int) -> object:
         with self._journal.lock:
             waits = self._own.get(name) or deque()
             while waits and waits[0] not in self._due:

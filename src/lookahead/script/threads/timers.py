@@ -21,6 +21,7 @@ if TYPE_CHECKING:
     from typing import Any
 
     from lookahead.script.interfaces import Runtime
+    from lookahead.script.threads.strands import Strand
 
 _STAND_INS = "lookahead.script.ordering."  # The one for `asyncio.sleep` is there.
 _GO_BETWEENS = "asyncio.", "anyio.", "contextlib", "tenacity"  # They set timers for the script, not for themselves.
@@ -53,7 +54,7 @@ def _order(runtime: Runtime, asyncio: Any, kind_of_loop: Any, setter: str) -> No
         wait = scope.number, strand.name, *["timer"] * is_new, number
         ticks = runtime.order.wake_timer(wait, strand, when - loop.time(), maker != "sleep", is_new)
 
-        fire = partial(_in_turn, runtime, loop, ticks, lambda: handle.cancelled(), partial(callback, *args))
+        fire = partial(in_turn, runtime, loop, ticks, lambda: handle.cancelled(), partial(callback, *args))
         handle: Any = call_at(loop, when, fire, context=context)
         return handle
 
@@ -68,7 +69,7 @@ def _order(runtime: Runtime, asyncio: Any, kind_of_loop: Any, setter: str) -> No
         wait = scope.number, strand.name, "job", strand.next("job", scope.number)
         ticks, given = runtime.order.wake_timer(wait, strand, 0, True, is_new=True), loop.create_future()
         give = partial(asyncio.futures._copy_future_state, job, given)
-        job.add_done_callback(lambda _: _in_turn(runtime, loop, ticks, given.done, give))
+        job.add_done_callback(lambda _: in_turn(runtime, loop, ticks, given.done, give))
         given.add_done_callback(lambda _: given.cancelled() and job.cancel())
         return given
 
@@ -87,7 +88,7 @@ def _unless_stalled(
     return handle
 
 
-def _in_turn(
+def in_turn(
     runtime: Runtime, loop: Any, ticks: Generator[Any], is_off: Callable[[], bool], act: Callable[[], object]
 ) -> None:
     if is_off():
@@ -95,7 +96,12 @@ def _in_turn(
     elif runtime.detached or (bell := next(ticks, None)) is None:
         act()
     else:
-        bell.call_back(loop, partial(copy_context().run, _in_turn, runtime, loop, ticks, is_off, act))
+        bell.call_back(loop, partial(copy_context().run, in_turn, runtime, loop, ticks, is_off, act))
+
+
+def is_scripts(frame: FrameType, strand: Strand) -> bool:
+    """Whether this frame works for the script itself, through at most asyncio and the libraries that wrap it."""
+    return bool(_maker(frame, strand.is_task, _GO_BETWEENS))
 
 
 def _maker(frame: FrameType | None, is_task: bool, packages: tuple[str, ...] = ("asyncio.",)) -> str:

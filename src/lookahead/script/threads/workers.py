@@ -1,0 +1,165 @@
+"""Which of several workers gets a job is chance. It is recorded, and replay gives the job to the same one.
+
+A worker may have its own name, session, account or file, and all of those can reach a call.
+"""
+
+from __future__ import annotations
+
+from time import monotonic
+from weakref import WeakValueDictionary
+
+from lookahead.core.threads import get_ident
+from lookahead.script.journal.trail import Input
+from lookahead.script.patches import wrap
+from lookahead.script.threads.strands import item_name
+
+TYPE_CHECKING = False
+if TYPE_CHECKING:
+    from collections.abc import Callable
+    from typing import Any
+
+    from lookahead.script.interfaces import Runtime
+
+_PATIENCE = 10.0  # For the recorded worker to come for its job. After that, whoever is free gets it.
+_LOOK_AGAIN = 0.25
+_MOST_IDLE_JOBS = 200  # Between two steps of any thread. The rest are not recorded.
+
+
+class Takers:
+    """A job is known by the name of its strand."""
+
+    def __init__(self, runtime: Runtime, threading: Any) -> None:
+        self._runtime, self.changed = runtime, threading.Condition()
+        self._has_given_up = False
+        self._pools: WeakValueDictionary[int, _PoolsQueue] = WeakValueDictionary()  # By the id of their queue.
+
+    @property
+    def is_replaying(self) -> bool:
+        return self._runtime.is_resuming and not (self._has_given_up or self._runtime.detached)
+
+    def of(self, job: int | None) -> int | None:
+        earlier = self._runtime.root.earlier
+        saved = earlier.inputs.get((-1, f"taker.{job}")) if earlier else None
+        return saved[-1] if saved else None
+
+    def note(self, job: int | None, worker: int) -> None:
+        runtime = self._runtime
+        if job is not None and not runtime.detached and self.of(job) != worker:
+            counts = runtime.order.idle_wakes
+            counts[id(self)] = count = counts.get(id(self), 0) + 1
+            if count <= _MOST_IDLE_JOBS:
+                runtime.journal.add(Input(0, -1, f"taker.{job}", worker))
+        if self.is_replaying:
+            with self.changed:
+                self.changed.notify_all()
+
+    def await_own(self, worker: int, next_job: Callable[[], int | None], has_come: Callable[[], object]) -> None:
+        """Waits while the next job is another worker's. Call with `changed` held."""
+        last, since = None, 0.0
+        while self.is_replaying and self.of(job := next_job()) not in (None, worker):
+            if job != last or not has_come():
+                last, since = job, monotonic()
+            elif monotonic() > since + _PATIENCE or self._runtime.order.has_given_up:
+                self._has_given_up = True
+            self.changed.wait(_LOOK_AGAIN)
+
+    def await_item(self, queue: Any, block: bool) -> None:
+        """A thread is about to take an item from a `queue.Queue`."""
+        if self.is_replaying:
+            strands, size = self._runtime.strands, queue.qsize
+            worker = strands.thread_name()
+            with self.changed:
+                self.await_own(worker, lambda: strands.next_item(queue) if block or size() else None, size)
+
+    def note_item(self) -> None:
+        self.note(self._runtime.strands.last_item.get(), self._runtime.strands.thread_name())
+
+    def _share(self, queue: Any, name_of: Callable[[Any], int | None]) -> _PoolsQueue:
+        with self.changed:
+            return self._pools.setdefault(id(queue), _PoolsQueue(self, queue, name_of))
+
+    def follow_executors(self, executors: Any) -> None:
+        """A worker is known by its number in its pool."""
+        strands = self._runtime.strands
+        strands.keep_originals(executors, "_worker")
+        place = executors._worker.__code__.co_varnames.index("work_queue")
+
+        def name_of(future: Any) -> int | None:
+            return strand.name if (strand := strands.of(future)) else None
+
+        @wrap(executors, "_worker")
+        def _(work: Any, *args: Any) -> None:
+            number = executors.threading.current_thread().name.rpartition("_")[2]
+            if number.isdecimal() and not self._runtime.detached:
+                shared = self._share(args[place], lambda job: name_of(job.future))
+                args = *args[:place], _WorkersEnd(shared, int(number)), *args[place + 1 :]
+            work(*args)
+
+        @wrap(executors.ThreadPoolExecutor, "submit")
+        def _(submit: Any, pool: Any, /, *args: Any, **kwargs: Any) -> Any:
+            """Replay's jobs end sooner, so the pool might never start the worker that this one needs."""
+            future = submit(pool, *args, **kwargs)
+            if self.is_replaying and (worker := self.of(name_of(future))):
+                with pool._shutdown_lock:
+                    while len(pool._threads) <= worker < pool._max_workers:
+                        pool._adjust_thread_count()
+            return future
+
+    def follow_thread_pools(self, pools: Any) -> None:
+        strands = self._runtime.strands
+
+        @wrap(pools, "worker")
+        def _(work: Any, jobs: Any, *args: Any) -> None:
+            if get_ident() != self._runtime.main_thread and not self._runtime.detached:
+                jobs = _WorkersEnd(self._share(jobs, lambda job: item_name(*job[:2])), strands.thread_name())
+            work(jobs, *args)
+
+
+class _PoolsQueue:
+    """What the workers of a pool share. Replay holds one job here, since the queue has no way to look at the next."""
+
+    def __init__(self, takers: Takers, queue: Any, name_of: Callable[[Any], int | None]) -> None:
+        self.takers, self.queue, self._name_of = takers, queue, name_of
+        self._held: list[Any] = []
+        self._is_fetching = False
+
+    def get(self, worker: int, block: bool) -> Any:
+        takers = self.takers
+        if self._held or (takers.is_replaying and (block or not self.queue.empty())):
+            job = self._get_own(worker, block)
+        else:
+            job = self.queue.get(block)
+        takers.note(self._name_of(job) if job else None, worker)
+        return job
+
+    def _get_own(self, worker: int, block: bool) -> Any:
+        takers, held = self.takers, self._held
+        while True:
+            with takers.changed:
+                takers.await_own(worker, lambda: self._name_of(held[0]) if held and held[0] else None, lambda: held)
+                if held:
+                    takers.changed.notify_all()
+                    return held.pop()
+                if self._is_fetching:
+                    takers.changed.wait()
+                    continue
+                self._is_fetching = True
+            try:
+                held.append(self.queue.get(block))
+            finally:
+                with takers.changed:
+                    self._is_fetching = False
+                    takers.changed.notify_all()
+
+
+class _WorkersEnd:
+    """What one worker is given in place of its pool's queue."""
+
+    def __init__(self, shared: _PoolsQueue, worker: int) -> None:
+        self._shared, self._worker, self.put = shared, worker, shared.queue.put
+
+    def get(self, block: bool = True) -> Any:
+        return self._shared.get(self._worker, block)
+
+    def get_nowait(self) -> Any:
+        return self.get(False)
