@@ -50,10 +50,7 @@ Three more were only reasoned about:
 
 Each has a test in `tests/early/test_still_open.py`.
 
-- A connection that a package's C code opens and closes between two calls leaves nothing in the process to look at. Seeing
-  it takes tracing every system call of a live run.
-- A package's wait that is over at once cannot be told from the many that HTTP clients and event loops make for themselves.
+- A wait that C code makes, and that is over at once, has no event and no name to replace.
 - Seccomp cannot read a path, so C code can open a named pipe that it was not handed as an argument.
 - A sleep in a side effect is foreseen from its source, and some look like retries.
-- Tracing ids are left out of a request's identity, since each traced request has its own.
 - The runtime's stand-ins for SQLite connections and folder entries have types of their own.

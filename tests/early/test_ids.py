@@ -46,3 +46,25 @@ def test_no_guess_has_a_made_up_call_id(world):
         ask("first"), vote(), vote()
     """)
     assert [one.body for one in world.sent("/vote")] == printed.split()
+
+
+@pytest.mark.parametrize("header", ["traceparent", "sentry-trace"])
+def test_an_answer_that_echoes_a_tracing_id_has_the_scripts(world, header):
+    world.answer = lambda request: request.headers[header]
+    world.awaits = lambda: world.sent("/page")
+    printed = world.run(f"""
+        @tool(prefetch=True)
+        def page(number):
+            own = f"00-{{os.urandom(16).hex()}}-{{os.urandom(8).hex()}}-01"
+            return http("/page", number, {{{header!r}: own}}) == own
+
+        ask("first")
+        print(page(1), page(2), page(3))
+    """)
+    assert printed == "True True True\n"
+
+
+def test_a_traced_request_whose_id_is_not_echoed_is_sent_once_and_early(world):
+    world.awaits = lambda: world.sent("/page")
+    world.run("ask('first')\nlook('/page', None, {'traceparent': os.urandom(16).hex()})")
+    assert len(world.sent("/page")) == 1

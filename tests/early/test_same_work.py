@@ -1,15 +1,18 @@
 """A closed tool's value is taken from a fork only if the call would have given just that."""
 
+import collections
 import gc
 import os
 import pickle
+import random
 import re
 import socket
 import sys
+from operator import setitem as put
 
 import pytest
 
-from lookahead.core import closed
+from lookahead.core import chance, closed
 from lookahead.core.marks import Tool
 
 NOTHING = tuple("no")
@@ -90,3 +93,25 @@ def test_the_key_of_a_tool_that_connects_covers_the_default_timeout():
         assert None is not key != closed.digest_of(tool, (1,), {})
     finally:
         socket.setdefaulttimeout(before)
+
+
+COUNTS = {"a": 1}
+
+
+def takes_away(word):
+    collections.Counter.subtract(COUNTS, [word])
+
+
+def stores(word):
+    put(COUNTS, word, 1)
+
+
+def fails_by_chance(word):
+    if random.random() < 0.5:
+        raise TimeoutError(word)
+
+
+@pytest.mark.parametrize("function", [takes_away, stores, fails_by_chance])
+def test_a_tool_that_changes_a_global_or_fails_by_chance_is_not_closed(function, monkeypatch):
+    monkeypatch.setattr(chance, "is_free", lambda: True)  # The test runner has threads.
+    assert closed.digest_of(tool_of(function), ("a",), {}) is None

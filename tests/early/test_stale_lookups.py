@@ -49,6 +49,30 @@ print(status())
         "cells[0] = 7; print(read(), status())",
     ),
     "C code that the script calls itself": ("import ctypes; act = ctypes.CDLL(None).getpid", "act(); print(status())"),
+    "a connection that a package makes by ctypes": (
+        "import c_writer",
+        "c_writer.send(int(URL.split(':')[2])); print(status())",
+    ),
+    "a package's native client": ("import c_writer; c_writer.load_client()", "print(status())"),
+    "a package's wait that is over at once": ("import c_writer", "c_writer.call(done.wait); print(status())"),
+    "a package's queue": (
+        "import c_writer; (items := queue.Queue()).put(1)",
+        "c_writer.call(items.get); print(status())",
+    ),
+    "a lock that another thread has let go of": (
+        "(held := threading.Lock()).acquire(); (job := threading.Thread(target=held.release)).start(); job.join()",
+        "held.acquire(); print(status())",
+    ),
+    "a lock that another thread has held": (
+        "held = threading.RLock(); ThreadPoolExecutor().submit(lambda: (held.acquire(), held.release())).result()",
+        "with held: print(status())",
+    ),
+    "a semaphore as a signal": (
+        "ready = threading.Semaphore(0); ThreadPoolExecutor().submit(ready.release).result()",
+        "ready.acquire(); print(status())",
+    ),
+    "a short wait for a lock": ("(held := threading.Lock()).acquire()", "held.acquire(timeout=0.001); print(status())"),
+    "a poll object": ("poller = select.poll()", "poller.poll(1); print(status())"),
     "an event that is set already": ("", "done.wait(); print(status())"),
     "a lock that is free": ("lock = open(__file__)", "fcntl.flock(lock, fcntl.LOCK_SH); print(status())"),
     "a short wait for an event": ("", "threading.Event().wait(0.001); print(status())"),
@@ -84,11 +108,23 @@ async def rest():
     ),
 }
 SAVE = """
-import ctypes
+import ctypes, glob, importlib.util, os, shutil, socket, struct
 libc = ctypes.CDLL(None)
 
 def save(path):
     libc.close(libc.creat(path, 0o600))
+
+def send(port):
+    fd = libc.socket(socket.AF_INET, socket.SOCK_STREAM, 0)
+    libc.connect(fd, struct.pack("=H", socket.AF_INET) + struct.pack("!H4B8x", port, 127, 0, 0, 1), 16)
+    libc.close(fd)
+
+def load_client():
+    folder = os.path.dirname(importlib.util.find_spec("uvloop").origin)  # Its library imports `connect`.
+    ctypes.CDLL(shutil.copy(glob.glob(folder + "/loop*.so")[0], os.path.dirname(__file__) + "/client.so"))
+
+def call(function):
+    return function()
 """
 
 

@@ -5,15 +5,8 @@ import pytest
 pytestmark = pytest.mark.xfail(raises=AssertionError)
 
 C_CODE = """
-import ctypes, socket, struct
+import ctypes
 libc = ctypes.CDLL(None)
-
-def send(port):
-    fd = libc.socket(socket.AF_INET, socket.SOCK_STREAM, 0)
-    libc.connect(fd, struct.pack("=H", socket.AF_INET) + struct.pack("!H4B8x", port, 127, 0, 0, 1), 16)
-    libc.write(fd, b"GET /act HTTP/1.0\\r\\n\\r\\n", 21)
-    libc.read(fd, ctypes.create_string_buffer(9), 9)
-    libc.close(fd)
 
 def read(settings):
     return libc.read(libc.open(settings["path"], 2048), ctypes.create_string_buffer(99), 99)
@@ -25,19 +18,10 @@ def package(scripts):
     return f"sys.path.append({str(scripts.write(C_CODE, 'site-packages/c_code.py').parent)!r})\nimport c_code\n"
 
 
-def test_a_lookup_waits_for_a_packages_brief_connection_from_c(world, package):
-    world.answer = lambda request: request.path == "/state" and str(len(world.sent("/act")))
-    world.awaits = lambda: world.sent("/state")
-    send = "c_code.send(int(URL.split(':')[2]) + 0 * len(ask('first')))"
-    world.same(f"{package}{send}\nprint(look('/state'))")
-
-
-def test_a_lookup_waits_for_a_packages_wait_that_is_over_at_once(world, scripts):
-    library = scripts.write("def join(event):\n    event.wait()", "site-packages/jobs.py").parent
+def test_a_lookup_waits_for_a_wait_in_c_that_is_over_at_once(world):
     world.answer = lambda request: request.path == "/state" and world.state.get("first", "too early")
     world.awaits = lambda: world.sent("/state")
-    head = f"sys.path.append({str(library)!r})\nimport jobs\n(done := threading.Event()).set()\n"
-    world.same(head + "ask('first')\njobs.join(done)\nprint(look('/state'))")
+    world.same("import select\nevents = select.epoll()\nask('first')\nevents.poll(0.001)\nprint(look('/state'))")
 
 
 def test_the_shadow_leaves_a_named_pipe_that_a_package_finds_by_itself(world, package):
@@ -63,12 +47,6 @@ def test_lookups_keep_to_a_sleep_in_a_side_effects_bounded_poll(world):
             look("/search", word)
     """)
     assert early == []
-
-
-def test_an_early_response_echoes_the_scripts_tracing_id(world):
-    world.answer = lambda request: request.headers["traceparent"]
-    world.awaits = lambda: world.sent("/page")
-    world.same("ask('first')\nprint(look('/page', None, {'traceparent': (own := os.urandom(8).hex())}) == own)")
 
 
 @pytest.mark.parametrize(

@@ -116,7 +116,6 @@ def test_a_destructor_can_send_as_the_script_exits(attempts):
     assert len(attempts.calls("notify")) == 2
 
 
-@pytest.mark.xfail(reason="the record has ended by the time that modules are cleared", strict=True)
 def test_what_a_destructor_sent_at_exit_is_not_sent_again(attempts):
     attempts.write(DESTRUCTOR)
     attempts.finish(), attempts.finish()

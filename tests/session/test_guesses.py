@@ -7,6 +7,7 @@ import pytest
 from support.waiting import until
 
 from lookahead.core.messages import Call, Exit, Granted, Guess, Leave, Part, Plan, Put, Revoked
+from lookahead.gateway import session
 from lookahead.quota.limit import Limit
 
 
@@ -107,6 +108,26 @@ async def test_with_guesses_wanting_three_times_the_quota(attempt, new_hub, star
     # A run's first call is charged with the time that its seat took, which on a slow machine is enough to count.
     assert hub.counters["calls_needed"] == 48 and hub.counters["needed_waited"] == hub.counters["runs_waited_for_seat"]
     assert bool(sim.stats()["cancelled"]) == cancellable
+
+
+@pytest.mark.parametrize("cancellable", [True, False])
+async def test_no_call_of_a_run_that_has_its_seat_waits(attempt, new_hub, start_sim, monkeypatch, cancellable):
+    monkeypatch.setattr(session, "_SEAT_SECONDS", math.inf)  # With no guess out yet, that is only the machine's speed.
+    sim = start_sim(quota=9, hang_up="at-once" if cancellable else "never", latency={"ask": (0.1, 0.5, 0.03, 0.3)})
+    hub = new_hub(Limit(9, cancellable=cancellable))
+
+    async def work(script):
+        for step in range(12):
+            wrong = [f"wrong {step} {n}" for n in range(7)]
+            script.guess(*wrong, odds=0.3)
+            assert (await script.get(str(step)))[0].head.status == 200
+            script.drop(*wrong)
+        script.tell(Exit(0, {}))
+        await script.session.idle()
+
+    await asyncio.gather(*map(work, [await attempt(hub, sim.url, f"run{n}") for n in range(4)]))
+    assert sim.stats()["refused"] == 0
+    assert hub.counters["calls_needed"] == 48 and hub.counters["needed_waited"] == 0
 
 
 async def test_a_new_run_is_seated_and_served_though_no_guess_ever_ends(attempt, new_hub, start_sim):

@@ -45,5 +45,5 @@ found = {}
 for owner, members in owners():
     for name, value in list(members.items()):
         if is_ours(value):
-            found.setdefault(id(value), f"{owner}.{name}")
+            found.setdefault(id(value.__func__ if type(value) is staticmethod else value), f"{owner}.{name}")
 print(*sorted(found.values()), sep="\n")

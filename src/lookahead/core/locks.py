@@ -5,6 +5,8 @@ from __future__ import annotations
 import _thread
 from functools import partial
 
+from lookahead.core.copies import identity
+
 TYPE_CHECKING = False
 if TYPE_CHECKING:
     from collections.abc import Callable
@@ -12,11 +14,28 @@ if TYPE_CHECKING:
 
 _Plain: Any = _thread.LockType
 _PlainRLock: Any = _thread.RLock
+_holders: dict[int, int] = {}  # By identity: the thread that last held a lock. The script's objects stay as they are.
 
 
 def take(acquire: Callable[..., bool], blocking: Any, timeout: Any, forever: Any) -> bool:
     """The runtime replaces this. `forever` is the timeout that means none."""
     return acquire(blocking, timeout)
+
+
+def on_passing() -> None:
+    """The runtime replaces this. The caller has got a lock from another thread, or has waited for one in vain."""
+
+
+def note_holder(lock: object) -> None:
+    _holders[identity(lock)] = _thread.get_ident()
+
+
+def note_taking(lock: object, blocking: bool, is_taken: bool) -> bool:
+    if _holders.get(identity(lock)) not in (None, _thread.get_ident()) if is_taken else blocking:
+        on_passing()
+    if is_taken:
+        note_holder(lock)
+    return is_taken
 
 
 class _PassesForPlain(type):
@@ -34,17 +53,20 @@ class Lock(metaclass=_PassesForPlain):
 
     def __init__(self) -> None:
         self._plain = _thread.allocate_lock()
+        _holders.pop(identity(self), None)
 
     def acquire(self, blocking: bool = True, timeout: float = -1) -> bool:
-        return take(self._plain.acquire, blocking, timeout, -1)
+        return note_taking(self, blocking, take(self._plain.acquire, blocking, timeout, -1))
 
     def __enter__(self) -> bool:
         return self.acquire()
 
     def release(self) -> None:
+        note_holder(self)
         self._plain.release()
 
     def __exit__(self, *_: object) -> None:
+        note_holder(self)
         self._plain.release()
 
     def __getattr__(self, name: str) -> Any:
@@ -63,7 +85,9 @@ class RLock(_PlainRLock, metaclass=_PassesForPlain):  # type: ignore[misc]
 
     def acquire(self, blocking: bool = True, timeout: float = -1) -> bool:
         plain = partial(_PlainRLock.acquire, self)
-        return bool(plain(blocking, timeout)) if self._is_owned() else take(plain, blocking, timeout, -1)
+        if self._is_owned():
+            return bool(plain(blocking, timeout))
+        return note_taking(self, blocking, take(plain, blocking, timeout, -1))
 
     def __enter__(self) -> bool:
         return self.acquire()

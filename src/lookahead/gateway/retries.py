@@ -39,7 +39,7 @@ class Retries:
         """Whether to discard this try, of which the script has seen nothing yet."""
         verdict, host, now = flight.verdict, flight.host, time.monotonic()
         if verdict is Verdict.FINE:
-            return False
+            return flight.echoes.are_found
         crowded = host is not None and host.was_crowded(flight.stamp, flight.began_early)
         if host and crowded and verdict is Verdict.TIMED_OUT:
             host.timed_out(flight.stamp)
@@ -81,6 +81,8 @@ class Retries:
     def next_guess(self, flight: Flight) -> float | None:
         """In how many seconds a failed guess may be proposed again. None if it has to wait for the script."""
         self._obey(flight)
+        if flight.verdict is Verdict.FINE:  # It has echoed an id, as another try would.
+            return None
         if flight.verdict is Verdict.REFUSED:
             self._refusals += 1
             return 0.0 if self._refusals <= _MOST_REFUSALS else None  # The congestion controller keeps it back.

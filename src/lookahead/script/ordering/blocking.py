@@ -5,8 +5,10 @@ from __future__ import annotations
 import sys
 from functools import partial, wraps
 
+from lookahead.core import locks
 from lookahead.core.copies import identity
 from lookahead.core.marks import without_runtime_frames
+from lookahead.core.threads import get_ident
 from lookahead.script import origin
 from lookahead.script.patches import replace, wrap
 from lookahead.transport.imports import when_imported
@@ -19,11 +21,16 @@ if TYPE_CHECKING:
 
     from lookahead.script.interfaces import Runtime
 
-_STAND_INS = frozenset(
+_STAND_INS = {"lookahead.core.locks"} | {
     f"lookahead.script.{name}"
     for name in ("inputs.readiness", "ordering.blocking", "patches", "runtime", "threads.locks", "threads.races")
-)
+}
 """The modules whose frames may lie between the script's call and the function that waits."""
+_WAIT_FOR_CALLS = frozenset(
+    """aiohttp anthropic botocore httpcore httpcore2 httpx httpx2 langchain_core langgraph lookahead openai tqdm
+    urllib3""".split()
+)
+"""What these wait for is a call, a connection or a thread of their own, and never the world."""
 
 
 def install(runtime: Runtime) -> None:
@@ -32,13 +39,22 @@ def install(runtime: Runtime) -> None:
 
 
 def _is_scripts(may_be_task: bool = False) -> bool:
-    """Whether the script made this call, or with `may_be_task`, whether it is a task by itself, as in `gather`."""
+    """Whether the script made this call, by itself or through a package, or it `may_be_task` and is, as in `gather`."""
     frame: FrameType | None = sys._getframe()
     while frame and frame.f_globals.get("__name__") in _STAND_INS:
         frame = frame.f_back
     if may_be_task and frame and frame.f_globals.get("__name__") == "asyncio.events":
         return True
-    return frame is not None and origin.is_users(frame.f_code.co_filename)
+    caller = frame
+    while frame and not origin.is_users(frame.f_code.co_filename):
+        module = str(frame.f_globals.get("__name__"))
+        package = module.partition(".")[0]
+        if module == "asyncio.events" or (package in _WAIT_FOR_CALLS and module not in _STAND_INS):
+            return False
+        if frame is caller and package in sys.stdlib_module_names:
+            return False
+        frame = frame.f_back
+    return frame is not None
 
 
 def _count(runtime: Runtime, owner: Any, name: str, is_wait: Callable[[Any], object] = lambda _: True) -> None:
@@ -69,11 +85,33 @@ def _threads(runtime: Runtime, threading: Any) -> None:
     runtime.strands.on_start = runtime.waits.hands_over
     _count(runtime, threading.Condition, "wait_for")
     _count(runtime, threading.Thread, "join", partial(_has_only_waited, runtime))
+    _locks(runtime, threading)
+
+
+def _locks(runtime: Runtime, threading: Any) -> None:
+    """Workers pass a lock round all the time, only to guard what they share. So it counts for the main thread alone."""
+
+    def on_passing() -> None:
+        if get_ident() == runtime.main_thread and _is_scripts():
+            runtime.waits.happens()
+
+    def give_permit(release: Any, semaphore: Any, /, *args: Any, **kwargs: Any) -> None:
+        locks.note_holder(semaphore)
+        release(semaphore, *args, **kwargs)
+
+    locks.on_passing = on_passing
+    for kind in threading.Semaphore, threading.BoundedSemaphore:
+        runtime.strands.keep_originals(kind, "release")
+        wrap(kind, "release")(give_permit)
 
 
 def _queues(runtime: Runtime, queue: Any) -> None:
     """With no other thread, a queue is a list. A worker that takes an item is told of waits by whoever put it."""
-    _count(runtime, queue.Queue, "get", lambda _: runtime.strands.are_the_scripts and runtime.waits.is_main)
+
+    def is_wait(_: object) -> bool:
+        return (runtime.strands.are_the_scripts or not origin.is_called_by_script()) and runtime.waits.is_main
+
+    _count(runtime, queue.Queue, "get", is_wait)
     _tell_on_handing_over(runtime, queue.Queue, "put")
 
 
@@ -120,6 +158,24 @@ def _select(runtime: Runtime, select: Any) -> None:
             raise
 
     replace(select, "select", wait)
+    make = select.poll
+    replace(select, "poll", lambda: _Poll(make(), runtime) if _is_scripts() else make())
+
+
+class _Poll:
+    """It passes for a `select.poll` object."""
+
+    def __init__(self, plain: Any, runtime: Runtime) -> None:
+        self._plain, self._runtime = plain, runtime
+        self.register, self.modify, self.unregister = plain.register, plain.modify, plain.unregister
+
+    def poll(self, timeout: float | None = None, /) -> Any:
+        if _is_scripts():
+            self._runtime.waits.happens()
+        return self._plain.poll(timeout)
+
+    def __repr__(self) -> str:
+        return repr(self._plain)
 
 
 def _asyncio(runtime: Runtime, asyncio: Any) -> None:

@@ -78,7 +78,7 @@ def install(threading: Any) -> None:
     threading.Lock, threading.RLock = _Maker("Lock", (), {"__module__": "threading"}), make_rlock
 
     def take_permit(acquire: Any, semaphore: Any, blocking: bool = True, timeout: float | None = None) -> Any:
-        return _take(partial(acquire, semaphore), blocking, timeout, None)
+        return locks.note_taking(semaphore, blocking, _take(partial(acquire, semaphore), blocking, timeout, None))
 
     wrap(threading.Semaphore, "acquire")(take_permit)
     wrap(threading.Semaphore, "__enter__")(take_permit)

@@ -13,7 +13,7 @@ if TYPE_CHECKING:
     from typing import Any
 
 # The native code of these packages only computes, or sends only inside calls that are recorded or heard by the fence.
-_ACCOUNTED_FOR = frozenset(
+ACCOUNTED_FOR = frozenset(
     """PIL anyio anthropic openai httpcore httpx trio truststore
     _brotli _cffi_backend _yaml aiohttp brotlicffi charset_normalizer contourpy cryptography fastuuid frozenlist
     google greenlet grpc hiredis jiter kiwisolver lookahead markupsafe matplotlib msgpack msgspec multidict numpy orjson
@@ -31,12 +31,12 @@ def watch(is_resuming: Callable[[], bool], on_native: Callable[[str], None]) -> 
         elif event == "ctypes.dlopen" and is_resuming():
             packages = origin.modules() - sys.stdlib_module_names
             is_python = args[0] is None and origin.is_chore(sys._getframe())
-            if not (is_python or (packages and packages <= _ACCOUNTED_FOR) or _is_ours()):
+            if not (is_python or (packages and packages <= ACCOUNTED_FOR) or _is_ours()):
                 on_native(str(args[0] or "the C library"))
 
     def check(module: str) -> None:
         package = module.partition(".")[0]
-        if package not in sys.stdlib_module_names and package not in _ACCOUNTED_FOR and "__mypyc" not in package:
+        if package not in sys.stdlib_module_names and package not in ACCOUNTED_FOR and "__mypyc" not in package:
             on_native(module)
 
     for name, module in list(sys.modules.items()):
