@@ -227,9 +227,14 @@ REDIS_CASES = {
         def ring(*_):
             raise TimeoutError
         signal.signal(signal.SIGALRM, ring)
+        def read_late(connection, *args, read=redis.Connection.read_response, **options):
+            if signal.getitimer(signal.ITIMER_REAL)[0]:
+                signal.setitimer(signal.ITIMER_REAL, 0.01), time.sleep(600)
+            return read(connection, *args, **options)
+        redis.Connection.read_response = read_late
         (client := redis.Redis("127.0.0.1", PORT)).ping()
-        signal.alarm(2)
-        print(client.blpop("jobs", 3))
+        signal.alarm(600)
+        print(client.get("jobs"))
         """,
     "a read that a task gave up on": """
         async def wait_and_add():

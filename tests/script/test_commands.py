@@ -336,11 +336,11 @@ def test_an_mcp_server_is_started_again_and_gets_no_request_twice(attempts, mark
     attempts.write(CLIENT.format(mark))
     for place in 1, 3:
         outcome = attempts.run(env={"CRASH": str(place)})
-        if place == 3 and not mark:
+        if place == 3:
             assert "still running" in outcome.stderr
             outcome = attempts.settle("--not-done", env={"CRASH": "3"})
         assert outcome.code not in (0, 75), outcome.stderr
-    last = attempts.run() if mark else attempts.park() and attempts.settle("--not-done")
+    last = attempts.park() and attempts.settle("--not-done")
     assert last.stdout == attempts.finish() == "{'protocolVersion': '1'}\n2\n4\n6\n8\n0\n"
     assert attempts.notes() == list("1234")
 

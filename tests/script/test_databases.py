@@ -589,6 +589,33 @@ TRANSPARENT = {
         """,
 }
 OF_PSYCOPG = {
+    **{
+        f"a {end} by statement inside a block{more}": f"""
+        db.autocommit = {"autocommit" in more}
+        with db.transaction():
+            db.execute("insert into t values (1)")
+            with db.transaction():
+                {"stop()" if "later" in more else "pass"}
+            db.execute("{end}"), db.execute("insert into t values (2)"), stop()
+        with db.transaction():
+            db.execute("insert into t values (3)")
+        """
+        for end, more in [("rollback", ""), ("commit", ", with autocommit"), ("rollback", ", later")]
+    },
+    "a rollback that a block refuses": """
+        with db.transaction():
+            db.execute("insert into t values (1)")
+            for _ in range(2):
+                try:
+                    db.rollback()
+                except driver.ProgrammingError as error:
+                    print(error), stop()
+        """,
+    "a snapshot with no side effect after it": """
+        db.isolation_level = driver.IsolationLevel.REPEATABLE_READ
+        db.execute("select count(*) from t"), stop()
+        print(db.execute("select sum(n) from t").fetchall())
+        """,
     "a row factory that counts": """
         import itertools
         numbers = itertools.count()
@@ -664,6 +691,17 @@ OF_PSYCOPG2 = {
         """,
 }
 OF_MYSQL = {
+    "a snapshot of tables that the script does not write": """
+        cursor.execute("create table pages (n int)"), cursor.execute("select count(*) from pages")
+        with connect() as other:
+            other.cursor().execute("insert into t values (1, 1)"), other.commit()
+        stop()
+        print(cursor.execute("select n from pages"))
+        """,
+    "warnings": """
+        cursor.execute("insert ignore into t values (1, 1), (2, 1)"), print(db.show_warnings()), stop()
+        print(db.show_warnings(), cursor.warning_count)
+        """,
     "a statement whose further results are never asked for": """
         from pymysql.constants.CLIENT import MULTI_STATEMENTS
         db = driver.connect(host="127.0.0.1", port=PORT, user="root", database=NAME, client_flag=MULTI_STATEMENTS)
@@ -737,6 +775,29 @@ DOUBTS = {  # The driver, what it does before the crash, what another client doe
         [],
     ),
     "a snapshot": ("pymysql", ["select count(*) from t"], "insert into {}.t (n) values (5)", []),
+    **{
+        f"the snapshot of {driver}": (
+            driver,
+            [*start, "select count(*) from pages", "other: insert into t (n) values (5)"],
+            "",
+            ["select count(*) from t"],
+        )
+        for driver, level in [("psycopg", ["set transaction isolation level repeatable read"]), ("pymysql", [])]
+        for start in [["create table pages (n int)", "commit", *level]]
+    },
+    "ids from a sequence": ("pymysql", ["create sequence s", "insert into t (n) values (10 + nextval(s))"], "", []),
+    "ids from a column's sequence": (
+        "pymysql",
+        ["create sequence s", "create table drawn (id int default next value for s)", "insert into drawn values ()"],
+        "",
+        [],
+    ),
+    "the warnings of a committed write": (
+        "pymysql",
+        ["insert ignore into t values (5, 5), (6, 5)", "commit"],
+        "",
+        ["show warnings"],
+    ),
     "a computed variable": ("pymysql", ["set @id = uuid()", "commit"], "", []),
     "a procedure's parameter": (
         "pymysql",
@@ -789,6 +850,18 @@ def test_what_cannot_be_restored_parks_until_it_is_settled(trial, case):
     assert "--not-done" in (reason := run.parks()) and 1 not in run.rows()
     outcome = run.attempts.settle("--not-done", env=run.env)
     assert outcome.code == 0 and run.rows().count(1) == 1, reason + outcome.stderr
+
+
+def test_a_new_id_does_not_stand_for_the_last_value_of_a_sequence(trial):
+    source = f"""
+    cursor = connect().cursor()
+    list(map(cursor.execute, {[*ID, "create sequence s", "select next value for s", "commit"]}))
+    stop()
+    cursor.execute("insert into ids values ()"), cursor.execute("select previous value for s")
+    """
+    run = trial("pymysql", source)
+    run.crash()
+    assert "last generated id" in run.parks()
 
 
 def test_a_write_that_no_rollback_undid_can_be_left_out(trial):
@@ -947,20 +1020,36 @@ def test_logins_end_in_the_order_that_they_did(trial):
 
 GUARDED = """
     import subprocess
-    (db := connect()).execute("select pg_advisory_lock(4)"), db.commit()
+    (db := connect()).execute({lock!r})
     n = int({read})
     stop()
     db.execute("insert into t values (%s)", [n]), db.commit()
 """
 READS = [
     "subprocess.check_output(['cat', os.environ['NOTES']])",
-    pytest.param("open(os.environ['NOTES']).read()", marks=pytest.mark.xfail(strict=True, reason="it is not checked")),
+    "open(os.environ['NOTES']).read()",
 ]
 
 
-@pytest.mark.parametrize("read", READS)
-def test_what_a_lost_lock_guarded_elsewhere_is_not_taken_for_granted(trial, read):
-    run = trial("psycopg", GUARDED.format(read=read))
+LOCKS = "select pg_advisory_lock(4)", "select 1 from t for update"
+
+
+@pytest.mark.parametrize("lock", LOCKS)
+def test_a_file_that_is_as_it_was_under_a_lost_lock_does_not_park(trial, lock):
+    run = trial("psycopg", GUARDED.format(lock=lock, read=READS[1]))
+    Path(run.attempts.how()["env"]["NOTES"]).write_text("1")
+    run.resumes()
+
+
+UNCHECKED = pytest.mark.xfail(strict=True, reason="Under a row's lock, that would park every worker of a job queue.")
+
+
+@pytest.mark.parametrize(
+    "lock, read",
+    [*((LOCKS[0], read) for read in READS), (LOCKS[1], READS[1]), pytest.param(LOCKS[1], READS[0], marks=UNCHECKED)],
+)
+def test_what_a_lost_lock_guarded_elsewhere_is_not_taken_for_granted(trial, lock, read):
+    run = trial("psycopg", GUARDED.format(lock=lock, read=read))
     (guarded := Path(run.attempts.how()["env"]["NOTES"])).write_text("1")
     run.crash()
     guarded.write_text("2")

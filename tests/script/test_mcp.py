@@ -9,7 +9,7 @@ from mcp.server.mcpserver import MCPServer
 print(os.environ.get("BANNER", ""), end="", flush=True)
 server, waiting = MCPServer("mailer"), []
 
-@server.tool()
+@server.tool(annotations={"readOnlyHint": bool(os.environ.get("READS_ONLY"))})
 async def mail(to: str) -> str:
     with open(os.environ["NOTES"], "a") as notes:
         print(to, file=notes)
@@ -20,7 +20,7 @@ async def mail(to: str) -> str:
         await anyio.sleep_forever()
     return f"sent to {to}"
 
-@server.tool()
+@server.tool(annotations={"readOnlyHint": True})
 async def await_hung() -> str:
     while not waiting:
         await anyio.sleep(0.01)
@@ -32,7 +32,7 @@ CLIENT = """
 import asyncio, mcp
 
 async def work():
-    env = dict(os.environ, CLIENT=str(os.getpid()))
+    env = dict(os.environ, CLIENT=str(os.getpid()), READS_ONLY="{reads_only}")
     server = mcp.StdioServerParameters(command=sys.executable, args=[os.path.dirname(__file__) + "/server.py"], env=env)
     async with mcp.Client(server, {options}) as client:
         async def mail(to):
@@ -45,9 +45,9 @@ IN_TURN = 'print(await mail("ann")), print(await mail("bob")), crash(), print(aw
 ALL_SENT = "sent to ann\nsent to bob\nsent to cy\n"
 
 
-def write(attempts, calls=IN_TURN, options="", mark=""):
+def write(attempts, calls=IN_TURN, options="", mark="", reads_only="yes"):
     attempts.scripts.write(SERVER, "server.py")
-    attempts.write(CLIENT.format(calls=calls, options=options, mark=mark))
+    attempts.write(CLIENT.format(calls=calls, options=options, mark=mark, reads_only=reads_only))
 
 
 @pytest.mark.parametrize(
@@ -110,7 +110,7 @@ def test_a_server_that_a_failed_attempt_had_closed_goes_on_through_further_crash
     assert "is lost" in attempts.park()
     assert attempts.settle("--not-done", env={"CRASH": ""}).code not in (0, 75)
     assert "is lost" in attempts.park()
-    assert attempts.settle("--not-done").stdout == ALL_SENT
+    assert (outcome := attempts.settle("--not-done")).stdout == ALL_SENT, outcome.stderr
     assert attempts.notes() == ["ann", "bob", "cy"]
 
 
@@ -163,13 +163,21 @@ def test_an_error_with_which_a_server_ended_a_call_as_it_was_closed_is_no_answer
     assert attempts.settle("--not-done").stdout == '{"jsonrpc": "2.0", "id": 1, "result": 5}\n'
 
 
+def test_an_idempotent_tool_parks_if_its_servers_calls_may_have_left_state(attempts):
+    write(attempts, mark="tool(idempotent=True)", reads_only="")
+    attempts.crash()
+    assert "is lost" in attempts.park() and "is lost" in attempts.park()
+    assert (outcome := attempts.settle("--not-done")).stdout == ALL_SENT, outcome.stderr
+    assert attempts.notes() == ["ann", "bob", "cy"]
+
+
 @pytest.mark.xfail(strict=True, reason="A call that fills its memory cannot be told from one that sends a mail.")
 def test_a_server_that_is_started_again_has_the_state_that_its_calls_had_left(attempts):
-    write(attempts, 'await mail("ann"), crash(), print(await mail("bob"))', mark="tool(idempotent=True)")
+    write(attempts, 'await mail("ann"), crash(), print(await mail("bob"))', reads_only="")
     counting = SERVER.replace('return f"sent to {to}"', "return str(waiting.append(to) or len(waiting))")
     attempts.scripts.write(counting, "server.py")
-    attempts.crash()
-    assert attempts.finish() == "2\n"
+    attempts.crash(), attempts.park()
+    assert attempts.settle("--not-done").stdout == "2\n"
 
 
 def test_another_json_rpc_server_of_an_idempotent_tool_gets_all_its_input_again(attempts):

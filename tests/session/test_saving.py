@@ -128,7 +128,8 @@ async def test_a_stream_cut_by_a_crash_is_never_spliced(attempt, new_hub, start_
     second = await attempt(url=sim.url)
     second.need("a", stream=True)
     if printed:
-        assert (await second.hears(Park)).key == "a" and len(sim.log()) == 1
+        *start, end = await second.result("a")
+        assert start == store.record(run).parts["a"] and end.failure.kind == "ours" and len(sim.log()) == 1
     else:
         assert await second.result("a") == store.record(run).whole("a") and len(sim.log()) == 2
 

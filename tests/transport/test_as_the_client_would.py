@@ -62,7 +62,7 @@ for proxy in os.environ["PROXIES"].split():
     for probe in (
         lambda: asyncio.run(with_aiohttp(proxy)),
         lambda: requests.get(URL, proxies={"https": proxy}),
-        lambda: httpx.get(URL, proxy=proxy),
+        lambda: httpx.get(URL, proxy=proxy, timeout=None),
     ):
         try:
             probe()
@@ -83,7 +83,7 @@ def test_a_traceback_through_a_proxy_is_the_same_on_replay(resumed):
     source = """
         import httpx, traceback
         try:
-            httpx.get(URL + "/silent", proxy=URL, timeout=httpx.Timeout(60, read=0.2))
+            httpx.get(URL + "/silent", proxy=URL, timeout=httpx.Timeout(None, read=0.2))
         except httpx.ReadTimeout:
             print(traceback.format_exc())
         crash()
@@ -126,7 +126,7 @@ def test_a_bundle_with_certifis_name_counts_by_its_content(scripts, tls_server, 
 def test_no_connection_is_used_that_has_been_idle_for_longer_than_the_client_allows(scripts, server, mark):
     source = """
         import httpx
-        client = httpx.Client(limits=httpx.Limits(keepalive_expiry=0.2))
+        client = httpx.Client(limits=httpx.Limits(keepalive_expiry=0.2), timeout=None)
         client.get(URL + "/plain"), time.sleep(1), client.get(URL + "/plain")
     """
     options = ["--sequential", "--prefetch", mark, "--quota", "docs=4"]
@@ -248,7 +248,7 @@ def test_datadogs_exports_from_c_neither_park_a_replay_nor_repeat_its_traces(scr
     assert [target for _, target, _ in agent.seen] == ["/info", "/traces", "/info", "/traces"]
 
 
-@pytest.mark.parametrize("how", ["httpx.get(URL + '/plain', verify=context)", "session.get(URL + '/plain')"])
+@pytest.mark.parametrize("how", ["httpx.get(URL, verify=context, timeout=None)", "session.get(URL)"])
 def test_a_certificate_that_truststore_refused_is_refused_alike_on_replay(resumed, tls_server, how):
     source = f"""
         import httpx, requests, ssl, truststore
@@ -270,7 +270,7 @@ def test_a_traceback_through_a_tunnel_is_the_same_on_replay(resumed, tls_server)
         import httpx, ssl, traceback
         context = ssl.create_default_context(cafile=os.environ["ROOT"])
         try:
-            httpx.get(URL + "/drop", proxy=os.environ["TUNNEL"], verify=context, timeout=60)
+            httpx.get(URL + "/drop", proxy=os.environ["TUNNEL"], verify=context, timeout=None)
         except httpx.HTTPError:
             text = traceback.format_exc()
         crash(), print(text)
@@ -281,26 +281,50 @@ def test_a_traceback_through_a_tunnel_is_the_same_on_replay(resumed, tls_server)
         assert output == plain()
 
 
-LIKE_A_KEY = pytest.mark.xfail(strict=True, reason="A random value is taken for a credential, which may be rotated.")
+ASKS = """
+def ask(value):
+    request = urllib.request.Request({})
+    return urllib.request.urlopen(request).read().decode()
+"""
+IN_QUERY = ASKS.format('f"{URL}/get?key={value}"')
+RANDOM = "f'9f86d081884c7d659a2f{IS_FIRST}'"
 
 
 @pytest.mark.parametrize(
-    "query", ["key=", "a=1&token=reports%2F2024%2FSummary-", pytest.param("key=9f86d081884c7d659a2f", marks=LIKE_A_KEY)]
+    ("ask", "value", "can_be_settled"),
+    [
+        (IN_QUERY, "IS_FIRST", False),
+        (ASKS.format('f"{URL}/get?a=1&token={value}"'), "f'reports%2F2024%2FSummary-{IS_FIRST}'", False),
+        (IN_QUERY, RANDOM, True),
+        (ASKS.format('URL + "/get", headers={"X-Partition-Key": value}'), "str(IS_FIRST)", True),
+        (ASKS.format('URL + "/get", headers={"X-Author": value}'), "str(IS_FIRST)", True),
+    ],
 )
-def test_a_resume_that_asks_for_another_key_does_not_get_the_first_ones_answer(scripts, server, query):
-    server.answers["get"] = lambda target, _: reply(target.encode())
-    source = f"text = urllib.request.urlopen(f'{{URL}}/get?{query}{{IS_FIRST}}').read()\ncrash(), print(text)"
-    script, options, env = scripts.write(START + source), ["--run-id", "r"], {"HOME_URL": server.url}
+def test_a_resume_that_asks_for_another_key_parks(scripts, server, ask, value, can_be_settled):
+    server.answers["get"] = lambda *_: reply(b"found")
+    script = scripts.write(f"{START}{ask}text = ask({value}), ask({value})\ncrash(), print(*text)")
+    options, env = ["--run-id", "r"], {"HOME_URL": server.url}
     first = scripts.ahead(script, server.url, options=options, env=env | {"FIRST": "1"})
     assert first.code == -9, first.stderr
-    assert "True" not in scripts.ahead(script, server.url, options=options, env=env, cwd=first.cwd).stdout
+    outcome = scripts.ahead(script, server.url, options=options, env=env, cwd=first.cwd)
+    assert (outcome.code, outcome.stdout) == (75, "")
+    if can_be_settled:
+        outcome = scripts.cli("settle", "r", "--not-done", "--wait", env=env, cwd=first.cwd)
+        assert outcome.stdout == "found found\n", outcome.stderr
 
 
-@pytest.mark.parametrize("key", ["{os.environ['MAPS_KEY']}", "MadeUp-9f86d081884c7d65{IS_FIRST}", "the-same"])
-def test_an_api_key_in_a_query_may_be_rotated(resumed, server, key):
+@pytest.mark.parametrize("value", ["os.environ['MAPS_KEY']", "'AIza' + str(IS_FIRST)[0] * 35", "'the-same'"])
+@pytest.mark.parametrize("ask", [IN_QUERY, ASKS.format('URL + "/get", headers={"X-Maps-Key": value}')])
+def test_an_api_key_may_be_rotated(resumed, server, ask, value):
     server.answers["get"] = lambda *_: reply(b"found")
-    source = f"""print(urllib.request.urlopen(f"{{URL}}/get?key={key}").read().decode()), crash()"""
+    source = f"{ask}print(ask({value})), crash()"
     assert resumed(source, first={"MAPS_KEY": "made-up-1"}, MAPS_KEY="made-up-2")[0] == "found\n"
+
+
+def test_an_api_key_from_a_credential_file_may_be_rotated(resumed, server, tmp_path):
+    (path := tmp_path / "maps_key.txt").write_text("MadeUp-9f86d081884c7d65")
+    server.answers["get"] = lambda *_: path.write_text("MadeUp-00000000000000000") and reply(b"found")
+    assert resumed(f"{IN_QUERY}print(ask(open('{path}').read())), crash()")[0] == "found\n"
 
 
 @pytest.mark.xfail(strict=True, reason="Only botocore's signing reads the real clock. Any other gets the recorded one.")

@@ -364,3 +364,27 @@ def test_a_resume_does_not_wait_for_the_stream_of_an_mcp_servers_notices(resumed
         post("await/hold/mcp"), crash(), print("done")
     """  # noqa: E501
     assert resumed(source) == "done\n"
+
+
+LEFT_OPEN = {
+    "sync": """
+        response = (client := httpx.Client(timeout=None)).send(client.build_request("GET", URL + "/stream/a"), stream=True)
+        line = next(lines := response.iter_lines())
+        post("note"), crash(), print(line)
+    """,  # noqa: E501
+    "async": """
+        async def main():
+            client = httpx.AsyncClient(timeout=None)
+            response = await client.send(client.build_request("GET", URL + "/stream/a"), stream=True)
+            async for line in response.aiter_lines():
+                break
+            post("note"), crash(), print(line)
+        asyncio.run(main())
+    """,
+}
+
+
+@pytest.mark.parametrize("how", LEFT_OPEN)
+def test_a_stream_that_the_script_left_without_closing_it_does_not_park_a_resume(resumed, server, how):
+    assert resumed(LEFT_OPEN[how], "--prefetch", "GET /stream/*", "--sequential") == "one\n"
+    assert server.events.count("stream/a") == server.events.count("note") == 1

@@ -370,6 +370,8 @@ class Response:
         if not (self._inbox or self._is_needed or self._is_given_up):
             raise StopIteration
         self._wait()
+        if self._is_consumed and not self._runtime.is_resuming and _is_our_fault(self._inbox[-1]):
+            return self._inbox.pop()  # type: ignore[no-any-return]  # No more is done with an answer that has no end.
         return self._inbox.popleft()  # type: ignore[no-any-return]
 
     def _pass_on(self) -> Part:

@@ -2,16 +2,21 @@
 
 from __future__ import annotations
 
+from contextlib import suppress
+
+from lookahead.core.identity import digest
 from lookahead.script.journal import private
 from lookahead.script.journal.trail import Input
-from lookahead.transport.digests import with_data_kept
+from lookahead.transport.digests import may_be_data, with_data_kept
 
 TYPE_CHECKING = False
 if TYPE_CHECKING:
     from lookahead.core.messages import Request
     from lookahead.script.interfaces import Runtime
+    from lookahead.script.journal.trail import Step
 
 _KIND = "secrets by name"
+_SURELY_A_KEY = rb"AIza[-\w]{35}|eyJ[-\w]+\.[-\w]+\.[-\w]+"  # Google's, or a signed JSON web token.
 _decided: list[bool] = []
 
 
@@ -44,6 +49,39 @@ def comparable(runtime: Runtime, request: Request) -> Request:
     if "?" in request.url and runtime.crossings.version >= 3 and (kept := with_data_kept(request.url)) != request.url:
         return request._replace(url=kept)
     return request
+
+
+def check_keys(runtime: Runtime, request: Request, step: Step, is_replayed: bool) -> None:
+    """Compare each value that may be a credential or data. Its source may tell which. Otherwise the operator must."""
+    if not (found := may_be_data(request)):
+        return
+    kind, now = f"keys {step.number}", [digest(value.encode(errors="surrogatepass")) for _, value in found]
+    if not is_replayed:
+        return runtime.journal.add(Input(0, -1, kind, now))
+    saved = runtime.root.earlier.inputs.get((-1, kind)) if runtime.root.earlier else None
+    for (name, value), new, old in zip(found, now, saved[0] if saved else (), strict=False):
+        if new != old and not _is_credential(runtime, value) and (key := f"key.{old[:6]}") not in runtime.settled:
+            reason = (
+                f"{step.shown} now has another `{name}` than it had in the run. If that is a credential which has "
+                "been replaced, settle this as not done. If it is data, restore the script and its inputs, and resume."
+            )
+            runtime.ends.park(reason, step.line, key)
+
+
+def _is_credential(runtime: Runtime, value: str) -> bool:
+    import re
+    from urllib.parse import unquote
+
+    from lookahead.script.files import credentials, raw
+
+    word = unquote(value).rpartition(" ")[2].encode(errors="replace")
+    if private.is_in(word) or private.is_in(value.encode(errors="replace")) or re.fullmatch(_SURELY_A_KEY, word):
+        return True
+    for path in filter(credentials.is_credential, dict(runtime.files.handles.read_again) if word else ()):
+        with suppress(OSError), runtime.audit:
+            if len(word) >= private.SHORTEST and word in b"".join(raw.read_file(path)):
+                return True
+    return False
 
 
 def _escaped(value: bytes) -> tuple[bytes, ...]:

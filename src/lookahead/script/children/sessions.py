@@ -71,9 +71,13 @@ def without_errors(output: bytes) -> bytes:
 
 
 class Session:
-    def __init__(self, output: bytes, settle: Callable[[dict[int, str]], dict[int, Settled]]) -> None:
-        """`output` is what the old server had written. `settle` gets unanswered requests by place, and may park."""
+    def __init__(self, output: bytes, settle: Callable[[dict[int, str], bool], dict[int, Settled]]) -> None:
+        """`output` is what the old server had written.
+
+        `settle` may park. It gets the unanswered requests by place, and whether others may have left any state.
+        """
         messages = _messages(output)
+        self._read_only, self._may_have_state = _read_only_tools(messages), False
         self._answered = Counter(_id(one) for one in messages if _is_answer(one))
         self._banner = next((at for at, one in enumerate(messages) if "id" in one), len(messages))
         self._settle, self._place = settle, 0
@@ -111,15 +115,20 @@ class Session:
                     self._unanswered[self._place] = message, line
             else:
                 self._answered[name] -= 1
+                self._may_have_state |= method not in _HARMLESS and not self._only_reads(message)
                 if method in _SET_UP:
                     self._instead.setdefault(name, []).append(b"")
         return method in _SET_UP
+
+    def _only_reads(self, request: Message) -> bool:
+        params = request.get("params")
+        return request["method"] == "tools/call" and type(params) is dict and params.get("name") in self._read_only
 
     def _still_wanted(self) -> list[bytes]:
         import json
 
         doubts = {at: _shown(one) for at, (one, _) in self._unanswered.items() if one["method"] not in _HARMLESS}
-        settled, lines = self._settle(doubts), []
+        settled, lines = self._settle(doubts, self._may_have_state), []
         for at, (message, line) in self._unanswered.items():
             if at in settled and settled[at].done:  # The answer to a ping takes the settled one to the script.
                 front = {"jsonrpc": "2.0", "id": message["id"]}
@@ -138,6 +147,16 @@ class Session:
         if _is_answer(message) and (instead := self._instead.get(_id(message))):
             return instead.pop(0)
         return line + b"\n"
+
+
+def _read_only_tools(messages: list[Message]) -> list[object]:
+    """Those of which the server has said that they change nothing."""
+    names = []
+    for message in messages:
+        with suppress(AttributeError, KeyError, TypeError):
+            tools = message["result"]["tools"]
+            names += [tool["name"] for tool in tools if (tool.get("annotations") or {}).get("readOnlyHint") is True]
+    return names
 
 
 def _shown(request: Message) -> str:

@@ -14,9 +14,9 @@ from typing import Any, NamedTuple
 from lookahead.script.boundary.drivers import statements
 from lookahead.script.boundary.drivers.statements import MYSQL, POSTGRES
 
-# Each row is a name, when it counts, and code. It counts if it is called, named, or named by a write.
+# Each row is a name, when it counts, and code. It counts if it is called, named, written, or filled with new rows.
 # The server lets a function that is not volatile make no SET and no write, so it may build SQL.
-# In place of code, "?" may do anything, and "!" does something that a rollback does not undo.
+# In place of code, "?" may do anything, and "!" does something that a rollback does not undo. A "table" has no code.
 QUERIES = {
     POSTGRES: [
         """
@@ -44,6 +44,10 @@ QUERIES = {
         from information_schema.tables join information_schema.engines using (engine)
         where transactions <> 'YES' and table_schema not in ('mysql', 'information_schema', 'performance_schema', 'sys')
         """,
+        "select table_name, 'table', '' from information_schema.tables where table_type like 'BASE TABLE'"
+        " and table_schema not in ('mysql', 'information_schema', 'performance_schema', 'sys')",
+        "select table_name, 'filled', column_default from information_schema.columns"
+        " where column_default like '%nextval(%' and table_schema not in ('information_schema', 'performance_schema')",
         "select table_name, 'named', view_definition from information_schema.views where table_schema <> 'sys'",
         "select event_object_table, 'written', action_statement from information_schema.triggers",
         "select routine_name, 'called', routine_definition from information_schema.routines",
@@ -63,7 +67,8 @@ _SETS = {
     MYSQL: re.compile(r"^(set(?! new ?\.)|prepare|handler)\b|@"),
 }
 _DYNAMIC = re.compile(r"\bexecute\b")
-_OUTLASTS = re.compile(r"\bcopy\b.*\b(program|to) ''|\binto (outfile|dumpfile)\b|\b(setval|next value)\b")
+_OUTLASTS = re.compile(r"\bcopy\b.*\b(program|to) ''|\binto (outfile|dumpfile)\b|\bsetval\b")
+_DRAWS = re.compile(r"\bnext value for\b|\bnextval\b")
 _WRITES = re.compile(r"\b(insert|update|delete|merge|replace|truncate|copy|load)\b")
 _BLOCK = re.compile(r"do( language plpgsql)? ''( language plpgsql)?")
 _NAMES_CODE = re.compile(r"(create( or replace)?|drop|alter|comment on) (function|procedure)\b")  # And calls none.
@@ -77,6 +82,7 @@ class Use(NamedTuple):
     writes: bool = False
     leaves: bool = False  # Something in the session.
     outlasts: bool = False  # A rollback.
+    draws: bool = False  # From a sequence.
 
 
 _ANYTHING = Use(leaves=True, outlasts=True)
@@ -94,6 +100,10 @@ def use_of(text: str, dialect: str) -> Use:
         elif not _NAMES_CODE.match(part):
             uses.append(_mentions(part))
         place += part.count("''")
+    return _together(uses)
+
+
+def _together(uses: list[Use]) -> Use:
     names, calls, *flags = zip(Use(), *uses, strict=True)
     return Use(frozenset().union(*names), frozenset().union(*calls), *map(any, flags))
 
@@ -101,7 +111,8 @@ def use_of(text: str, dialect: str) -> Use:
 def _mentions(words: str) -> Use:
     calls = {*statements.CALLED.findall(words), *re.findall(r"\bcall (?:\w+ ?\. ?)?(\w+)", words)}
     names = frozenset(re.findall(r"\b[^\W\d]\w*", words))
-    return Use(names, frozenset(calls), bool(_WRITES.search(words)), False, bool(_OUTLASTS.search(words)))
+    writes, outlasts, draws = (bool(form.search(words)) for form in (_WRITES, _OUTLASTS, _DRAWS))
+    return Use(names, frozenset(calls), writes, False, outlasts, draws)
 
 
 def _use_of_code(code: str | None, dialect: str) -> Use:
@@ -123,12 +134,17 @@ class Catalog:
                 self._code[statements.as_word(name), when].append(code)
 
     def reach(self, use: Use) -> Use:
-        """With `leaves` and `outlasts` of all the code that it may run."""
+        """All the code that it may run, taken together."""
         found, seen = [use], set[tuple[str, str]]()
         for one in found:
             keys = {(name, "called") for name in one.calls} | {(name, "named") for name in one.names}
             keys |= {(name, "written") for name in one.names if one.writes or use.writes}
+            keys |= {(name, "filled") for name in one.names if not one.names.isdisjoint(("insert", "replace", "load"))}
             for key in keys & self._code.keys() - seen:
                 seen.add(key)
                 found += [_use_of_code(code, self._dialect) for code in self._code[key]]
-        return use._replace(leaves=any(one.leaves for one in found), outlasts=any(one.outlasts for one in found))
+        return _together(found)
+
+    def tables(self, use: Use) -> set[str]:
+        """Those that it may reach. Only MySQL's are listed."""
+        return {name for name in self.reach(use).names if (name, "table") in self._code}
