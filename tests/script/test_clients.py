@@ -69,6 +69,58 @@ def test_redis_commands_pipelines_and_transactions(attempts, cache):
     resume(attempts, cache.port, source, [1, 2], cache.drain)
 
 
+def test_a_set_has_the_same_order_on_replay(attempts, cache):
+    source = """
+    import redis
+    client = redis.Redis("127.0.0.1", PORT)
+    for n in range(8):
+        members = client.smembers(n) if n % 2 else client.pipeline().smembers(n).execute()[0]
+        client.rpush("log", *members)
+    (pipe := client.pipeline()).watch(0), pipe.smembers(0)
+    stop()
+    pipe.multi(), pipe.rpush("log", "end").execute()
+    """
+    attempts.write(HEAD + textwrap.dedent(source))
+    for n in range(8):
+        cache.sadd(n, *(f"{n}-{member}" for member in range(300)))
+    env = {"PORT": str(cache.port)}
+    assert attempts.run(env=env | {"CRASH": ""}).code == -9
+    attempts.finish(env=env)
+    assert cache.llen("log") == 2401
+
+
+def test_a_watch_covers_a_key_that_the_script_has_not_read(attempts, cache):
+    source = """
+    import redis
+    (pipe := redis.Redis("127.0.0.1", PORT, decode_responses=True).pipeline()).watch("n", "missing")
+    stop()
+    pipe.multi(), pipe.set("n", 2).execute()
+    """
+    attempts.write(HEAD + textwrap.dedent(source))
+    cache.set("n", 1)
+    env = {"PORT": str(cache.port)}
+    assert attempts.run(env=env | {"CRASH": ""}).code == -9
+    cache.set("n", 10)
+    assert attempts.run(env=env).code == 75 and cache.get("n") == b"10"
+    cache.set("n", 1)
+    assert attempts.run(env=env).code == 0 and cache.get("n") == b"2"
+
+
+def test_a_grpc_stream_ends_at_a_response_that_cannot_be_read(attempts):
+    source = """
+    import grpc
+    stream = grpc.insecure_channel(f"127.0.0.1:{PORT}").unary_stream("/test/spell", bytes, int)(b"12x4")
+    try:
+        for number in stream:
+            print(number)
+    except grpc.RpcError as error:
+        print(error is stream, stream.code(), stream.details(), stream.cancelled())
+    stop()
+    """
+    with grpc_server() as (port, heard):
+        resume(attempts, port, source, [""], emptied(heard))
+
+
 def test_a_watched_key_that_changed_while_the_run_was_down_parks_it(attempts, cache):
     source = """
     import redis
@@ -85,7 +137,7 @@ def test_a_watched_key_that_changed_while_the_run_was_down_parks_it(attempts, ca
     assert attempts.run(env=env | {"CRASH": ""}).code == -9
     cache.set("n", 10)
     outcome = attempts.run(env=env)
-    assert outcome.code == 75 and "GET gave another result" in outcome.stderr and cache.get("n") == b"10"
+    assert outcome.code == 75 and "gave another result" in outcome.stderr and cache.get("n") == b"10"
 
 
 def test_a_mail_session_is_opened_again(attempts):

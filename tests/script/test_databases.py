@@ -589,6 +589,13 @@ TRANSPARENT = {
         """,
 }
 OF_PSYCOPG = {
+    "an error's result": """
+        try:
+            db.execute("select 1 / 0")
+        except driver.DataError as error:
+            assert os.environ.get("CRASH") is None or error.pgresult.status
+            print(error, error.diag.sqlstate), db.rollback()
+        """,
     **{
         f"a {end} by statement inside a block{more}": f"""
         db.autocommit = {"autocommit" in more}
@@ -691,6 +698,14 @@ OF_PSYCOPG2 = {
         """,
 }
 OF_MYSQL = {
+    "a start and a rollback that are refused": """
+        for n, words in enumerate(["begin transaction", "rollback transaction", "rollback transaction"]):
+            cursor.execute("insert into t (n) values (%s)", [n]), n == 2 and stop()
+            try:
+                cursor.execute(words)
+            except driver.ProgrammingError:
+                print("refused")
+        """,
     "a snapshot of tables that the script does not write": """
         cursor.execute("create table pages (n int)"), cursor.execute("select count(*) from pages")
         with connect() as other:
@@ -774,6 +789,35 @@ DOUBTS = {  # The driver, what it does before the crash, what another client doe
         "insert into {}.t values (5)",
         [],
     ),
+    **{
+        f"a read under a lock that is left after {name}": (
+            driver,
+            [*statements, "commit", "select count(*) from t", "commit"],
+            "insert into {}.t (n) values (5)",
+            [],
+        )
+        for name, driver, statements in [
+            ("an unlock that fails", "pg8000", ["select pg_advisory_lock(11)", "select pg_advisory_unlock(12)"]),
+            (
+                "one of two",
+                "psycopg2",
+                ["select pg_advisory_lock(unnest(array[13, 14]))", "select pg_advisory_unlock(13)"],
+            ),
+            ("a release that fails", "pymysql", ["select get_lock('a', 60)", "select release_lock('b')"]),
+        ]
+    },
+    "a read of rows that were then locked": (
+        "psycopg",
+        ["select count(*) from t", "update t set n = 7 where n = 6"],
+        "insert into {}.t values (5)",
+        [],
+    ),
+    "a read by the transaction's time": (
+        "psycopg",
+        ["create table sync (upto timestamptz)", "commit", "select count(*) from t where now() is not null"],
+        "insert into {}.t values (5)",
+        ["update sync set upto = now()"],
+    ),
     "a snapshot": ("pymysql", ["select count(*) from t"], "insert into {}.t (n) values (5)", []),
     **{
         f"the snapshot of {driver}": (
@@ -850,6 +894,21 @@ def test_what_cannot_be_restored_parks_until_it_is_settled(trial, case):
     assert "--not-done" in (reason := run.parks()) and 1 not in run.rows()
     outcome = run.attempts.settle("--not-done", env=run.env)
     assert outcome.code == 0 and run.rows().count(1) == 1, reason + outcome.stderr
+
+
+def test_a_read_under_no_lock_may_differ_if_its_rows_were_not_locked(trial):
+    source = """
+    (db := connect()).execute("create table done (n int)"), db.commit()
+    db.execute("select count(*) from t where now() is not null")
+    db.execute("insert into t values (1)"), db.execute("update done set n = 1")
+    stop()
+    db.commit()
+    """
+    run = trial("psycopg", source)
+    run.crash()
+    run.sql(f"insert into {run.env['NAME']}.t values (5)")
+    run.attempts.finish(env=run.env)
+    assert run.rows() == [1, 5]
 
 
 def test_a_new_id_does_not_stand_for_the_last_value_of_a_sequence(trial):

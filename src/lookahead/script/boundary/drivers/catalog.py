@@ -36,6 +36,7 @@ QUERIES = {
         from pg_catalog.pg_trigger join pg_catalog.pg_class c on c.oid = tgrelid
             join pg_catalog.pg_proc p on p.oid = tgfoid
         where not tgisinternal
+        union all select relname::text, 'table', '' from pg_catalog.pg_class where relkind in ('r', 'p', 'f')
         """
     ],
     MYSQL: [
@@ -146,5 +147,5 @@ class Catalog:
         return _together(found)
 
     def tables(self, use: Use) -> set[str]:
-        """Those that it may reach. Only MySQL's are listed."""
+        """Those that it may reach."""
         return {name for name in self.reach(use).names if (name, "table") in self._code}

@@ -27,6 +27,9 @@ class _Session(sql.Database):
     def rows(self, sql: str) -> list[Any]:
         return self.connection.execute_simple(sql).rows or []
 
+    def rows_in(self, value: Any) -> Any:
+        return value[0]
+
     @contextmanager
     def listening(self, news: list[Any]) -> Iterator[None]:
         queues = {name: getattr(self.connection, name) for name in ("notices", "notifications")}

@@ -23,6 +23,9 @@ class Session(sql.Database):
     def parameter(self, name: str) -> str:
         raise NotImplementedError
 
+    def rows_in(self, value: Any) -> Any:
+        return value[2]
+
     def holding_notices(self, news: list[Any]) -> Any:
         raise NotImplementedError
 

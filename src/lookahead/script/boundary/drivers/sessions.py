@@ -26,7 +26,8 @@ class Owed(NamedTuple):
 
 def _summary(outcome: Outcome) -> bytes:
     """An error is told by its class alone, since its text may name the connection."""
-    return values.digest(type(outcome.error).__name__ if outcome.error else (outcome.value,))
+    value = sorted(outcome.value, key=repr) if type(outcome.value) is set else outcome.value
+    return values.digest(type(outcome.error).__name__ if outcome.error else (value,))
 
 
 class Session:

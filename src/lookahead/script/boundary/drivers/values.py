@@ -32,6 +32,9 @@ class _Results(pickle.Pickler):
         if isinstance(thing, BaseException) and kind.__reduce__ is BaseException.__reduce__:
             # Pickle's own way calls the class, which fails for most that have an `__init__`.
             return copyreg.__newobj__, (kind,), {**vars(thing), "args": thing.args}  # type: ignore[attr-defined]
+        if isinstance(thing, BaseException) and "_pgconn" in vars(thing):  # psycopg's way changes the error itself.
+            vars(twin := kind.__new__(kind, *thing.args)).update(vars(thing))
+            return twin.__reduce__()
         if kind is type and hasattr(thing, "_fields") and not _has_name(thing):  # A row factory has made it.
             return namedtuple, (thing.__name__, thing._fields)
         return NotImplemented
@@ -75,6 +78,13 @@ def dumps(value: Any) -> bytes:
 
 
 loads = pickle.loads
+
+
+def as_loaded(value: Any) -> Any:
+    """A saved set comes back in another order, so a live one is given that too. It may be one of a pipeline's."""
+    if type(value) is list and any(type(one) is set for one in value):
+        return list(map(as_loaded, value))
+    return set(list(value)) if type(value) is set else value
 
 
 def digest(value: Any, is_by_name: Callable[[], bool] = bool) -> bytes:
