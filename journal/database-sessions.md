@@ -26,4 +26,5 @@ What went wrong on the way:
 - A hook for psycopg's pool, set while that package was half imported, raised, and the whole adapter was undone. It has its own.
 - A DO block beside another statement, and a stable function that builds SQL, parked every resume. Each block is now read.
 - A script that changes what it read under an advisory lock parks, where it used to resume. Forgetting a read once the script
-  writes that table would bring the lost update back. Reading everything again after each commit would be sound, and was not built.
+  writes that table would bring the lost update back. So the reads are now made again after each commit: see
+  [the bug](bugs/own-write-under-lock-parks.md).

@@ -1157,14 +1157,38 @@ def test_a_dead_mysql_session_behind_a_router_is_ended(trial):
         run.attempts.finish(env=run.env)
 
 
-@pytest.mark.xfail(strict=True, reason="its own write cannot be told from another holder's")
-def test_a_script_that_changed_what_it_read_under_a_lock_resumes_unaided(trial):
-    source = """
-    (db := connect()).autocommit = True
-    db.execute("select pg_advisory_lock(5)"), db.execute("select count(*) from t")
-    db.execute("insert into t values (1)")
-    stop()
-    """
-    run = trial("psycopg", source)
-    run.crash()
-    run.attempts.finish(env=run.env)
+OWN_CHANGES = """
+    cursor = (db := connect()).cursor()
+    {mode}
+    cursor.execute("select {lock}", [NAME])
+    cursor.execute("insert into t values (0, 0), (0, 1), (0, 2)"), db.commit()
+    cursor.execute("select u from t where n = %s order by u", [0])
+    for (u,) in cursor:
+        (writer := db.cursor()).execute("update t set n = n + 1 where u = %s", [u]), db.commit()
+        print(u, writer.rowcount, cursor.rowcount)
+        stop(u)
+"""
+AFTER_ANY_WRITE = pytest.mark.xfail(strict=True, reason="A query of ours there would change what ROW_COUNT() gives.")
+MODES = [
+    *((driver, "") for driver in CONNECT),
+    *((driver, "db.autocommit = True") for driver in ("psycopg", "psycopg2", "pg8000")),
+    pytest.param("pymysql", "db.autocommit(True)", marks=AFTER_ANY_WRITE),
+]
+
+
+def with_own_changes(trial, driver, mode):
+    lock = "get_lock(%s, 600)" if driver == "pymysql" else "pg_advisory_lock(hashtext(%s))"
+    return trial(driver, OWN_CHANGES.format(mode=mode, lock=lock))
+
+
+@pytest.mark.parametrize("driver, mode", MODES)
+def test_a_script_that_changed_what_it_read_under_a_lock_resumes_unaided(trial, driver, mode):
+    with_own_changes(trial, driver, mode).resumes(0, 1)
+
+
+@pytest.mark.parametrize("driver", CONNECT)
+def test_another_holders_change_is_told_from_the_scripts_own(trial, driver):
+    run = with_own_changes(trial, driver, "")
+    run.crash(0)
+    run.sql(f"update {run.env['NAME']}.t set n = 1 where u = 1")
+    assert "gave another result" in run.parks() and run.rows() == [0, 1, 1]
