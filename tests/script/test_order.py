@@ -150,6 +150,16 @@ worker.start(), FIRST or gates[1].wait()
 seen.append(lock.acquire(timeout=0.01))
 gates[0].set(), worker.join()
 """,
+    "a simple queue whose wait ran out": """
+jobs = queue.SimpleQueue()
+worker = threading.Thread(target=lambda: (FIRST and gates[0].wait(), jobs.put("in time")))
+worker.start(), FIRST or worker.join()
+try:
+    seen.append(jobs.get(timeout=0.01))
+except queue.Empty:
+    seen.append(["late", repr(type(jobs)), isinstance(ThreadPoolExecutor()._work_queue, queue.SimpleQueue)])
+gates[0].set(), worker.join()
+""",
     "a condition whose wait ran out": """
 worker = threading.Thread(target=lambda: (FIRST and gates[0].wait(), gates[1].set()))
 worker.start(), FIRST or worker.join()
@@ -408,11 +418,11 @@ side_by_side(lambda: add(0), lambda: add(1))
     assert crash(attempts, env) == attempts.finish(env=env)
 
 
-@pytest.mark.xfail(reason="trio's tasks, and waits on a queue that is written in C, have no place in the order")
-@pytest.mark.parametrize(
-    "script",
-    [
-        """
+@pytest.mark.xfail(reason="trio's tasks have no place in the order")
+def test_trios_tasks_take_the_same_order(attempts, env):
+    attempts.write(
+        PRELUDE
+        + """
 import trio
 async def one(n):
     await trio.to_thread.run_sync(lambda: n == FIRST or gates[0].wait())
@@ -421,22 +431,9 @@ async def main():
     async with trio.open_nursery() as nursery:
         nursery.start_soon(one, 0), nursery.start_soon(one, 1)
 trio.run(main)
-""",
-        """
-jobs = queue.SimpleQueue()
-worker = threading.Thread(target=lambda: (FIRST and gates[0].wait(), jobs.put("in time")))
-worker.start(), FIRST or worker.join()
-try:
-    seen.append(jobs.get(timeout=0.01))
-except queue.Empty:
-    seen.append("late")
-gates[0].set(), worker.join()
-""",
-    ],
-    ids=["trio", "SimpleQueue"],
-)
-def test_other_waits_end_as_they_did(attempts, env, script):
-    attempts.write(PRELUDE + script + END)
+"""
+        + END
+    )
     assert crash(attempts, env) == attempts.finish(env=env)
 
 

@@ -61,6 +61,20 @@ class _Maker(type):
         return isinstance(instance, _thread.LockType)
 
 
+def subclass_for_script(plain: Any) -> Any:
+    """A class in C cannot be changed. Called by the script, this makes a subclass's instance, and otherwise its own."""
+
+    class Maker(type):
+        def __call__(cls, *args: Any, **kwargs: Any) -> Any:
+            return super().__call__(*args, **kwargs) if cls is not kind or _is_wanted() else plain(*args, **kwargs)
+
+        def __instancecheck__(cls, instance: object) -> bool:
+            return isinstance(instance, plain) if cls is kind else super().__instancecheck__(instance)
+
+    kind = Maker(plain.__name__, (plain,), {"__module__": plain.__module__, "__slots__": (), "get": plain.get})
+    return kind
+
+
 def _is_wanted() -> bool:
     runtime: Any = marks.runtime
     is_scripts = (frame := sys._getframe(1).f_back) is not None and is_users(frame.f_code.co_filename)

@@ -1,0 +1,75 @@
+"""A Ctrl-C that ended a run counts as a crash, whatever the script did as it stopped."""
+
+import signal
+
+import pytest
+
+PRELUDE = """
+import atexit, subprocess, threading
+from concurrent.futures import ThreadPoolExecutor
+
+signal.signal(signal.SIGINT, signal.default_int_handler)
+stopped = threading.Event()
+
+def stop():
+    if "STOP" in os.environ:
+        signal.raise_signal(signal.SIGINT)
+
+@tool(prefetch=True)
+def ask():
+    stop()
+    return "answer"
+
+@tool
+def post(text):
+    note(text)
+"""
+
+
+def interrupt(attempts, source):
+    attempts.write(PRELUDE + source)
+    outcome = attempts.run(env={"STOP": ""})
+    assert outcome.code == -signal.SIGINT, outcome.stderr
+
+
+def test_the_calls_of_a_pool_that_goes_on_do_not_make_a_resume_stop_again(attempts):
+    source = """
+job = tool(lambda: post("job"))
+with ThreadPoolExecutor(1) as pool:
+    pool.submit(lambda: (stopped.wait(), job()))
+    try:
+        answer = ask()
+    finally:
+        stopped.set()
+post(answer)
+"""
+    interrupt(attempts, source)
+    attempts.finish()
+    assert attempts.notes() == ["job", "answer"]
+
+
+@pytest.mark.parametrize("work", ["answer = ask()", "stop(); answer = 'answer'"], ids=["in a call", "between calls"])
+@pytest.mark.parametrize(
+    "last",
+    ["post('last')", "subprocess.run('echo last >> $NOTES', shell=True)", "atexit.register(post, 'last')"],
+    ids=["a tool", "a command", "an exit handler"],
+)
+def test_calls_that_it_made_as_it_stopped_park_the_run_and_can_be_settled(attempts, work, last):
+    source = f"""
+with open("log", "a") as log:
+    try:
+        post("first"), log.write("first\\n")
+        {work}
+        post(answer), log.write("second\\n")
+    finally:
+        log.write("last\\n"), log.flush()
+        {last}
+"""
+    interrupt(attempts, source)
+    outcome = attempts.run()
+    assert outcome.code == 75 and "as Ctrl-C stopped it" in outcome.stderr and attempts.notes() == ["first", "last"]
+    attempts.settle("--not-done")
+    for _ in range(2):
+        attempts.finish()
+        assert attempts.notes() == ["first", "last", "answer", "last"]
+        assert sorted((attempts.cwd / "log").read_text().split()) == ["first", "last", "second"]
