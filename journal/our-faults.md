@@ -13,4 +13,12 @@ message, which also covers a paused runner.
 **The script's own timers.** aiohttp's `total` and `asyncio.wait_for` ran on through a failover. Stopping the loop's clock needs word
 of a stall before it is over, which a paused gateway cannot give. So the timer asks as it runs out, and no answer means a wait.
 
-**Still open.** Alarms, threads' timed waits and uvloop's timers run on through our stalls.
+**Threads and alarms.** Nearly every timed wait of a thread is one on a `Condition`, so that is where the question is asked, with
+`join` and the script's locks. Polling by further calls of `wait` could lose a notice between two of them, so the extension has a waiter
+of its own. An alarm cannot wait in its handler, since the answer has to be read by the same thread: it ticks until the gateway answers.
+The question used to be asked only with a side effect's request out. That missed a tool that had made its side effect and was reading.
+uvloop was listed as open, but a test showed that it already waited.
+
+**Still open.** A deadline that the script computes from the clock, and trio's and gevent's timers. Taking our stalls out of the
+clocks would make them lie to servers. Parking on an equal request after a stall was considered: it misses a retry with a new id, and
+parks a script that means to send the same thing twice.

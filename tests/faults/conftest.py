@@ -57,9 +57,12 @@ class Local:
     def command(self):
         return ["run", *QUOTAS, *self.options, "--run-id", self.run, self.script]
 
+    def write(self, source, *name):
+        self.script = self.scripts.write(PREAMBLE + source, *name)
+
     def start(self, source=None):
         if source:
-            self.script = self.scripts.write(PREAMBLE + source)
+            self.write(source)
         self.process = self.scripts.start(*self.command(), env=self.env(), run=self.run)
         return self.process
 

@@ -96,7 +96,32 @@ class Spoiler:
 
     def parked_by_a_gateway(self):
         self.parked_by_a_runner()
-        self.record.faults[0].roles = ["gateway"]
+        self.record.faults = [Fault("kill:gateway", ["gateway1"], ["gateway"], 0, 1, [self.effects[0].peer])]
+
+    def parked_at_its_gateways_death(self):
+        self.parked_by_a_gateway()
+        self.record.faults[0].ended = self.run.answers[0].ended = self.effects[1].end
+
+    def parked_at_another_gateways_death(self):
+        self.parked_at_its_gateways_death()
+        self.record.faults[0].addresses = ["elsewhere"]
+
+    def parked_as_a_clock_jumped(self):
+        self.parked_at_its_gateways_death()
+        self.record.faults[0].name = "skew:gateway"
+
+    def asked_again_by_a_gateway_that_was_cut_off(self):
+        self.asked_again()
+        last = self.effects[-1]
+        self.record.faults = [Fault("cut:gateway", ["gateway1"], ["gateway"], 0, last.end, [last.peer])]
+
+    def asked_again_while_another_was_cut_off(self):
+        self.asked_again_by_a_gateway_that_was_cut_off()
+        self.record.faults[0].addresses = ["elsewhere"]
+
+    def asked_again_by_a_gateway_that_was_killed(self):
+        self.asked_again_by_a_gateway_that_was_cut_off()
+        self.record.faults[0].name = "kill:gateway"
 
     def parked_long_after_a_gateways_fault(self):
         self.parked_by_a_gateway()
@@ -105,7 +130,7 @@ class Spoiler:
 
     def asked_again_at_a_later_fault(self):
         self.asked_again()
-        self.record.faults = [Fault("kill:gateway", ["gateway1"], ["gateway"], *[self.effects[-1].start] * 2)]
+        self.record.faults = [Fault("cut:gateway", ["gateway1"], ["gateway"], *[self.effects[-1].start] * 2)]
 
     def other_half_line(self):
         self.parked_by_a_gateway()
@@ -125,13 +150,16 @@ class Spoiler:
 
 
 BROKEN = {
-    None: "nothing parked_by_a_gateway half_printed_stream",
+    None: "nothing parked_by_a_gateway half_printed_stream parked_at_its_gateways_death "
+    "asked_again_by_a_gateway_that_was_cut_off",
     "sequential": "repeated_output other_exit_code one_answer_for_two_votes stale_read",
     "effects": "repeated_effect lost_effect swapped_effects overlapping_effects",
     "saved": "changed_result asked_again lost_output other_half_line other_line_before_a_stream "
-    "half_line_withdrawn asked_again_at_a_later_fault",
+    "half_line_withdrawn asked_again_at_a_later_fault asked_again_while_another_was_cut_off "
+    "asked_again_by_a_gateway_that_was_killed",
     "quota": "over_quota refusal",
-    "recovery": "never_ended parked_by_a_runner parked_long_after_a_gateways_fault",
+    "recovery": "never_ended parked_by_a_runner parked_long_after_a_gateways_fault "
+    "parked_at_another_gateways_death parked_as_a_clock_jumped",
 }
 
 

@@ -1,6 +1,7 @@
 """Real scripts whose earlier attempt may still be alive, or had got part of the way through a step."""
 
 import signal
+import socket
 import threading
 import time
 from contextlib import suppress
@@ -125,17 +126,17 @@ def test_cancel_ends_a_script_that_reads_a_stream_on_its_own_connection(clustere
     wait_until(lambda: not script.is_running())
 
 
-@pytest.mark.xfail(reason="`cancel` waits only 5 s for a silent runner, and does not say that it gave up")
 def test_cancel_succeeds_only_once_the_script_has_ended(clustered):
     clustered.start("import time\nseen('asleep'), time.sleep(600)")
     wait_until(clustered.seen)
     script = psutil.Process(int(clustered.traces.read_text().split()[1]))
     places = record(clustered).places
     clustered.nodes.signal([runner := places[max(places)].runner], signal.SIGSTOP)
-    code, is_alive = clustered.cli("cancel").code, script.is_running()
+    unsure, is_alive = clustered.cli("cancel"), script.is_running()
     clustered.nodes.signal([runner], signal.SIGCONT)
     wait_until(lambda: not script.is_running())
-    assert code or not is_alive
+    assert is_alive and unsure.code and f"may still act: {runner}" in unsure.stderr
+    assert clustered.cli("cancel").code == 0
 
 
 @pytest.fixture
@@ -160,6 +161,31 @@ def endless():
 def kill_gateways(place):
     place.nodes.signal(gateways := place.nodes.named("gateway"), signal.SIGKILL)
     place.nodes.start(gateways, wait=True)
+
+
+def test_a_gateway_that_wakes_after_a_takeover_sends_no_request_that_it_was_connecting_for(clustered):
+    def is_connecting(pid):
+        return any(each.raddr == address for each in psutil.Process(pid).net_connections())
+
+    with socket.create_server(("127.0.0.1", 0), backlog=0) as server, socket.create_connection(server.getsockname()):
+        address, nodes = server.getsockname(), clustered.nodes  # The backlog is full, so connecting takes a while.
+        server.settimeout(120)
+        url = "http://{}:{}".format(*address)
+        clustered.start(f"print(tool(prefetch=True, quota='model')(lambda: http.get('{url}').status_code)())")
+        pids = {name: nodes.nodes()[name]["pid"] for name in nodes.named("gateway")}
+        nodes.signal(paused := wait_until(lambda: [n for n, pid in pids.items() if is_connecting(pid)]), signal.SIGSTOP)
+        [port] = [
+            each.laddr.port for each in psutil.Process(pids[paused[0]]).net_connections() if each.raddr == address
+        ]
+        server.listen(8), server.accept()[0].close()
+        pair = sorted((server.accept() for _ in range(2)), key=lambda accepted: accepted[1][1] == port)
+    with pair[0][0] as successors, pair[1][0] as late:
+        successors.recv(1 << 16), successors.sendall(b"HTTP/1.1 204 Fine\r\n\r\n")
+        assert clustered.finish() == "204\n"
+        nodes.signal(paused, signal.SIGCONT)
+        late.settimeout(120)
+        with suppress(ConnectionResetError):
+            assert late.recv(1 << 16) == b""
 
 
 STREAM = """
@@ -213,6 +239,21 @@ def test_new_text_on_standard_error_follows_a_longer_one_that_replay_does_not_wr
     assert clustered.stderr.count("old") == 50 and "the reason\n" in clustered.stderr
 
 
+def test_a_log_line_shows_once_though_it_names_its_thread_and_the_time_since_the_start(clustered):
+    clustered.steps("hold", match="last")
+    clustered.start(
+        "import logging\n"
+        "logging.basicConfig(format='%(thread)d %(relativeCreated)d %(message)s')\n"
+        "logging.warning('began'), notify('last'), logging.warning('ended')"
+    )
+    clustered.await_call("last")
+    clustered.crash()
+    clustered.scripts.sim.release()
+    clustered.resume()
+    clustered.finish()
+    assert (clustered.stderr.count("began"), clustered.stderr.count("ended")) == (1, 1)
+
+
 POOL = """
 from concurrent.futures import ThreadPoolExecutor
 
@@ -244,45 +285,120 @@ def test_a_resumed_pool_asks_for_no_consumed_answer_again(clustered):
 
 
 IMPATIENT = """
-import asyncio, aiohttp
-from concurrent.futures import ThreadPoolExecutor
+import asyncio, aiohttp, queue, signal, threading, time, uvloop
+from concurrent.futures import ThreadPoolExecutor, as_completed, wait
 
 async def post(total=None):
     headers = {{"Authorization": "Bearer " + os.environ["AGENT_RUN"]}}
     async with aiohttp.ClientSession(headers=headers, timeout=aiohttp.ClientTimeout(total=total)) as session:
         return (await session.post(os.environ["AGENT_URL"] + "/tools/notify", json={{"text": "pay"}})).status
 
+def ring(*_):
+    raise queue.Empty  # httpx would take a TimeoutError for its socket's.
+
+def alarmed():
+    signal.signal(signal.SIGALRM, ring), signal.alarm(T)
+    try:
+        return notify("pay")
+    finally:
+        assert signal.getsignal(signal.SIGALRM) is ring
+        signal.alarm(0)
+
+def joined():
+    got = []
+    (thread := threading.Thread(target=lambda: got.append(notify("pay")), daemon=True)).start()
+    thread.join(T)
+    return got[0] if got else ring()
+
+def queued():
+    got = queue.Queue()
+    threading.Thread(target=lambda: got.put(notify("pay")), daemon=True).start()
+    return got.get(timeout=T)
+
+def locked():
+    (lock := threading.Lock()).acquire()
+    job = pool.submit(lambda: (notify("pay"), lock.release())[0])
+    return job.result() if lock.acquire(timeout=T) else ring()
+
+def polled():
+    job, deadline = pool.submit(notify, "pay"), time.monotonic() + T
+    while not job.done():
+        time.sleep(0.01) if time.monotonic() < deadline else ring()
+    return job.result()
+
+def step(number):
+    return ask("after") and 0 if number else notify("pay")
+
+T, pool, single = {seconds}, ThreadPoolExecutor(), ThreadPoolExecutor(1)
+seen("ready")
+while posix.access(os.environ["TRACES"] + ".wait", os.F_OK):
+    time.sleep(0.05)
 try:
     print({call})
-except TimeoutError:
+except (TimeoutError, queue.Empty):
     print("timed out")
+seen("over")
 """
-OPEN = pytest.mark.xfail(reason="only an event loop's timeouts wait for the cluster")
+TIMED = {
+    "aiohttp": "asyncio.run(post(T))",
+    "asyncio": "asyncio.run(asyncio.wait_for(post(), T))",
+    "uvloop": "uvloop.run(asyncio.wait_for(post(), T))",
+    "alarm": "alarmed()",
+    "future": "pool.submit(notify, 'pay').result(T)",
+    "wait": "next((job.result() for job in wait([pool.submit(notify, 'pay')], T).done), 'timed out')",
+    "map": "sum(single.map(step, range(2), timeout=T))",
+    "as_completed": "sum(job.result() for job in as_completed([single.submit(step, n) for n in range(2)], T))",
+    "join": "joined()",
+    "queue": "queued()",
+    "lock": "locked()",
+}
 
 
-@pytest.mark.parametrize(
-    "call",
-    [
-        "asyncio.run(post(15))",
-        "asyncio.run(asyncio.wait_for(post(), 15))",
-        pytest.param("ThreadPoolExecutor().submit(notify, 'pay').result(15)", marks=OPEN),
-    ],
-    ids=["aiohttp", "asyncio", "thread"],
-)
-def test_a_scripts_own_timeout_does_not_run_out_while_the_cluster_holds_the_answer(clustered, call):
-    gateways = clustered.nodes.named("gateway")
-    clustered.steps("hold")
-    clustered.start(IMPATIENT.format(call=call))
-    clustered.await_call("pay")
+def start_each(clustered, seconds):
+    """One run for each way of timing out, whose side effect the server holds."""
+    runs = {name: type(clustered)(clustered.scripts, clustered.nodes) for name in TIMED}
+    for name, run in runs.items():
+        run.traces = run.traces.with_name(name)
+        run.write(IMPATIENT.format(call=TIMED[name], seconds=seconds), f"by_{name}.py")
+        run.steps("hold", match="pay")
+        run.traces.with_suffix(".wait").touch()
+    for run in runs.values():
+        run.start()
+    wait_until(lambda: all(run.seen() for run in runs.values()), 300)
+    for run in runs.values():
+        run.traces.with_suffix(".wait").unlink()
+    return runs
+
+
+def test_a_scripts_own_timeout_does_not_run_out_while_the_cluster_holds_the_answer(clustered):
+    gateways, runs = clustered.nodes.named("gateway"), start_each(clustered, 45)
+    for run in runs.values():
+        run.await_call("pay")
     clustered.nodes.signal(gateways, signal.SIGSTOP)
     clustered.scripts.sim.release()
-    time.sleep(16)
+    time.sleep(46)
     clustered.nodes.signal(gateways, signal.SIGCONT)
-    assert clustered.finish() == "200\n" and len(clustered.calls()) == 1
+    assert {name: (run.finish(), len(run.calls("notify"))) for name, run in runs.items()} == dict.fromkeys(
+        runs, ("200\n", 1)
+    )
 
 
 def test_a_scripts_own_timeout_runs_out_for_a_server_that_is_silent(clustered):
+    runs = start_each(clustered, 1)
+    for name, run in runs.items():
+        wait_until(lambda run=run: "over" in run.seen(), 120, f"the timeout by {name}")
+    wait_until(lambda: (clustered.scripts.sim.release(), all(r.process.poll() is not None for r in runs.values()))[1])
+    assert {name: run.finish() for name, run in runs.items()} == dict.fromkeys(runs, "timed out\n")
+
+
+@pytest.mark.xfail(reason="the clocks run on through a stall")
+def test_a_deadline_by_the_clock_does_not_pass_while_the_cluster_holds_the_answer(clustered):
+    gateways = clustered.nodes.named("gateway")
     clustered.steps("hold")
-    clustered.start(IMPATIENT.format(call="asyncio.run(post(1))"))
-    assert clustered.finish() == "timed out\n"
+    clustered.start(IMPATIENT.format(call="polled()", seconds=8))
+    clustered.await_call("pay")
+    clustered.nodes.signal(gateways, signal.SIGSTOP)
     clustered.scripts.sim.release()
+    time.sleep(9)
+    clustered.nodes.signal(gateways, signal.SIGCONT)
+    assert clustered.finish() == "200\n"

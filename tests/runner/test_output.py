@@ -122,6 +122,14 @@ def test_a_replayed_line_on_standard_error_shows_once_though_it_holds_a_process_
     assert replay(stream, before, [b"[10004] charged 0\n[10004] charged 1\n", new], size).data == before.data + new
 
 
+def test_a_replayed_line_on_standard_error_shows_once_though_it_holds_an_address():
+    before = Saved(2, b"140213374154560 <Job at 0x7f85f2c1b0d0>\norder 140213374154561\n")
+    new = b"order 139872461342529\n139872461342528 <Job at 0x7f36a40e5a90>\n"
+    assert (
+        replay(Logged(before), before, [b"139872461342528 <Job at 0x7f36a40e5a90>\n", new], 1).data == before.data + new
+    )
+
+
 @pytest.mark.xfail(strict=True, reason="to ignore digits would drop new lines that differ only in a number")
 def test_a_replayed_line_on_standard_error_shows_once_though_it_holds_a_duration():
     before = Saved(2, b"471 ms: charged\n")

@@ -83,3 +83,38 @@ def test_it_ends_as_one_plain_run(attempts, tmp_path, seed):
         outcome = attempts.run(env={"STOP": str(place), "BY": draw.choice(["SIGKILL", "SIGINT", "SIGTERM"])})
         assert outcome.code in (-9, -2, 143), outcome.stderr
     assert (attempts.finish(), tree(attempts.cwd)) == (plain.stdout, tree(folder))
+
+
+KILL_ONCE = """
+import contextlib, posix
+from lookahead.script.files.raw import OURS
+
+def stop():
+    global passed
+    if str(passed := passed + 1) in os.environ.get("STOPS", "").split():
+        with contextlib.suppress(FileExistsError):  # Opened so, it is not recorded.
+            posix.open(f"{os.environ['NOTES']}.{passed}", os.O_WRONLY | os.O_CREAT | os.O_EXCL | OURS)
+            signal.raise_signal(signal.SIGKILL)
+
+os.chdir(os.environ.get("WORK", "."))
+logging.basicConfig("""
+SHOW_FILES = """
+for path in sorted(Path().rglob("*")):
+    if path.is_file() and path.suffix not in (".py", ".pyc", ".db", ".db-journal"):
+        print(path, path.read_text())
+print(sqlite3.connect("rows.db").execute("select * from rows").fetchall())
+"""
+
+
+@pytest.mark.parametrize("is_shared", [False, True], ids=["in its own folder", "in a shared folder"])
+@pytest.mark.parametrize("seed", SEEDS if "RANDOM_SCRIPTS" in os.environ else SEEDS[:3])
+def test_on_a_cluster_it_ends_as_one_plain_run(attempts, cluster, tmp_path, seed, is_shared):
+    draw = random.Random(seed)
+    attempts.write(script(draw).replace("logging.basicConfig(", KILL_ONCE) + SHOW_FILES)
+    (folder := tmp_path / "plain").mkdir()
+    plain = attempts.scripts.plain(attempts.path, **attempts.how() | {"cwd": folder})
+    assert plain.code == 0, plain.stderr
+    stops = {"STOPS": " ".join(map(str, draw.sample(range(1, 33), 2))), "WORK": attempts.cwd if is_shared else "."}
+    outcome = attempts.scripts.submit(cluster, attempts.path, env=attempts.how(stops)["env"])
+    assert (outcome.code, outcome.stdout) == (0, plain.stdout), outcome.stderr
+    assert len(list(tmp_path.glob("notes.*"))) == 2 and (not is_shared or tree(attempts.cwd) == tree(folder))

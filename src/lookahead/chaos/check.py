@@ -25,9 +25,10 @@ PROMISES = {
     "effects": "2. Side effects run in program order, once each",
     "saved": "3. A consumed result is never lost, changed or asked for again",
     "quota": "4. The server never sees more than its quota",
-    "recovery": "Every run ends, and parks only if a gateway was lost, or a runner during a commit",
+    "recovery": "Every run ends, and parks only if its gateway was lost, or a runner during a commit",
 }
 EFFECTS = ("write_file", "notify")
+_LOSSLESS, _FATAL = ("drain:", "skew:"), ("kill:", "unplug:")
 STRAGGLING_SECONDS = 10.0
 """How long after a fault a gateway that it hit may still send what it had queued."""
 
@@ -133,23 +134,27 @@ def _difference(got: str, wanted: str) -> str:
     return "the output is the same"
 
 
-def _gateway_faults(faults: list[Fault] | None) -> list[Fault]:
-    return [fault for fault in faults or () if "gateway" in fault.roles]
-
-
 def _parks(run: Run, faults: list[Fault] | None) -> Iterator[Finding]:
+    for answer in run.answers:
+        if answer.code != PARKED or faults is None:
+            continue
+        if not any(_explains(fault, run, answer) for fault in _during(run, answer, faults)):
+            yield "recovery", f"it parked though its gateway was not lost: {answer.stderr.strip()[-300:]}"
+
+
+def _explains(fault: Fault, run: Run, park: Answer) -> bool:
     """Only a lost gateway can leave a request's outcome unknown, and only a lost runner that of a commit.
 
-    A fault explains no park if the run has gone on to make side effects after it.
+    The server has to have heard from that very gateway at the run's last side effect or since, and the run must not
+    have gone on to make side effects after the fault.
     """
-    for answer in run.answers:
-        if answer.code != PARKED:
-            continue
-        losses = [fault for fault in _during(run, answer, faults or []) if not fault.name.startswith("drain:")]
-        effects = [call.start for call in _served_effects(run.served) if call.start < answer.ended]
-        losses = [loss for loss in losses if sum(start > loss.ended for start in effects) <= 1]  # One may land late.
-        if faults is not None and not any(("gateway" in loss.roles or "a commit" in answer.stderr) for loss in losses):
-            yield "recovery", f"it parked though no gateway was hit: {answer.stderr.strip()[-300:]}"
+    effects = [call.start for call in _served_effects(run.served) if call.start < park.ended]
+    if fault.name.startswith(_LOSSLESS) or sum(start > fault.ended for start in effects) > 1:  # One may land late.
+        return False
+    if "a commit" in park.stderr and "runner" in fault.roles:
+        return True
+    latest = [call for call in run.served if max(effects, default=0) <= call.start < park.ended]
+    return "gateway" in fault.roles and (not latest or any(map(fault.hit_sender_of, latest)))
 
 
 def _during(run: Run, answer: Answer, faults: list[Fault]) -> list[Fault]:
@@ -250,10 +255,14 @@ def _not_asked_again(calls: list[Received], served: list[Served], faults: list[F
         if call.once and made < len(effects):
             consumed[call.args["prompt"]] = effects[made].start
         made += len(_requests(call))
-    stragglers = [(fault.began, fault.ended + STRAGGLING_SECONDS) for fault in _gateway_faults(faults)]
     for request in served:
         prompt = request.args.get("prompt", "")
         late = request.start - consumed.get(prompt, float("inf"))
-        # Only a request that a gateway had in hand before the answer was consumed can straggle.
-        if late > 0 and not any(began < consumed[prompt] and request.start <= ended for began, ended in stragglers):
+        if late > 0 and not any(_held_back(fault, request, consumed[prompt]) for fault in faults or ()):
             yield "saved", f"{prompt!r} was asked {late:.1f} s after it was consumed"
+
+
+def _held_back(fault: Fault, request: Served, consumed: float) -> bool:
+    """Whether it came from a gateway that lived on, out of touch, from before the answer was consumed."""
+    is_away = "gateway" in fault.roles and not fault.name.startswith(_LOSSLESS + _FATAL) and fault.began < consumed
+    return is_away and fault.hit_sender_of(request) and request.start <= fault.ended + STRAGGLING_SECONDS

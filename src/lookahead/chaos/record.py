@@ -28,6 +28,7 @@ class Served(msgspec.Struct):
     status: str
     end: float | None = None
     result: Any = None
+    peer: str | None = None  # The address that it came from.
 
 
 class Received(msgspec.Struct):
@@ -65,6 +66,10 @@ class Fault(msgspec.Struct):
     roles: list[str]
     began: float
     ended: float
+    addresses: list[str] | None = None  # Of its nodes. Older records have none.
+
+    def hit_sender_of(self, call: Served) -> bool:
+        return self.addresses is None or call.peer in self.addresses
 
 
 class Record(msgspec.Struct):

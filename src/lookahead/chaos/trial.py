@@ -76,7 +76,9 @@ def _inject(lab: Lab, trial: Trial, load: Load) -> tuple[list[Fault], list[str]]
         what = " and ".join(f"{name} ({' '.join(nodes)})" for name, nodes in aimed)
         print(f"{start - began:5.0f} s  {what} for {hold:.0f} s", file=sys.stderr, flush=True)
         faults.inject(lab, aimed, hold)
-        injected += [Fault(name, nodes, [lab.roles[n] for n in nodes], start, time.time()) for name, nodes in aimed]
+        for name, nodes in aimed:
+            roles, addresses = [lab.roles[node] for node in nodes], [lab.machines[node].address for node in nodes]
+            injected.append(Fault(name, nodes, roles, start, time.time(), addresses))
     return injected, [] if load.moving() else ["the load"]
 
 

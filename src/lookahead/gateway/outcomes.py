@@ -66,11 +66,23 @@ class Outcomes:
         return False
 
     async def await_ends(self, runs: Sequence[str]) -> None:
-        """Wait until the scripts of runs that were cancelled have ended, unless their runners are slow or silent."""
-        for _ in range(round(_CANCEL_SECONDS / _CANCEL_POLL_SECONDS)):
-            unheard = await self._store.unheard(runs)
-            if not (runs := [run for run, rows in unheard.items() if self._may_live(run, Record(rows))]):
+        """Return once the scripts of runs that were cancelled have ended. Raise `Conflict` if that is not known."""
+        count, waited, in_vain = len(runs), 0.0, 0.0
+        while True:
+            records = {run: Record(rows) for run, rows in (await self._store.unheard(runs)).items()}
+            if not (alive := {run: on for run, record in records.items() if (on := self._may_live(run, record))}):
                 return
+            runs = list(alive)
+            runners = (self._fleet.by_boot(place.boot) for run in runs for place in records[run].places.values())
+            in_vain = 0.0 if any(runners) else in_vain + _CANCEL_POLL_SECONDS
+            if in_vain > _CANCEL_SECONDS or (waited := waited + _CANCEL_POLL_SECONDS) > PATIENCE_SECONDS:
+                which = f"run {runs[0]} is cancelled, but its script"
+                if count > 1:
+                    which = f"{count:,} runs are cancelled, but the script of {len(runs):,}, such as {runs[0]},"
+                raise Conflict(
+                    f"{which} may still act: {alive[runs[0]][0]} has not said that it has ended. It ends when that "
+                    "runner is heard from, and any side effect that it is sending is over. Cancel it again to check"
+                )
             await asyncio.sleep(_CANCEL_POLL_SECONDS)
 
     def _may_live(self, run: str, record: Record) -> list[str]:

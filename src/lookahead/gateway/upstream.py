@@ -38,12 +38,14 @@ class Upstream:
         progressed: Callable[[], None] = lambda: None,
         may_time_out: Callable[[], bool] = lambda: True,
         connected: Callable[[], Awaitable[None]] | None = None,
+        leaving: Callable[[], None] = lambda: None,
     ) -> AsyncGenerator[Part, None]:
         """Every error ends the parts with a failure. Leaving early, or being cancelled, closes the connection.
 
         A side effect goes on a connection of its own client's, and is never sent twice. A read is sent once more if a
         shared connection turns out to have been closed. `run` stands for the attempt, until it is `release`d.
-        `progressed` is called while connecting or uploading gets on. `connected` is awaited before anything is written.
+        `progressed` is called while connecting or uploading gets on. `connected` is awaited before anything is written,
+        and `leaving` is called last of all.
         """
         try:
             server, message = http1.prepare(request)
@@ -70,8 +72,9 @@ class Upstream:
                 if connected:
                     await connected()
                     connected = None
-                if self.ready and (effect or not is_reused):
+                if self.ready:
                     await self.ready()
+                leaving()
                 if is_reused and not connection.is_open():  # It was closed as we waited, and nothing has been sent.
                     connection = None
                     continue

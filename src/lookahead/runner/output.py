@@ -7,6 +7,7 @@ goes on after the range. Every later replay finds the same way through.
 
 Standard error often differs on replay, harmlessly. There the lines that were saved are dropped, and all others are new.
 A line that holds the script's process id counts as saved if a saved one has another number in just those places.
+Addresses, such as a thread's id or those in an object's `repr`, are not compared either.
 """
 
 from __future__ import annotations
@@ -22,6 +23,7 @@ from lookahead.core.nodes import Saved
 
 _LONGEST_LINE = 64 << 10  # That is held back until it ends.
 _NUMBER = re.compile(rb"(\d+)")
+_ADDRESS = re.compile(rb"\b(?:0x[0-9a-f]{12}|\d{14,15})\b")
 _NEAREST = 20  # So many saved lines are searched for one with another process id.
 
 
@@ -139,7 +141,8 @@ class Logged(Stream):
                 self._at += len(again)
                 return data[len(again) :]
             start = max(self._saved.rfind(end, 0, self._at) for end in (b"\n", b"\r")) + 1
-            self._held, self._in_order = self._saved[start : self._at], deque(_lines(self._saved[start:]))
+            self._held = self._saved[start : self._at]
+            self._in_order = deque(map(_masked, _lines(self._saved[start:])))
             self._unseen = Counter(self._in_order)
         lines = _lines(self._held + data)
         is_open = not lines[-1].endswith((b"\n", b"\r")) and len(lines[-1]) < _LONGEST_LINE
@@ -149,7 +152,7 @@ class Logged(Stream):
     def _new_of(self, lines: list[bytes]) -> bytes:
         new = bytearray()
         for line in lines:
-            if self._unseen and self._unseen[saved := self._as_saved(line, self._unseen)] > 0:
+            if self._unseen and self._unseen[saved := self._as_saved(_masked(line), self._unseen)] > 0:
                 self._unseen[saved] -= 1
             else:
                 new += line
@@ -174,6 +177,16 @@ class Logged(Stream):
 def _lines(data: bytes) -> list[bytes]:
     """A carriage return ends one by itself, so it does not matter where `data` was cut."""
     return re.findall(rb"[^\r\n]+[\r\n]?|[\r\n]", data)
+
+
+def _masked(line: bytes) -> bytes:
+    """Without the numbers that are where Linux puts a process's memory, and are aligned as its objects are."""
+
+    def mask(found: re.Match[bytes]) -> bytes:
+        number = int(found[0], 16 if found[0].startswith(b"0x") else 10)
+        return b"\0" if 1 << 46 <= number < 1 << 48 and not number % 16 else found[0]
+
+    return _ADDRESS.sub(mask, line)
 
 
 def is_replay_of(saved: Saved, printed: bytes) -> bool:

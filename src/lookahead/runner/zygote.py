@@ -15,7 +15,6 @@ import os
 import signal
 import socket
 import sys
-import time
 from collections.abc import Callable, Iterator
 from contextlib import contextmanager, suppress
 from typing import Any, NoReturn
@@ -131,7 +130,5 @@ def _settle_in(launch: Launch) -> None:
         del sys.modules[name]
     if launch.job.line_buffered:
         sys.stdout.reconfigure(line_buffering=True)  # type: ignore[union-attr]
-    if logging := sys.modules.get("logging"):  # `%(relativeCreated)d` counts from here.
-        vars(logging)["_startTime"] = time.time_ns() if sys.version_info >= (3, 13) else time.time()
     with suppress(KeyError):
         sys.modules["numpy.random"].seed()  # Unlike `random`, it does not reseed itself in a fork.

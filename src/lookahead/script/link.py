@@ -42,6 +42,7 @@ dormant: dict[int, Dormant] = {}
 
 _AT_ONCE = _socket.MSG_DONTWAIT | getattr(_socket, "MSG_NOSIGNAL", 0)
 _SHORTEST_POLL, _DORMANT_POLL = 0.002, 0.11
+_LONG_WAIT = 0.5
 _LONGEST_POLL = 1.0  # A signal handler that calls a tool may read the message that its thread was waiting for.
 
 
@@ -66,6 +67,8 @@ class Link:
         self.awaited: set[str] = set()
         self.snapshot: str | None = None  # The address at which the agent wants one.
         self.trail_kept = 0
+        self.waiting: list[float] = []  # When each wait began that is under way.
+        self.waited_long_at = float("-inf")  # When the last one ended that a fault may have drawn out.
         self._noticed = False
         self.on_work: Callable[[Worked], None] = lambda _: None
 
@@ -108,15 +111,21 @@ class Link:
     def wait(self, ready: Callable[[], object], deadline: float | None = None) -> None:
         if type(self._reading) is RLock and are_green():  # They share one real thread, which would hold it for all.
             self._reading = allocate_lock()
-        while not ready():
-            seconds = self._longest_poll() if deadline is None else min(self._longest_poll(), deadline - monotonic())
-            if seconds <= 0:
-                return
-            if self._reading.acquire(blocking=False):
-                self.push(is_waiting=True)
-                self._read(0 if ready() else seconds)
-            else:
-                self._follow(ready, seconds)
+        self.waiting.append(began := monotonic())
+        try:
+            while not ready():
+                seconds = self._longest_poll()
+                if deadline is not None and (seconds := min(seconds, deadline - monotonic())) <= 0:
+                    return
+                if self._reading.acquire(blocking=False):
+                    self.push(is_waiting=True)
+                    self._read(0 if ready() else seconds)
+                else:
+                    self._follow(ready, seconds)
+        finally:
+            if (now := monotonic()) - began > _LONG_WAIT:
+                self.waited_long_at = now
+            self.waiting.remove(began)
 
     def wait_beside(self, fd: int, events: int, deadline: float) -> None:
         """Wait until something has arrived, or another descriptor has one of these poll events. It may end early."""

@@ -82,7 +82,7 @@ class _Routes:
 
     def _begin(self, request: web.Request, tool: Tool, args: Json) -> Entry:
         entry = self._state.begin(_run_of(request), tool, args)
-        entry["id"] = os.urandom(8).hex()
+        entry["id"], entry["peer"] = os.urandom(8).hex(), request.remote
         for field, header in _LOGGED_HEADERS.items():
             if header in request.headers:
                 entry[field] = request.headers[header]

@@ -1,4 +1,4 @@
-"""A timeout that a cluster's script keeps in its own event loop, while the cluster is holding up a side effect.
+"""A timeout that a cluster's script keeps for itself, while the cluster is holding the script up.
 
 The server may have answered long ago, and a script that timed out would send the request again. So such a timer asks
 the gateway first, and goes off only once the run has been served without a break for the timer's whole length.
@@ -6,45 +6,215 @@ the gateway first, and goes off only once the run has been served without a brea
 
 from __future__ import annotations
 
+import _signal
 from collections import deque
+from contextlib import suppress
 from itertools import count
+from time import monotonic
 
+from lookahead.core.marks import without_runtime_frames
 from lookahead.core.messages import CALM, Call, Leave, Need
+from lookahead.core.threads import Local, allocate_lock, are_green
+from lookahead.script.patches import wrap
 
 TYPE_CHECKING = False
 if TYPE_CHECKING:
     from collections.abc import Callable
+    from types import FrameType
     from typing import Any
 
-    from lookahead.script.interfaces import Runtime
 
 _TIMEOUTS = frozenset({"Timeout._on_timeout", "_release_waiter", "TimeoutHandle.__call__", "CancelScope._timeout"})
 """What asyncio, aiohttp and anyio call when one runs out."""
 _POLL_SECONDS = 0.005
+_TICK_SECONDS = 0.02
+_TRUSTED_SECONDS = 0.5  # For so long an answer holds for other timers too, so a loop of short waits seldom asks.
+_NEVER = float("inf")
 _numbers = count()
+_calm = -_NEVER, 0.0  # When the gateway last answered, and for how many seconds it vouched.
+_last_timeout = Local()
 
 
 def is_timeout(callback: object) -> bool:
     return getattr(callback, "__qualname__", "") in _TIMEOUTS
 
 
-def go_off(runtime: Runtime, loop: Any, seconds: float, is_off: Callable[[], bool], act: Callable[[], object]) -> None:
-    if runtime.detached or not any(key.startswith("effect.") for key in list(runtime.in_flight)):
+def is_in_doubt(runtime: Any, seconds: float) -> bool:
+    """Whether a timer of this length, which has just run out, may have been counting a fault of the cluster's."""
+    if runtime.local or runtime.detached or seconds <= 0:
+        return False
+    link, now = runtime.link, monotonic()
+    if now - _calm[0] < _TRUSTED_SECONDS and seconds <= max(_calm[1], _TRUSTED_SECONDS):
+        return False
+    return bool(link.waiting or runtime.in_flight) or link.waited_long_at > now - seconds
+
+
+class _Question:
+    def __init__(self, runtime: Any, seconds: float) -> None:
+        self._runtime, self._seconds = runtime, seconds
+        self._key = f"{CALM}{round(min(seconds, 1e6) * 1000)}.{next(_numbers)}"
+        self._inbox: deque[Any] = deque()
+        runtime.link.inboxes[self._key] = self._inbox
+        runtime.link.send(Need(self._key, Call("", None, ""), None))
+
+    def is_answered(self) -> bool:
+        global _calm
+        if not (self._runtime.detached or self._inbox):
+            self._runtime.link.poll()
+        if self._inbox:
+            _calm = monotonic(), self._seconds
+        return self._runtime.detached or bool(self._inbox)
+
+    def close(self) -> None:
+        if self._runtime.link.inboxes.pop(self._key, None) is not None and not self._runtime.detached:
+            self._runtime.link.send(Leave(self._key))
+
+
+def go_off(runtime: Any, loop: Any, seconds: float, is_off: Callable[[], bool], act: Callable[[], object]) -> None:
+    """For a timeout in an event loop."""
+    if not is_in_doubt(runtime, seconds):
         act()
         return
-    link, key = runtime.link, f"{CALM}{round(min(seconds, 1e6) * 1000)}.{next(_numbers)}"
-    inbox = link.inboxes[key] = deque()
-    link.send(Need(key, Call("", None, ""), None))
+    question = _Question(runtime, seconds)
 
     def look() -> None:
-        if not (runtime.detached or inbox or is_off()):
-            link.poll()
+        if not (is_off() or question.is_answered()):
             loop.call_later(_POLL_SECONDS, look)
             return
-        del link.inboxes[key]
-        if not runtime.detached:
-            link.send(Leave(key))
+        question.close()
         if not is_off():
             act()
 
     look()
+
+
+def outwait(runtime: Any, seconds: float, wait: Callable[[float], object]) -> bool:
+    """A thread's wait has run out. It goes on until `wait` succeeds, which gives True, or the gateway has answered."""
+    if are_green() or not is_in_doubt(runtime, seconds):
+        return False
+    question = _Question(runtime, seconds)
+    try:
+        while not wait(_POLL_SECONDS):
+            if question.is_answered():
+                return False
+        return True
+    finally:
+        question.close()
+
+
+def hold_threads(runtime: Any, threading: Any) -> None:
+    """Futures, queues, events, semaphores and barriers all wait on a condition."""
+
+    @wrap(threading.Condition, "wait")
+    def _(wait: Any, condition: Any, timeout: float | None = None) -> Any:
+        if timeout and timeout > 0:
+            _last_timeout.set(timeout)
+        if (is_notified := wait(condition, timeout)) or not timeout:
+            return is_notified
+        # A time below zero is what is left of a deadline, as in `pool.map`, which an earlier wait has used up.
+        if are_green() or not is_in_doubt(runtime, seconds := _last_timeout.get() or 0.0):
+            return False
+        (waiter := allocate_lock()).acquire()  # Between two calls of `wait`, a notice could be lost.
+        condition._waiters.append(waiter)
+        state = condition._release_save()
+        try:
+            return outwait(runtime, seconds, lambda more: waiter.acquire(True, more))
+        finally:
+            condition._acquire_restore(state)
+            with suppress(ValueError):
+                condition._waiters.remove(waiter)
+
+    is_alive = threading.Thread.is_alive
+
+    @wrap(threading.Thread, "join")
+    def _(join: Any, thread: Any, timeout: float | None = None) -> None:
+        join(thread, timeout)
+        if timeout and is_alive(thread):
+            outwait(runtime, timeout, lambda more: join(thread, more) or not is_alive(thread))
+
+
+class Alarm:
+    """The script's timer, if it rings once. While it waits for the gateway, it ticks unseen by the script."""
+
+    def __init__(self) -> None:
+        self.seconds, self._due = 0.0, _NEVER
+        self._question: _Question | None = None
+        self.is_held = False
+
+    def set(self, seconds: float, left: float | None = None) -> None:
+        """Call before the timer is set or moved. With no `seconds`, it will not be held."""
+        self._due = _NEVER
+        if self.is_held:
+            _signal.setitimer(_signal.ITIMER_REAL, self.seconds)
+            self.is_held = False
+        question, self._question = self._question, None
+        if question:
+            question.close()
+        self.seconds = seconds
+        if seconds > 0:
+            self._due = monotonic() + (seconds if left is None else left)
+
+    def rings(self, runtime: Any, frame: FrameType | None) -> bool:
+        """A SIGALRM has come. Whether the script's handler is to hear of it."""
+        if monotonic() < self._due:
+            return not self.is_held
+        if not self.is_held:
+            if not is_in_doubt(runtime, self.seconds):
+                self.set(0)
+                return True
+            self.is_held = True
+            _signal.setitimer(_signal.ITIMER_REAL, _TICK_SECONDS, _TICK_SECONDS)
+        if _is_amid_message(frame):
+            return False
+        self._question = self._question or _Question(runtime, self.seconds)
+        if is_over := self._question.is_answered():
+            self.set(0)
+            _signal.setitimer(_signal.ITIMER_REAL, 0)
+        return is_over
+
+
+alarm = Alarm()
+
+
+def _is_amid_message(frame: FrameType | None) -> bool:
+    """Whether a signal has found the main thread sending or reading, or at work on the signal before it."""
+    while frame:
+        module, function = frame.f_globals.get("__name__"), frame.f_code.co_qualname
+        if module == __name__ and function.startswith("Alarm."):
+            return True
+        if module == "lookahead.script.link" and function in ("Link.queue", "Link.push", "Link._receive"):
+            return True
+        frame = frame.f_back
+    return False
+
+
+class _Handler:
+    """The script is never shown one of these."""
+
+    def __init__(self, runtime: Any, own: Any) -> None:
+        self._runtime, self.own = runtime, own
+
+    def __call__(self, number: int, frame: FrameType | None) -> None:
+        try:
+            if alarm.rings(self._runtime, frame):
+                self.own(number, frame)
+        except BaseException as error:
+            error.__traceback__ = without_runtime_frames(error.__traceback__)
+            raise
+
+
+def hold_alarms(runtime: Any) -> None:
+    def own(handler: Any) -> Any:
+        return handler.own if type(handler) is _Handler else handler
+
+    @wrap(_signal, "signal")
+    def _(plain: Any, number: Any, handler: Any, /) -> Any:
+        if number != _signal.SIGALRM:
+            return plain(number, handler)
+        # An event loop hears of a signal through a pipe, whatever its handler does.
+        if callable(handler) and not str(getattr(handler, "__module__", "")).startswith(("asyncio.", "uvloop", "trio")):
+            return own(plain(number, _Handler(runtime, handler)))
+        alarm.set(0)
+        return own(plain(number, handler))
+
+    wrap(_signal, "getsignal")(lambda plain, number, /: own(plain(number)))

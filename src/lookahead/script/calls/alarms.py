@@ -9,6 +9,7 @@ from types import CodeType
 
 from lookahead.core.threads import get_ident
 from lookahead.script import origin
+from lookahead.script.boundary import stalls
 from lookahead.script.files import signals
 from lookahead.script.patches import replace
 
@@ -24,10 +25,12 @@ def is_set() -> bool:
 
 
 def clear() -> None:
+    stalls.alarm.set(0)
     setitimer(ITIMER_REAL, 0)
 
 
 def ring_within(seconds: float) -> None:
+    stalls.alarm.set(0)
     _move(1e-6)
     sleep(seconds)
 
@@ -65,8 +68,10 @@ def follow(runtime: Any, place: object) -> None:
         runtime.note(kind, tuple(signals.heard.items()))
     scope.heard = dict(signals.heard)
     if now := getitimer(ITIMER_REAL)[0]:
+        now = stalls.alarm.seconds if stalls.alarm.is_held else now
         left = runtime.recorded(f"alarm left.{place}", lambda: now)
         if left != now:
+            stalls.alarm.set(stalls.alarm.seconds, left)
             _move(left)
 
 
@@ -88,16 +93,21 @@ def install(runtime: Any, signal: Any) -> None:
     plain_alarm = signal.alarm
 
     def alarm(seconds: int, /) -> int:
+        stalls.alarm.set(seconds)
         check(left := plain_alarm(seconds), seconds)
         return int(runtime.recorded("alarm had", lambda: left))
 
     def set_timer(which: int, seconds: float, interval: float = 0.0, /) -> tuple[float, float]:
+        if which == ITIMER_REAL:
+            stalls.alarm.set(0 if interval else seconds)
         was: tuple[float, float] = setitimer(which, seconds, interval)
         if which == ITIMER_REAL:
             check(was[0], seconds)
             was = tuple(runtime.recorded("timer had", lambda: was))
         return was
 
+    if not runtime.local:
+        stalls.hold_alarms(runtime)
     replace(signal, "alarm", alarm)
     replace(signal, "setitimer", set_timer)
 

@@ -7,6 +7,7 @@ from __future__ import annotations
 
 import os
 import sys
+import time
 
 from lookahead.script.origin import is_users
 from lookahead.script.patches import replace, wrap
@@ -67,6 +68,11 @@ def install(recorder: Recorder) -> None:
 
         pandas.Timestamp.now = classmethod(now)
 
+    if logging := sys.modules.get(
+        "logging"
+    ):  # A runner imported it in advance. `%(relativeCreated)d` counts from here.
+        now = time.time_ns() if sys.version_info >= (3, 13) else time.time()
+        vars(logging)["_startTime"] = recorder.recorded("logging began", lambda: now)
     when_imported("uuid_utils", record_uuids)
     when_imported("pandas", record_timestamps)
     record_fields(os, "times")

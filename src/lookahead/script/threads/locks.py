@@ -8,6 +8,7 @@ from functools import partial
 
 from lookahead.core import locks, marks
 from lookahead.core.threads import are_green
+from lookahead.script.boundary import stalls
 from lookahead.script.calls.wrappers import sit_out
 from lookahead.script.origin import is_called_by_script, is_users
 from lookahead.script.patches import wrap
@@ -43,6 +44,8 @@ def _take(acquire: Callable[..., bool], blocking: Any, timeout: Any, forever: An
         if not (is_taken := timeout == forever and acquire(False)):
             order.baton.rest()
             is_taken = acquire(blocking, timeout)
+            if blocking and not is_taken and forever is not None:  # A semaphore's wait has been held already.
+                is_taken = stalls.outwait(runtime, timeout, partial(acquire, True))
     finally:
         order.leave(wait)
     if is_tried:
