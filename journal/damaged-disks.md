@@ -9,7 +9,8 @@ and copies the primary.
 |---|---|---|
 | `pg_basebackup --target=blackhole` | A wrong checksum | At the gate, and every six hours |
 | Blank pages and files' ends, against a peer's page that is older than this replica's checkpoint | Zeros, and a cut file | The same |
-| `sizes`, which triggers keep | Rows that a record or the table of runs has lost | At each read of a record, and before a backup |
+| `pg_xact`, against a peer's | Commits that are no longer marked | The same |
+| `sizes`, which triggers keep | Rows that a record, kept files or the table of runs have lost | At each read of a record, and before a backup |
 
 A gateway tells the store node by holding an advisory lock, which needs no new port and is harmless on an existing server.
 
@@ -24,4 +25,13 @@ A gateway tells the store node by holding an advisory lock, which needs no new p
 ## Not mended
 
 A running primary that writes into a zeroed page takes it for new, and the standbys' replay then wipes their copy. `sizes`
-notices the loss, and only a backup has the rows. `pg_checksums` was not used, since it needs a clean shutdown.
+notices the loss, and only a backup has the rows. These were weighed:
+
+| Option | Why not |
+|---|---|
+| Refuse the write in a trigger | No trigger learns the page beforehand. Afterwards the log has the record, and a standby replays it even if the transaction aborts. |
+| `wal_consistency_checking` | It compares the pages after the write, which are equal. |
+| Check more often | The page is read and written in one step, so some window stays. |
+| Keep each row in two tables | It would work, at twice the log and the disk. |
+
+`pg_checksums` was not used, since it needs a clean shutdown.

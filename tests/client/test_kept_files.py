@@ -4,7 +4,10 @@ import json
 import os
 import random
 import signal
+import sqlite3
 import subprocess
+import zlib
+from contextlib import closing
 
 import psycopg
 import pytest
@@ -13,8 +16,10 @@ from support.waiting import wait_until
 
 from lookahead import Client
 from lookahead.client import Conflict
+from lookahead.client.files import fetch
 from lookahead.core import bundle
 from lookahead.core.errors import UsageError
+from lookahead.core.kept import KEPT, File
 
 WRITER = """
 import os, random, sys
@@ -81,6 +86,30 @@ def test_a_run_that_its_time_limit_stops_keeps_its_files(cluster, tmp_path):
     client = Client(cluster.config)
     result = client.run(project(tmp_path / "app", {"main.py": source}), time_limit=3)
     assert result.code == 124 and [file.path for file in client.files(result.run.id)] == ["so-far"]
+
+
+def test_a_kept_log_is_never_laid_over_another_version_of_its_database(cluster, tmp_path):
+    def add(folder, row):
+        with closing(sqlite3.connect(folder / "rows.db", isolation_level=None)) as db:
+            db.executescript(
+                f"pragma journal_mode = wal; create table if not exists t (a); insert into t values ({row})"
+            )
+            return [a for (a,) in db.execute("select a from t")]
+
+    source = (
+        "import os, sqlite3\ndb = sqlite3.connect('rows.db')\ndb.execute('insert into t values (2)')\ndb.commit()\n"
+    )
+    client, folder = Client(cluster.config), tmp_path / "project"
+    folder.mkdir()
+    (folder / "main.py").write_text(source + "os._exit(0)")
+    add(folder, 1)
+    assert client.run(folder / "main.py", run_id="logged").code == 0
+    assert lookahead(cluster, "files", "logged", "--into", folder).returncode == 0
+    assert add(folder, 3) == [1, 2, 3]
+    assert "its own version of 'rows.db'" in lookahead(cluster, "files", "logged", "--into", folder).stderr
+    with pytest.raises(Conflict):  # As an earlier release kept it.
+        fetch([File("rows.db-wal", KEPT, 1)], iter([zlib.compress(b"x")]), str(folder), force=False)
+    assert add(folder, 4) == [1, 2, 3, 4]
 
 
 def test_a_dotenv_file_is_announced_and_never_stored_in_clear(cluster, tmp_path):

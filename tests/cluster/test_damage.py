@@ -4,15 +4,19 @@ import asyncio
 import os
 import shutil
 from contextlib import closing
+from functools import partial
 
 import psycopg
 import pytest
 from support.replicas import Replicas
+from support.stand_in_runner import JOB
 from support.store_nodes import StoreNodes
+from support.stores import joined
 from support.waiting import wait_until
 
 from lookahead import Client
-from lookahead.cluster import control
+from lookahead.cluster import backup, control, layout, scrub
+from lookahead.store.files import Files
 from lookahead.store.memory import Memory
 from lookahead.store.postgres import PostgresStore
 from lookahead.store.primary import Lane
@@ -40,6 +44,14 @@ def cut(file):
     file.truncate(8192)
 
 
+def empty(file):
+    file.truncate(0)
+
+
+def remove(file):
+    os.unlink(file.name)
+
+
 def checkpoint(primary, standby):
     """Afterwards no replay of the log writes the standby's pages again."""
     with primary() as first, standby() as second:
@@ -57,18 +69,41 @@ def test_a_damaged_disk_does_not_pass_the_gate_and_a_whole_one_is_not_copied(tmp
             store.execute("create table filled as select repeat('x', 99) as data from generate_series(1, 999)")
             store.execute("vacuum freeze analyze filled")
             [(path,)], rows = store.execute("select pg_relation_filepath('filled')"), store.execute(ROWS).fetchall()
-        for damage in None, zero, flip, cut:
+        for damage, place in [
+            *((damage, path) for damage in (None, zero, flip, cut, empty, remove)),
+            (zero, "pg_xact/0000"),
+        ]:
             checkpoint(lambda: nodes.connect(nodes.primary()), lambda: nodes.connect(name))
             control.stop(nodes.config, name)
             seen = len(log.read_text())
             if damage:
-                with (nodes.data(name) / "postgres" / path).open("r+b") as file:
+                with (nodes.data(name) / "postgres" / place).open("r+b") as file:
                     damage(file)
             nodes.start(name)
             nodes.wait_until_ready()
             with nodes.connect(name) as store:
                 assert store.execute(ROWS).fetchall() == rows
-            assert damage or "its disk has" not in log.read_text()[seen:]
+            assert ("its disk has" in log.read_text()[seen:]) == bool(damage)
+
+
+async def test_a_replica_that_is_behind_raises_no_false_alarm_and_still_shows_a_lost_page():
+    with closing(Replicas()) as replicas:
+        for table in "shrunk", "dropped", "filled":
+            rows = "SELECT repeat('x', 99) FROM generate_series(1, 999)"
+            replicas.sql(f"CREATE TABLE public.{table} WITH (autovacuum_enabled = off) AS {rows}")
+        [(path,)] = replicas.sql("SELECT pg_relation_filepath('public.filled')")
+        replicas.sql("SELECT pg_create_physical_replication_slot('keeps_the_log', true)")
+        own, other = (replicas.conninfo("postgres", name) for name in ("primary", "standby"))
+        checkpoint(*(partial(psycopg.connect, login, autocommit=True) for login in (own, other)))
+        replicas.sql("SELECT pg_wal_replay_pause()", server="standby")
+        wait_until(lambda: replicas.sql("SELECT pg_get_wal_replay_pause_state()", server="standby") == [("paused",)])
+        for statement in "DELETE FROM public.shrunk", "VACUUM public.shrunk", "DROP TABLE public.dropped", "CHECKPOINT":
+            replicas.sql(statement)
+        assert replicas.sql("SELECT pg_relation_size('public.shrunk')") == [(0,)]
+        assert await scrub.lost_page(replicas.folder / "primary", own, [other], 1) is None
+        with (replicas.folder / "primary" / path).open("r+b") as file:
+            zero(file)
+        assert await scrub.lost_page(replicas.folder / "primary", own, [other], 1) == path
 
 
 @pytest.mark.parametrize(("table", "damage"), [("records", zero), ("runs", zero), ("records", flip)])
@@ -180,3 +215,29 @@ def test_a_write_into_a_primarys_zeroed_page_leaves_the_standbys_rows():
         [(position,)] = replicas.sql("SELECT pg_current_wal_lsn()::text")
         wait_until(lambda: replicas.sql(f"SELECT pg_last_wal_replay_lsn() >= '{position}'", server="standby")[0][0])
         assert ("old",) in replicas.sql("SELECT data FROM public.filled", server="standby")
+
+
+@pytest.mark.parametrize("table", ["files", "bundles", "runs"])
+async def test_a_backup_passes_over_a_server_that_has_lost_rows(tmp_path, monkeypatch, table):
+    with closing(Replicas()) as replicas:
+        async with joined(replicas.conninfo("postgres")) as store:
+            await store.queue.submit("run", JOB, {}, take=False)
+            await Files(store.primary).put("run", 1, 0, b"kept")
+        replicas.sql(f"VACUUM FREEZE {table}")
+        [(path,)] = replicas.sql(f"SELECT pg_relation_filepath('{table}')")
+        logins = [replicas.conninfo("postgres", name) for name in ("primary", "standby")]
+        checkpoint(*(partial(psycopg.connect, login, autocommit=True) for login in logins))
+        replicas.stop("standby")
+        with (replicas.folder / "standby" / path).open("r+b") as file:
+            zero(file)
+        replicas.start("standby")
+
+        async def standby_first(config):
+            return [{"host": "127.0.0.1", "port": str(replicas.ports[name])} for name in ("standby", "primary")]
+
+        monkeypatch.setattr(backup, "_complete_servers", standby_first)
+        config, file = layout.create(tmp_path, postgres=replicas.conninfo("postgres")), tmp_path / "backup"
+        await asyncio.to_thread(backup.backup, config, file)
+        replicas.sql("DELETE FROM gateways")
+        backup.restore(config, file, replace=True)
+        assert replicas.sql("SELECT data FROM runs JOIN files ON run = id") == [(b"kept",)]

@@ -11,10 +11,7 @@ from pathlib import PurePosixPath
 
 from lookahead.core.api import Conflict
 from lookahead.core.errors import UsageError
-from lookahead.core.kept import ABOVE, DELETED, KEPT, File
-
-# A database applies such a file to its namesake, whichever version of that it was written for.
-_LOGS = "-wal", "-shm", "-journal", ".wal"
+from lookahead.core.kept import ABOVE, DELETED, KEPT, LOGS, File, database_of
 
 
 def fetch(files: Sequence[File], pieces: Iterator[bytes], into: str, force: bool) -> None:
@@ -30,6 +27,7 @@ def fetch(files: Sequence[File], pieces: Iterator[bytes], into: str, force: bool
         places = {os.path.join(into, file.path): file for file in wanted}
         places = {path: file for path, file in places.items() if not _is_below(path, obstacles)}
         clashes = [path for path, file in (places | obstacles).items() if _would_lose(path, file)]
+        clashes += _databases_at_risk(wanted, into)
         if clashes and not force:
             more = f" and {len(clashes) - 1:,} more" if clashes[1:] else ""
             raise Conflict(
@@ -71,12 +69,18 @@ def _obstacles(files: Sequence[File], into: str) -> dict[str, File]:
             below = (os.path.join(top, name) for top, inner, names in os.walk(place) for name in inner + names)
             found |= {path, *(os.path.relpath(one, into) for one in below)}
         elif not path.endswith("/"):
-            found |= {path + end for end in _LOGS if path + end not in kept and _is_log(into, path, end, deleted)}
+            found |= {path + end for end in LOGS if path + end not in kept and _is_log(into, path, end, deleted)}
     places = {os.path.join(into, path): deleted.get(path, File(path, DELETED)) for path in found}
     for file in places.values():
         if os.path.dirname(file.path) not in found:
             _check_place(into, file.path.rstrip("/"))
     return {place: file for place, file in places.items() if os.path.lexists(place)}
+
+
+def _databases_at_risk(wanted: Sequence[File], into: str) -> list[str]:
+    """Those here that would get a log, and were not kept with it. Nothing tells whether they are as shipped."""
+    databases = {database_of(file) for file in wanted} - {file.path for file in wanted}
+    return [place for path in filter(None, databases) if os.path.isfile(place := os.path.join(into, path))]
 
 
 def _is_log(into: str, path: str, end: str, deleted: dict[str, File]) -> bool:

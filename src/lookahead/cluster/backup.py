@@ -22,7 +22,7 @@ from typing import Any
 from psycopg.conninfo import conninfo_to_dict, make_conninfo
 
 from lookahead.cluster import programs
-from lookahead.core.config import Config
+from lookahead.core.config import Config, Node
 from lookahead.core.errors import UsageError
 from lookahead.store import rollback
 from lookahead.store.primary import Lane, Primary
@@ -40,7 +40,8 @@ _PSQL = "--no-psqlrc", "--quiet", "--set=ON_ERROR_STOP=1", "--set=VERBOSITY=ters
 _CHECK = """
 DO $$ BEGIN
     IF to_regclass('lookahead.sizes') IS NOT NULL THEN
-        PERFORM lookahead.is_whole(run, true) FROM lookahead.sizes;
+        PERFORM lookahead.is_whole(run, true)
+        FROM (SELECT run FROM lookahead.sizes UNION SELECT id FROM lookahead.runs) known;
     END IF;
 END $$
 """
@@ -87,17 +88,27 @@ def backup(config: Config, path: Path) -> None:
     """The file has all that was confirmed before the call. It appears whole or not at all, for its owner alone."""
     try:
         with _replacing(path) as file:
-            source = _login(config, **asyncio.run(_complete_server(config)))
-            with _start("psql", *_PSQL, f"--command={_CHECK}", stdout=subprocess.DEVNULL, **source) as check:
-                _finish(check)
-            options = ["--format=custom", "--compress=1", "--schema=lookahead"]
-            with _start("pg_dump", *options, stdout=file, **source) as dump:
-                _finish(dump)
+            *spares, last = asyncio.run(_complete_servers(config))
+            for server in spares:
+                with suppress(UsageError):  # Its disk may be damaged.
+                    _dump(config, server, file)
+                    break
+            else:
+                _dump(config, last, file)
             trailer = _digest(file, file.seek(0, os.SEEK_END)) + config.key("backup check") + _MARK
             while trailer:
                 trailer = trailer[file.write(trailer) :]
     except OSError as error:
         raise UsageError(f"cannot write {path} ({error.strerror}): choose another file") from None
+
+
+def _dump(config: Config, server: dict[str, str], file: FileIO) -> None:
+    source = _login(config, **server)
+    with _start("psql", *_PSQL, f"--command={_CHECK}", stdout=subprocess.DEVNULL, **source) as check:
+        _finish(check)
+    file.truncate(file.seek(0))
+    with _start("pg_dump", "--format=custom", "--compress=1", "--schema=lookahead", stdout=file, **source) as dump:
+        _finish(dump)
 
 
 def restore(config: Config, path: Path, replace: bool) -> None:
@@ -151,8 +162,8 @@ def _replacing(path: Path) -> Iterator[FileIO]:
         os.close(folder)
 
 
-async def _complete_server(config: Config) -> dict[str, str]:
-    """The address of a server with every commit so far: a standby that the primary vouches for, or else the primary."""
+async def _complete_servers(config: Config) -> list[dict[str, str]]:
+    """The addresses of servers with every commit so far: standbys that the primary vouches for, and then itself."""
     if config.postgres is None:
         programs.forget_outside_settings()
     primary = Primary(config.conninfo(), "backup")
@@ -162,14 +173,13 @@ async def _complete_server(config: Config) -> dict[str, str]:
             [(position,)] = await lane.run("SELECT pg_current_wal_lsn()::text")
             deadline = time.monotonic() + _STANDBY_SECONDS
             standbys = {node.name: node for node in config.of_role("store")}
-            while standbys and time.monotonic() < deadline:
+            ready: list[Node] = []
+            while standbys and not ready and time.monotonic() < deadline:
                 query = "SELECT application_name FROM pg_stat_replication WHERE replay_lsn >= %s::pg_lsn ORDER BY 1"
-                for (name,) in await lane.run(query, [position]):
-                    if name in standbys:
-                        return {"host": standbys[name].host, "port": str(standbys[name].ports["sql"])}
                 await asyncio.sleep(0.1)
+                ready = [standbys[name] for (name,) in await lane.run(query, [position]) if name in standbys]
             assert primary.address
-            return primary.address._asdict()
+            return [*({"host": node.host, "port": str(node.ports["sql"])} for node in ready), primary.address._asdict()]
     except TimeoutError:
         raise UsageError("the store has no primary that can commit: see `lookahead cluster ps`") from None
     finally:

@@ -183,11 +183,11 @@ class Postgres:
             await asyncio.sleep(0.02)
         await programs.kill(self._server)
 
-    async def inspect(self, others: list[Node], gently: bool) -> str | None:
+    async def inspect(self, others: list[Node], timeline: int, gently: bool) -> str | None:
         """Read the whole disk, and say what is wrong with it."""
         if await scrub.has_changed_page(self._login(self._node), gently):
             return "has a page with a wrong checksum"
-        path = await scrub.lost_page(self.pgdata, self._login(self._node), [*map(self._login, others)])
+        path = await scrub.lost_page(self.pgdata, self._login(self._node), [*map(self._login, others)], timeline)
         return path and f"has lost a page of {path}"
 
     async def rebuild_indexes(self) -> None:

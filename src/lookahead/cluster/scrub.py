@@ -1,7 +1,8 @@
 """Looks for damage in a replica's tables, which the position of its log says nothing about.
 
 PostgreSQL's checksums find a changed page, once something reads it. They take a page of zeros for an unused one, and a
-file that is cut short for a short table. So those are compared with another replica's.
+file that is cut short for a short table. The list of commits has no checksums at all. So those are compared with
+another replica's.
 """
 
 from __future__ import annotations
@@ -12,6 +13,7 @@ import re
 from collections.abc import Sequence
 from contextlib import suppress
 from pathlib import Path
+from typing import Any
 
 import psycopg
 
@@ -24,7 +26,17 @@ REPORTS = f"pg_locks WHERE locktype = 'advisory' AND classid = 0 AND objid = {DA
 _PAGE = 8192
 _BLANK = bytes(_PAGE)
 _TABLE_FILE = re.compile(r"\d+(\.\d+)?")  # Not the maps of free space and of visibility, which are made again.
-_CHECKPOINT = "SELECT (redo_lsn - '0/0')::bigint FROM pg_control_checkpoint()"
+_COMMITS_A_FILE = 1 << 20
+_CHECKPOINT = """
+    SELECT (redo_lsn - '0/0')::bigint,
+        coalesce(nullif(oldest_active_xid::text, '0'), split_part(next_xid, ':', 2))::bigint
+    FROM pg_control_checkpoint()
+"""
+_POSITION = """
+    SELECT (CASE WHEN pg_is_in_recovery() THEN pg_last_wal_replay_lsn() ELSE pg_current_wal_flush_lsn() END
+        - '0/0')::bigint
+"""
+_TABLES = "SELECT pg_relation_filepath(oid) FROM pg_class WHERE relpersistence = 'p' AND relkind IN ('r', 'i', 't')"
 _HEADS = """
     SELECT path, pg_read_binary_file(path, start, 8, true) FROM unnest(%s::text[], %s::bigint[]) page (path, start)
 """
@@ -51,32 +63,86 @@ async def rebuild_indexes(login: str) -> None:
         await own.execute(f"SELECT pg_terminate_backend(pid, 5000) FROM {REPORTS}")
 
 
-async def lost_page(pgdata: Path, login: str, others: Sequence[str]) -> str | None:
-    """A file with a blank page that another replica has, as it was before this one's last checkpoint."""
+async def lost_page(pgdata: Path, login: str, others: Sequence[str], timeline: int) -> str | None:
+    """A file that lacks something which another replica has, as it was before this one's last checkpoint."""
     async with await psycopg.AsyncConnection.connect(login, autocommit=True) as own:
-        [(checkpoint,)] = await (await own.execute(_CHECKPOINT)).fetchall()
-    paths, starts = await asyncio.to_thread(_blank_pages, pgdata)
+        [(checkpoint, undecided)] = await _rows(own, _CHECKPOINT)
+        tables = {path for (path,) in await _rows(own, _TABLES)}
+        blanks = await asyncio.to_thread(_blank_pages, pgdata, tables)
+        dropped = tables - {path for (path,) in await _rows(own, _TABLES)}
+        [(position,)] = await _rows(own, _POSITION)
     for other in others:
         with suppress(psycopg.OperationalError, TimeoutError):
-            async with asyncio.timeout(10), await psycopg.AsyncConnection.connect(other, autocommit=True) as peer:
-                for path, head in await (await peer.execute(_HEADS, [paths, starts])).fetchall():
+            async with asyncio.timeout(30), await psycopg.AsyncConnection.connect(other, autocommit=True) as peer:
+                if path := await _lost_commit(pgdata, peer, undecided):
+                    return path
+                [(reached,)] = await _rows(peer, _POSITION)
+                lost: list[str] = []
+                for path, head in await _rows(peer, _HEADS, [path for path, _ in blanks], [at for _, at in blanks]):
                     high, low = memoryview(head).cast("I") if head else (0, 0)
-                    if 0 < high << 32 | low <= checkpoint:
-                        return str(path)
+                    lost += [path] if 0 < high << 32 | low <= checkpoint else []
+                if lost and (shortened := await _shortened(pgdata, timeline, reached, position)) is not None:
+                    for path in lost:
+                        if path.partition(".")[0] not in shortened | dropped:
+                            return path
     return None
 
 
-def _blank_pages(pgdata: Path) -> tuple[list[str], list[int]]:
-    """The page after a file's last counts as blank, unless the file is empty, as that of a dropped table is."""
-    paths, starts = [], []
-    for path in (*pgdata.glob("base/[0-9]*/*"), *pgdata.glob("global/*")):
-        if _TABLE_FILE.fullmatch(path.name):
-            with suppress(FileNotFoundError), path.open("rb", buffering=1 << 20) as file:
-                start, blank = 0, []
+async def _rows(connection: psycopg.AsyncConnection[Any], query: str, *values: object) -> list[Any]:
+    return await (await connection.execute(query, values)).fetchall()
+
+
+async def _shortened(pgdata: Path, timeline: int, start: int, end: int) -> set[str] | None:
+    """The tables that vacuum cut short in this part of the log, whose old pages a replica that is behind still has.
+
+    None if the log no longer goes back that far.
+    """
+    if start >= end:
+        return set()
+    span = [f"--{name}={at >> 32:X}/{at & 0xFFFFFFFF:X}" for name, at in (("start", start), ("end", end))]
+    options = ["--rmgr=Storage", f"--timeline={timeline}", f"--path={pgdata}", *span]
+    process = await asyncio.create_subprocess_exec(
+        programs.postgres_folder() / "pg_waldump", *options, stdout=asyncio.subprocess.PIPE
+    )
+    try:
+        records = (await process.communicate())[0].decode()
+        return None if process.returncode else set(re.findall(r"TRUNCATE (\S+)", records))
+    finally:
+        await programs.kill(process)
+
+
+async def _lost_commit(pgdata: Path, peer: psycopg.AsyncConnection[Any], undecided: int) -> str | None:
+    """A file that says which transactions have committed, and lacks one. The checkpoint wrote all below `undecided`."""
+    for file in pgdata.glob("pg_xact/[0-9A-F]*"):
+        if (count := (undecided - int(file.name, 16) * _COMMITS_A_FILE) % (1 << 32)) < 1 << 31:
+            [(theirs,)] = await _rows(
+                peer,
+                "SELECT pg_read_binary_file(%s, 0, %s, true)",
+                path := f"pg_xact/{file.name}",
+                _COMMITS_A_FILE // 4,
+            )
+            with suppress(FileNotFoundError):
+                if _committed(theirs or b"", count) & ~_committed(file.read_bytes(), count):
+                    return path
+    return None
+
+
+def _committed(states: bytes, count: int) -> int:
+    """A bit for each of the first transactions whose state, of two bits, is 1."""
+    bits, lower = int.from_bytes(states, "little"), (1 << 2 * min(count, _COMMITS_A_FILE)) // 3
+    return bits & ~(bits >> 1) & lower
+
+
+def _blank_pages(pgdata: Path, tables: set[str]) -> list[tuple[str, int]]:
+    """The page after a file's last counts as blank. A file may be empty or missing only if it is not of `tables`."""
+    found = {str(path.relative_to(pgdata)) for path in (*pgdata.glob("base/[0-9]*/*"), *pgdata.glob("global/*"))}
+    blanks = []
+    for path in found | tables:
+        if _TABLE_FILE.fullmatch(os.path.basename(path)):
+            start = 0
+            with suppress(FileNotFoundError), (pgdata / path).open("rb", buffering=1 << 20) as file:
                 while len(page := file.read(_PAGE)) == _PAGE:
-                    blank += [start] if page == _BLANK else []
+                    blanks += [(path, start)] if page == _BLANK else []
                     start += _PAGE
-                blank += [start] if start else []
-                paths += [str(path.relative_to(pgdata))] * len(blank)
-                starts += blank
-    return paths, starts
+            blanks += [(path, start)] if start or path.partition(".")[0] in tables else []
+    return blanks

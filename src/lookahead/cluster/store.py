@@ -204,7 +204,7 @@ class StoreNode(Supervisor[Replica]):
         timeline = (me.position or NOTHING).timeline
         alike = [self.config.node(other.name) for other in others if (other.position or NOTHING).timeline == timeline]
         try:
-            if fault := await self._postgres.inspect(alike, gently):
+            if fault := await self._postgres.inspect(alike, timeline, gently):
                 log.warning("its disk %s", fault)
                 self._damaged = True
         except psycopg.Error as error:

@@ -19,6 +19,8 @@ MAX_KEPT_BYTES = 256 * MIB
 MAX_KEPT_FILES = 10_000
 PIECE = MIB
 KEPT, DELETED, LEFT_OUT = "kept", "deleted", "left out"
+# A database applies such a file to its namesake, whichever version of that it was written for.
+LOGS = "-wal", "-shm", "-journal", ".wal"
 ABOVE = "../"  # Begins the path of what the run wrote beside its folder.
 ENVIRONMENT = "it is a Python environment"  # The one reason to leave something out that loses nothing.
 
@@ -61,3 +63,9 @@ def read_index(piece: bytes) -> list[File]:
     if version != VERSION:
         raise UsageError("this run's files were kept by a newer version of lookahead: upgrade to read them")
     return [File(*row[: len(File._fields)]) for row in rows]
+
+
+def database_of(file: File) -> str | None:
+    """The path of the database that would apply this file, if it is a log with something in it."""
+    ends = (end for end in LOGS if end != "-shm" and file.size and file.path.endswith(end))
+    return next((file.path.removesuffix(end) for end in ends), None)

@@ -90,7 +90,15 @@ def changes(root: Path, before: Inventory, above: bool = False) -> list[File]:
     found = [file for file in found if file.fate != KEPT or file.path not in unnamed]
     found.sort(key=lambda file: (file.path.rstrip("/").count("/"), file.size, file.path))
     gone = [File(path, DELETED, shipped=(was[0], was[1])) for path, was in sorted(unseen.items())]
-    return [*_within_limits(found), *(file for file in gone if not file.path.startswith(tuple(closed)))]
+    # A database that only its log has changed goes with it, if there is room. The log fits no other version.
+    logged = {kept.database_of(file) for file in found} - {file.path for file in found} - unseen.keys()
+    databases = [
+        File(path, KEPT, was[0], was[-1] & 0o777, was[1], None, (was[0], was[1]))
+        for path in sorted(filter(None, logged))
+        if (was := before.get(path)) and stat.S_ISREG(was[-1])
+    ]
+    fitted = [file for file in _within_limits(found + databases) if file.fate == KEPT or file.path not in logged]
+    return [*fitted, *(file for file in gone if not file.path.startswith(tuple(closed)))]
 
 
 def _link(root: Path, path: str) -> str:

@@ -3,6 +3,7 @@
 from __future__ import annotations
 
 import contextlib
+from functools import partial
 
 import psycopg
 
@@ -29,9 +30,13 @@ class Files:
             )
 
     async def get(self, run: str, attempt: int, number: int) -> bytes | None:
-        found = await self._lane.run(
+        read = partial(
+            self._lane.run,
             "SELECT data FROM files WHERE run = %s AND attempt = %s AND number = %s",
             [run, attempt, number],
             barrier=False,  # The ending that names it was read with one.
         )
+        if not (found := await read()):
+            await self._lane.run("SELECT is_whole(%s, true)", [run], barrier=False)  # Waits if the disk has lost it.
+            found = await read()
         return found[0][0] if found else None
