@@ -40,8 +40,10 @@ _PSQL = "--no-psqlrc", "--quiet", "--set=ON_ERROR_STOP=1", "--set=VERBOSITY=ters
 _CHECK = """
 DO $$ BEGIN
     IF to_regclass('lookahead.sizes') IS NOT NULL THEN
-        PERFORM lookahead.is_whole(run, true)
-        FROM (SELECT run FROM lookahead.sizes UNION SELECT id FROM lookahead.runs) known;
+        PERFORM lookahead.is_whole(run, true) FROM lookahead.sizes;
+    END IF;
+    IF to_regproc('lookahead.has_files') IS NOT NULL THEN
+        PERFORM lookahead.has_files(id) FROM lookahead.runs;
     END IF;
 END $$
 """

@@ -37,6 +37,6 @@ class Files:
             barrier=False,  # The ending that names it was read with one.
         )
         if not (found := await read()):
-            await self._lane.run("SELECT is_whole(%s, true)", [run], barrier=False)  # Waits if the disk has lost it.
+            await self._lane.run("SELECT has_files(%s)", [run], barrier=False)  # Waits if the disk has lost it.
             found = await read()
         return found[0][0] if found else None

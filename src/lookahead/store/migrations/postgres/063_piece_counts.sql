@@ -1,4 +1,4 @@
--- `sizes` also vouches for a run that has no record yet, and for its kept files. Its folder has to be there too.
+-- `sizes` also vouches for a run that has no record yet, and for its kept files.
 ALTER TABLE sizes ADD pieces bigint NOT NULL DEFAULT 0;
 
 CREATE FUNCTION count_run() RETURNS trigger LANGUAGE plpgsql AS $$
@@ -19,22 +19,17 @@ BEGIN
 END $$;
 CREATE TRIGGER count_piece AFTER INSERT OR DELETE ON files FOR EACH ROW EXECUTE FUNCTION count_piece();
 
-CREATE OR REPLACE FUNCTION is_whole(name text, with_record boolean) RETURNS boolean LANGUAGE plpgsql STABLE
-SET enable_seqscan = off AS $$
+-- As `is_whole`, for the run's folder and its kept files.
+CREATE FUNCTION has_files(name text) RETURNS boolean LANGUAGE plpgsql STABLE SET enable_seqscan = off AS $$
 BEGIN
     IF EXISTS (
-        SELECT FROM lookahead.sizes WHERE run = name AND (
-            (SELECT count(ticket) FROM lookahead.runs WHERE id = name) = 0
-            OR CASE WHEN with_record THEN
-                rows > (SELECT count(data) FROM lookahead.records WHERE run = name)
-                OR pieces > (SELECT count(data) FROM lookahead.files WHERE run = name)
-            END
-        )
-    ) OR with_record AND EXISTS (
+        SELECT FROM lookahead.sizes WHERE run = name
+            AND pieces > (SELECT count(data) FROM lookahead.files WHERE run = name)
+    ) OR EXISTS (
         SELECT FROM lookahead.runs WHERE id = name
             AND (SELECT count(added) FROM lookahead.bundles WHERE hash = bundle) = 0
     ) THEN
-        RAISE data_corrupted USING MESSAGE = format('this server''s disk has lost a part of run %s', name);
+        RAISE data_corrupted USING MESSAGE = format('this server''s disk has lost files of run %s', name);
     END IF;
     RETURN true;
 END $$;
