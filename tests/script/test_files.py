@@ -574,7 +574,7 @@ call(1)
 def test_a_file_that_replay_does_not_make_again_is_not_lost(attempts):
     crashed(attempts, 'Path(f"pid-{os.getpid()}").write_text("kept")\ncall(1)')
     attempts.finish()
-    assert [path.read_text() for path in attempts.cwd.glob("pid-*")] == ["kept", "kept"]
+    assert [path.read_text() for path in attempts.cwd.glob("pid-*")] == ["kept"]
 
 
 DIE_WHEN_ASLEEP = """

@@ -114,6 +114,26 @@ stopping = []
 signal.signal(signal.SIGTERM, lambda *_: stopping.append(True))
 """
 STOPS = {
+    **{
+        f"last words in a file that stays open in mode {mode}": f"""
+file = open("rows", "{mode}")
+try:
+    for n in range(4):
+        print(call(n), file=file, flush=n < 1)
+except BaseException:
+    print("stopped before the end", file=file)
+    raise
+"""
+        for mode in "aw"
+    },
+    "a file that another thread closes": """
+file = elsewhere(open, "rows", "a")
+try:
+    for n in range(4):
+        elsewhere(file.write, f"{call(n)}\\n")
+finally:
+    elsewhere(file.close)
+""",
     "buffered appends": """
 with open("rows", "a") as file:
     for n in range(4):
@@ -400,6 +420,43 @@ print("yes", file=file)
     crashed(attempts, source)
     attempts.finish()
     assert (attempts.cwd / "out").read_text() == "yes\n" * lines
+
+
+def test_ctrl_c_as_the_trail_is_written_loses_no_entry(attempts):
+    source = """
+from lookahead.script.journal import spool, writer
+write = spool.Spool.write
+
+def interrupted(self, entries):
+    spool.Spool.write = write
+    signal.raise_signal(signal.SIGINT)
+    write(self, entries)
+    libc.mkdir(b"written", 0o700)
+
+@tool(idempotent=True)
+def work():
+    if IS_FIRST:  # As if the signal came in the runtime's own code.
+        spool.Spool.write = type(write)(interrupted.__code__.replace(co_filename=spool.__file__), globals())
+    os.system("echo once >> out")
+
+work()
+"""
+    assert stopped(attempts, source, "none").code == -2 and (attempts.cwd / "written").exists()
+    attempts.finish()
+    assert (attempts.cwd / "out").read_text() == "once\n"
+
+
+@pytest.mark.parametrize(
+    "wait", ["subprocess.run({})", "subprocess.Popen({}).wait(999)", "subprocess.Popen({}).wait()"]
+)
+def test_a_stops_handler_does_not_wait_for_a_command_to_end(attempts, wait):
+    """The command sends the signal once the script sleeps, and waits for a sign from the handler."""
+    asleep = "until grep -q 'State:.S' /proc/$PPID/status; do :; done; sleep 0.2"
+    command = f"{asleep}; kill $PPID; for _ in $(seq 6000); do test -e heard && exec touch seen; sleep 0.01; done"
+    handler = 'signal.signal(signal.SIGTERM, lambda *_: libc.mkdir(b"heard", 0o700))'
+    attempts.write(f"{PRELUDE}{handler}\n{wait.format(['sh', '-c', command])}")
+    attempts.finish()
+    assert (attempts.cwd / "seen").exists()
 
 
 def test_a_partial_result_may_be_deleted_before_the_resume(attempts, tmp_path):
@@ -917,6 +974,51 @@ def test_what_a_command_wrote_just_before_a_power_cut_is_not_trusted(attempts):
     attempts.finish()
 
 
+# What commands and process ids do to the script's files.
+
+MOVES = {
+    "a file": 'file = open("rows", "a", buffering=1)\nprint(call(0), file=file), os.system("mv rows old")',
+    "its folder": 'os.mkdir("a")\nprint(call(0), file=(file := open("a/rows", "w", buffering=1))), os.system("mv a b")',
+}
+AFTER_MOVE = """
+for n in range(1, 4):
+    print(call(n), file=file)
+file.close(), print(subprocess.getoutput("grep -r '' old b rows a 2>/dev/null"))
+"""
+
+
+@pytest.mark.parametrize("name", MOVES)
+def test_an_open_file_is_followed_to_where_a_command_has_moved_it(attempts, tmp_path, name):
+    crashed(attempts, MOVES[name] + AFTER_MOVE, 2)
+    ends_as_plain(attempts, tmp_path)
+
+
+@pytest.mark.parametrize("way", ["sed -i s/10/99/ solution.py", "rm solution.py; echo SCORE = 99 > solution.py"])
+def test_a_module_that_a_command_went_on_to_edit_is_imported_as_it_was(attempts, way):
+    source = f"""
+import inspect, solution
+text = inspect.getsource(solution)
+os.system({way!r}), call(1), print(solution.SCORE, text)
+"""
+    (attempts.cwd / "solution.py").write_text("SCORE = 10\n")
+    crashed(attempts, "sys.path.insert(0, os.getcwd())" + source)
+    assert attempts.finish() == "10 SCORE = 10\n\n"
+
+
+PARTS = 'for n in range(4):\n    add(f"part-{os.getpid()}", call(n)), os.system("true")'
+
+
+def test_rows_in_a_file_that_is_named_after_the_process_are_there_once(attempts):
+    crashed(attempts, PARTS), attempts.crash(3), attempts.finish()
+    assert [path.read_text() for path in attempts.cwd.iterdir()] == ["0\n1\n4\n9\n"]
+
+
+def test_such_a_file_is_not_written_again_once_it_has_been_consumed(attempts):
+    crashed(attempts, PARTS)
+    next(attempts.cwd.iterdir()).unlink()
+    parks(attempts, "which something has consumed")
+
+
 # On a cluster.
 
 ON_CLUSTER = """
@@ -1036,3 +1138,29 @@ def test_a_cluster_run_does_not_leave_c_codes_consumed_file_again(scripts, clust
     source = 'c_save(AWAY + "/order", "text"), os.system("true"), call(2), os.system("true")'
     submit(scripts, cluster, tmp_path, source, "rm $AWAY/order")
     assert not (tmp_path / "away/order").exists()
+
+
+@pytest.mark.parametrize(("name", "found"), [("a file", "old:"), ("its folder", "b/rows:")])
+def test_a_cluster_run_follows_an_open_file_that_a_command_has_moved(scripts, cluster, tmp_path, name, found):
+    outcome = submit(scripts, cluster, tmp_path, MOVES[name] + AFTER_MOVE)
+    assert outcome.stdout.splitlines() == [f"{found}{n * n}" for n in range(4)], outcome.stderr
+
+
+@pytest.mark.parametrize(
+    "making", ['os.mkdir("job"), add("job/source", 1)', 'os.mkdir("a"), add("a/source", 1), os.rename("a", "job")']
+)
+def test_a_threads_files_are_rebuilt_in_a_folder_that_a_command_went_on_to_change(scripts, cluster, tmp_path, making):
+    source = f"""
+def job():
+    {making}
+    time.sleep(0.1), os.system("cp job/source job/built")
+
+elsewhere(job), call(2), print(subprocess.getoutput("cat job/source job/built").split())
+"""
+    assert submit(scripts, cluster, tmp_path, source).stdout == "['1', '1']\n"
+
+
+@pytest.mark.xfail(strict=True, reason="a rebuilt folder has the time at which replay made it")
+def test_a_folder_that_nothing_has_touched_keeps_its_time_on_a_cluster(scripts, cluster, tmp_path):
+    source = 'os.mkdir("box")\nold = os.stat("box").st_mtime_ns\ncall(2), print(old == os.stat("box").st_mtime_ns)'
+    assert submit(scripts, cluster, tmp_path, source).stdout == "True\n"

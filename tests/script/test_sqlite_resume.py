@@ -1,5 +1,6 @@
 """A loop or a transaction on a SQLite file that a crash cuts short goes on rightly, or parks."""
 
+import shutil
 import sqlite3
 from contextlib import closing
 
@@ -55,12 +56,138 @@ def test_a_loop_over_equal_rows_goes_on_if_it_writes_only_to_another_table(attem
     assert attempts.notes() == ["kind 0"] * 5 + ["kind 1"] * 5
 
 
-def test_a_transaction_that_read_back_a_default_of_chance_goes_on(attempts):
-    change(attempts, "create table log (n, drawn default (random()))")
-    steps = "db.execute('insert into log (n) values (1)'), db.execute('select * from log').fetchall()"
+@pytest.mark.parametrize(
+    ("default", "other", "code"),
+    [
+        ("strftime('%Y-%m-%d %H:%M:%f')", "", 0),
+        ("julianday()", "", 0),
+        ("random()", "", 75),
+        ("current_timestamp", "update jobs set done = 5", 75),
+    ],
+)
+def test_a_transaction_may_draw_the_time_again_and_nothing_else_may_differ(attempts, default, other, code):
+    change(attempts, f"create table log (n, drawn default ({default}))")
+    steps = "db.execute('insert into log (n) values (1)'), db.execute('select * from log, jobs').fetchall()"
     attempts.write(f"{HEAD}{steps}\npause(), crash(), db.commit()")
     attempts.crash()
-    attempts.finish()
+    change(attempts, other)
+    assert attempts.run().code == code
+
+
+@pytest.mark.xfail(strict=True, reason="a transaction that is run again reads SQLite's own clock again")
+def test_a_transaction_that_is_run_again_stores_the_time_that_the_script_was_given(attempts):
+    change(attempts, "create table log (n, drawn default (julianday()))")
+    query = "db.execute('select * from log').fetchall()"
+    steps = f"db.execute('insert into log (n) values (1)')\nrows = {query}\npause(), crash(), db.commit()"
+    attempts.write(f"{HEAD}{steps}\nprint(rows == {query})")
+    attempts.crash()
+    assert attempts.run().stdout != "False\n"
+
+
+def each(query, change, last=2):
+    return f"""
+for at, row in enumerate(db.execute({query})):
+    print(row), db.execute({change}), db.commit(), pause(), at == {last} and crash()
+"""
+
+
+MARKS_DONE = '"update jobs set done = 1 where id = ?", row[:1]'
+ADDS = '"insert into jobs (item) select ? where (select count(*) from jobs) < 20", ["z"]'
+LIKE_PYTHON = {
+    "a limit": each('"select id from jobs where not done limit 5"', MARKS_DONE),
+    "a limit that is a parameter": each('"select id from jobs where done = ? limit ?", [0, 5]', MARKS_DONE),
+    "a sorted loop that inserts": each('"select id, item from jobs order by item"', ADDS),
+    "a sorted loop that updates": each(
+        '"select id, done from jobs order by item"', '"update jobs set done = done + 1"'
+    ),
+    "an insert at a loop's last row": each('"select id from jobs where id > 8"', ADDS, 0),
+    "a sorted query in pieces": """
+cursor = db.execute("select id from jobs order by item desc")
+print(cursor.fetchone(), cursor.fetchmany(3)), pause(), crash()
+print(cursor.fetchmany(4), cursor.fetchmany(4), cursor.fetchall(), cursor.fetchone())
+""",
+    "the lock of a sorted query": """
+(cursor := db.execute("select id from jobs order by item")).fetchone()
+for _ in "open", "closed":
+    try:
+        sqlite3.connect("jobs.db", timeout=0).executescript("update jobs set done = done + 1")
+    except sqlite3.OperationalError as error:
+        print(error)
+    cursor.close()
+pause(), crash()
+""",
+    "a function in an open transaction": """
+numbers = iter(range(99))
+db.create_function("next", 0, lambda: next(numbers))
+db.execute("update jobs set done = next()"), pause(), crash(), db.execute("insert into jobs (done) values (next())")
+""",
+    "a function in a loop": 'db.create_function("show", 1, lambda _, all=iter(range(99)): next(all))'
+    + each('"select id, show(id) from jobs"', MARKS_DONE),
+    "values that change afterwards": """
+sqlite3.register_adapter(list, repr)
+history, buffer = [], bytearray(1)
+for n in range(2):
+    history.append(n), buffer.append(n), db.execute("insert into jobs (kind, item) values (?, ?)", (history, buffer))
+    db.executemany("insert into jobs (kind) values (:kind)", [{"kind": history}])
+pause(), crash()
+""",
+    "an iterator that goes on after an error": """
+rows = iter([(11,), (1,), (12,)])
+for _ in range(2):
+    try:
+        db.executemany("insert into jobs (id) values (?)", rows)
+    except sqlite3.IntegrityError:
+        pause(), crash()
+""",
+    "an iterator that fails": """
+try:
+    db.executemany("insert into jobs (id) values (?)", ([int(text)] for text in ["11", "12", "none"]))
+except ValueError as error:
+    print(error), pause(), crash()
+""",
+    "the last row's id": """
+db.execute("insert into jobs (item) values (0)"), db.commit(), pause(), crash(), db.execute("select 1")
+db.execute("insert into jobs (item) values (last_insert_rowid())"), print(db.total_changes)
+""",
+    "the last row's id in an open transaction": """
+db.execute("insert into jobs (item) values (0)"), db.commit()
+db.execute("insert into jobs (item) values (last_insert_rowid())"), pause(), crash()
+""",
+    "a script that leaves a transaction open": """
+db.executescript("begin; update jobs set done = done + 1; commit; begin; insert into jobs (id) values (11);")
+pause(), crash()
+""",
+    "a pragma that did nothing": """
+db.execute("delete from jobs"), db.execute("pragma foreign_keys = on"), db.commit(), pause(), crash()
+print(db.execute("pragma foreign_keys").fetchall())
+""",
+}
+
+
+@pytest.mark.parametrize("name", LIKE_PYTHON)
+def test_a_resume_has_the_output_and_rows_of_plain_python(attempts, tmp_path, name):
+    attempts.write(f"{HEAD}{LIKE_PYTHON[name]}db.commit(), print(db.execute('select * from jobs').fetchall())")
+    plain = attempts.scripts.plain(attempts.path, cwd=shutil.copytree(attempts.cwd, tmp_path / "plain"))
+    attempts.crash()
+    assert (plain.code, attempts.finish()) == (0, plain.stdout)
+
+
+LOST_STATE = {
+    "temporary table": "create temp table seen (n); create temp trigger see after update on jobs begin"
+    " insert into seen values (1); end; update jobs set done = 1",
+    "the same transaction": "create temp table moved (n); begin; insert into moved select id from jobs;"
+    " delete from jobs; commit",
+    "count the changes": "db.execute('delete from jobs'), db.commit()",
+    "open a blob": "db.blobopen('jobs', 'item', 1).close()",
+}
+
+
+@pytest.mark.parametrize("words", LOST_STATE)
+def test_state_of_a_connection_that_cannot_be_restored_parks(attempts, words):
+    steps = f"db.executescript({LOST_STATE[words]!r})" if "temp" in LOST_STATE[words] else LOST_STATE[words]
+    attempts.write(f"{HEAD}{steps}, pause(), crash(), db.execute('select changes()')")
+    attempts.crash()
+    assert words in attempts.park()
 
 
 def test_a_function_that_changes_nothing_may_be_called_any_number_of_times(attempts):
@@ -71,7 +198,7 @@ def test_a_function_that_changes_nothing_may_be_called_any_number_of_times(attem
 
 
 def test_a_loop_whose_rows_now_come_in_another_order_parks(attempts):
-    attempts.write(HEAD + LOOP.format(query="select kind, item from jobs order by kind, id", change="pass"))
+    attempts.write(HEAD + LOOP.format(query="select kind, item from jobs order by id", change="pass"))
     attempts.crash("item 2")
     change(attempts, "update jobs set id = -id")
     assert "rows have changed" in attempts.park() and len(attempts.notes()) == 3
@@ -109,3 +236,11 @@ print(seen)
     )
     attempts.crash()
     assert attempts.finish() == "[0, 1, 'item 8', 'item 9']\n"
+
+
+@pytest.mark.xfail(strict=True, reason="only the functions of `create_function` are called for what is left out")
+def test_a_trace_callback_hears_of_the_statements_that_are_left_out(attempts):
+    steps = "db.set_trace_callback((heard := []).append), db.execute('delete from jobs'), db.commit()"
+    attempts.write(f"{HEAD}{steps}, pause(), crash(), print(len(heard))")
+    attempts.crash()
+    assert attempts.run().stdout != "0\n"

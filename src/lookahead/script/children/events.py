@@ -28,6 +28,7 @@ SESSION = 7  # It has been sent a request of JSON-RPC.
 CANCELS = 8  # The size of the input so far, and the seconds since. The next input only cancels such requests.
 REOPENED = 9  # Another process has taken up its session, so how it ended does not count.
 CLOSED = 10  # The script has ended its session, or has failed and cancelled its requests for that reason.
+TAKEN = 11  # How much of its input it had read, where the script has kept that pipe.
 
 Gate = tuple[int, int]
 

@@ -7,14 +7,17 @@ The other half of the account is `Operations.guard`, which keeps replay from mak
 from __future__ import annotations
 
 import os
+import posix
+from collections import Counter
 from zlib import crc32
 
-from lookahead.script.files import notes, pids
+from lookahead.script.files import notes, pids, raw
 from lookahead.script.files.earlier import OPERATION, PATH
 
 TYPE_CHECKING = False
 if TYPE_CHECKING:
     from lookahead.script.files.earlier import Answer, Key
+    from lookahead.script.files.handles import Handles
     from lookahead.script.files.recorder import Recorder
     from lookahead.script.files.zones import Zones
     from lookahead.script.journal.past import Past
@@ -24,9 +27,9 @@ _HARMLESS = "mkdir", "chmod", "chown", "utime"  # To make one of these again, or
 
 
 class Accounts:
-    def __init__(self, recorder: Recorder, zones: Zones, past: Past, made: set[str]) -> None:
+    def __init__(self, recorder: Recorder, zones: Zones, past: Past, made: set[str], handles: Handles) -> None:
         """Make it before replay takes any step from `past`. This attempt adds to `made` the paths that it makes."""
-        self._made = made
+        self._made, self._handles = made, handles
         self._recorder, self._earlier, self._zones = recorder, recorder.earlier, zones
         self.is_open = bool(self._earlier.attempts) and not recorder.is_trial
         self._is_main_done = False
@@ -47,6 +50,8 @@ class Accounts:
         self.is_open, self._is_main_done = has_threads, True
         left = [(key, answer) for key, answer in earlier.passed_by() if self._is_expected(key, has_threads)]
         unmade = {key[PATH] for key, _ in left if key[OPERATION] == "open"}
+        for short in sorted(unmade & earlier.left.keys()):
+            self._drop_twin(short)
         for key, answer in left:
             path = recorder.full(key[PATH])
             is_temporary = key[PATH] in unmade and not os.path.lexists(path) and earlier.removals[key[PATH]] > 0
@@ -61,6 +66,22 @@ class Accounts:
                 earlier.void(key)
                 recorder.add(notes.VOID, key)
                 self._zones.keep_standing()
+
+    def _drop_twin(self, short: str) -> None:
+        """Replay has written again, under this attempt's process id, a file that is named after an earlier one's."""
+        recorder, old = self._recorder, self._recorder.full(short)
+        names = {pids.renamed(old, pid, posix.getpid()) for pid in self._earlier.pids} - {old}
+        if not ((new := next(iter(names & self._made), "")) and os.path.isfile(new) and os.path.isfile(old)):
+            return
+        self._handles.flush([handle.number for handle in self._handles.at_path(new)])
+        ids = [posix.getpid(), *self._earlier.pids]
+        had, has = (pids.without(b"".join(raw.read_file(path)), ids) for path in (old, new))
+        if has.startswith(had) or not Counter(had.splitlines()) - Counter(has.splitlines()):
+            recorder.add(notes.REMOVED, short)
+            recorder.flush()
+            raw.remove(old)
+        elif not old.endswith(".log") and not set(had.splitlines()).isdisjoint(has.splitlines()):
+            recorder.refuse(f"go on with {new}, which repeats a part of {old}")
 
     def _is_usual_in_format2(self, key: Key, answer: Answer) -> bool:
         """That has no process ids, and keeps the note of a clean-up's commit, even if that has added no statement."""

@@ -42,6 +42,7 @@ class CleanUp:
         self._recorder, self._contents = recorder, contents
         self.signal = 0  # `SIGNALLED` or `INTERRUPTED`, once one has come.
         self.signals, self.heard_at = 0, 0.0  # How many have come, and when the last did.
+        self.opened_before = 0  # No handle that was open as the last came has a higher number.
         self._why = 0  # As last noted.
         self._error: tuple[int, type] | None = None  # The exception itself would keep the script's frames alive.
         self._after: dict[str, tuple[int, ...] | None] = {}  # How each path was left. None while it is being changed.
@@ -51,6 +52,7 @@ class CleanUp:
     def hear(self, has_raised: bool) -> None:
         """Called from a signal's handler, which may have interrupted anything. So it notes nothing itself."""
         self.signals, self.heard_at = self.signals + 1, monotonic()
+        self.opened_before = self._recorder.count
         self.signal = max(self.signal, INTERRUPTED if has_raised else SIGNALLED)
 
     @property

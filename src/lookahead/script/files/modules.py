@@ -33,6 +33,7 @@ def install(stand_ins: StandIns) -> None:
         if key[OPERATION] == "import":
             versions.setdefault(key[PATH], set()).update(answer.value[1:3] for answer in answers)
     rewritten = {path for path in versions if len(versions[path]) > 1 or path in operations.earlier.changed}
+    rewritten.update(path for (path,) in operations.earlier.rest.get(notes.EDITED, ()))
 
     @wraps(plain)
     def get_code(self: Any, name: str) -> Any:
@@ -73,6 +74,14 @@ def follow_searches(stand_ins: StandIns) -> None:
     finder.find_spec = classmethod(find_spec)
 
 
+def after_command(operations: Operations, began: int) -> None:
+    """Note the modules that it has changed."""
+    for path in list(operations.imported):
+        if not (found := raw.status(path)) or found.st_ctime_ns >= max(began, operations.recorder.began + 1):
+            operations.imported.discard(path)
+            operations.recorder.add(notes.EDITED, operations.recorder.short(path))
+
+
 def _source(operations: Operations, path: str, rewritten: set[str]) -> bytes | None:
     """None if the real file will do."""
     recorder, contents = operations.recorder, operations.contents
@@ -80,6 +89,7 @@ def _source(operations: Operations, path: str, rewritten: set[str]) -> bytes | N
     with recorder.lock, recorder.quiet:
         if recorder.is_fresh and operations.zones.is_own(path):
             return None
+        operations.imported.add(path)
         if not (answer := operations.earlier.take(key)):
             if found := raw.status(path):
                 recorder.add(

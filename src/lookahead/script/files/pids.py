@@ -2,6 +2,7 @@
 
 from __future__ import annotations
 
+import os
 import posix
 from zlib import crc32
 
@@ -31,6 +32,11 @@ def without_addresses(data: bytes) -> bytes:
 
 def is_in(data: bytes, pids: Iterable[int]) -> bool:
     return without(data, pids) != data
+
+
+def renamed(path: str, old: int, new: int) -> str:
+    """The path that an attempt with another id has used in place of this one."""
+    return os.fsdecode(without(os.fsencode(path), [old]).replace(b"\0", b"%d" % new))
 
 
 def is_parents(data: bytes) -> bool:

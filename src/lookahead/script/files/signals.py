@@ -25,6 +25,7 @@ if TYPE_CHECKING:
     from typing import Any
 
 _STOPS = _signal.SIGINT, _signal.SIGTERM
+_WAITS = "wait", "waitpid", "wait3", "wait4"
 # An exception as one of these returns may be lost, or leave a block half entered.
 _UNSAFE_ENDS = "_close_raw", "__enter__", "__exit__"
 _UNCOUNTED = _signal.SIGHUP, _signal.SIGCHLD, _signal.SIGURG, _signal.SIGWINCH, _signal.SIGPROF, _signal.SIGVTALRM
@@ -67,14 +68,22 @@ def _is_busy(frame: FrameType | None) -> bool:
     is_busy = False
     while frame and not origin.is_users(frame.f_code.co_filename):
         module, function = str(frame.f_globals.get("__name__")), frame.f_code.co_name
-        if module.startswith("lookahead.script.files.") and module != __name__:
+        if module.startswith("lookahead.script.files.") and module != __name__ and not _awaits_child(frame):
             found = raw.status(frame.f_locals["path"]) if function == "open_descriptor" else None
             if function == "_lock" or (found and stat.S_IFMT(found.st_mode) not in (stat.S_IFREG, stat.S_IFDIR)):
                 return False
             is_busy = True
+        is_busy |= module == "lookahead.script.journal.writer"  # It would lose the entries that it has in hand.
         is_busy |= module == "lookahead.script.boundary.audit" and function in _UNSAFE_ENDS
         frame = frame.f_back
     return is_busy
+
+
+def _awaits_child(frame: FrameType) -> bool:
+    """The stand-ins for `os.wait` and the like pass through this package, and so does `Popen.wait` with a timeout."""
+    if frame.f_code.co_name == "call":
+        return getattr(frame.f_locals.get("plain"), "__name__", "") in _WAITS
+    return frame.f_code.co_name == "ask" and frame.f_locals["name"] == "timed out"
 
 
 def install(tell: Callable[[bool], None]) -> None:

@@ -34,6 +34,7 @@ class Snapshots:
         self._recorder, self._contents, self._zones = recorder, contents, zones
         self._saved = recorder.earlier.rest.get(notes.SNAPSHOT, [])
         self._last_with = {one[1]: at for at, (_, all) in enumerate(self._saved) for one in all if one[0] != _MIXED}
+        self._folders = {one[1] for _, all in self._saved for one in all if stat.S_ISDIR(one[2])}
         self.count = len(self._saved)
         self.databases: set[str] = set()  # Those to which the script has connected.
         self.is_stale = True  # The script may have changed something since the last listing.
@@ -102,8 +103,12 @@ class Snapshots:
         return self._applied < len(self._saved)
 
     def covers(self, path: str, count: int) -> bool:
-        """Whether a snapshot after the first `count` has this path."""
-        return self._last_with.get(self._recorder.short(path), -1) >= count
+        """Whether a snapshot after the first `count` has this path.
+
+        It may have a folder without the script's files, so replay has to make that folder before they come.
+        """
+        last = self._last_with.get(short := self._recorder.short(path), -1)
+        return last >= count and (short not in self._folders or (last < self._applied and not os.path.isdir(path)))
 
     def have_part_of(self, command: int) -> bool:
         """Whether they may hold some of what an unfinished command did."""

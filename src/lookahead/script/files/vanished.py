@@ -11,7 +11,7 @@ import os
 import posix
 
 from lookahead.core.errors import say
-from lookahead.script.files import notes, raw
+from lookahead.script.files import notes, pids, raw
 
 TYPE_CHECKING = False
 if TYPE_CHECKING:
@@ -63,6 +63,10 @@ class Vanished:
 
     def opening(self, path: str, flags: int) -> None:
         """Call before an open that is not in the record."""
+        if self._gone and flags & os.O_CREAT and self._recorder.is_behind():
+            for twin in {pids.renamed(path, posix.getpid(), old) for old in self._recorder.earlier.pids} - {path}:
+                if twin in self._gone:
+                    self._recorder.refuse(f"write {path} in place of {twin}, which something has consumed")
         if path not in self._gone:
             return
         if flags & (os.O_TRUNC | os.O_EXCL):

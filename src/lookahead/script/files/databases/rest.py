@@ -2,9 +2,11 @@
 
 from __future__ import annotations
 
+import gc
 import re
 from _sqlite3 import Cursor as PlainCursor
 from collections import Counter
+from contextlib import suppress
 
 TYPE_CHECKING = False
 if TYPE_CHECKING:
@@ -12,6 +14,7 @@ if TYPE_CHECKING:
     from typing import Any
 
 _FILTERS = frozenset({"where", "join", "having", "except", "intersect", "order"})
+_LIMIT = re.compile(r"(?i)\blimit\s+(\d+|\?|[:@$]\w+)(?:\s+offset\s+0)?[\s;]*$")
 _SCHEMA = "select name, type from sqlite_master"
 _UNIQUE = """
     select min(name) from pragma_table_info(:table) where pk having count(*) = 1
@@ -43,6 +46,22 @@ def rows_after(known: list[Any], rows: list[Any], key: int | None, may_have_left
             if len(values) == len(rows) and not values.isdisjoint(map(repr, gone)):  # It may be the same row, changed.
                 return None
     return rows[len(old) - start :]
+
+
+def within_limit(sql: str, values: Any, had: int, after: list[Any]) -> list[Any] | None:
+    """The rows that the script `had` count against the query's limit, though some have left it. None if unclear."""
+    if not re.search(r"(?i)\blimit\b", sql):
+        return after
+    with suppress(LookupError, TypeError, ValueError):
+        given = _LIMIT.search(sql)[1]  # type: ignore[index]
+        limit = int(given if given.isdigit() else values[-1] if given == "?" else values[given[1:]])
+        return after[: max(limit - had, 0)] if limit >= 0 and len(re.findall(r"(?i)\blimit\b", sql)) == 1 else None
+    return None
+
+
+def is_running(cursor: Any) -> bool:
+    """A cursor lets go of its statement as it gives the last row. Nothing else tells that without taking a step."""
+    return any(type(one).__name__ == "Statement" for one in gc.get_referents(cursor))
 
 
 def without(known: list[Any], rows: list[Any]) -> list[Any]:

@@ -1,0 +1,45 @@
+"""The threads between a script and its children's pipes do not show, with or without a crash."""
+
+import pytest
+
+SCRIPTS = {
+    "a shell's errors come before its marker": """
+shell = Popen(["sh"], stdin=PIPE, stdout=PIPE, stderr=PIPE, bufsize=0)
+os.set_blocking(shell.stderr.fileno(), False)
+for n in range(200):
+    shell.stdin.write(b"echo error %d >&2; echo END\\n" % n), shell.stdout.readline(), print(shell.stderr.read())
+shell.stdin.close(), shell.wait()
+""",
+    "output is there once the child has ended": """
+for n in range(20):
+    child = Popen(["echo", str(n)], stdout=PIPE, bufsize=0)
+    os.set_blocking(child.stdout.fileno(), False), child.wait(), print(child.stdout.read())
+""",
+    "pieces keep their order in one pipe": """
+digest = Popen(["cksum"], stdin=PIPE, stdout=PIPE, bufsize=0)
+for n in range(5):
+    digest.stdin.write(b"BEGIN"), run(["seq", "100000"], stdout=digest.stdin)
+print(digest.communicate())
+""",
+    **{
+        f"what a child leaves of {size} lines stays in the pipe": f"""
+source = Popen(["seq", "{size}"], stdout=PIPE)
+for _ in range(2):
+    print(run(["sh", "-c", "read line; echo $line"], stdin=source.stdout, stdout=PIPE).stdout)
+print(len(source.stdout.read()), source.wait())
+"""
+        for size in (4, 200_000)
+    },
+    "a line does not wait for errors that nobody reads yet": """
+child = Popen(["sh", "-c", "echo ready; seq 200000 >&2; echo done"], stdout=PIPE, stderr=PIPE, bufsize=0)
+print(child.stdout.readline(), list(map(len, child.communicate())))
+""",
+}
+END = "sys.stdout.flush(), os.system('true'), crash()"
+
+
+@pytest.mark.parametrize("name", SCRIPTS)
+def test_each_attempt_sees_what_plain_python_does(attempts, name):
+    attempts.write(f"from subprocess import PIPE, Popen, run\n{SCRIPTS[name]}{END}")
+    plain = attempts.scripts.plain(attempts.path, **attempts.how())
+    assert plain.code == 0 and attempts.crash().stdout == plain.stdout == attempts.finish()
