@@ -64,9 +64,7 @@ class Vanished:
     def opening(self, path: str, flags: int) -> None:
         """Call before an open that is not in the record."""
         if self._gone and flags & os.O_CREAT and self._recorder.is_behind():
-            for twin in {pids.renamed(path, posix.getpid(), old) for old in self._recorder.earlier.pids} - {path}:
-                if twin in self._gone:
-                    self._recorder.refuse(f"write {path} in place of {twin}, which something has consumed")
+            self._check_twins(path)
         if path not in self._gone:
             return
         if flags & (os.O_TRUNC | os.O_EXCL):
@@ -85,6 +83,14 @@ class Vanished:
     def forget(self, path: str) -> None:
         """The script is replacing or removing it."""
         self._gone.discard(path)
+
+    def _check_twins(self, path: str) -> None:
+        """Replay is about to make a file whose name may have had another process id. A temporary name is no matter."""
+        recorder = self._recorder
+        twins = {pids.renamed(path, posix.getpid(), old) for old in recorder.earlier.pids} - {path}
+        if not any(recorder.earlier.removals[recorder.short(twin)] for twin in twins):
+            for twin in sorted(twins & self._gone)[:1]:
+                recorder.refuse(f"write {path} in place of {twin}, which something has consumed")
 
     def _refuse(self, path: str) -> None:
         with self._recorder.lock, self._recorder.quiet:
