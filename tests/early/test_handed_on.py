@@ -128,3 +128,34 @@ def test_coroutines_that_a_tool_awaits_are_its_own(world):
 def test_the_mark_for_models_covers_only_harmless_requests_to_one(world, path, body):
     source = f"if ask('first') == 'never':\n    http({path!r}, {body!r})"
     world.same(source, options=["--prefetch", "models"])
+
+
+GIVEN = {
+    "a generator expression": ("", "(http('/act', word) for word in 'ab')"),
+    "a map": ("", "map(lambda word: http('/act', word), 'ab')"),
+    "a generator from before the snapshot": ("made = (http('/act', word) for word in 'ab')", "made"),
+    "one inside a list": ("made = [(http('/act', word) for word in 'ab')]", "made"),
+}
+
+
+@pytest.mark.parametrize("case", GIVEN)
+def test_the_requests_of_an_iterator_that_a_tool_is_given_are_not_the_tools(world, case):
+    before, given = GIVEN[case]
+    world.same(f"""
+        @tool(prefetch=True, quota="model")
+        def summarise(items):
+            return http("/ask", list(items[0] if type(items) is list else items))
+
+        {before}
+        if ask("first") == "never":
+            summarise({given})
+    """)
+
+
+def test_a_lookup_sees_what_a_generator_that_a_tool_was_given_has_written(world):
+    world.answer = lambda request: request.path == "/state" and str(len(world.sent("/act")))
+    world.same("""
+        ask("first")
+        tool(prefetch=True)(list)(http("/act", word) for word in "ab")
+        print(look("/state"))
+    """)

@@ -36,6 +36,28 @@ save()
 print(status())
 """,
     ),
+    "a command in a tool that names its writes": ("", "tool(writes='other')(os.system)('true'); print(status())"),
+    "a write to another name of this machine": (
+        "",
+        "tool(writes='other')(urllib.request.urlopen)(URL.replace('127.0.0.1', 'localhost') + '/state', b'1').read()\n"
+        "print(status())",
+    ),
+    "a transfer by pycurl": (
+        "import pycurl; (curl := pycurl.Curl()).setopt(curl.URL, URL + '/act')",
+        "curl.perform_rb(); curl.close(); print(status())",
+    ),
+    "a transfer by pycurl's multi interface": (
+        "import pycurl; transfers = pycurl.CurlMulti()",
+        "transfers.perform(); print(status())",
+    ),
+    "a timeout that runs out in a task": (
+        """
+async def rest():
+    await asyncio.wait([asyncio.Future()], timeout=0.001)
+    return status()
+""",
+        "print(asyncio.run(rest()))",
+    ),
     "a file that a tool has opened": (
         "file = tool(writes='other')(lambda: open('notes', 'w'))()",
         "file.write('text'); file.close(); print(read())",
@@ -172,6 +194,17 @@ async def main():
 
 asyncio.run(main())
 """,
+    **{
+        f"a {kind} among threads": f"""
+def one(word, gate=threading.{kind}()):
+    with gate:
+        return search(word)
+
+with ThreadPoolExecutor() as pool:
+    list(pool.map(one, "abcdef"))
+"""
+        for kind in ("Lock", "Semaphore")
+    },
     "a side effect that polls": """
 @tool(writes="index")
 def index(word):

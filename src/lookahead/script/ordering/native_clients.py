@@ -17,7 +17,7 @@ from lookahead.script.boundary.fence.untraced import ACCOUNTED_FOR
 
 SENDING = "connect", "sendto"
 # The connections of these are Python's own sockets, or stay open, where `fence/sockets.py` finds them.
-_IN_SIGHT = ACCOUNTED_FOR | {"ddtrace", "duckdb", "gevent", "lxml", "polars", "pyarrow", "torch", "uvloop"}
+_IN_SIGHT = ACCOUNTED_FOR | {"ddtrace", "duckdb", "gevent", "lxml", "polars", "pyarrow", "torch"}
 _PLUG_INS = "libnss_", "libpython"  # Loaded by the C library, or by a program that embeds Python.
 _DYNAMIC, _NEEDED, _OWN_NAME = 6, 1, 14
 

@@ -54,7 +54,11 @@ def _order(runtime: Runtime, asyncio: Any, kind_of_loop: Any, setter: str) -> No
         wait = scope.number, strand.name, *["timer"] * is_new, number
         ticks = runtime.order.wake_timer(wait, strand, when - loop.time(), maker != "sleep", is_new)
 
-        fire = partial(in_turn, runtime, loop, ticks, lambda: handle.cancelled(), partial(callback, *args))
+        def ring() -> None:
+            runtime.waits.happens()
+            callback(*args)
+
+        fire = partial(in_turn, runtime, loop, ticks, lambda: handle.cancelled(), ring)
         handle: Any = call_at(loop, when, fire, context=context)
         return handle
 

@@ -31,8 +31,8 @@ from lookahead.shadow.worlds import apply, by_case
 tolerate(isinstance, hasattr, callable, copy.copy, copy.deepcopy, functools.partial, functools.wraps, super, repr)
 model(vars)(functools.partial(try_call, vars))
 for _lock in (_thread.LockType, _thread.RLock):
-    model((_lock, "acquire"), (_lock, "release"))(lambda *args, **kwargs: True)
-model(locks.Lock.acquire, locks.Lock.release, locks.RLock.acquire)(lambda *args, **kwargs: True)
+    model((_lock, "acquire"), locks.Lock.acquire, locks.RLock.acquire)(lambda *args, **kwargs: S.throttle(1))
+    model((_lock, "release"), locks.Lock.release)(lambda *args: S.throttle(-1) and None)
 model(threading.Condition.notify)(lambda *a, **k: True)
 model(threading.Condition.notify_all)(lambda condition: None)
 model(setattr)(heap.set_attribute)

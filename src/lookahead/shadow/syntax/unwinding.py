@@ -112,7 +112,11 @@ class Unwinding(Bindings):
         def run(f: Frame) -> None:
             manager = produce(f)
             if issubclass(type(manager), _LOCKS):  # The shadow has one thread, and the real one may hold it.
-                return body(f)
+                S.throttle(1)
+                try:
+                    return body(f)
+                finally:
+                    S.throttle(-1)
             value = manager if is_entered else _step(site, manager, enter, ())
             if store:
                 store(f, value)

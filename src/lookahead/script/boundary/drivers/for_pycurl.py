@@ -6,8 +6,11 @@ from typing import Any
 
 from lookahead.script.boundary.drivers.port import Port
 
+_SENDING = {"Curl": ("perform", "perform_rb", "perform_rs"), "CurlMulti": ("perform", "socket_action")}
+
 
 def adapt(port: Port, pycurl: Any) -> None:
-    kind = type("Curl", (pycurl.Curl,), {"__module__": pycurl.__name__})
-    port.announce(kind, "perform", "perform_rb", "perform_rs", what="a transfer")
-    port.replace(pycurl, "Curl", kind)
+    for name, methods in _SENDING.items():
+        kind = type(name, (getattr(pycurl, name),), {"__module__": pycurl.__name__})
+        port.announce(kind, *methods, what="a transfer")
+        port.replace(pycurl, name, kind)
