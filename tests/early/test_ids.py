@@ -22,6 +22,11 @@ def test_the_server_sees_just_the_ids_that_the_script_sent(world, header):
     assert [one.headers[header] for one in world.log if one.headers[header]] == printed.split()
 
 
+@pytest.mark.parametrize("call", ["'/act', {'idempotency_key': 1}", "'/act?ClientToken=1'"])
+def test_no_guess_has_an_idempotency_key_outside_its_headers(world, call):
+    world.same(f"if ask('first') == 'never':\n    look({call})")
+
+
 def test_a_wrong_guess_does_not_spend_a_fresh_id_in_its_body(world):
     world.awaits = lambda: world.sent("/quote")
     world.run("""

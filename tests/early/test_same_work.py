@@ -115,3 +115,10 @@ def fails_by_chance(word):
 def test_a_tool_that_changes_a_global_or_fails_by_chance_is_not_closed(function, monkeypatch):
     monkeypatch.setattr(chance, "is_free", lambda: True)  # The test runner has threads.
     assert closed.digest_of(tool_of(function), ("a",), {}) is None
+
+
+def test_the_key_says_which_helper_a_second_name_stands_for():
+    names = {"__name__": "script"}
+    exec(compile("one, two = lambda: 1, lambda: 2\ndef f(): return one(), two(), again()", "script.py", "exec"), names)
+    keys = {names.update(again=names[name]) or closed.digest_of(tool_of(names["f"]), (), {}) for name in ("one", "two")}
+    assert len(keys - {None}) == 2

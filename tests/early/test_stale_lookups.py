@@ -66,6 +66,10 @@ async def rest():
         "import c_writer",
         "c_writer.save(b'store/a'); print(read())",
     ),
+    "a file that C code writes and a lookup names": (
+        "import c_writer",
+        "c_writer.save(b'page.xml'); print(look('/state', 'page.xml'))",
+    ),
     "a store into a mapping": (
         "file = open('cells', 'w+b', 0); file.write(b'0'); cells = mmap.mmap(file.fileno(), 0); file.close()",
         "cells[0] = 7; print(read(), status())",

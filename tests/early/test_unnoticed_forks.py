@@ -39,6 +39,28 @@ name = pool.submit(make).result()
 ask("first")
 print(os.path.isdir(name))
 """,
+    "an error that another thread is handling": """
+import queue, tempfile
+names, done = queue.Queue(), threading.Event()
+
+def handle():
+    try:
+        raise ValueError(tempfile.TemporaryDirectory(dir="."))
+    except ValueError:
+        names.put(sys.exception().args[0].name), done.wait()
+
+threading.Thread(target=handle).start()
+name = names.get()
+ask("first")
+print(os.path.isdir(name)), done.set()
+""",
+    "a thread that waits for any child": """
+import subprocess
+worker = subprocess.Popen(["sleep", "600"])
+(reaper := threading.Thread(target=lambda: print(os.wait()[0] == worker.pid))).start()
+ask("first")
+os.kill(worker.pid, 9), reaper.join()
+""",
     "a lock that a read-only mapping holds": LOCKED.replace("ACCESS", "ACCESS_READ"),
     "a lock that a private mapping holds": LOCKED.replace("ACCESS", "ACCESS_COPY"),
     "SIGCHLD": """
@@ -129,3 +151,8 @@ def test_a_future_that_cannot_be_hashed_works(world):
 @pytest.mark.parametrize("case", CASES)
 def test_a_snapshot_leaves_no_trace(world, case):
     world.same(CASES[case])
+
+
+def test_an_audit_hook_hears_no_fork(world):
+    source = "sys.addaudithook(lambda event, args: event == 'os.fork' and 1 / 0)\nprint(look('/stream'), look('/stream'))"
+    world.same(source, held=False)

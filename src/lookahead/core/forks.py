@@ -33,6 +33,19 @@ class _Unnoticed:
 
 
 unnoticed = _Unnoticed()
+forking = RLock()
+"""Held while the runtime has a child of its own."""
+stolen: set[int] = set()
+"""Those that a thread of the script's has reaped, as it waited for any child."""
+
+
+def was_ours(pid: int) -> bool:
+    if is_shadow:
+        return False
+    with forking:
+        is_ours = pid in stolen
+        stolen.discard(pid)
+    return is_ours
 
 
 class Unheard:

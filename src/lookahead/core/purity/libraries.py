@@ -35,7 +35,8 @@ def settings(modules: dict[str, None]) -> list[Any]:
     """The switches that these modules, and the built-in types, go by."""
     import _locale
 
-    found: list[Any] = [sys.get_int_max_str_digits(), _locale.setlocale(_locale.LC_ALL), os.environ.get("TZ")]
+    found: list[Any] = [sys.get_int_max_str_digits(), _locale.setlocale(_locale.LC_ALL)]
+    found += map("=".join, os.environ.items())
     if "decimal" in modules:
         found.append(repr(sys.modules["decimal"].getcontext()))
     if csv := ("csv" in modules or "_csv" in modules) and sys.modules["_csv"]:

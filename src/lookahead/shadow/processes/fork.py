@@ -62,7 +62,7 @@ def snapshot(address: str, scene: Scene) -> None:
         mask = _signal.pthread_sigmask(_signal.SIG_BLOCK, ())
         try:
             _signal.pthread_sigmask(_signal.SIG_BLOCK, _signal.valid_signals())  # A fork handler would swallow Ctrl-C.
-            with forks.Unheard(mask):
+            with forks.Unheard(mask), forks.forking:
                 if not (child := _fork_quietly(interrupts)):
                     _become_snapshot(address, scene, megabytes)
                 if not forking.reap(child):
