@@ -4,6 +4,6 @@
 - **How it showed:** It had the variable's value from the end of the pass. What it wrote by `os.write` or `sys.__stdout__`
   was missing.
 - **Cause:** The key had only `TZ`, and only `sys.stdout` and `sys.stderr` were watched.
-- **Fix:** The key has the whole environment, and the worker watches its standard descriptors.
+- **Fix:** The key has the environment if the function names it, and the worker watches its standard descriptors.
 - **Test:** `tests/script/test_adoption.py`.
 - **Cost:** None measured.

@@ -154,5 +154,5 @@ def test_a_snapshot_leaves_no_trace(world, case):
 
 
 def test_an_audit_hook_hears_no_fork(world):
-    source = "sys.addaudithook(lambda event, args: event == 'os.fork' and 1 / 0)\nprint(look('/stream'), look('/stream'))"
-    world.same(source, held=False)
+    hook = "sys.addaudithook(lambda event, args: event == 'os.fork' and print(event))\n"
+    world.same(hook + "ask('first'), look('/stream'), look('/stream')", held=False)

@@ -31,12 +31,13 @@ def is_shared_draw(method: Any) -> bool:
     return method.__self__ is shared and method.__name__ not in ("seed", "getstate", "setstate")
 
 
-def settings(modules: dict[str, None]) -> list[Any]:
-    """The switches that these modules, and the built-in types, go by."""
+def settings(modules: dict[str, None], names: set[str]) -> list[Any]:
+    """The switches that these modules, and the built-in types, go by. `names` are the members in use."""
     import _locale
 
-    found: list[Any] = [sys.get_int_max_str_digits(), _locale.setlocale(_locale.LC_ALL)]
-    found += map("=".join, os.environ.items())
+    found: list[Any] = [sys.get_int_max_str_digits(), _locale.setlocale(_locale.LC_ALL), os.environ.get("TZ")]
+    if not names.isdisjoint(("environ", "environb", "getenv")):
+        found += map("=".join, os.environ.items())
     if "decimal" in modules:
         found.append(repr(sys.modules["decimal"].getcontext()))
     if csv := ("csv" in modules or "_csv" in modules) and sys.modules["_csv"]:
