@@ -175,6 +175,14 @@ def test_a_lookup_sees_a_database_write_in_a_tool_that_names_other_writes(world,
     assert printed == "<first>\n"
 
 
+@pytest.mark.parametrize("poll", ["client.get('done')", "tool(prefetch=True)(client.get)('done')"])
+def test_a_lookup_is_not_older_than_a_read_of_a_database_before_it(world, tmp_path, poll):
+    with redis_server(tmp_path) as store:
+        world.answer = lambda request: request.path == "/state" and world.state.get("first", "too early")
+        head = f"import redis\n(client := redis.Redis('127.0.0.1', {store.port})).ping()\n"
+        assert world.run(f"{head}ask('first')\n{poll}\nprint(look('/state'))") == "answered\n"
+
+
 def test_polls_with_no_wait_between_them_go_in_order(world):
     world.run("""
         ask("first")

@@ -100,3 +100,9 @@ AT_EXIT = """
 async def test_what_a_warm_library_sends_at_exit_is_recorded(gateway, sim):
     attempt = gateway.start(AT_EXIT, env={"AGENT_URL": sim.url})
     assert type(await attempt.first(Need, Exit)) is Need
+
+
+async def test_a_warm_library_has_the_runs_stand_ins(gateway):
+    script = "import langchain_openai, sys, uuid_utils.compat\n"
+    attempt = gateway.start(script + "sys.exit(uuid_utils.compat._uuid7_int is not uuid_utils._uuid7_int)")
+    assert (await attempt.first(Exit)).code == 0

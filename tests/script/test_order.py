@@ -450,3 +450,20 @@ print(bool(offers), file=sys.stderr), gates[0].set(), job.result(), crash()
     )
     assert attempts.run(env=env | {"CRASH": ""}).stderr == "True\n"
     assert attempts.run(env=env).stderr == "False\n"
+
+
+def test_no_shadow_is_forked_before_tasks_whose_calls_are_yet_to_be_replayed(attempts, env):
+    attempts.write(
+        PRELUDE
+        + """
+from lookahead.core import marks
+if "CRASH" not in os.environ:
+    marks.runtime.link.snapshot = "/nowhere 0"
+    marks.runtime.serve_snapshot(None)
+    print(marks.runtime.shadowed, file=sys.stderr)
+    marks.runtime.link.snapshot = None
+ThreadPoolExecutor().submit(tool(abs), 1).result(), crash()
+"""
+    )
+    attempts.run(env=env | {"CRASH": ""})
+    assert attempts.run(env=env).stderr == "False\n"
