@@ -5,7 +5,7 @@ import signal
 import pytest
 
 PRELUDE = """
-import atexit, subprocess, threading
+import asyncio, atexit, subprocess, threading
 from concurrent.futures import ThreadPoolExecutor
 
 signal.signal(signal.SIGINT, signal.default_int_handler)
@@ -73,3 +73,42 @@ with open("log", "a") as log:
         attempts.finish()
         assert attempts.notes() == ["first", "last", "answer", "last"]
         assert sorted((attempts.cwd / "log").read_text().split()) == ["first", "last", "second"]
+
+
+def test_so_do_those_of_a_task(attempts):
+    source = """
+@tool
+async def tell(text):
+    note(text)
+
+async def main():
+    try:
+        await tell("first"), stop(), await asyncio.sleep(0), await tell("second")
+    finally:
+        await tell("last")
+
+asyncio.run(main())
+"""
+    interrupt(attempts, source)
+    outcome = attempts.run()
+    assert outcome.code == 75 and "as Ctrl-C stopped it" in outcome.stderr
+    assert attempts.settle("--not-done").code == 0 and attempts.notes() == ["first", "last", "second", "last"]
+
+
+def test_jobs_that_it_cancelled_are_done_by_the_resume(attempts):
+    source = """
+async def main():
+    loop, pool = asyncio.get_running_loop(), ThreadPoolExecutor(1)
+    pool.submit(stopped.wait)
+    job = loop.run_in_executor(pool, post, "job")
+    try:
+        stop(), "STOP" in os.environ or stopped.set()
+        await job
+    finally:
+        await asyncio.sleep(0), stopped.set()
+
+asyncio.run(main())
+"""
+    interrupt(attempts, source)
+    attempts.finish()
+    assert attempts.notes() == ["job"]

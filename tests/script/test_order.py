@@ -129,6 +129,15 @@ side_by_side(lambda: take(0), lambda: take(1))
 """
         for kind in ("Lock", "RLock", "Semaphore")
     },
+    "threads that race for a condition's lock": """
+guard = threading.Condition()
+def take(n):
+    FIRST and not n and gates[0].wait()
+    with guard:
+        seen.append(n)
+    gates[0].set()
+side_by_side(lambda: take(0), lambda: take(1))
+""",
     "threads that need their lock in only one attempt": """
 lock = threading.Lock()
 def work(n):

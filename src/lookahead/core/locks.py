@@ -91,3 +91,11 @@ class RLock(_PlainRLock, metaclass=_PassesForPlain):  # type: ignore[misc]
 
     def __enter__(self) -> bool:
         return self.acquire()
+
+
+def plain_acquire(lock: Any) -> Callable[..., bool] | None:
+    """A way to take it without telling the runtime. None for a lock of another kind."""
+    if type(lock) is RLock:
+        return partial(_PlainRLock.acquire, lock)
+    plain = lock._plain if type(lock) is Lock else lock
+    return plain.acquire if type(plain) in (_Plain, _PlainRLock) else None

@@ -21,20 +21,30 @@ if TYPE_CHECKING:
 class LastSteps:
     def __init__(self, runtime: Runtime) -> None:
         self._runtime = runtime
-        self._noted: int | None = None  # The id of the Ctrl-C that has been in flight at each step since its note.
+        self._strands: set[int] = set()  # Those that have made a step with a Ctrl-C in flight.
+        self._signals, self._went_on = 0, False  # How many had come then, and whether an ordinary step has followed.
 
     def before(self, step: Any) -> None:
-        """The main thread has come to a step outside any tool."""
-        interrupt = _in_flight()
-        if interrupt != self._noted and (interrupt is None or step.write or step.kind != trail.CROSSING):
-            self._noted = interrupt
-            if interrupt and not self._runtime.root.replaying:
-                self._runtime.files.recorder.save()
-                self._runtime.journal.add(trail.Input(0, -1, UNWINDS, step.shown))
+        """The main thread, or one of its tasks, has come to a step outside any tool."""
+        runtime = self._runtime
+        if not (signals := runtime.files.operations.endings.clean_up.signals):
+            return
+        if self._went_on and signals != self._signals:
+            self._strands.clear()
+        strand = runtime.strands.current().name
+        if not _is_unwinding():
+            self._went_on = True
+        elif (step.write or step.kind != trail.CROSSING) and strand not in self._strands:
+            if is_first := not self._strands:
+                self._signals, self._went_on = signals, False
+            self._strands.add(strand)
+            runtime.files.recorder.save()
+            runtime.journal.add(trail.Input(0, -1, UNWINDS, (strand, step.shown, is_first)))
 
     def finish(self) -> None:
         """The script has died of Ctrl-C."""
-        if self._noted and self._noted == _in_flight():
+        is_same = self._signals == self._runtime.files.operations.endings.clean_up.signals
+        if self._strands and (is_same or not self._went_on):
             self._runtime.journal.add(trail.Input(0, -1, DIED, None))
 
 
@@ -48,6 +58,7 @@ def park(runtime: Runtime, key: str, first: str) -> None:
     )
 
 
-def _in_flight() -> int | None:
+def _is_unwinding() -> bool:
+    """`asyncio.run` turns Ctrl-C into a cancellation."""
     error = sys.exception() or getattr(sys, "last_value", None)  # The second, for exit handlers.
-    return id(error) if isinstance(error, KeyboardInterrupt) else None
+    return isinstance(error, KeyboardInterrupt) or type(error).__name__ == "CancelledError"

@@ -1,34 +1,36 @@
 """Waits on a `threading.Condition`, which lie under those on barriers, bounded queues and a `ThreadPool`'s results.
 
 A timed one of the script's that ran out has a place in the recorded order. So on replay, whatever would have met it is
-held back until it has run out again.
+held back until it has run out again. The script's own conditions give their locks in that order too.
 """
 
 from __future__ import annotations
 
 import sys
+from contextlib import ExitStack, contextmanager
 from functools import partial
 
+from lookahead.core.locks import plain_acquire
 from lookahead.script.origin import is_users
 from lookahead.script.patches import wrap
+from lookahead.script.threads import locks
 
 TYPE_CHECKING = False
 if TYPE_CHECKING:
-    from collections.abc import Callable
+    from collections.abc import Callable, Iterator
     from types import FrameType
     from typing import Any
 
     from lookahead.script.interfaces import Runtime
 
 _PATIENCE = 10.0  # Beyond a wait's own timeout, for what had met it to happen again.
-_GO_BETWEENS = frozenset({"threading", "queue", "multiprocessing.pool"}) | {
-    f"lookahead.script.{name}" for name in ("patches", "ordering.blocking", "threads.conditions", "threads.races")
-}
+_STAND_INS = {f"lookahead.script.{name}" for name in ("patches", "ordering.blocking", "threads.conditions")}
+_GO_BETWEENS = {*_STAND_INS, "lookahead.script.threads.races", "threading", "queue", "multiprocessing.pool"}
 _RECORDERS = "_met", "_worker_met", "_timed"  # These record the outcome of the waits below them.
 
 
 def install(runtime: Runtime, threading: Any) -> None:
-    runtime.strands.keep_originals(threading.Condition, "wait", "wait_for")
+    runtime.strands.keep_originals(threading.Condition, "__enter__", "wait", "wait_for")
 
     def rest_in(wait: Any, condition: Any, timeout: float | None) -> Any:
         order = runtime.order
@@ -45,9 +47,17 @@ def install(runtime: Runtime, threading: Any) -> None:
     def _(wait: Any, condition: Any, timeout: float | None = None) -> Any:
         if runtime.detached:
             return wait(condition, timeout)
-        if timeout is None or not _is_scripts(sys._getframe()):
-            return rest_in(wait, condition, timeout)
-        return _timed(runtime, condition, partial(rest_in, wait, condition), timeout)
+        if timeout is not None and _is_scripts(sys._getframe()):
+            return _timed(runtime, condition, partial(rest_in, wait, condition), timeout)
+        outcome = rest_in(wait, condition, timeout)
+        if _is_own(sys._getframe()):
+            _take_again(runtime, condition)
+        return outcome
+
+    @wrap(threading.Condition, "__enter__")
+    def _(enter: Any, condition: Any) -> Any:
+        acquire = _is_own(sys._getframe()) and plain_acquire(condition._lock)
+        return locks.take(acquire) if acquire else enter(condition)
 
     @wrap(threading.Condition, "wait_for")
     def _(wait_for: Any, condition: Any, predicate: Any, timeout: float | None = None) -> Any:
@@ -67,14 +77,39 @@ def _timed(runtime: Runtime, condition: Any, wait: Callable[[float], Any], timeo
         asleep.discard(name)
     if not isinstance(was_met, bool):
         runtime.note("notified", was_met := bool(outcome))
-    if was_met:
-        return outcome
-    lock = condition._release_save()  # Those whose turn comes first may need it.
+    if _is_own(sys._getframe(1)):
+        _take_again(runtime, condition)
+    elif not was_met:
+        with _released(condition):
+            runtime.woke(is_new=True)
+    return outcome if was_met else outcome and False
+
+
+def _take_again(runtime: Runtime, condition: Any) -> None:
+    """A wait has ended with the lock held, and that taking has a place in the order too."""
+    with ExitStack() as stack:
+        if not runtime.order.is_over:
+            stack.enter_context(_released(condition))
+        locks.take(lambda *_: stack.close() or True)  # type: ignore[func-returns-value]
+
+
+@contextmanager
+def _released(condition: Any) -> Iterator[None]:
+    """Those whose turn comes first may need the lock."""
+    state = condition._release_save()
     try:
-        runtime.woke(is_new=True)
+        yield
     finally:
-        condition._acquire_restore(lock)
-    return outcome and False
+        condition._acquire_restore(state)
+
+
+def _is_own(frame: FrameType | None) -> bool:
+    """Whether the script uses this condition itself, and not through a queue or the like."""
+    while frame and frame.f_code.co_name != "_timed":
+        if not (frame.f_code.co_qualname == "Condition.wait_for" or frame.f_globals.get("__name__") in _STAND_INS):
+            return is_users(frame.f_code.co_filename)
+        frame = frame.f_back
+    return False
 
 
 def _is_scripts(frame: FrameType | None) -> bool:

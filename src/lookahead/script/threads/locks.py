@@ -22,10 +22,13 @@ _MOST = 1000  # Times that one thread takes a lock between two of its calls. The
 
 
 def _take(acquire: Callable[..., bool], blocking: Any, timeout: Any, forever: Any) -> bool:
+    return take(acquire, blocking, timeout, forever) if is_called_by_script() else acquire(blocking, timeout)
+
+
+def take(acquire: Callable[..., bool], blocking: Any = True, timeout: Any = -1, forever: Any = -1) -> bool:
+    """Takes a lock in this thread's turn."""
     runtime: Any = marks.runtime
     if not hasattr(runtime, "order") or runtime.detached or (scope := runtime.scope.get()).is_unrecorded:
-        return acquire(blocking, timeout)
-    if not is_called_by_script():  # A condition takes its lock as often as it happens to be woken.
         return acquire(blocking, timeout)
     order, strand = runtime.order, runtime.strands.current()
     strand.takings += 1
