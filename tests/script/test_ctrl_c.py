@@ -38,10 +38,11 @@ job = tool(lambda: post("job"))
 with ThreadPoolExecutor(1) as pool:
     pool.submit(lambda: (stopped.wait(), job()))
     try:
-        answer = ask()
+        "STOP" in os.environ and threading.Timer(0.5, signal.pthread_kill, [threading.get_ident(), 2]).start()
+        time.sleep(999 * ("STOP" in os.environ))
     finally:
         stopped.set()
-post(answer)
+post("answer")
 """
     interrupt(attempts, source)
     attempts.finish()
