@@ -152,3 +152,15 @@ def test_files_arrive_whole_though_a_node_dies_while_they_are_saved(start_cluste
     assert client.wait(run).code == 0
     client.files(run, into=tmp_path / "got")
     assert (tmp_path / "got/noise").read_bytes() == random.Random(1).randbytes(5_000_000)
+
+
+def test_a_text_file_that_is_named_like_a_log_stays(tmp_path):
+    (tmp_path / "trades-journal").write_text("bought 3")
+    fetch([File("trades", KEPT, 1, 0o600)], iter([zlib.compress(b"x")]), str(tmp_path), force=False)
+    assert {path.name: path.read_text() for path in tmp_path.iterdir()} == {"trades-journal": "bought 3", "trades": "x"}
+
+
+def test_a_run_that_prints_its_paths_is_verified(cluster, tmp_path):
+    script = project(tmp_path / "app", {"main.py": "import os, sys\nprint(sys.argv, __file__, os.getcwd())"})
+    assert Client(cluster.config).run(script, run_id="paths").code == 0
+    assert "is verified" in lookahead(cluster, "verify", "paths").stdout

@@ -104,16 +104,20 @@ def test_a_lagging_standby_is_not_copied_and_a_restore_runs_nothing_again(script
             client.cancel("cancelled")
             client.delete(client.run(script, [str(tmp_path / "other")], run_id="after").run.id)
             assert client.run(scripts.write("while True: pass", "endless.py"), run_id="slow", time_limit=1).code == 124
+            client.run(script, [str(tmp_path / "monday")], run_id="reused")
             cluster.command("backup", file)
         finally:
             receiver.resume()
+        client.delete("reused")
+        client.run(script, [str(tmp_path / "monday")], run_id="reused")
         client.run(script, [str(marks)], run_id="after")
         cluster.command("stop", "gateway1")
         cluster.command("restore", file, "--replace")
         cluster.command("start", "gateway1")
 
         states = {run.id: run.state for run in client.list()}
-        assert states == {"before": "finished", "cancelled": "parked", "slow": "parked"}
+        assert states == {"before": "finished", "cancelled": "parked", "slow": "parked", "reused": "parked"}
+        assert "lost a later run" in client.show("reused").ending.park.reason and client.logs("reused")[0]
         again = client.run(script, [str(marks)], run_id="after")
         assert again.code == 75 and "lost an earlier run" in again.run.ending.park.reason
         assert marks.read_text() == "ran\n" * 3

@@ -1047,7 +1047,7 @@ def test_a_tool_that_is_settled_with_a_value_may_have_committed_the_transaction(
     """
     run = trial("psycopg", source)
     run.crash(), run.parks()
-    assert "may have committed it" in run.attempts.settle("--done", "--value", "0", env=run.env).stderr
+    assert "may have committed it" in run.attempts.settle("--done", "--value", "[0]", env=run.env).stderr
     assert run.attempts.settle("--done", env=run.env).code == 0 and run.rows() == [1, 2]
 
 

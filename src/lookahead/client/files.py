@@ -84,9 +84,11 @@ def _databases_at_risk(wanted: Sequence[File], into: str) -> list[str]:
 
 
 def _is_log(into: str, path: str, end: str, deleted: dict[str, File]) -> bool:
-    """One that is empty, or only an index, does no harm and may be in use."""
-    log = os.path.join(into, path + end)
-    return os.path.isfile(log) and (path + end in deleted or (end != "-shm" and os.path.getsize(log) > 0))
+    """One that is empty, or only an index, does no harm and may be in use. Text is only named like one."""
+    if not os.path.isfile(log := os.path.join(into, path + end)):
+        return False
+    with open(log, "rb") as file:
+        return path + end in deleted or (end != "-shm" and b"\0" in file.read(512))
 
 
 def _is_folder(path: str) -> bool:

@@ -19,7 +19,7 @@ from lookahead.core.api import Conflict, UnknownRun
 from lookahead.core.errors import UsageError
 from lookahead.core.messages import Output
 from lookahead.core.polling import holds_within
-from lookahead.core.settings import MODULE, run_folder, state_folder
+from lookahead.core.settings import MODULE, absolute, run_folder, state_folder
 from lookahead.script.journal import logs, spool
 from lookahead.store import sqlite
 from lookahead.store.base import Kind, Run
@@ -32,7 +32,7 @@ _STOP_SECONDS = 5.0
 def started_as(run: str) -> tuple[Origin, str]:
     """How the run was last started, and in which folder."""
     script, args, folder, settings = sqlite.read_launch(run_folder(run))
-    return Origin(script, args, settings), folder
+    return Origin(absolute(script, folder), args, settings), folder
 
 
 def _file(run: str, name: str) -> Path:
@@ -77,6 +77,10 @@ class Local:
         if Kind.OUTPUT in kinds:
             for output in _news(_readers(run)):
                 record.output[output.stream] += output.data
+            if self.run(run).state not in ("finished", *ACTIVE):
+                for number, now in record.output.items():
+                    kept = b"".join(logs.Reader(str(_file(run, logs.FINISHED)), number).news())
+                    now[:] = max(now, bytearray(kept), key=len)
         return record
 
     def checkout(self, run: str, folder: str) -> Origin:

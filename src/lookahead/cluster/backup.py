@@ -50,7 +50,7 @@ END $$
 _BEFORE = """
 BEGIN;
 SET LOCAL client_min_messages = warning;
-CREATE TEMPORARY TABLE replaced (id text COLLATE "C") ON COMMIT DROP;
+CREATE TEMPORARY TABLE replaced (id text COLLATE "C", base int) ON COMMIT DROP;
 DO $$ BEGIN
     IF to_regclass('lookahead.runs') IS NULL THEN RETURN; END IF;
     IF EXISTS (SELECT FROM lookahead.gateways JOIN pg_stat_activity ON application_name = boot) THEN
@@ -59,7 +59,11 @@ DO $$ BEGIN
         RAISE 'the store has runs, which a restore would delete: add --replace to do so';
     END IF;
     BEGIN
-        INSERT INTO replaced SELECT id FROM lookahead.runs;
+        IF to_regclass('lookahead.deleted') IS NULL THEN
+            INSERT INTO replaced SELECT id FROM lookahead.runs;
+        ELSE
+            INSERT INTO replaced SELECT id, base FROM lookahead.runs;
+        END IF;
         IF to_regclass('lookahead.forgotten') IS NOT NULL THEN
             INSERT INTO replaced SELECT id FROM lookahead.forgotten;
         END IF;
@@ -80,7 +84,7 @@ END $$;
 _AFTER = f"""
 DELETE FROM gateways;
 {rollback.park_unfinished(_RESTORED)};
-{rollback.remember_lost(_RESTORED, "SELECT id FROM replaced")};
+{rollback.remember_lost(_RESTORED, "SELECT * FROM replaced")};
 SELECT barrier();
 COMMIT;
 """

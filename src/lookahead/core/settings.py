@@ -42,6 +42,11 @@ def state_folder() -> str:
     return platformdirs.user_state_dir("lookahead")
 
 
+def absolute(script: str, folder: str) -> str:
+    """The path of a script that was named so in that folder."""
+    return script if script == MODULE else os.path.normpath(os.path.join(folder, script))
+
+
 def run_folder(run_id: str) -> str:
     """Where a local run keeps its lock and its trail."""
     if not (0 < len(run_id) <= 1000):

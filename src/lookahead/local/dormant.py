@@ -14,6 +14,7 @@ from time import monotonic
 
 from lookahead.core import bytecode, descriptors, unrecorded, vault, wire
 from lookahead.core.messages import Exit
+from lookahead.core.settings import absolute
 from lookahead.local.crowd import BACKLOG, PAUSE, Crowd, is_urgent
 
 _SHELL = "/bin/sh"
@@ -55,9 +56,9 @@ def serve(folder: str, pid: str) -> None:
         os.set_inheritable(fd, False)
     os.unlink(unrecorded.path_in(folder))
     with open(os.path.join(folder, "launch"), "rb") as file:
-        _, script, args, _, settings = wire.unpack(vault.current().open(file.read()))
+        _, script, args, cwd, settings = wire.unpack(vault.current().open(file.read()))
     gc.disable()
-    attend(_LINK, int(pid), settings, script, args, None, None)
+    attend(_LINK, int(pid), settings, absolute(script, cwd), args, None, None)
     os._exit(0)
 
 

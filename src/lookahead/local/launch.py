@@ -12,6 +12,7 @@ from contextlib import suppress
 
 from lookahead.core import descriptors, hashing, unrecorded, vault, wire
 from lookahead.core.errors import UsageError, say
+from lookahead.core.messages import Exit
 from lookahead.core.settings import MODULE, Settings, run_folder, state_folder
 from lookahead.local import dormant
 from lookahead.local.crowd import Crowd
@@ -53,14 +54,19 @@ def launch(script: str, args: Sequence[str], settings: Settings, is_again: bool 
             os.makedirs(level, 0o700, exist_ok=True)
         lock = descriptors.keep(lock_run(folder, settings.run_id))
         vault.pin()
-        _refuse_other_arguments(folder, args, settings.run_id)
+        if has_finished := _has_finished(folder):
+            _refuse_other_arguments(folder, args, settings.run_id)
         record = spool.Spool(spool.trail_of(settings.run_id))
         if record.saved:
             _restore_hashing(trail.decode(record.saved[0]).hash_seed)
-        _note_launch(folder, wire.pack((_LAUNCH_VERSION, path, tuple(args), os.getcwd(), settings)))
+        _note_launch(folder, wire.pack((_LAUNCH_VERSION, script, tuple(args), os.getcwd(), settings)))
+        if has_finished:
+            logs.keep_as_finished(folder)
         logs.clear(folder, but_whole=is_again)
         if not is_again:
             _note_input(folder)
+            if record.saved:
+                _have_input_compared(folder, record.saved)
     except OSError as error:
         raise UsageError(f"cannot keep the run's state ({error}): set LOOKAHEAD_STATE to a writable folder") from None
     crowd, is_new = Crowd(), not (record.saved or os.path.exists(unrecorded.path_in(folder)))
@@ -94,12 +100,18 @@ def launch(script: str, args: Sequence[str], settings: Settings, is_again: bool 
         raise
 
 
+def _has_finished(folder: str) -> bool:
+    """An attempt that needed no sidecar has left its end in another place."""
+    with suppress(FileNotFoundError), open(unrecorded.path_in(folder), "rb") as file:
+        found = unrecorded.parse(file.read())
+        return bool(found and any(type(message) is Exit and message.code >= 0 for message in found[3]))
+    return os.path.exists(os.path.join(folder, "done"))
+
+
 def _refuse_other_arguments(folder: str, args: Sequence[str], run_id: str) -> None:
-    """A replay with other arguments would park a run that has finished, and empty its logs."""
+    """A replay with other arguments would park a run that has finished."""
     with suppress(FileNotFoundError), open(os.path.join(folder, "launch"), "rb") as file:
-        if os.path.exists(os.path.join(folder, "done")) and wire.unpack(vault.current().open(file.read()))[2] != tuple(
-            args
-        ):
+        if wire.unpack(vault.current().open(file.read()))[2] != tuple(args):
             raise UsageError(f"run {run_id} has finished with other arguments: choose another --run-id")
 
 
@@ -124,6 +136,14 @@ def _note_input(folder: str) -> None:
         if os.path.samestat(given, os.stat(path)):
             with open(os.open(os.path.join(folder, "stdin"), os.O_WRONLY | os.O_CREAT, 0o600), "wb") as note:
                 note.write(b"%d %s" % (os.lseek(0, 0, os.SEEK_CUR), os.fsencode(path)))
+
+
+def _have_input_compared(folder: str, saved: Sequence[bytes]) -> None:
+    from lookahead.script.inputs import stdin
+
+    inputs = (trail.decode(entry) for entry in saved if b"stdin" in entry and trail.kind_of(entry) is trail.Input)
+    has_sequel = any(one.kind == "stdin" and type(one.value) is tuple and one.value[3] for one in inputs)
+    stdin.is_given_anew, stdin.has_finished = not has_sequel, os.path.isdir(os.path.join(folder, logs.FINISHED))
 
 
 def _restore_hashing(seed: str | None) -> None:

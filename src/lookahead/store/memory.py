@@ -28,11 +28,12 @@ _MARK = """
     RETURNING at
 """
 # Gateways of 0.2.0 leave no mark, and cannot read an encrypted record. Raising `version` keeps them out from then on.
+# Under a name that has a mark, another life that is still going has been stepped back to that release.
 _BEGIN_SEALING = """
     WITH begun AS (
         UPDATE version SET sealed = true, version = greatest(version, %s) WHERE NOT sealed AND NOT EXISTS (
             SELECT FROM gateways WHERE state <> 'dead' AND boot NOT IN (SELECT boot FROM marks)
-                AND split_part(boot, '/', 1) NOT IN (SELECT gateway FROM marks)
+                AND (state = 'live' OR split_part(boot, '/', 1) NOT IN (SELECT gateway FROM marks))
         ) RETURNING 1
     ) SELECT sealed OR EXISTS (SELECT FROM begun) FROM version
 """
@@ -58,10 +59,10 @@ class Memory:
             await asyncio.sleep(_MARK_SECONDS)
             await self._leave_mark()
 
-    def note(self, run: str) -> None:
+    def note(self, run: str, base: int) -> None:
         """The store has confirmed this run."""
         with suppress(OSError), self._ids.open("a") as ids:
-            ids.write(f"\n{json.dumps([self._last, run])}")
+            ids.write(f"\n{json.dumps([self._last, run, base])}")
             if ids.tell() > _LONGEST_LIST:
                 self._ids.replace(self._older_ids)
 
@@ -84,18 +85,19 @@ class Memory:
         [(kept,)] = await execute("SELECT coalesce(max(at), 0) FROM marks WHERE gateway = %(name)s", self._names)
         if kept >= last:
             return
-        ids = await asyncio.to_thread(self._accepted_since, kept)
+        bases = await asyncio.to_thread(self._accepted_since, kept)
         log.warning("the store %s: unfinished runs are stopped, and lost ids will park", _WENT_BACK)
-        await execute(rollback.remember_lost(_WENT_BACK, "SELECT unnest(%s::text[])"), [ids])
+        known, values = "SELECT * FROM unnest(%s::text[], %s::int[])", [list(bases), list(bases.values())]
+        await execute(rollback.remember_lost(_WENT_BACK, known), values)
         await execute(rollback.fail_unfinished(_WENT_BACK, last / 1e6 + _MARK_SECONDS), None)
         await execute(_MARK, self._names | {"last": last})
 
-    def _accepted_since(self, mark: int) -> list[str]:
-        ids = []
+    def _accepted_since(self, mark: int) -> dict[str, int]:
+        bases: dict[str, int] = {}
         for path in self._older_ids, self._ids:
             with suppress(OSError), path.open("rb") as lines:
                 for line in lines:
                     with suppress(ValueError, TypeError):
-                        last, run = json.loads(line)
-                        ids += [run] if last >= mark else []
-        return ids
+                        last, run, *base = json.loads(line)
+                        bases |= {run: sum(base)} if last >= mark else {}
+        return bases

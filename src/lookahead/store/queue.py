@@ -108,7 +108,7 @@ class Queue:
         self._lane, self._submits = Lane(primary, 2), Lane(primary, 4)  # A flood of submits holds up no takeover.
         self._boot, self._seal, self._cipher = boot, Seal(key), cipher
         self.waited = 0.0  # Seconds that the runs which this gateway has claimed had spent in the queue.
-        self.on_submitted: Callable[[str], None] = lambda run: None
+        self.on_submitted: Callable[[str, int], None] = lambda run, base: None
 
     async def submit(
         self, run: str, job: Job, env: Mapping[str, str], take: bool, base: int | None = None
@@ -167,7 +167,7 @@ class Queue:
                 "choose another --run-id, or submit exactly the same again to follow that run"
             )
         new = made_by == ticket
-        self.on_submitted(run)
+        self.on_submitted(run, base)
         taken = new and take and (state, epoch) == ("running", base + 1)
         return new, Claim(run, epoch, job, dict(env), Crashes(), base) if taken else None
 

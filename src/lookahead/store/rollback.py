@@ -42,10 +42,18 @@ def park_unfinished(cause: str) -> str:
     )
 
 
-def remember_lost(cause: str, ids: str) -> str:
-    """A statement that notes which ids, of those that the query `ids` gives, the store no longer has."""
-    reason = f"the store {cause}, and lost an earlier run with this id. A resume would do again whatever that run did"
-    return (
-        f"INSERT INTO forgotten SELECT id, {_ending(reason)} FROM ({ids}) known (id) "
-        "WHERE NOT EXISTS (SELECT FROM runs WHERE runs.id = known.id) ON CONFLICT DO NOTHING"
-    )
+def remember_lost(cause: str, runs: str) -> str:
+    """A statement that notes which runs the store no longer has. The query `runs` gives the id and base of each.
+
+    If it has an older run under such an id, that one is parked, or its answer would pass for the lost one's.
+    """
+    lost = f"the store {cause}, and lost an earlier run with this id. A resume would do again whatever that run did"
+    older = f"the store {cause}, and lost a later run with this id. Resume this older one, or delete it to use its id"
+    return f"""
+        WITH known (id, base) AS ({runs}), older AS (
+            UPDATE runs SET state = 'parked', ended = now(), doubt = NULL, ending = {_ending(older)}
+            FROM known WHERE runs.id = known.id AND runs.base < known.base AND state = 'finished'
+        )
+        INSERT INTO forgotten SELECT id, {_ending(lost)} FROM known
+        WHERE NOT EXISTS (SELECT FROM runs WHERE runs.id = known.id) ON CONFLICT DO NOTHING
+    """

@@ -13,7 +13,7 @@ from typing import TYPE_CHECKING
 from lookahead.core import unrecorded, vault
 from lookahead.core.errors import UsageError
 from lookahead.core.messages import Exit, Made
-from lookahead.core.settings import Settings, run_folder, state_folder
+from lookahead.core.settings import Settings, absolute, run_folder, state_folder
 from lookahead.core.wire import pack, unpack
 from lookahead.store import migrations
 from lookahead.store.base import UNFENCED, Batch, Ending, Kind, Row, Run
@@ -285,7 +285,7 @@ def adopt(folder: str) -> None:
 
 
 def read_launch(folder: str) -> tuple[str, tuple[str, ...], str, Settings]:
-    """How a run was last started: its script, arguments, working folder and settings."""
+    """How a run was last started: its script as it was named, arguments, working folder and settings."""
     with open(os.path.join(folder, "launch"), "rb") as file:
         version, script, args, cwd, settings = unpack(vault.current().open(file.read()))
     if version != 1:
@@ -296,10 +296,10 @@ def read_launch(folder: str) -> tuple[str, tuple[str, ...], str, Settings]:
 def _unrecorded_run(folder: str) -> Run | None:
     """A first attempt that is running, and whose sidecar has not begun the record."""
     try:
-        script, args, _, settings = read_launch(folder)
+        script, args, cwd, settings = read_launch(folder)
     except OSError:  # It has not been written yet.
         return None
-    return Run(settings.run_id, script, args, "running", 1, launched(settings.run_id))
+    return Run(settings.run_id, absolute(script, cwd), args, "running", 1, launched(settings.run_id))
 
 
 def _read_run(folder: str) -> Run | None:

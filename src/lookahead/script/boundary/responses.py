@@ -320,7 +320,8 @@ class Response:
             need = need._replace(own=None if relayed else request, reading=idle_slots.reading(call.quota))
             idle_slots.responses[key] = call.quota, lambda: self._taken > 0 and self._reader is None
         if need.effect or self._is_replayed:
-            about = describe(self._step, self._scope, None, "", is_unknown=need.effect)
+            shown = self._step.shown + (runtime.describer.fields(request) if need.effect and self._is_replayed else "")
+            about = describe(self._step._replace(shown=shown), self._scope, None, "", is_unknown=need.effect)
             need = need._replace(may_repeat=self._may_repeat, is_consumed=self._is_consumed, about=about)
         try:
             if fetch := runtime.alone.start(need):
@@ -477,6 +478,6 @@ def _as_settled(key: str, settled: Any) -> Part:
     body = settled.value
     if not isinstance(body, bytes):
         text = json.loads(body or '""')
-        body = (text if isinstance(text, str) else body).encode()
+        body = (text if isinstance(text, str) else body.rstrip()).encode()
     headers = ("Content-Type", "application/json"), ("Content-Length", str(len(body)))
     return Part(key, 0, body, True, Head(settled.status, "Settled", headers))

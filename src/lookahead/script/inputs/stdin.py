@@ -29,6 +29,9 @@ if TYPE_CHECKING:
 is_withheld = False
 """The run had an input, which `resume` or `settle` could not give back."""
 
+is_given_anew = has_finished = False
+"""A local command has been repeated, perhaps with another input. The run had once come to its end, on one input."""
+
 UNKNOWN = -1
 """In place of a count of bytes: how many are left, or how many a command took."""
 
@@ -36,6 +39,10 @@ _COMES_IN_SECONDS = 1.0
 _WITHHELD = (
     "the run needs more of its standard input, which only the command that started it can give. Repeat that "
     "command, with the same input and --run-id."
+)
+_ANOTHER = (
+    "the run has read all that it needs of another standard input than this one, and would answer for that. Choose "
+    "another --run-id, or go on with the first input by `lookahead resume`."
 )
 _OTHER = (
     "the run's standard input is missing, or cannot be brought to where the run had got. Repeat the command with the "
@@ -56,6 +63,8 @@ class Stdin:
         self._ahead = bytearray()  # Taken from a stream to compare it, and not yet given to the script.
         self._follows_on = self._has_waited = False
         self._lacks = is_withheld
+        self._compared: int | None = 0 if is_given_anew else None  # How much of the real input, while that can be.
+        self._differs = False
         old = self._old = sys.stdin
         if not isinstance(old, io.TextIOWrapper) or old.closed:
             return
@@ -88,7 +97,24 @@ class Stdin:
             _, self._left, self._inode, follows_on = saved
             self._passed += [[]] if follows_on else []
             self._pass(saved[0])
+            self._compare(saved[0], is_last=size < 0 or not saved[0])
         return bytes(saved[0])
+
+    def _compare(self, read: bytes, is_last: bool) -> None:
+        """A script that reads no more never comes to `_catch_up`. This takes nothing from the real input."""
+        if (at := self._compared) is None or self.detached or len(self._passed) > 1:
+            return
+        self._compared = at + len(read)
+        if _kind() == stat.S_IFREG:
+            given = posix.pread(0, len(read) + is_last, posix.lseek(0, 0, os.SEEK_CUR) + at)
+            self._differs |= given != read and bool(_ready()[0])
+        elif _kind() == stat.S_IFIFO and _inode() != self._inode:
+            select.select([0], [], [], 0 if at else _COMES_IN_SECONDS)
+            ready, is_all = _ready()
+            given = _peek(ready)[at : at + len(read) + is_last] if at < ready else b""
+            self._differs |= not read.startswith(given) or (is_all and 0 < ready < at + len(read))
+        if self._differs and (is_last or has_finished):
+            self._park(_ANOTHER, None)
 
     def lend(self) -> Loan | None:
         """A command is about to inherit the input, which few commands read. The result is for `taken_since`."""
@@ -114,6 +140,7 @@ class Stdin:
 
     def _pass(self, what: bytes | int | tuple[int]) -> None:
         self._passed = self._passed or [[]]
+        self._compared = self._compared if isinstance(what, bytes) else None
         self._passed[-1].append(what)
 
     def _seek(self, move: Callable[[], int]) -> int:
@@ -146,7 +173,7 @@ class Stdin:
 
     def _catch_up(self, is_needed: bool = True) -> None:
         """Unless it `is_needed`, a doubt is left for whoever reads next."""
-        passed, has_ended = self._passed, self._left == 0
+        passed, has_ended, self._compared = self._passed, self._left == 0, None
         if self._lacks and not has_ended:
             return self._park(_WITHHELD, None)
         if passed and not any(self._skips(passed[first:]) for first in range(len(passed))):

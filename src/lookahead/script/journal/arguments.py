@@ -22,6 +22,9 @@ if TYPE_CHECKING:
     from typing import Any
 
 _SHOWN, _SHOWN_OF_CROSSING = 60, 160
+_SEARCHED, _SHOWN_OF_FIELD = 4096, 20
+_FIELD = r'"([\w.-]+)"\s*:\s*("(?:[^"\\]|\\.)*"|[\w.+-]+)|(?:^|&)([\w.%-]+)=([^&\s]+)'  # Of JSON, or of a form.
+_SECRET_FIELD = "(?i)key|pass|pwd|secret|token|auth|sig|code|pin|card|cvc|cvv|session"
 _CREDENTIALS = ("api_key", "apikey", "secret", "password", "credential", "auth", "authorization", "headers", "cookies")
 _ANY_DATA = {"strict_map_key": False, "unicode_errors": "surrogatepass"}
 _BY_TEXT = frozenset({"pathlib", "datetime", "decimal", "fractions", "uuid"})
@@ -134,6 +137,20 @@ class Describer:
         host, slash, path = rest.partition("/")
         address = self._without_secrets(f"{scheme}://{host.rpartition('@')[2]}{slash}{path}")
         return f"{request.method} {address} ({len(request.body)} bytes)"
+
+    def fields(self, request: Request) -> str:
+        """For a park: the first fields of its query and body, which tell it from other requests to its address."""
+        import re
+
+        text = f"{request.url.partition('?')[2]}&{request.body[:_SEARCHED].decode(errors='replace')}"
+        pairs = ((one[1] or one[3], one[2] or one[4]) for one in re.finditer(_FIELD, text))
+        shown = [
+            f"{name}={value if len(value) <= _SHOWN_OF_FIELD else f'{value[:8]}...{value[-8:]}'}"
+            for name, given in pairs
+            if not (is_credential(name) or re.search(_SECRET_FIELD, name))
+            for value in [self._without_secrets(given, _SEARCHED)]
+        ]
+        return f" with {', '.join(shown[:8])!r}" if shown else ""
 
     def _without_folder(self, value: Any) -> Any:
         """Each attempt on a cluster has its folder in another place."""

@@ -14,12 +14,23 @@ if TYPE_CHECKING:
 NAMES = {1: "stdout.log", 2: "stderr.log"}
 WHOLE = "stdout.whole"  # Stands for the first, after `resume`: see `local.again`.
 _IN_CLEAR = {1: "stdout", 2: "stderr"}  # Of releases up to 0.2.0.
+FINISHED = "finished"  # A folder with the logs of the last attempt that came to its end.
 _PIECE = 1 << 20
 
 
 def begin(folder: str, name: str) -> int:
     """A descriptor for `vault.append`."""
     return os.open(os.path.join(folder, name), os.O_WRONLY | os.O_CREAT | os.O_APPEND, 0o600)
+
+
+def keep_as_finished(folder: str) -> None:
+    """Call before a finished run is replayed, which may park before it has printed it all again."""
+    os.makedirs(kept := os.path.join(folder, FINISHED), 0o700, exist_ok=True)
+    names = [name for name in (*NAMES.values(), *_IN_CLEAR.values(), WHOLE) if os.path.exists(f"{folder}/{name}")]
+    if NAMES[1] in names or _IN_CLEAR[1] in names:  # Otherwise a launch that failed has moved them already.
+        clear(kept, but_whole=False)
+    for name in names:
+        os.replace(os.path.join(folder, name), os.path.join(kept, name))
 
 
 def clear(folder: str, but_whole: bool) -> None:

@@ -223,8 +223,16 @@ class Tally(NamedTuple):
 class Settled(NamedTuple):
     key: str
     done: bool
-    value: bytes | str  # Text is JSON, or empty if no value was given.
+    value: bytes | str  # Text is JSON, or empty if no value was given. Since 0.3.0, JSON ends with a newline.
     status: int
+
+    def suits_a_command(self) -> bool:
+        """Whether the value can be an exit code or output. Earlier releases always gave it to the command's tool."""
+        if isinstance(self.value, bytes) or not self.value.endswith("\n"):
+            return False
+        if type(value := self.given()) is dict:
+            return bool(value) and value.keys() <= {"returncode", "stdout", "stderr"}
+        return type(value) in (int, str)
 
     def given(self) -> Any:
         import json
@@ -303,5 +311,5 @@ def settlement(key: str, done: bool, value: object = NO_VALUE, status: int = 200
     """
     import json
 
-    text = "" if value is NO_VALUE else value if isinstance(value, bytes) else json.dumps(value)
+    text = "" if value is NO_VALUE else value if isinstance(value, bytes) else json.dumps(value) + "\n"
     return encode(Settled(key, done, text, status))

@@ -31,6 +31,7 @@ _ADAPTERS = {
     "pymysql.connections": "for_pymysql",
     "redis": "for_redis",
     "smtplib": "for_smtplib",
+    "logging.handlers": "for_logging",
     "grpc._channel": "for_grpc",
     "grpc.aio": "for_grpc_aio",
     "botocore.auth": "for_botocore",

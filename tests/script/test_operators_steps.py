@@ -1,0 +1,134 @@
+"""What an operator does with a local run, such as settling it or repeating its command, means what the docs say."""
+
+import json
+import signal
+import socket
+import threading
+from contextlib import suppress
+from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
+
+import psutil
+import pytest
+from support.scripts import LOOKAHEAD
+from support.waiting import wait_until
+
+from lookahead.script.journal import spool, trail
+
+PUBLISHES = """
+@tool
+def publish():
+    code = os.system("test -z $CRASH || kill -9 $PPID")
+    note("announced")
+    return ["published", code]
+print(publish())
+"""
+
+
+@pytest.fixture
+def server():
+    """Keeps the body of each POST. It holds those to /held until it is closed, and never answers them."""
+    bodies, closing = [], threading.Event()
+
+    class Handler(BaseHTTPRequestHandler):
+        def do_POST(self):
+            bodies.append(self.rfile.read(int(self.headers["Content-Length"])))
+            if self.path.startswith("/held"):
+                return closing.wait()
+            self.send_response(204)
+            self.end_headers()
+
+    with ThreadingHTTPServer(("127.0.0.1", 0), Handler) as listening:
+        threading.Thread(target=listening.serve_forever).start()
+        listening.bodies, listening.host = bodies, f"127.0.0.1:{listening.server_port}"
+        yield listening
+        closing.set()
+        listening.shutdown()
+
+
+@pytest.mark.parametrize(
+    ("value", "printed", "notes"), [("0", "['published', 0]", ["announced"]), ('["by hand"]', "['by hand']", [])]
+)
+def test_a_commands_value_does_not_skip_the_rest_of_its_tool(attempts, value, printed, notes):
+    attempts.write(PUBLISHES)
+    attempts.crash("1"), attempts.park()
+    assert attempts.settle("--done", "--value", value).stdout == attempts.finish() == f"{printed}\n"
+    assert attempts.notes() == notes
+
+
+def test_a_value_that_an_earlier_release_saved_is_still_the_tools(attempts, monkeypatch):
+    attempts.write(PUBLISHES)
+    attempts.crash("1"), attempts.park()
+    monkeypatch.setenv("LOOKAHEAD_STATE", str(attempts.scripts.state))
+    key = json.loads(attempts.cli("show", "--json", "r").stdout)["unknown_call"]
+    spool.append("r", trail.encode(trail.Settled(key, True, "0", 200)))
+    assert (attempts.finish(), attempts.notes()) == ("0\n", [])
+
+
+@pytest.mark.parametrize(
+    ("read", "crashes"), [("sys.stdin.read()", False), ("sys.stdin.read()", True), ("input() + '\\n'", False)]
+)
+def test_another_input_does_not_get_the_first_ones_answer(attempts, tmp_path, read, crashes):
+    attempts.write(f"task = {read}\ntool(note)(task)\ncrash()\nprint(task, end='')")
+    attempts.crash(stdin="one\n") if crashes else attempts.finish(stdin="one\n")
+    for other in "two\n", "on":
+        (tmp_path / "input").write_text(other)
+        for shell in 'exec < <(cat "$0"); wait $!; "$@"', '"$@" < "$0"':  # The pipe is whole before the run starts.
+            outcome = attempts.run(program=["bash", "-c", shell, str(tmp_path / "input"), *LOOKAHEAD])
+            assert (outcome.code, outcome.stdout) == (75, ""), outcome.stderr
+    assert (
+        attempts.cli("resume", "--wait", "r").stdout == attempts.finish(stdin="one\n") == attempts.finish() == "one\n"
+    )
+
+
+def test_a_finished_runs_output_outlasts_a_replay_that_parks(attempts):
+    attempts.write("tool(note)('a')\nprint('the answer')")
+    attempts.finish()
+    attempts.write("tool(note)('b')\nprint('the answer')")
+    for _ in range(2):
+        attempts.park()
+        assert attempts.cli("logs", "r").stdout == "the answer\n"
+
+
+def test_the_script_keeps_the_name_that_it_was_started_by(attempts):
+    attempts.write("crash()\nprint(sys.argv)")
+    (attempts.cwd / "job.py").write_text(attempts.path.read_text())
+    attempts.path = "job.py"
+    attempts.crash()
+    assert attempts.cli("resume", "--wait", "r").stdout == "['job.py']\n"
+    assert attempts.cli("verify", "r").code == 0
+
+
+def test_a_park_tells_which_request_it_is_about(attempts, server):
+    attempts.write(f"""
+        import urllib.request
+        body = b'{{"order": 1001, "password": "hunter2", "to": "ann"}}'
+        urllib.request.urlopen("http://{server.host}/held?shop=north&key=hunter2", body)
+    """)
+    attempts.scripts.start("run", "--run-id", "r", attempts.path, **attempts.how({"MARK": attempts.name}))
+    wait_until(lambda: server.bodies)
+    ours = [one for one in psutil.process_iter(["environ"]) if attempts.name in (one.info["environ"] or {}).values()]
+    for number in signal.SIGSTOP, signal.SIGKILL:  # The sidecar too, which would wait for the answer.
+        for process in ours:
+            with suppress(psutil.NoSuchProcess):
+                process.send_signal(number)
+    said = attempts.park()
+    assert 'shop=north, order=1001, to="ann"' in said and "hunter2" not in said
+
+
+def test_what_a_log_handler_has_sent_is_not_sent_again(attempts, server):
+    with socket.socket(type=socket.SOCK_DGRAM) as syslog:
+        syslog.bind(("127.0.0.1", 0))
+        attempts.write(f"""
+            import logging.handlers
+            logging.root.addHandler(logging.handlers.HTTPHandler({server.host!r}, "/alert", "POST"))
+            logging.root.addHandler(logging.handlers.SysLogHandler({syslog.getsockname()}))
+            logging.error("first")
+            tool(note)("worked")
+            crash()
+            logging.error("second")
+        """)
+        attempts.crash(), attempts.finish()
+        assert attempts.cli("verify", "r").code == 0
+        syslog.sendto(b"end", syslog.getsockname())
+        assert list(iter(lambda: syslog.recv(100), b"end")) == [b"<11>first\0", b"<11>second\0"]
+    assert [b"msg=first" in body for body in server.bodies] == [True, False]
