@@ -46,11 +46,17 @@ def server():
 
 
 @pytest.mark.parametrize(
-    ("value", "printed", "notes"), [("0", "['published', 0]", ["announced"]), ('["by hand"]', "['by hand']", [])]
+    ("value", "printed", "notes"),
+    [
+        ("0", "['published', 0]", ["announced"]),
+        ('{"returncode": 0}', "['published', 0]", ["announced"]),
+        ('["by hand"]', "['by hand']", []),
+    ],
 )
 def test_a_commands_value_does_not_skip_the_rest_of_its_tool(attempts, value, printed, notes):
     attempts.write(PUBLISHES)
-    attempts.crash("1"), attempts.park()
+    attempts.crash("1")
+    assert "skips the rest of the tool" in attempts.park()
     assert attempts.settle("--done", "--value", value).stdout == attempts.finish() == f"{printed}\n"
     assert attempts.notes() == notes
 

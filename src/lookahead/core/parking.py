@@ -6,6 +6,11 @@ import time
 
 from lookahead.core.messages import Park
 
+VALUE_IN_A_TOOL = (
+    'A value of 0, or such as {"returncode": 1, "stdout": ""}, is the command\'s, and the tool goes on. '
+    "Any other is the tool's result, and skips the rest of the tool."
+)
+
 
 def message(run_id: str, park: Park, options: tuple[str, ...] = ()) -> str:
     """`options` are those that a command needs to find the run, such as --cluster and its file."""

@@ -227,12 +227,12 @@ class Settled(NamedTuple):
     status: int
 
     def suits_a_command(self) -> bool:
-        """Whether the value can be an exit code or output. Earlier releases always gave it to the command's tool."""
+        """Whether the value is plainly a command's outcome. Earlier releases always gave it to the command's tool."""
         if isinstance(self.value, bytes) or not self.value.endswith("\n"):
             return False
         if type(value := self.given()) is dict:
             return bool(value) and value.keys() <= {"returncode", "stdout", "stderr"}
-        return type(value) in (int, str)
+        return type(value) is int and value == 0
 
     def given(self) -> Any:
         import json

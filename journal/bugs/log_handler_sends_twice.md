@@ -1,0 +1,8 @@
+# A resume repeated what `logging`'s network handlers had sent
+
+- **Found by:** A model that tested the operator's tools.
+- **How it showed:** An `HTTPHandler`'s alert arrived twice, and `verify` sent syslog lines again.
+- **Cause:** The fence lets all of `logging` pass, for the sake of its files.
+- **Fix:** `HTTPHandler` has an adapter. Lines for a log server are left out on replay, as telemetry is.
+- **Test:** `tests/script/test_operators_steps.py`.
+- **Cost:** Each of `HTTPHandler`'s requests is a saved side effect.
