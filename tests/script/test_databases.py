@@ -1142,16 +1142,17 @@ def router(port):
                 sock.shutdown(socket.SHUT_RDWR)
 
 
-@pytest.mark.xfail(strict=True, reason="MySQL does not tell a session's age")
-def test_a_dead_mysql_session_behind_a_router_is_ended(trial):
+def test_a_dead_mysql_session_behind_a_router_is_ended(attempts, tmp_path_factory):
     source = """
     cursor = (db := connect()).cursor()
-    cursor.execute("set innodb_lock_wait_timeout = 1"), cursor.execute("insert into t values (1, 1)")
+    cursor.execute("insert into t values (1, 1)")
     stop()
     db.commit()
     """
-    run = trial("pymysql", source)
-    with router(int(run.env["PORT"])) as port:
+    with mysql_server(tmp_path_factory.mktemp("routed")) as server, router(server.port) as port:
+        run = Trial(attempts, server, "pymysql", source)
+        for statement in "flush privileges", "create user if not exists root", "grant all on *.* to root":
+            run.sql(statement)  # With no accounts, MariaDB shows no client's address.
         run.env["PORT"] = str(port)
         run.crash()
         run.attempts.finish(env=run.env)

@@ -16,7 +16,7 @@ class _Handler(BaseHTTPRequestHandler):
     def serve(self):
         """A path is a route and a name. Each request is an event, such as `hold/a`."""
         self.rfile.read(int(self.headers.get("Content-Length", 0)))
-        server, event = self.server, self.path[1:]
+        server, event = self.server, self.path.removeprefix(self.server.url)[1:]
         route, _, name = event.partition("/")
         server.add(event)
         if route == "await":

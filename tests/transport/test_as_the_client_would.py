@@ -345,3 +345,56 @@ def test_a_token_that_a_resume_sends_is_not_made_from_the_time_before_the_crash(
     first = scripts.ahead(script, server.url, options=options, env={"FIRST": "1"})
     outcome = scripts.ahead(script, server.url, options=options, cwd=first.cwd)
     assert float(outcome.stdout) > float(first.stderr.split()[-1])
+
+
+QUESTIONS = {
+    "a session that is closed before its response": """
+        import aiohttp
+        async def main():
+            async with aiohttp.ClientSession() as session:
+                response = await session.get(URL + "/stall")
+            print(response.status)
+        asyncio.run(main())
+    """,
+    "aiohttp": """
+        import aiohttp
+        async def main():
+            async with aiohttp.request("GET", URL + "/stall") as response:
+                print(response.connection.transport.get_extra_info("peername"))
+        asyncio.run(main())
+    """,
+    "httpx": """
+        import httpx
+        with httpx.stream("GET", URL + "/stall", timeout=None) as response:
+            print(response.extensions["network_stream"].get_extra_info("server_addr"))
+    """,
+    "requests": """
+        import requests
+        with requests.get(URL + "/stall", stream=True) as response:
+            print(response.raw.connection.sock.getpeername())
+    """,
+}
+
+
+@pytest.mark.parametrize("case", QUESTIONS)
+def test_a_question_about_a_responses_connection_does_not_park_a_resume(resumed, case):
+    output, plain = resumed(textwrap.dedent(QUESTIONS[case]) + "crash()")
+    assert output == plain()
+
+
+def test_a_tls_error_with_no_number_keeps_its_words(resumed, tls_server):
+    """pyOpenSSL's errors reach urllib3 so."""
+    source = """
+        import requests, ssl
+        class Context(ssl.SSLContext):
+            def wrap_socket(self, *args, **options):
+                raise ssl.SSLError("bad handshake")
+        (session := requests.Session()).get_adapter(URL).init_poolmanager(1, 1, ssl_context=Context(ssl.PROTOCOL_TLS_CLIENT))
+        try:
+            session.get(URL)
+        except requests.RequestException as error:
+            print(type(error), error)
+        crash()
+    """  # noqa: E501
+    output, plain = resumed(source, tls_server.url)
+    assert output == plain() and "bad handshake" in output

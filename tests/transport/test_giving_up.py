@@ -388,3 +388,36 @@ LEFT_OPEN = {
 def test_a_stream_that_the_script_left_without_closing_it_does_not_park_a_resume(resumed, server, how):
     assert resumed(LEFT_OPEN[how], "--prefetch", "GET /stream/*", "--sequential") == "one\n"
     assert server.events.count("stream/a") == server.events.count("note") == 1
+
+
+@pytest.mark.parametrize("shut", ["response.raw.shutdown()", "response.raw._fp.fp.raw._sock.shutdown(2)"])
+@pytest.mark.parametrize("caller", ["shut()", "threading.Timer(0.2, shut).start()"])
+@pytest.mark.parametrize("proxy", ["{}", "{'http': URL}"], ids=["by the gateway", "by the script"])
+def test_shutting_down_a_responses_socket_ends_its_stream(resumed, shut, caller, proxy):
+    source = f"""
+        import requests
+        response = requests.get(URL + "/stream/a", stream=True, proxies={proxy})
+        shut = lambda: {shut}
+        try:
+            for piece in response.iter_content(None):
+                print(piece), {caller}
+        except requests.RequestException as error:
+            print(error)
+        post("await/hung-up/a"), crash()
+    """
+    assert resumed(source) == "b'one\\n'\nResponse ended prematurely\n"
+
+
+@pytest.mark.xfail(strict=True, reason="Replay waits for the script to give up, and does not run the generator.")
+def test_an_aiohttp_upload_whose_generator_failed_is_replayed(resumed):
+    resumed("""
+        import aiohttp
+        async def rows():
+            yield b"a"
+            raise KeyError
+        async def main():
+            with contextlib.suppress(aiohttp.ClientError):
+                async with aiohttp.request("POST", URL + "/hold/a", data=rows(), headers={"Content-Length": "2"}):
+                    pass
+        asyncio.run(main()), post("note"), crash()
+    """)

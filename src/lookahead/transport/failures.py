@@ -5,7 +5,7 @@ the library's own code. The script then gets the class, the words, the causes an
 whoever met the error, and in a replay too.
 
 A failure's `detail` holds pairs: the `phase` (`handshake` or `write`), the `address` that was tried, the `text` of
-the error that the script's own transport raised, and a TLS error's `class` and attributes.
+the error that the script's own transport raised, its socket's `args`, and a TLS error's `class` and attributes.
 """
 
 from __future__ import annotations
@@ -57,6 +57,9 @@ def of_library(error: Exception, connected: bool, **detail: object) -> Failure:
     while type(cause).__module__.partition(".")[0] in _WRAPPERS and (deeper := cause.__cause__ or cause.__context__):
         cause = deeper
     if isinstance(cause, OSError) and type(cause).__module__ in _SOCKET_ERRORS:
+        is_reworded = not cause.errno if is_tls(cause) else connected and cause.errno and cause.errno > 0
+        if is_reworded and all(type(one) in (int, str) for one in cause.args):  # As by pyOpenSSL.
+            detail["args"] = cause.args
         failure = of_socket(cause, connected, text=str(error), **detail)
     else:
         timed_out = "Timeout" in type(error).__name__
@@ -77,17 +80,22 @@ def is_the_sockets(failure: Failure) -> bool:
 def socket_error(failure: Failure, tls: bool = False) -> OSError | None:
     """What a blocking socket would have raised, or None if it would just have ended."""
     detail = dict(failure.detail)
+    args = detail.get("args")
     if failure.kind == "tls" or "class" in detail:
         import ssl
 
         name = "SSLCertVerificationError" if "CERTIFICATE_VERIFY_FAILED" in failure.message else "SSLError"
-        error: OSError = getattr(ssl, detail.get("class", name), ssl.SSLError)(failure.errno, failure.message)
+        error: OSError = getattr(ssl, detail.get("class", name), ssl.SSLError)(
+            *args or (failure.errno, failure.message)
+        )
         vars(error).update((name, detail[name]) for name in _TLS_ATTRIBUTES if name in detail)
         return error
     if failure.kind.endswith("timeout"):
         if tls and failure.kind == "read_timeout":
             return TimeoutError(f"The {phase(failure) or 'read'} operation timed out")
         return TimeoutError(failure.message)
+    if args:
+        return OSError(*args)
     if failure.errno:
         return (socket.gaierror if failure.errno < 0 else OSError)(failure.errno, failure.message.partition("] ")[2])
     return OSError(failure.message) if failure.kind in UNSENT else None

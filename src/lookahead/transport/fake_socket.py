@@ -19,7 +19,7 @@ from typing import Any
 from lookahead.core.messages import UNSENT, Request
 from lookahead.transport import clients, failures, framing, stack
 from lookahead.transport.answer import Answer, Failed, Pieces, Upload, own_transport
-from lookahead.transport.reader import Reader, failing, on_the_wire, parts_from
+from lookahead.transport.reader import Reader, attribute_of, failing, on_the_wire, parts_from
 
 _IN_MEMORY = (type(None), bytes, bytearray, memoryview, str)
 _CONTINUE = b"HTTP/1.1 100 Continue\r\n\r\n"
@@ -69,6 +69,7 @@ class FakeSocket:
         self._answer: Answer | None = None
         self._upload: Upload | None = None
         self._reader: Reader | None = None
+        self._response: Reader | None = None  # The same, once the library has it.
         self._waiting: Reader | None = None  # What a client reads while it waits for leave to send its body.
         self._early = b""  # What the server has sent before the end of the request.
         self._broken: Failed | None = None
@@ -118,8 +119,8 @@ class FakeSocket:
         except Unsent as unsent:  # The response is only half made here, so its first read raises this.
             return io.BufferedReader(SocketIO(Reader(failing(unsent), lambda: None, False).as_socket(), "rb"))
         assert self._reader
-        reader, self._reader, self._answer, self._upload = self._reader, None, None, None
-        return io.BufferedReader(SocketIO(reader.as_socket(), "rb"))
+        self._response, self._reader, self._answer, self._upload = self._reader, None, None, None
+        return io.BufferedReader(SocketIO(self._response.as_socket(), "rb"))
 
     def close(self) -> None:
         """The response outlives the socket."""
@@ -128,7 +129,9 @@ class FakeSocket:
             self.real.close()
 
     def shutdown(self, how: int) -> None:
-        if self.real:
+        if self._response:
+            self._response.shutdown(how)
+        elif self.real:
             self.real.shutdown(how)
 
     def __getattr__(self, name: str) -> Any:
@@ -239,6 +242,8 @@ class FakeSocket:
         self._reader = Reader(data, answer.close, self._origin.startswith("https:"))
         self._reader.timeout = self._timeouts[-1] if self._timeouts else None
         self._reader.on_timeout = self.real.settimeout if answer.is_direct and self.real else answer.set_timeout
+        if answer.is_direct and self.real:
+            self._reader.on_shutdown = self.real.shutdown
         self._reader.real, self.is_answered = _Unopened(self._conn, self.real).real, True
 
     # The script's own transport.
@@ -319,7 +324,7 @@ class _Unopened:
     def __getattr__(self, name: str) -> Any:
         if name.startswith("_"):
             raise AttributeError(name)
-        return getattr(self.real(), name)
+        return attribute_of(self.real, name)
 
 
 class _Borrowed:

@@ -12,12 +12,12 @@ from typing import Any
 from lookahead.core import marks
 from lookahead.core.messages import UNSENT, Failure, Headers, Request
 from lookahead.transport import bridge, clients, failures, framing, http1, stack
-from lookahead.transport.answer import UNREAD, Failed, Upload
+from lookahead.transport.answer import UNREAD, Failed, Upload, own_transport
 from lookahead.transport.tap import Tap
 from lookahead.transport.trust import trust_of
 
 _CONNECTING = ("_create_direct_connection", "_wrap_create_connection", "_resolve_host", "_get_ssl_context")
-_ABOUT_THE_SERVER = ("peername", "sockname", "peercert", "cipher", "ssl_object", "sslcontext")
+_ABOUT_THE_SERVER = ("peername", "sockname", "peercert", "cipher", "ssl_object")
 _AFTER_TOTAL = 2.0  # aiohttp's own timer ends a request, up to a second late. This only bounds one that is sent early.
 _READER_TURNS = 50  # Of the event loop, for the script to read what came before an error.
 
@@ -84,12 +84,12 @@ def _is_streamed(aiohttp: Any, req: Any) -> bool:
 
 
 def _about_server(req: Any, context: Any) -> dict[str, Any]:
-    with socket.create_connection((req.url.raw_host, req.port)) as plain:
+    with own_transport(), socket.create_connection((req.url.raw_host, req.port)) as plain:
         about = {"peername": plain.getpeername(), "sockname": plain.getsockname()}
         if context:
             with context.wrap_socket(plain, server_hostname=req.url.raw_host) as tls:
                 about |= {"peercert": tls.getpeercert(), "cipher": tls.cipher(), "ssl_object": tls._sslobj}
-    return about | {"sslcontext": context}
+    return about
 
 
 def _close_idle(client: clients.Client) -> None:
@@ -158,6 +158,8 @@ class _Wire(asyncio.Transport):
         """If the script asks about a server that someone else has talked to, this connects to find out."""
         if self._tap:
             return self._tap.transport.get_extra_info(name, default)
+        if name == "sslcontext" and self._is_answered:
+            return self._connector._get_ssl_context(self._req)
         if name not in _ABOUT_THE_SERVER or not self._is_answered:
             return default
         self._about = self._about or _about_server(self._req, self._connector._get_ssl_context(self._req))

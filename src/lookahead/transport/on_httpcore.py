@@ -142,9 +142,10 @@ class _Unopened:
     def get_extra_info(self, info: str) -> Any:
         origin, timeout = self._url.origin, self._extensions.get("timeout", {}).get("connect")
         if (stream := self._stream) is None:
-            stream = self._core.SyncBackend().connect_tcp(origin.host.decode(), origin.port, timeout)
-            if origin.scheme == b"https":
-                stream = stream.start_tls(self._context, origin.host.decode(), timeout)
+            with own_transport(info != "socket"):  # A replay may ask again, but not send.
+                stream = self._core.SyncBackend().connect_tcp(origin.host.decode(), origin.port, timeout)
+                if origin.scheme == b"https":
+                    stream = stream.start_tls(self._context, origin.host.decode(), timeout)
             self._stream = stream
         return stream.get_extra_info(info)
 

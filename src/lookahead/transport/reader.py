@@ -7,11 +7,12 @@ import functools
 import os
 import sys
 from collections.abc import Callable, Iterable, Iterator
+from socket import SHUT_WR
 from typing import Any
 
 from lookahead.core.messages import Failure, Head
 from lookahead.transport import failures, framing
-from lookahead.transport.answer import FULL_READ, Failed, Pieces
+from lookahead.transport.answer import FULL_READ, Failed, Pieces, own_transport
 
 _RESET_IS_AN_END = sys.version_info < (3, 13)  # So `ssl` reports it.
 
@@ -30,6 +31,12 @@ def on_the_wire(method: str, head: Head, pieces: Iterable[bytes]) -> Iterator[by
     yield writer.end()
 
 
+def attribute_of(connect: Callable[[], Any], name: str) -> Any:
+    """That of a real socket. If it only tells about the connection, a replay may connect for it again."""
+    with own_transport(name.startswith("get") or name in ("cipher", "version", "selected_alpn_protocol")):
+        return getattr(connect(), name)
+
+
 def failing(error: BaseException) -> Iterator[bytes]:
     yield from ()
     raise error
@@ -45,6 +52,8 @@ class Reader:
         self._on_close, self._tls, self._unwritable = on_close, tls, unwritable
         self._rest = memoryview(b"")
         self._ready: int | None = None
+        self._is_shut = False
+        self.on_shutdown: Callable[[int], None] = lambda _: None
         self.timeout: float | None = None
         self.on_timeout: Callable[[float | None], None] = lambda _: None
         self.real: Callable[[], Any] | None = None  # Gives a real socket to the same server.
@@ -52,7 +61,7 @@ class Reader:
     def __getattr__(self, name: str) -> Any:
         if name.startswith("_") or not self.real:
             raise AttributeError(name)
-        return getattr(self.real(), name)
+        return attribute_of(self.real, name)
 
     def recv(self, size: int, buffer: Any = None) -> Any:
         try:
@@ -103,6 +112,13 @@ class Reader:
 
     _decref_socketios = close
 
+    def shutdown(self, how: int) -> None:
+        """This is how a script wakes a thread that is reading. The response then seems to end."""
+        if how != SHUT_WR:
+            self._is_shut = True
+            self.on_shutdown(how)
+            self._on_close()
+
     def settimeout(self, seconds: float | None) -> None:
         self.timeout = seconds
         self.on_timeout(seconds)
@@ -126,6 +142,8 @@ class Reader:
             return next(self._data, b"")
         except Failed as failed:
             failure, original = failed.failure, failed.original
+        if self._is_shut and failure.errno == errno.EBADF:
+            return b""
         if not failures.is_the_sockets(failure):
             raise original or failures.rebuilt(failure)
         if self._tls and _RESET_IS_AN_END and failure.errno == errno.ECONNRESET and not failure.raised:
