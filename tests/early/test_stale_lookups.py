@@ -98,6 +98,28 @@ async def rest():
         "ready.acquire(); print(status())",
     ),
     "a short wait for a lock": ("(held := threading.Lock()).acquire()", "held.acquire(timeout=0.001); print(status())"),
+    "an event that is found to be set": (
+        "ThreadPoolExecutor().submit(int).result()",
+        "done.is_set(); print(status())",
+    ),
+    "a thread that ends unawaited": (
+        "import _queue; items = _queue.SimpleQueue(); job = threading.Thread(target=items.get); job.start()",
+        "items.put(1)\nwhile job.is_alive(): pass\nprint(status())",
+    ),
+    "a job of multiprocessing's": (
+        "from multiprocessing.pool import ThreadPool; job = ThreadPool(1).apply_async(int)",
+        "job.get(); print(status())",
+    ),
+    "a queue that is done": ("items = queue.Queue()", "items.join(); print(status())"),
+    "an item for a task": (
+        """
+async def take():
+    (items := asyncio.Queue()).put_nowait(1)
+    await items.get()
+    return status()
+""",
+        "print(asyncio.run(take()))",
+    ),
     "a poll object": ("poller = select.poll()", "poller.poll(1); print(status())"),
     "an event that is set already": ("", "done.wait(); print(status())"),
     "a lock that is free": ("lock = open(__file__)", "fcntl.flock(lock, fcntl.LOCK_SH); print(status())"),

@@ -51,7 +51,7 @@ def _is_scripts(may_be_task: bool = False) -> bool:
         package = module.partition(".")[0]
         if module == "asyncio.events" or (package in _WAIT_FOR_CALLS and module not in _STAND_INS):
             return False
-        if frame is caller and package in sys.stdlib_module_names:
+        if frame is caller and package in sys.stdlib_module_names and package != "multiprocessing":
             return False
         frame = frame.f_back
     return frame is not None
@@ -87,6 +87,22 @@ def _threads(runtime: Runtime, threading: Any) -> None:
     _count(runtime, threading.Thread, "join", partial(_has_only_waited, runtime))
     _locks(runtime, threading)
 
+    @wrap(threading.Thread, "_delete")
+    def _(delete: Any, thread: Any) -> None:
+        """The script may learn in any way that its thread is through, so the waits are passed on as that ends."""
+        delete(thread)
+        strand = runtime.strands.of(thread)
+        if strand and strand.employers is not None and _has_only_waited(runtime, thread):
+            runtime.waits.happens(for_main=True)
+
+    runtime.strands.keep_originals(threading.Event, "is_set")
+
+    @wrap(threading.Event, "is_set")
+    def _(is_set: Any, event: Any) -> Any:
+        if (found := is_set(event)) and runtime.strands.are_the_scripts and _is_scripts():
+            runtime.waits.happens()
+        return found
+
 
 def _locks(runtime: Runtime, threading: Any) -> None:
     """Workers pass a lock round all the time, only to guard what they share. So it counts for the main thread alone."""
@@ -112,6 +128,7 @@ def _queues(runtime: Runtime, queue: Any) -> None:
         return (runtime.strands.are_the_scripts or not origin.is_called_by_script()) and runtime.waits.is_main
 
     _count(runtime, queue.Queue, "get", is_wait)
+    _count(runtime, queue.Queue, "join")
     _tell_on_handing_over(runtime, queue.Queue, "put")
 
 
@@ -197,6 +214,7 @@ def _asyncio(runtime: Runtime, asyncio: Any) -> None:
         return wait
 
     asyncio.sleep, asyncio.Event.wait = counted(asyncio.sleep), counted(asyncio.Event.wait)
+    asyncio.Queue.get, asyncio.Condition.wait = counted(asyncio.Queue.get), counted(asyncio.Condition.wait)
 
 
 _HOOKS = {
@@ -206,4 +224,5 @@ _HOOKS = {
     "select": _select,
     "selectors": lambda runtime, selectors: _count(runtime, selectors.DefaultSelector, "select"),
     "asyncio": _asyncio,
+    "multiprocessing.synchronize": lambda runtime, module: _count(runtime, module.Event, "wait"),
 }
