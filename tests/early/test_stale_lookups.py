@@ -275,3 +275,16 @@ def test_guesses_do_not_get_round_the_scripts_own_throttle(world, case):
     head = "search = lambda word: look('/search', word)\nfirst = ask('first')\n"
     world.run(HEAD + head + THROTTLES[case])
     assert early == []
+
+
+def test_no_lookup_is_sent_while_the_side_effect_in_which_the_snapshot_was_taken_sleeps(world):
+    source = """
+        @tool
+        def rest():
+            time.sleep(2)
+            http("/act")
+
+        rest(), look("/search"), ask("first")
+    """
+    world.run(source, held=False)
+    assert next(one.path for one in world.log if one.path != "/ask") == "/act"

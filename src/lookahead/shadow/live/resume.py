@@ -9,7 +9,7 @@ from typing import Any
 
 from lookahead.core import closed
 from lookahead.core.marks import Tool
-from lookahead.shadow import entries, source
+from lookahead.shadow import entries, pauses, source
 from lookahead.shadow.calls import in_coroutine
 from lookahead.shadow.iteration import Generator, library_generators, takeovers
 from lookahead.shadow.live import adoption
@@ -74,12 +74,19 @@ def _through_tool(
 ) -> Callee:
     codes = (getattr(tool.function, "__code__", None), *callee.codes)
     if not tool.prefetch:
-        return Callee(_arrival(lambda: effect_value(tool)), None, codes, arguments=args)
+        return Callee(_arrival(functools.partial(_effect_in_flight, tool)), None, codes, arguments=args)
     if in_flight and closed.is_closed(tool):
         return Callee(_arrival(functools.partial(_closed_in_flight, in_flight)), None, codes, arguments=args)
     if finish := callee.finish:
         return Callee(lambda: run_body(Body(tool, resources(tool, args, kwargs)), finish), None, codes, arguments=args)
     return Callee(library=wrapper)  # The tool is a library's function: call it again.
+
+
+def _effect_in_flight(tool: Tool) -> Any:
+    """It may be in its sleep, or yet to come to it."""
+    if pauses.sleeps(tool.function, maybe=True):
+        pauses.wait()
+    return effect_value(tool)
 
 
 def _closed_in_flight(key: str) -> Any:
