@@ -20,6 +20,23 @@ away, so a new run's calls now wait for up to 5 s.
 
 Another wrong first try: a generator that had given way took a slot again at its next `sleep`, and hung the second time. It now keeps none across a `yield`.
 
+## A script's own line
+
+A tool that holds a slot may wait for a semaphore, a lock or a client's connection, whose holder needs a slot for its request. Five such
+deadlocks were found in one hour, all with no fault. The rule that ends them is in `script/calls/slot_line.py`: no call waits behind one
+of the same script that has sent nothing and is of lower rank. Only the last option was built.
+
+| Option | Outcome |
+|---|---|
+| Hand a tool's slot straight to its request | It mends the first request only. A second one inside the same semaphore still waits behind all the holders. |
+| Let a tool keep its slot, and lend it to its requests | Tasks that only wait for a semaphore would keep a cluster's slots idle. It mends neither two quotas that nest nor a blocked loop. |
+| Give an async tool no slot at its start | All 150 tasks would take or wait for connections at once, and httpx's pool would time out on our queue. |
+| Give way after 2 s, as a generator does | Each request would wait that long, and httpx gives up after 5 s. |
+| Send lower ranks to the back as a higher one asks | Kept. All nine reproductions end. It needs no change of protocol, since a script's messages arrive in order. |
+
+It costs two messages for each waiting tool at each request, so only 32 tasks ask at a time. The script cannot tell whether its request
+will have to wait, so a tool may lose a slot needlessly. A sync tool takes one again before it sends. An async one asks, and cannot wait.
+
 ## What cannot be had
 
 Each has an expected-failure test in `tests/quota/test_slots.py`.

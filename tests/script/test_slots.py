@@ -60,12 +60,21 @@ def box():
 
 def run(scripts, box, source, slots):
     script = scripts.write(HEAD + textwrap.dedent(source))
-    outcome = scripts.ahead(script, f"http://127.0.0.1:{box.server_port}", options=["--quota", f"box={slots}"])
+    quotas = ["--quota", f"box={slots}", "--quota", f"other={slots}"]
+    outcome = scripts.ahead(script, f"http://127.0.0.1:{box.server_port}", options=quotas)
     assert outcome.code == 0, outcome.stderr
     return outcome.stdout
 
 
 CROWDS = {
+    "a tool's own threads": """
+        @tool(quota="box")
+        def job():
+            with ThreadPoolExecutor(4) as pool:
+                return sum(pool.map(lambda _: requests.get(URL + "/work").text.count("\\n"), range(4)))
+
+        print(job())
+    """,
     "a request, then a command": """
         @tool(quota="box")
         def job(n):
@@ -126,7 +135,61 @@ def test_an_async_tool_keeps_to_its_quota_after_a_request(scripts, box):
     assert (run(scripts, box, ASYNC_CROWD, 1), box.peak) == ("12\n", 1)
 
 
+TASKS = """
+        @tool(prefetch=True, quota="box")
+        async def get(client):
+            return (await client.get(URL + "/quick")).text
+
+        @tool(prefetch=True, quota="box")
+        async def job(client):
+            return {}
+
+        async def main():
+            async with httpx.AsyncClient(timeout=None, limits=httpx.Limits(max_connections=1)) as client:
+                jobs = asyncio.gather(*(job(client) for _ in range(3)))
+                {}
+                print(len(await jobs))
+
+        limit = asyncio.Semaphore()
+
+        async def in_turn(*steps):
+            async with limit:
+                return [await step() for step in steps]
+
+        asyncio.run(main())
+"""
 NESTED = {
+    "behind its client's limit on connections": TASKS.format("(await client.get(URL + '/quick')).text", ""),
+    "behind a semaphore": TASKS.format("len(await in_turn(*[lambda: client.get(URL + '/quick')] * 2))", ""),
+    "in tools behind a semaphore": TASKS.format("await in_turn(*[lambda: get(client)] * 2)", ""),
+    "in an executor": TASKS.format("await asyncio.get_running_loop().run_in_executor(None, ask)", ""),
+    "in a task that blocks its loop": TASKS.format("(await asyncio.sleep(0.1), ask())", ""),
+    "beside tasks that have yet to begin": TASKS.format("await asyncio.sleep(0.1)", "await asyncio.sleep(0), ask()"),
+    "in two quotas that nest both ways": """
+        async def nest(inner):
+            await asyncio.sleep(0.5)
+            return await inner()
+
+        async def leaf():
+            await asyncio.sleep(0)
+
+        async def main():
+            box, other = (tool(prefetch=True, quota=name) for name in ("box", "other"))
+            jobs = box(nest)(other(leaf)), other(nest)(box(leaf)), leaf()
+            print(len(await asyncio.gather(*jobs)))
+
+        asyncio.run(main())
+    """,
+    "behind a lock": """
+        limit = __import__("threading").Lock()
+
+        @tool(prefetch=True, quota="box")
+        def job(n):
+            with limit:
+                return [(time.sleep(0.1), requests.get(URL + "/quick").text) for _ in range(2)]
+
+        print(len(list(ThreadPoolExecutor(3).map(job, range(3)))))
+    """,
     "in a stream": """
         @tool(prefetch=True, quota="box")
         def lines():

@@ -8,6 +8,7 @@ being sent again within one call of a side-effect `@tool`.
 from __future__ import annotations
 
 from collections import deque
+from contextlib import nullcontext
 from functools import partial
 from time import monotonic
 
@@ -34,6 +35,7 @@ from lookahead.script.boundary import repeats
 from lookahead.script.boundary.own_responses import OwnResponse
 from lookahead.script.calls import idle_slots
 from lookahead.script.calls.interrupts import PART
+from lookahead.script.calls.slot_line import lines
 from lookahead.script.ends import describe
 from lookahead.script.journal.trail import Input, Settled
 from lookahead.script.threads import tasks
@@ -336,7 +338,8 @@ class Response:
             with self._lock:
                 if not self._is_given_up:
                     self._is_needed, runtime.link.inboxes[key], runtime.in_flight[key] = True, self._inbox, need.call_id
-                    runtime.link_after_trail(need)
+                    with lines[call.quota].going_first() if call.quota in lines else nullcontext():
+                        runtime.link_after_trail(need)
             with idle_slots.wanted(call.quota):
                 self._wait()
         except BaseException:

@@ -11,6 +11,7 @@ from lookahead.core.messages import Call, Leave, Need, Part, Put
 from lookahead.core.threads import allocate_lock, are_green, pause
 from lookahead.script import origin
 from lookahead.script.calls import idle_slots
+from lookahead.script.calls.slot_line import lines
 from lookahead.script.journal import values
 
 TYPE_CHECKING = False
@@ -28,6 +29,9 @@ class Slot:
         self.key: str | None = None  # Under which it is held or asked for.
         self.request = ""  # The key of the tool's latest HTTP request, which has a slot of its own.
         self.has_sent = False  # The tool has reached a server in another way.
+        self.rank = 0.0  # See `slot_line`.
+        self.was_taken = False  # A call of higher rank has taken its slot away.
+        self._name, self._asks, self._has_lost = "", 0, False
         self._idle_since = inf
         self._gives_way = False  # Its generator has been in a waiting call's way, and keeps no slot across a yield.
         self._watching = allocate_lock()
@@ -37,13 +41,46 @@ class Slot:
         self._runtime.link.inboxes[key] = deque()
         self._runtime.link.send(Need(key, self._call, None, reading=idle_slots.reading(self._call.quota)))
 
+    def line_up(self, name: str, rank: float, is_task: bool) -> None:
+        self._name, self.rank = name, rank
+        lines[self._call.quota].join(self, is_task)
+
+    def send_need(self) -> None:
+        """Each has its own key, since the grant of an earlier one may be on its way."""
+        self._asks += 1
+        self.ask(f"{self._name}.{self._asks}")
+
+    def step_back(self) -> None:
+        """It does so only once with a slot that is granted, or a loop of requests could keep it from beginning."""
+        assert self.key
+        if self._runtime.link.inboxes[self.key]:
+            if self._has_lost or self.has_sent:
+                return self.begin()
+            self._has_lost = True
+        return self._hand_back(unused=True)
+
+    def give_way(self) -> None:
+        self.was_taken = True
+        self.release(for_request=True)
+
+    def begin(self) -> None:
+        """It waits no longer."""
+        with (line := lines[self._call.quota]).lock:
+            line.holders[self] = None
+            line.stop_waiting(self)
+
     def is_granted(self) -> bool:
-        return not self.key or bool(self._runtime.link.inboxes[self.key])
+        if not self._name:
+            return not self.key or bool(self._runtime.link.inboxes[self.key])
+        with (line := lines[self._call.quota]).lock:
+            if line.has(self) and self.key and self._runtime.link.inboxes[self.key]:
+                self.begin()
+            return not line.has(self)
 
     def take_answer(self) -> bytes | None:
         """A closed function's pickled value, if that has come instead of a grant."""
         inboxes = self._runtime.link.inboxes
-        if not self.key or type(answer := inboxes[self.key][0]) is not Part:
+        if self._name or not self.key or type(answer := inboxes[self.key][0]) is not Part:
             return None
         del inboxes[self.key]
         self.key = None
@@ -55,9 +92,18 @@ class Slot:
 
     def release(self, error: str = "", for_request: bool = False) -> None:
         """A tool's requests count against a rate, and its slot only if it has sent something before them."""
+        unused = bool(self.request) or (for_request and not self.has_sent)
+        if not self._name:
+            return self._hand_back(error, unused)
+        with (line := lines[self._call.quota]).lock:
+            self._hand_back(error, unused)
+            line.holders.pop(self, None)
+            return line.stop_waiting(self)
+
+    def _hand_back(self, error: str = "", unused: bool = False) -> None:
         key, self.key = self.key, None
         if key and self._runtime.link.inboxes.pop(key, None) is not None:
-            self._runtime.link.send(Leave(key, error, bool(self.request) or (for_request and not self.has_sent)))
+            self._runtime.link.send(Leave(key, error, unused))
 
     def rest(self) -> None:
         """Its generator has yielded. What that has started goes on, so it keeps the slot."""
