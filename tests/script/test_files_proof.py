@@ -974,6 +974,43 @@ def test_what_a_command_wrote_just_before_a_power_cut_is_not_trusted(attempts):
     attempts.finish()
 
 
+# Files that stay open while something else changes them.
+
+EMPTIES = ['open("rows", "w").close()', 'os.truncate("rows", 0)', "file.truncate(0)"]
+
+
+@pytest.mark.parametrize("place", [1, 3])
+@pytest.mark.parametrize("emptying", EMPTIES)
+def test_lines_that_the_script_has_drained_from_its_open_file_do_not_come_back(attempts, tmp_path, emptying, place):
+    source = f"""
+file = open("rows", "a+", buffering=1)
+for n in range(5):
+    os.system("true"), print("line", n, file=file)
+    if n == 1:
+        file.seek(0), print(file.read()), {emptying}
+    os.environ.get("CRASH") == str(n) and libc.kill(os.getpid(), 9)
+"""
+    crashed(attempts, source, place)
+    assert attempts.finish() == "line 0\nline 1\n\n"
+    assert (attempts.cwd / "rows").read_text() == "line 2\nline 3\nline 4\n"
+
+
+def test_a_followed_file_is_read_as_it_is_once_the_record_has_ended(attempts):
+    source = """
+Path("log").write_text("first "), (log := open("log")), os.system("echo second >> log")
+IS_FIRST and libc.kill(os.getpid(), 9)
+print(log.read())
+"""
+    crashed(attempts, source)
+    assert attempts.finish() == "first second\n\n"
+
+
+def test_a_database_that_a_clean_up_has_begun_is_taken_back(attempts):
+    ending = 'sqlite3.connect("rows.db").executescript("create table rows (n)")'
+    stopped(attempts, f"try:\n    call(0), call(1), call(2)\nfinally:\n    {ending}")
+    attempts.finish()
+
+
 # What commands and process ids do to the script's files.
 
 MOVES = {

@@ -15,6 +15,14 @@ for n in range(20):
     child = Popen(["echo", str(n)], stdout=PIPE, bufsize=0)
     os.set_blocking(child.stdout.fileno(), False), child.wait(), print(child.stdout.read())
 """,
+    "a write to a child that has ended fails": """
+for n in range(50):
+    (child := Popen(["true"], stdin=PIPE, bufsize=0)).wait()
+    try:
+        print(child.stdin.write(b"job"))
+    except BrokenPipeError:
+        child.stdin.close()
+""",
     "pieces keep their order in one pipe": """
 digest = Popen(["cksum"], stdin=PIPE, stdout=PIPE, bufsize=0)
 for n in range(5):
@@ -43,3 +51,19 @@ def test_each_attempt_sees_what_plain_python_does(attempts, name):
     attempts.write(f"from subprocess import PIPE, Popen, run\n{SCRIPTS[name]}{END}")
     plain = attempts.scripts.plain(attempts.path, **attempts.how())
     assert plain.code == 0 and attempts.crash().stdout == plain.stdout == attempts.finish()
+
+
+def test_output_to_a_file_in_memory_is_not_taken_for_empty(attempts):
+    attempts.write("import subprocess\nsubprocess.run(['echo'], stdout=os.memfd_create('out')), crash()")
+    attempts.crash()
+    assert "subprocess" in attempts.park()
+
+
+@pytest.mark.xfail(
+    strict=True, reason="`os.waitid` has no stand-in, so it is given the id of the earlier attempt's child"
+)
+def test_waitid_finds_a_replayed_child(attempts):
+    wait = "os.waitid(os.P_PID, child.pid, os.WEXITED | os.WNOWAIT), child.wait()"
+    attempts.write(f"import subprocess\nchild = subprocess.Popen(['true'])\n{wait}\n{END}")
+    attempts.crash()
+    attempts.finish()

@@ -157,6 +157,21 @@ db.execute("insert into jobs (item) values (last_insert_rowid())"), pause(), cra
 db.executescript("begin; update jobs set done = done + 1; commit; begin; insert into jobs (id) values (11);")
 pause(), crash()
 """,
+    "a savepoint in a temporary table": """
+db.execute("create temp table staged (n)"), db.execute("insert into staged values (11)"), db.execute("savepoint one")
+db.execute("insert into staged values (12)"), db.execute("rollback to one"), db.commit(), pause(), crash()
+db.execute("insert into jobs (id) select n from staged")
+""",
+    "a version that is set by a call": """
+db.execute("pragma user_version(1)"), db.execute("pragma user_version = 2"), pause(), crash()
+print(db.execute("pragma user_version").fetchall())
+""",
+    "functions of its own, and a schema that is not trusted": """
+(one := sqlite3.connect(":memory:")).create_function("random", 0, lambda: 4), print(*one.execute("select random()"))
+(other := sqlite3.connect(":memory:")).execute("pragma trusted_schema = off")
+other.execute("create table log (n, at default current_date)"), other.execute("insert into log (n) values (1)")
+pause(), crash()
+""",
     "a pragma that did nothing": """
 db.execute("delete from jobs"), db.execute("pragma foreign_keys = on"), db.commit(), pause(), crash()
 print(db.execute("pragma foreign_keys").fetchall())
@@ -177,6 +192,7 @@ LOST_STATE = {
     " insert into seen values (1); end; update jobs set done = 1",
     "the same transaction": "create temp table moved (n); begin; insert into moved select id from jobs;"
     " delete from jobs; commit",
+    "random values": "create temp table sample as select id from jobs order by random() limit 3",
     "count the changes": "db.execute('delete from jobs'), db.commit()",
     "open a blob": "db.blobopen('jobs', 'item', 1).close()",
 }

@@ -56,6 +56,9 @@ class Reader:
         self._count += 1
         operations, handle = self._operations, self._handle
         if not (noted := operations.earlier.reads.get(handle.number)):
+            if handle.scratch >= 0 and self._is_on() and self._is_new():
+                with operations.recorder.lock, operations.recorder.quiet:
+                    operations.handles.read_on(handle)
             return None
         if (digests := noted.pop(self._count, None)) is None:
             return None
@@ -65,6 +68,15 @@ class Reader:
             with operations.recorder.lock, operations.recorder.quiet:
                 operations.handles.read_on(handle)
         return data
+
+    def _is_new(self) -> bool:
+        """Whether the file has been open since before the last step, and the record has nothing after this read."""
+        operations, handle = self._operations, self._handle
+        recorder = operations.recorder
+        if recorder.is_behind() or handle.opened_at == recorder.key() or not recorder.is_alone():
+            return False
+        is_ahead = operations.handles.is_written(handle.path) and operations.handles.have_unnoted_appends()
+        return not (is_ahead or any(recorder.short(handle.path) in key for key, _ in operations.earlier.passed_by()))
 
     def _note(self, data: bytes) -> None:
         recorder = self._operations.recorder

@@ -2,6 +2,7 @@
 
 from __future__ import annotations
 
+import posix
 import sqlite3
 from _sqlite3 import connect
 from contextlib import closing
@@ -12,7 +13,7 @@ _FORMAT = slice(18, 20)  # In the header: 1 for a rollback journal, and 2 for a 
 def dump(path: str) -> bytes:
     try:
         with closing(connect(path, timeout=1)) as database:
-            return database.serialize()
+            return database.serialize() if database.execute("pragma page_count").fetchone()[0] else b""
     except sqlite3.Error as error:
         raise OSError(f"cannot read the database {path}: {error}") from error
 
@@ -22,6 +23,8 @@ def load(path: str, data: bytes) -> None:
         if status in (sqlite3.SQLITE_BUSY, sqlite3.SQLITE_LOCKED):
             raise sqlite3.OperationalError("it is locked")
 
+    if not data:
+        return posix.truncate(path, 0)
     plain = bytearray(data)
     plain[_FORMAT] = b"\1\1"  # A database in memory can have no log.
     try:
