@@ -122,11 +122,13 @@ def test_lines_appended_from_a_settled_stream_are_not_spliced_with_its_second_an
     wait_until(lambda: len(place.seen()) == 2)
     kill_all_and_resume(place)
     place.finish(75)
+    has_parked = False
     while (settled := place.cli("settle", "--not-done", "--wait")).code == 75:
-        assert "forget a change" in settled.stderr and hasattr(place, "nodes")  # A cluster cannot prove them its own.
+        assert "forget a change" in settled.stderr and hasattr(place, "nodes")  # The note of the last close was lost.
+        has_parked = True
     words = (tmp_path / "answer").read_text().split()
     assert settled.code == 0 and words[-3:] == [f"{len(server.heard)}.{number}" for number in range(3)]
-    assert words[:-3] == ["1.0", "1.1"] * hasattr(place, "nodes")
+    assert words[:-3] == ["1.0", "1.1"] * has_parked
 
 
 def test_a_run_that_had_acted_on_a_cut_stream_can_be_finished_with_an_answer_that_begins_alike(place, server):

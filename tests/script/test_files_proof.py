@@ -4,6 +4,7 @@ import fcntl
 import os
 import sqlite3
 import subprocess
+import sys
 from contextlib import closing
 from pathlib import Path
 
@@ -670,6 +671,34 @@ def test_what_was_done_long_after_the_crash_is_not_rolled_back(attempts, change,
     parks(attempts, "may have been after the crash")
 
 
+BESIDE_OTHERS = """
+@tool(idempotent=True)
+def build():
+    os.system('echo line >> built; test -z "$CRASH" || { sh -c "$MEANWHILE"; kill -9 $PPID; }')
+
+build()
+"""
+
+
+def test_a_rollback_parks_if_another_run_was_at_work_in_the_folder(attempts):
+    other = attempts.scripts.write("open('theirs', 'w').write('result')")
+    attempts.write(PRELUDE + BESIDE_OTHERS)
+    meanwhile = f"sleep 0.05; {sys.executable} -m lookahead run --run-id other {other}"
+    assert attempts.run(env={"CRASH": "1", "MEANWHILE": meanwhile}).code == -9
+    await_end(attempts)
+    parks(attempts, "the run other was at work in the same folder")
+
+
+def test_a_rollback_leaves_a_file_that_another_process_is_writing(attempts):
+    with open(attempts.cwd / "log", "w") as log:
+        attempts.write(PRELUDE + BESIDE_OTHERS)
+        assert attempts.run(env={"CRASH": "1", "MEANWHILE": "true"}).code == -9
+        print("theirs", file=log, flush=True)
+        await_end(attempts)
+        attempts.finish()
+    assert [(attempts.cwd / name).read_text() for name in ("log", "built")] == ["theirs\n", "line\n"]
+
+
 @pytest.mark.xfail(strict=True, reason="a rollback cannot tell the command's changes from another process's")
 def test_what_another_process_wrote_during_the_command_is_not_rolled_back(attempts):
     source = """
@@ -1201,3 +1230,13 @@ elsewhere(job), call(2), print(subprocess.getoutput("cat job/source job/built").
 def test_a_folder_that_nothing_has_touched_keeps_its_time_on_a_cluster(scripts, cluster, tmp_path):
     source = 'os.mkdir("box")\nold = os.stat("box").st_mtime_ns\ncall(2), print(old == os.stat("box").st_mtime_ns)'
     assert submit(scripts, cluster, tmp_path, source).stdout == "True\n"
+
+
+def test_a_file_that_a_thread_has_renamed_is_rebuilt_though_a_command_used_its_name_again(scripts, cluster, tmp_path):
+    source = """
+def job():
+    add("draft", "one"), os.replace("draft", "kept"), time.sleep(0.1), os.system("echo two > draft")
+
+elsewhere(job), call(2), print(subprocess.getoutput("cat kept draft").split())
+"""
+    assert submit(scripts, cluster, tmp_path, source).stdout == "['one', 'two']\n"

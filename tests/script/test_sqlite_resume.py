@@ -260,3 +260,20 @@ def test_a_trace_callback_hears_of_the_statements_that_are_left_out(attempts):
     attempts.write(f"{HEAD}{steps}, pause(), crash(), print(len(heard))")
     attempts.crash()
     assert attempts.run().stdout != "0\n"
+
+
+STILL_DRAWN = pytest.mark.xfail(strict=True, reason="SQLite's own function was not replaced in time")
+
+
+@pytest.mark.parametrize(
+    "drawing",
+    [
+        'memory.execute("select julianday()").fetchall()',
+        pytest.param('memory.execute("select julianday(?)", ["now"]).fetchall()', marks=STILL_DRAWN),
+        pytest.param('[memory.execute("select random()").fetchall() for _ in memory.execute(TWO)]', marks=STILL_DRAWN),
+    ],
+)
+def test_a_database_in_memory_draws_the_same_again(attempts, drawing):
+    memory = 'memory, TWO = sqlite3.connect(":memory:"), "values (1), (2)"'
+    attempts.write(f"{HEAD}{memory}\nprint({drawing}, flush=True), os.system('true'), crash()")
+    assert attempts.crash().stdout == attempts.finish()

@@ -9,6 +9,7 @@ from __future__ import annotations
 import os
 import posix
 import stat
+from bisect import bisect_left
 from contextlib import suppress
 
 from lookahead.core.messages import MAX_RESULT
@@ -33,7 +34,10 @@ class Snapshots:
     def __init__(self, recorder: Recorder, contents: Contents, zones: Zones) -> None:
         self._recorder, self._contents, self._zones = recorder, contents, zones
         self._saved = recorder.earlier.rest.get(notes.SNAPSHOT, [])
-        self._last_with = {one[1]: at for at, (_, all) in enumerate(self._saved) for one in all if one[0] != _MIXED}
+        self._with: dict[str, list[int]] = {}  # By path: the places of the snapshots that have it.
+        for at, (_, changes) in enumerate(self._saved):
+            for short in [one[1] for one in changes if one[0] != _MIXED]:
+                self._with.setdefault(short, []).append(at)
         self._folders = {one[1] for _, all in self._saved for one in all if stat.S_ISDIR(one[2])}
         self.count = len(self._saved)
         self.databases: set[str] = set()  # Those to which the script has connected.
@@ -103,12 +107,21 @@ class Snapshots:
         return self._applied < len(self._saved)
 
     def covers(self, path: str, count: int) -> bool:
-        """Whether a snapshot after the first `count` has this path.
+        """Whether a snapshot after the first `count` has this path, so that replay need not change it.
 
-        It may have a folder without the script's files, so replay has to make that folder before they come.
+        One that is yet to be applied does not do for a folder, which it may have without the script's files, or for a
+        file that the script may first rename.
         """
-        last = self._last_with.get(short := self._recorder.short(path), -1)
-        return last >= count and (short not in self._folders or (last < self._applied and not os.path.isdir(path)))
+        short = self._recorder.short(path)
+        if self.has_replaced(path, count):
+            return short not in self._folders or not os.path.isdir(path)
+        is_needed = short in self._folders or self._recorder.earlier.removals[short] > 0
+        return not is_needed and self._with.get(short, [-1])[-1] >= count
+
+    def has_replaced(self, path: str, count: int) -> bool:
+        """Whether such a snapshot has been applied already, for another thread."""
+        places = self._with.get(self._recorder.short(path), [])
+        return bisect_left(places, count) < bisect_left(places, self._applied)
 
     def have_part_of(self, command: int) -> bool:
         """Whether they may hold some of what an unfinished command did."""
