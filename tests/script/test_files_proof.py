@@ -681,7 +681,7 @@ build()
 
 
 def test_a_rollback_parks_if_another_run_was_at_work_in_the_folder(attempts):
-    other = attempts.scripts.write("open('theirs', 'w').write('result')")
+    other = attempts.scripts.write("open('theirs', 'w').write('result')", "other.py")
     attempts.write(PRELUDE + BESIDE_OTHERS)
     meanwhile = f"sleep 0.05; {sys.executable} -m lookahead run --run-id other {other}"
     assert attempts.run(env={"CRASH": "1", "MEANWHILE": meanwhile}).code == -9
