@@ -239,6 +239,20 @@ with ThreadPoolExecutor() as pool:
 """
         for kind in ("Lock", "Semaphore")
     },
+    **{
+        f"a limiter's {method} in a side effect": f"""
+class Limiter:
+    def {method}(self):
+        time.sleep(0.2)
+
+limiter = Limiter()
+rest = tool(writes="index")(lambda own: {owner}.{method}())
+for word in "abc":
+    rest(limiter)
+    search(word)
+"""
+        for owner, method in (("limiter", "pause"), ("own", "wait"))
+    },
     "a side effect that polls": """
 @tool(writes="index")
 def index(word):
