@@ -52,8 +52,8 @@ Each has an expected-failure test in `tests/quota/test_slots.py`.
 
 ## Not done
 
-An `async` tool that runs a command after a request holds no slot for it. The command starts in synchronous code on the event
-loop, where a wait would stop the tasks that hold the slots. The tool would have to keep its slot and lend it to its requests.
+An `async` tool that writes to a raw socket after a request holds no slot for it. The write comes in synchronous code on the event
+loop, where a wait would stop the tasks that hold the slots.
 
 ## The 5% promise
 

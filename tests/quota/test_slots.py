@@ -482,3 +482,47 @@ async def test_wrong_guesses_do_not_slow_a_run_at_a_server_that_queues():
     seconds = script.end()
     await fleet.close()
     assert seconds < 4 * 1.05
+
+
+@open_bug("a guess that was hung up on keeps its slot until the server can have seen that")
+@virtually
+async def test_a_burst_of_needed_calls_waits_for_no_guess_that_can_be_cancelled():
+    fleet = Fleet(Provider(latency=(1, 1)), limit=Limit(8, cancellable=True))
+    script = fleet.script("script")
+    await script.session.open(fresh=True)
+    await script.ask("first")
+    script.guess(script.keys(7, "wrong"), 1.0)
+    await asyncio.sleep(0.5)
+    began = time.monotonic()
+    await asyncio.gather(*map(script.ask, script.keys(8)))
+    seconds = time.monotonic() - began
+    await fleet.close()
+    assert seconds < 1.05
+
+
+@open_bug("a request that has been sent counts for a minute, and demand can rise faster than any forecast")
+@virtually
+async def test_a_rise_in_demand_waits_for_no_room_that_guesses_have_used():
+    fleet = Fleet(Provider(latency=(5, 5)), limit=Limit(requests=100))
+    script = fleet.script("script")
+    await script.session.open(fresh=True)
+    await script.ask("first", script.keys(40, "wrong"))
+    await script.ask("second")
+    began = time.monotonic()
+    await asyncio.gather(*map(script.ask, script.keys(90)))
+    seconds = time.monotonic() - began
+    await fleet.close()
+    assert seconds < 6
+
+
+@open_bug("a needed call waits out the refusal that guesses have caused")
+@virtually
+async def test_a_refusal_does_not_make_a_run_slower_than_a_sequential_one():
+    fleet = Fleet(Provider(latency=(1, 1), window=("requests", 10, 8)))
+    script = fleet.script("script")
+    await script.session.open(fresh=True)
+    await script.ask("first", script.keys(9, "wrong"))
+    await script.ask("second")
+    seconds = script.end()
+    await fleet.close()
+    assert seconds < 2 * 1.05

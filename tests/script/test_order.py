@@ -427,6 +427,13 @@ side_by_side(lambda: add(0), lambda: add(1))
     assert crash(attempts, env) == attempts.finish(env=env)
 
 
+@pytest.mark.xfail(raises=AssertionError, reason="these come from the kernel, or by way of C code")
+@pytest.mark.parametrize("reading", ["os.getpid()", "__import__('ssl').RAND_bytes(9)"])
+def test_a_resume_reads_what_is_not_recorded_as_the_run_did(attempts, env, reading):
+    attempts.write(f"{PRELUDE}seen.append({reading}){END}")
+    assert crash(attempts, env) == attempts.run(env=env).stdout
+
+
 @pytest.mark.xfail(reason="trio's tasks have no place in the order")
 def test_trios_tasks_take_the_same_order(attempts, env):
     attempts.write(

@@ -42,3 +42,9 @@ def test_the_work_for_a_step_does_not_grow_with_the_run(scripts, kind):
 def test_a_step_takes_at_most_5_percent_more_work_than_under_python(scripts, kind):
     script = scripts.write(SCRIPT)
     assert work(scripts.ahead(script, kind))[1] <= 1.05 * work(scripts.plain(script, kind))[1]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the runtime has to be loaded before the script starts")
+def test_start_up_loads_at_most_5_percent_more_than_python(scripts):
+    script = scripts.write("import sys\nprint(len(sys.modules), 0)")
+    assert work(scripts.ahead(script))[0] <= 1.05 * work(scripts.plain(script))[0]

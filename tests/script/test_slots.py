@@ -39,7 +39,7 @@ class Handler(BaseHTTPRequestHandler):
         for _ in range(2):
             self.wfile.write(b"line\n")
             time.sleep(0.5 * is_work)
-        if self.path.endswith("/endless"):
+        if "/endless" in self.path:
             self.rfile.read(1)
         with server.lock:
             server.now -= is_work
@@ -114,8 +114,7 @@ ASYNC_CROWD = """
     @tool(quota="box")
     async def job(client):
         await client.get(URL + "/token")
-        process = await asyncio.create_subprocess_exec(*WORK, stdout=subprocess.PIPE)
-        return (await process.communicate())[0].count(b"\\n")
+        {}
 
     async def main():
         async with httpx.AsyncClient(timeout=None) as client:
@@ -123,6 +122,10 @@ ASYNC_CROWD = """
 
     asyncio.run(main())
 """
+CROWDS["an async request, then a command"] = ASYNC_CROWD.format(
+    """process = await asyncio.create_subprocess_exec(*WORK, stdout=subprocess.PIPE)
+        return (await process.communicate())[0].count(b"\\n")"""
+)
 
 
 @pytest.mark.parametrize("name", CROWDS)
@@ -130,9 +133,33 @@ def test_the_server_never_has_more_than_the_quota(scripts, box, name):
     assert (run(scripts, box, CROWDS[name], 1), box.peak) == ("12\n", 1)
 
 
-@pytest.mark.xfail(reason="an async tool cannot wait for a slot again after its first request", raises=AssertionError)
-def test_an_async_tool_keeps_to_its_quota_after_a_request(scripts, box):
-    assert (run(scripts, box, ASYNC_CROWD, 1), box.peak) == ("12\n", 1)
+@pytest.mark.xfail(reason="a write to a socket comes in sync code, where a task cannot wait", raises=AssertionError)
+def test_an_async_tool_keeps_to_its_quota_on_a_raw_socket_after_a_request(scripts, box):
+    source = ASYNC_CROWD.format(
+        """reader, writer = await asyncio.open_connection(*URL[7:].split(":"))
+        writer.write(b"GET /work HTTP/1.0\\r\\n\\r\\n")
+        return (await reader.read()).partition(b"\\r\\n\\r\\n")[2].count(b"\\n")"""
+    )
+    assert (run(scripts, box, source, 1), box.peak) == ("12\n", 1)
+
+
+@pytest.mark.xfail(reason="a generator that is in a waiting call's way gives its slot up", raises=AssertionError)
+def test_a_generator_that_is_left_alone_keeps_its_slot_while_its_command_runs(scripts, box):
+    source = """
+        @tool(quota="box")
+        def follow():
+            with subprocess.Popen([*WORK[:-1], URL + "/endless/work"], stdout=subprocess.PIPE) as process:
+                try:
+                    yield from process.stdout
+                finally:
+                    process.kill()
+
+        next(lines := follow())
+        tool(quota="box")(lambda: requests.get(URL + "/work"))()
+        lines.close()
+    """
+    run(scripts, box, source, 1)
+    assert box.peak == 1
 
 
 TASKS = """
