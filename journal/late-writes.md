@@ -19,3 +19,15 @@ The rule is that each names what it is meant for, and the store checks that unde
   0.2.0 nodes can stay in the cluster during the upgrade. Until they are gone, their own writes and requests are not checked.
 
 A submit first assumes base 0, so an id that was never used costs no extra request.
+
+## A script that is frozen just after its check
+
+A script checks its lease and then writes to a shared file. If it is frozen between the two, it writes on waking. A file system checks no epoch.
+
+| Option | Outcome |
+|---|---|
+| The next attempt kills the stopped script | Taken. It is exact where both are on one machine, which is the only way to share a local disk |
+| A kernel timer that kills the script when its lease ends | It would also kill one whose write is only slow. On a network file system the data is in the frozen machine's cache by then, and goes out on waking |
+| Wait until the old script is known to have ended, and park otherwise | Sound, but a lost machine looks like a frozen one. The record can place a write only to within a commit, about a thousand times the window, so a thousand runs would park for each repeat that it prevents |
+
+So across machines no check by the script can close it. It takes fencing by the file server, or that wait.

@@ -28,6 +28,16 @@ def pause_runner(place):
     return runner
 
 
+def pause_runner_alone(place):
+    """Its script goes on, so the next attempt does not find it stopped, any more than one on another machine."""
+    places = record(place).places
+    psutil.Process(place.nodes.nodes()[runner := places[max(places)].runner]["pid"]).suspend()
+    script = psutil.Process(int(place.traces.read_text().split()[1]))
+    wait_until(lambda: script.status() == psutil.STATUS_STOPPED)  # A node's other processes stop with it.
+    script.resume()
+    return runner
+
+
 def wake(place, runner):
     place.nodes.signal([runner], signal.SIGCONT)
     wait_until(lambda: min(record(place).places) in record(place).gone)
@@ -104,7 +114,9 @@ def test_a_script_that_wakes_after_a_takeover_writes_nothing_to_an_open_file(
     clustered.start(LEDGER.format(folder=tmp_path, mode=mode, buffering=buffering, write=write))
     wait_until(clustered.seen)
     script = psutil.Process(int(clustered.traces.read_text().split()[1]))
-    runner = pause_runner(clustered)
+    runner = pause_runner_alone(clustered)
+    wait_until(lambda: len(clustered.seen()) == 2)
+    script.suspend()
     (tmp_path / "go").touch()
     clustered.finish()
     script.resume()  # Before its runner, which would kill it.
@@ -112,6 +124,42 @@ def test_a_script_that_wakes_after_a_takeover_writes_nothing_to_an_open_file(
         wait_until(lambda: (tmp_path / "ledger").read_text() != "paid\n", timeout=2)
     wake(clustered, runner)
     assert (tmp_path / "ledger").read_text() == "paid\n"
+
+
+CHECKED = """
+import select, sys
+
+def stop_at_write(frame, event, function):
+    if event == "c_call" and function.__name__ == "write" and not posix.access("{folder}/go", os.F_OK):
+        sys.setprofile(None), seen("checked")
+        while not posix.access("{folder}/go", os.F_OK):
+            select.poll().poll(200)
+
+with open("{folder}/ledger", "ab", 0) as ledger:
+    notify("opened")
+    sys.setprofile(stop_at_write)
+    ledger.write(b"paid\\n")
+    sys.setprofile(None)
+"""
+OUT_OF_REACH = pytest.mark.xfail(reason="nothing can end a script on a machine that is frozen")
+
+
+@pytest.mark.parametrize("is_here", [True, pytest.param(False, marks=OUT_OF_REACH)], ids=["here", "out of reach"])
+def test_a_script_that_was_paused_between_its_check_and_its_write_writes_nothing(clustered, tmp_path, is_here):
+    clustered.start(CHECKED.format(folder=tmp_path))
+    wait_until(clustered.seen)
+    script = psutil.Process(int(clustered.traces.read_text().split()[1]))
+    runner, ledger = (pause_runner if is_here else pause_runner_alone)(clustered), tmp_path / "ledger"
+    wait_until(lambda: len(clustered.seen()) == 2)
+    with suppress(psutil.NoSuchProcess):
+        script.suspend()
+    (tmp_path / "go").touch()
+    clustered.finish()
+    with suppress(psutil.NoSuchProcess):
+        script.resume()
+    wait_until(lambda: script.status() == psutil.STATUS_ZOMBIE or ledger.read_text() != "paid\n")
+    clustered.nodes.signal([runner], signal.SIGCONT)
+    assert ledger.read_text() == "paid\n"
 
 
 def test_cancel_ends_a_script_that_reads_a_stream_on_its_own_connection(clustered, endless):
@@ -402,3 +450,27 @@ def test_a_deadline_by_the_clock_does_not_pass_while_the_cluster_holds_the_answe
     time.sleep(9)
     clustered.nodes.signal(gateways, signal.SIGCONT)
     assert clustered.finish() == "200\n"
+
+
+UNNOTED = """
+import signal, time
+attempt = len(posix.listdir("{folder}/attempts"))
+posix.close(posix.open(f"{folder}/attempts/{{attempt}}", os.O_CREAT | OURS))
+tool(prefetch=True)(time.sleep)(0.02), ask("first")
+if attempt == 1:
+    posix.kill(os.getpid(), signal.SIGKILL)
+for number in range(300):
+    if number == 280 and not attempt:
+        posix.kill(posix.getpgid(0), signal.SIGSTOP)  # Its runner passes on no more notes.
+    os.rename(f"{folder}/in{{number}}", f"{folder}/out{{number}}")
+    if number == 285 and not attempt:
+        posix.killpg(0, signal.SIGKILL)
+"""
+
+
+def test_changes_whose_notes_were_lost_stay_in_doubt_through_a_crash_in_replay(clustered, tmp_path):
+    (tmp_path / "attempts").mkdir()
+    for number in range(300):
+        (tmp_path / f"in{number}").touch()
+    stderr = clustered.start(UNNOTED.format(folder=tmp_path)).communicate(timeout=200)[1]
+    assert clustered.process.returncode in (PARKED, 0), stderr  # No note is lost if the script stopped to save one.

@@ -107,7 +107,7 @@ print(sqlite3.connect("rows.db").execute("select * from rows").fetchall())
 
 
 @pytest.mark.parametrize("is_shared", [False, True], ids=["in its own folder", "in a shared folder"])
-@pytest.mark.parametrize("seed", SEEDS if "RANDOM_SCRIPTS" in os.environ else SEEDS[:3])
+@pytest.mark.parametrize("seed", SEEDS if "RANDOM_SCRIPTS" in os.environ else [0, 154, 156, 163])
 def test_on_a_cluster_it_ends_as_one_plain_run(attempts, cluster, tmp_path, seed, is_shared):
     draw = random.Random(seed)
     attempts.write(script(draw).replace("logging.basicConfig(", KILL_ONCE) + SHOW_FILES)
