@@ -69,6 +69,19 @@ def test_redis_commands_pipelines_and_transactions(attempts, cache):
     resume(attempts, cache.port, source, [1, 2], cache.drain)
 
 
+def test_equal_commands_for_two_databases_do_not_change_places(attempts, cache):
+    source = """
+    import redis
+    for number in [0, 1][:: 1 if "CRASH" in os.environ else -1]:
+        redis.Redis("127.0.0.1", PORT, db=number).incr("n"), stop()
+    """
+    attempts.write(HEAD + textwrap.dedent(source))
+    env = {"PORT": str(cache.port)}
+    assert attempts.run(env=env | {"CRASH": ""}).code == -9
+    assert "another server or account" in attempts.run(env=env).stderr and cache.get("n") == b"1"
+    assert attempts.settle("--not-done", env=env).code == 0
+
+
 def test_a_set_has_the_same_order_on_replay(attempts, cache):
     source = """
     import redis

@@ -589,6 +589,24 @@ TRANSPARENT = {
         """,
 }
 OF_PSYCOPG = {
+    "further results after a commit": """
+        cursor.executemany("insert into t values (%s) returning n", [[1], [2], [3]], returning=True), db.commit()
+        for one in cursor.results():
+            print(one.fetchone(), one.rowcount, one.scroll(0, "absolute"), one.fetchall()), stop()
+        print(cursor.set_result(-2).fetchall(), cursor.nextset(), cursor.statusmessage, cursor.nextset())
+        """,
+    "a temporary table that is dropped": """
+        for statement in "create temp table x as select 1", "insert into t table x", "commit", "drop table x", "commit":
+            db.execute(statement)
+        """,
+    "a cursor on the server while another table is written": """
+        (other := connect()).autocommit = True
+        other.execute("create table mail as select generate_series(1, 3) as n")
+        with db.cursor("rows") as rows:
+            rows.itersize = 1
+            for (n,) in rows.execute("select n from mail order by n"):
+                other.execute("insert into t values (%s)", [n]), stop()
+        """,
     "an error's result": """
         try:
             db.execute("select 1 / 0")
@@ -650,6 +668,14 @@ OF_PSYCOPG = {
         """,
 }
 OF_PSYCOPG2 = {
+    "a block with autocommit that is rolled back": """
+        db.autocommit = True
+        try:
+            with db:
+                cursor.execute("insert into t values (1)"), stop(), 1 / 0
+        except ZeroDivisionError:
+            cursor.execute("insert into t values (2)"), db.rollback()
+        """,
     "an encoding that is set already": """
         cursor.execute("insert into t values (1)"), db.set_client_encoding(db.encoding)
         """,
@@ -698,6 +724,10 @@ OF_PSYCOPG2 = {
         """,
 }
 OF_MYSQL = {
+    "tables that are unlocked again": """
+        cursor.execute("lock tables t write"), cursor.execute("insert into t values (1, 1)"), db.commit()
+        cursor.execute("unlock tables")
+        """,
     "a start and a rollback that are refused": """
         for n, words in enumerate(["begin transaction", "rollback transaction", "rollback transaction"]):
             cursor.execute("insert into t (n) values (%s)", [n]), n == 2 and stop()
@@ -750,6 +780,9 @@ OF_MYSQL = {
 CASES = {(driver, name): source for driver in ("psycopg", "psycopg2") for name, source in TRANSPARENT.items()}
 CASES |= {("psycopg", name): source for name, source in OF_PSYCOPG.items()}
 CASES |= {("psycopg2", name): source for name, source in OF_PSYCOPG2.items()}
+CASES["pg8000", "a setting that the driver shows"] = """
+cursor.execute("set time zone 'Asia/Tokyo'"), db.commit(), print(db.parameter_statuses["TimeZone"])
+"""
 CASES |= {("pymysql", name): source for name, source in OF_MYSQL.items()}
 
 
@@ -806,6 +839,30 @@ DOUBTS = {  # The driver, what it does before the crash, what another client doe
             ("a release that fails", "pymysql", ["select get_lock('a', 60)", "select release_lock('b')"]),
         ]
     },
+    "a cursor whose table was then written": (
+        "psycopg",
+        ["declare c cursor for select n from t", "other: insert into t values (5)"],
+        "",
+        ["fetch 1 from c"],
+    ),
+    "a function's read of rows that were then changed": (
+        "psycopg",
+        [
+            "create table price (n int); create function cost() returns int as 'select n from price' language sql",
+            "commit",
+            "insert into t values (cost())",
+            "other: insert into price values (5)",
+        ],
+        "",
+        [],
+    ),
+    "a temporary table whose drop is rolled back": (
+        "psycopg",
+        ["create temp table x ()", "commit", "drop table x", "rollback"],
+        "",
+        [],
+    ),
+    "defaults for later sessions": ("psycopg", ["alter role load reset work_mem", "commit"], "", []),
     "a read of rows that were then locked": (
         "psycopg",
         ["select count(*) from t", "update t set n = 7 where n = 6"],
@@ -909,6 +966,18 @@ def test_a_read_under_no_lock_may_differ_if_its_rows_were_not_locked(trial):
     run.sql(f"insert into {run.env['NAME']}.t values (5)")
     run.attempts.finish(env=run.env)
     assert run.rows() == [1, 5]
+
+
+@pytest.mark.parametrize("driver", ["psycopg", "psycopg2", "pg8000"])
+def test_equal_statements_for_two_databases_do_not_change_places(trial, driver):
+    source = """
+    first, NAME, DSN = connect(), NAME + ", public", DSN + ",public"
+    for db in [first, connect()][:: 1 if "CRASH" in os.environ else -1]:
+        db.cursor().execute("insert into t values (1)"), db.commit(), stop()
+    """
+    run = trial(driver, source)
+    run.crash()
+    assert "another server or account" in run.parks() and run.rows() == [1]
 
 
 def test_a_new_id_does_not_stand_for_the_last_value_of_a_sequence(trial):

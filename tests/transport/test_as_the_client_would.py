@@ -398,3 +398,18 @@ def test_a_tls_error_with_no_number_keeps_its_words(resumed, tls_server):
     """  # noqa: E501
     output, plain = resumed(source, tls_server.url)
     assert output == plain() and "bad handshake" in output
+
+
+ACCOUNTS = """
+for account in {}:
+    urllib.request.urlopen(urllib.request.Request(URL + "/plain", headers={{"Authorization": account}})).read()
+crash()
+"""
+
+
+@pytest.mark.parametrize(("accounts", "code"), [("ba", 75), ("bb", 0), ("cd", 0)])
+def test_equal_requests_for_two_accounts_do_not_change_places(scripts, server, accounts, code):
+    script, options = scripts.write(START + ACCOUNTS.format(f"'ab' if IS_FIRST else {accounts!r}")), ["--run-id", "r"]
+    first = scripts.ahead(script, server.url, options=options, env={"HOME_URL": server.url, "FIRST": "1"})
+    assert first.code == -9, first.stderr
+    assert scripts.ahead(script, server.url, options=options, env={"HOME_URL": server.url}, cwd=first.cwd).code == code

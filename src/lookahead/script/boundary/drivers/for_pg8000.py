@@ -14,6 +14,7 @@ from lookahead.script.boundary.drivers import offline, sql
 from lookahead.script.boundary.drivers.port import Hook, Port
 
 _IDLE = b"I"
+_SETTING = "setting"
 
 
 class _Session(sql.Database):
@@ -34,15 +35,20 @@ class _Session(sql.Database):
     def listening(self, news: list[Any]) -> Iterator[None]:
         queues = {name: getattr(self.connection, name) for name in ("notices", "notifications")}
         vars(self.connection).update((name, deque()) for name in queues)
+        before = dict(self.connection.parameter_statuses)
         try:
             yield
         finally:
+            news += [(_SETTING, pair) for pair in self.connection.parameter_statuses.items() - before.items()]
             news += [(name, said) for name in queues for said in getattr(self.connection, name)]
             vars(self.connection).update(queues)
 
     def deliver(self, news: list[Any], is_replayed: bool) -> None:
         for name, said in news:
-            getattr(self.connection, name).append(said)
+            if name == _SETTING:
+                self.connection.parameter_statuses.update([said])
+            else:
+                getattr(self.connection, name).append(said)
 
     def end(self, commit: bool) -> None:
         self.connection.execute_simple("commit" if commit else "rollback")
@@ -64,6 +70,7 @@ def adapt(port: Port, core: Any) -> None:
 
         connect = partial(real, connection, *args, **kwargs)
         sql.log_in(port, connect, lambda _: dict(connection.parameter_statuses), stand_in)
+        session_of(connection).target = sql.target_of(args, kwargs)
         session_of(connection).note_login(int.from_bytes(connection._backend_key_data[:4]), connection._usock.fileno())
 
     @port.around(kind, "execute_simple", "execute_unnamed")
