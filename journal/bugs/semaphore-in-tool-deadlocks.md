@@ -5,5 +5,5 @@
 - **Cause:** A tool held its slot from its start, and gave it up for each request, which then queued behind the tools that
   had yet to begin. Those took all the slots, and waited for the semaphore.
 - **Fix:** No call waits behind one of the same script that has sent nothing and is of lower rank: see journal/slots.md.
-- **Test:** tests/script/test_slots.py, "behind a semaphore", "in tools behind a semaphore" and "behind a lock".
+- **Test:** tests/script/test_slots.py, "behind a semaphore" and "in tools behind a semaphore".
 - **Cost:** None measured by itself.

@@ -169,11 +169,25 @@ except queue.Empty:
     seen.append(["late", repr(type(jobs)), isinstance(ThreadPoolExecutor()._work_queue, queue.SimpleQueue)])
 gates[0].set(), worker.join()
 """,
+    "threads that share one place by a condition": """
+condition, free = threading.Condition(), ["place"]
+def work(n):
+    with condition:
+        place = condition.wait_for(lambda: free, 999) and free.pop()
+    httpx.get(f"{URL}/lines/{n}", timeout=None), seen.append((n, place))
+    with condition:
+        free.append(place), condition.notify_all()
+side_by_side(*(lambda n=n: work(n) for n in range(6)))
+""",
     "a condition whose wait ran out": """
-worker = threading.Thread(target=lambda: (FIRST and gates[0].wait(), gates[1].set()))
-worker.start(), FIRST or worker.join()
-with (condition := threading.Condition()):
-    seen.append(condition.wait_for(gates[1].is_set, 0.01))
+condition = threading.Condition()
+def work():
+    tool(lambda: FIRST and gates[0].wait())(), gates[1].set()
+    with condition:
+        condition.notify()
+with condition:
+    (worker := threading.Thread(target=work)).start()
+    seen.append(condition.wait_for(gates[1].is_set, 1))
 gates[0].set(), worker.join()
 """,
     **{

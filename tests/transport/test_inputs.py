@@ -257,7 +257,7 @@ def test_a_library_may_pin_the_date(scripts, pin):
         for _ in range(2):
             with {pin}:
                 dates = datetime.datetime.now().date(), datetime.date.today(), time.strftime("%F"), time.time() // 3600
-                print(dates, ask(str(dates)))
+                print(dates, ask(str(dates)), time.clock_gettime(time.CLOCK_REALTIME) // 1e9)
             print(datetime.datetime.now().year > 2020, time.gmtime().tm_year > 2020)
     """)
     scripts.same(path)

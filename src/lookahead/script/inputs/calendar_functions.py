@@ -22,7 +22,7 @@ _BILLION = 10**9
 def install(read: Callable[[], int]) -> None:
     """Call before any clock of `time` has been replaced. `read` gives nanoseconds to its caller's caller."""
     localtime, strftime, asctime = time.localtime, time.strftime, time.asctime
-    names = "time time_ns monotonic monotonic_ns localtime gmtime strftime".split()
+    names = "time time_ns monotonic monotonic_ns localtime gmtime strftime clock_gettime clock_gettime_ns".split()
     built_ins: Places = [(vars(time), name, getattr(time, name)) for name in names]
 
     def from_seconds(convert: Callable[[float], Any]) -> Callable[..., Any]:

@@ -9,6 +9,7 @@ from __future__ import annotations
 import sys
 from contextlib import ExitStack, contextmanager
 from functools import partial
+from time import monotonic
 
 from lookahead.core.locks import plain_acquire
 from lookahead.script.origin import is_users
@@ -26,7 +27,7 @@ if TYPE_CHECKING:
 _PATIENCE = 10.0  # Beyond a wait's own timeout, for what had met it to happen again.
 _STAND_INS = {f"lookahead.script.{name}" for name in ("patches", "ordering.blocking", "threads.conditions")}
 _GO_BETWEENS = {*_STAND_INS, "lookahead.script.threads.races", "threading", "queue", "multiprocessing.pool"}
-_RECORDERS = "_met", "_worker_met", "_timed"  # These record the outcome of the waits below them.
+_RECORDERS = "_met", "_worker_met"  # These record the outcome of the waits below them.
 
 
 def install(runtime: Runtime, threading: Any) -> None:
@@ -63,7 +64,11 @@ def install(runtime: Runtime, threading: Any) -> None:
     def _(wait_for: Any, condition: Any, predicate: Any, timeout: float | None = None) -> Any:
         if timeout is None or runtime.detached or not _is_scripts(sys._getframe()):
             return wait_for(condition, predicate, timeout)
-        return _timed(runtime, condition, partial(wait_for, condition, predicate), timeout)
+        deadline = monotonic() + timeout  # Whether it has passed is taken from each wait's recorded outcome.
+        while not (result := predicate()):
+            if not condition.wait(max(0.0, deadline - monotonic())):
+                return predicate()
+        return result
 
 
 def _timed(runtime: Runtime, condition: Any, wait: Callable[[float], Any], timeout: float) -> Any:
@@ -77,12 +82,12 @@ def _timed(runtime: Runtime, condition: Any, wait: Callable[[float], Any], timeo
         asleep.discard(name)
     if not isinstance(was_met, bool):
         runtime.note("notified", was_met := bool(outcome))
-    if _is_own(sys._getframe(1)):
+    if _is_own(sys._getframe()):
         _take_again(runtime, condition)
     elif not was_met:
         with _released(condition):
             runtime.woke(is_new=True)
-    return outcome if was_met else outcome and False
+    return was_met and outcome
 
 
 def _take_again(runtime: Runtime, condition: Any) -> None:
@@ -105,7 +110,7 @@ def _released(condition: Any) -> Iterator[None]:
 
 def _is_own(frame: FrameType | None) -> bool:
     """Whether the script uses this condition itself, and not through a queue or the like."""
-    while frame and frame.f_code.co_name != "_timed":
+    while frame:
         if not (frame.f_code.co_qualname == "Condition.wait_for" or frame.f_globals.get("__name__") in _STAND_INS):
             return is_users(frame.f_code.co_filename)
         frame = frame.f_back
