@@ -636,10 +636,10 @@ OF_PSYCOPG = {
                 except driver.ProgrammingError as error:
                     print(error), stop()
         """,
-    "a snapshot with no side effect after it": """
+    "a snapshot in which the script only goes on to write": """
         db.isolation_level = driver.IsolationLevel.REPEATABLE_READ
         db.execute("select count(*) from t"), stop()
-        print(db.execute("select sum(n) from t").fetchall())
+        db.execute("update t set n = 1")
         """,
     "a row factory that counts": """
         import itertools
@@ -885,6 +885,18 @@ DOUBTS = {  # The driver, what it does before the crash, what another client doe
         )
         for driver, level in [("psycopg", ["set transaction isolation level repeatable read"]), ("pymysql", [])]
         for start in [["create table pages (n int)", "commit", *level]]
+    },
+    **{
+        f"a snapshot that {driver} has asked for": (
+            driver,
+            [start, "select count(*) from t where n = 0"],
+            "insert into {}.t (n) values (5)",
+            ["select count(*) from t"],
+        )
+        for driver, start in [
+            ("psycopg2", "set transaction isolation level repeatable read"),
+            ("pymysql", "start transaction with consistent snapshot"),
+        ]
     },
     "ids from a sequence": ("pymysql", ["create sequence s", "insert into t (n) values (10 + nextval(s))"], "", []),
     "ids from a column's sequence": (
@@ -1262,3 +1274,27 @@ def test_another_holders_change_is_told_from_the_scripts_own(trial, driver):
     run.crash(0)
     run.sql(f"update {run.env['NAME']}.t set n = 1 where u = 1")
     assert "gave another result" in run.parks() and run.rows() == [0, 1, 1]
+
+
+@pytest.mark.xfail(strict=True, reason="Its rows cannot be made again from the statements that filled it.")
+def test_a_script_with_a_temporary_table_resumes_unaided(trial):
+    source = """
+    (db := connect()).execute("create temp table x as select 1"), db.commit()
+    stop()
+    db.execute("insert into t table x"), db.commit()
+    """
+    trial("psycopg", source).resumes()
+
+
+@pytest.mark.xfail(strict=True, reason="To park after any side effect would park most scripts that use MySQL.")
+def test_a_mysql_snapshot_does_not_show_what_changed_while_the_run_was_down(trial):
+    source = """
+    cursor = connect().cursor()
+    cursor.execute("select n from t where n = 0")
+    stop()
+    print(cursor.execute("select n from t"))
+    """
+    run = trial("pymysql", source)
+    run.crash()
+    run.sql(f"insert into {run.env['NAME']}.t (n) values (5)")
+    assert run.attempts.run(env=run.env).stdout != "1\n"

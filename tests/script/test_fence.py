@@ -221,3 +221,15 @@ def test_without_a_tracer_a_script_on_an_sdk_resumes(attempts):
     attempts.write("import numpy, openai, ssl\nfrom agent_tools import ask\nprint(ask('a'), flush=True)\ncrash()")
     before = attempts.run(env={"CRASH": "", "PYTHONHASHSEED": "1"})
     assert attempts.finish(env={"PYTHONHASHSEED": "1"}, preexec_fn=forbid_tracing) == before.stdout != ""
+
+
+@pytest.mark.xfail(strict=True, reason="The fence follows only the sockets that the script has opened.")
+def test_a_send_from_c_on_an_inherited_socket_is_not_repeated(attempts):
+    attempts.write(HEAD + "libc.write(0, b'x', 1), stop()")
+    ours, theirs = socket.socketpair()
+    with ours:
+        with theirs:
+            for env in {"CRASH": ""}, {}:
+                how = attempts.how(env | {"PORT": "1"})
+                attempts.scripts.start("run", "--run-id=r", attempts.path, stdin=theirs, **how).wait(120)
+        assert ours.recv(9) == b"x"

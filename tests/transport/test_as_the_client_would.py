@@ -413,3 +413,27 @@ def test_equal_requests_for_two_accounts_do_not_change_places(scripts, server, a
     first = scripts.ahead(script, server.url, options=options, env={"HOME_URL": server.url, "FIRST": "1"})
     assert first.code == -9, first.stderr
     assert scripts.ahead(script, server.url, options=options, env={"HOME_URL": server.url}, cwd=first.cwd).code == code
+
+
+@pytest.mark.xfail(strict=True, reason="The error is made above the library's backend.")
+def test_an_async_clients_error_has_the_frames_of_its_backend(scripts):
+    source = """
+        import httpx, traceback
+        try:
+            asyncio.run(httpx.AsyncClient(timeout=None).get(URL))
+        except httpx.ConnectError:
+            print("connect_tcp" in traceback.format_exc())
+    """
+    with closed_port() as url:
+        scripts.same(scripts.write(START + textwrap.dedent(source)), url)
+
+
+@pytest.mark.xfail(strict=True, reason="Threads may share out a pool of keys in any way, so theirs are not compared.")
+def test_a_threads_equal_requests_for_two_accounts_do_not_change_places(scripts, server):
+    loop = textwrap.indent(ACCOUNTS.format("'ab' if IS_FIRST else 'ba'").removesuffix("crash()\n"), "    ")
+    source = (
+        f"import threading\ndef work():{loop}(thread := threading.Thread(target=work)).start(), thread.join(), crash()"
+    )
+    script, options, env = scripts.write(START + source), ["--run-id", "r"], {"HOME_URL": server.url}
+    first = scripts.ahead(script, server.url, options=options, env=env | {"FIRST": "1"})
+    assert scripts.ahead(script, server.url, options=options, env=env, cwd=first.cwd).code == 75

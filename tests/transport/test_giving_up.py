@@ -421,3 +421,14 @@ def test_an_aiohttp_upload_whose_generator_failed_is_replayed(resumed):
                     pass
         asyncio.run(main()), post("note"), crash()
     """)
+
+
+@pytest.mark.xfail(strict=True, reason="A retry cannot be told from a second request that the script means to send.")
+def test_a_side_effect_that_has_timed_out_is_not_sent_again(run, server):
+    run("""
+        for _ in range(2):
+            with contextlib.suppress(httpx.ReadTimeout):
+                httpx.post(URL + "/hold/pay", timeout=httpx.Timeout(None, read=0.2))
+        post("note")
+    """)
+    assert "note" not in server.events

@@ -7,6 +7,7 @@ one is out of use. If the script still uses it, only for another step, the calls
 from __future__ import annotations
 
 from lookahead.core.identity import digest
+from lookahead.core.threads import get_ident
 from lookahead.script import origin
 from lookahead.script.journal.trail import Input
 
@@ -30,7 +31,7 @@ def before_step(runtime: Runtime, group: str, target: str) -> None:
 
 def at_step(runtime: Runtime, group: str, target: str, step: Any, is_replayed: bool) -> None:
     """Threads may share out a pool of keys in any way, so their steps are left out."""
-    if not step.ordered:
+    if not step.ordered or get_ident() != runtime.main_thread:
         return
     now, earlier = _name(group, target), runtime.root.earlier
     saved = earlier.inputs if earlier else {}
