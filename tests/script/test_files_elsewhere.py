@@ -393,6 +393,12 @@ def test_nor_without_what_a_command_left_in_its_home_folder(run, name):
     assert "which is on another machine" in run(ANOTHER_DISK + source, "0", code=75)[0].stderr
 
 
+@pytest.mark.parametrize("command", ["echo text > $AWAY/deep/data", "cd ${AWAY}; echo text > deep/data"])
+def test_nor_without_a_file_that_a_command_names_by_a_variable_or_by_a_folder_above_it(run, command):
+    source = f'posix.access(AWAY / "deep", 0) or posix.mkdir(AWAY / "deep"), time.sleep(0.1), os.system({command!r})'
+    assert "which is on another machine" in run(ANOTHER_DISK + source + ", call(0), think(1)", "0", code=75)[0].stderr
+
+
 def test_a_pickle_that_differs_on_replay_parks_the_run(run):
     _, found = run('put("new", pickle.dumps(len(posix.listdir(MARKS))), "ab"), call(0)', "0", code=75)
     assert found["new"] == pickle.dumps(0)

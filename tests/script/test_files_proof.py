@@ -1034,6 +1034,27 @@ print(log.read())
     assert attempts.finish() == "first second\n\n"
 
 
+def test_a_writer_thread_that_a_failure_had_ended_gets_its_later_rows_into_the_file(attempts):
+    source = """
+import queue
+rows = queue.Queue()
+
+def write():
+    with open("out", "a") as file:
+        file.writelines(iter(rows.get, None))
+
+(thread := threading.Thread(target=write)).start()
+try:
+    for n in range(4):
+        rows.put(subprocess.getoutput(f"echo {n}") + "\\n"), n == 1 and IS_FIRST and 1 / 0
+finally:
+    rows.put(None), thread.join()
+"""
+    assert stopped(attempts, source, "none").code == 1
+    attempts.finish(), attempts.finish()
+    assert (attempts.cwd / "out").read_text() == "0\n1\n2\n3\n"
+
+
 def test_a_database_that_a_clean_up_has_begun_is_taken_back(attempts):
     ending = 'sqlite3.connect("rows.db").executescript("create table rows (n)")'
     stopped(attempts, f"try:\n    call(0), call(1), call(2)\nfinally:\n    {ending}")

@@ -254,6 +254,18 @@ print(seen)
     assert attempts.finish() == "[0, 1, 'item 8', 'item 9']\n"
 
 
+@pytest.mark.parametrize(("last", "code"), [("execute('select * from jobs')", 75), ("rollback()", 0)])
+def test_a_reader_is_not_shown_what_the_run_committed_after_its_snapshot(attempts, last, code):
+    source = f"""
+db.execute("pragma journal_mode = wal"), (reader := sqlite3.connect("jobs.db")).execute("begin")
+reader.execute("select count(*) from sqlite_master").fetchall(), db.execute("delete from jobs"), db.commit()
+pause(), crash(), reader.{last}
+"""
+    attempts.write(HEAD + source)
+    attempts.crash()
+    assert attempts.run().code == code
+
+
 @pytest.mark.xfail(strict=True, reason="only the functions of `create_function` are called for what is left out")
 def test_a_trace_callback_hears_of_the_statements_that_are_left_out(attempts):
     steps = "db.set_trace_callback((heard := []).append), db.execute('delete from jobs'), db.commit()"

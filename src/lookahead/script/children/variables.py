@@ -15,8 +15,13 @@ if TYPE_CHECKING:
 
     from lookahead.script.interfaces import Runtime
 
-_KEY = "variables"
+_KEY, _LONGEST = "variables", 4096
 _NAMED = re.compile(r"\$\{?(\w+)")
+
+
+def expanded(line: str, environment: Mapping[Any, Any]) -> str:
+    """With the values of the variables that it names."""
+    return re.sub(r"\$\{(\w+)\}|\$(\w+)", lambda found: str(environment.get(found[1] or found[2], ""))[:_LONGEST], line)
 
 
 class Variables:

@@ -1,0 +1,98 @@
+"""The known issues of files that have no test beside a mended one. Each fails until its bug is gone."""
+
+import mmap
+import os
+import subprocess
+import sys
+from unittest.mock import Mock
+
+import pytest
+
+from lookahead.script.files import leases, raw, zones
+from lookahead.script.files.opening import Opening
+
+HEAD = "import ctypes, tempfile, threading\nlibc, IS_FIRST = ctypes.CDLL(None), 'CRASH' in os.environ\n"
+
+
+def known(reason):
+    return pytest.mark.xfail(strict=True, reason=reason, raises=AssertionError)
+
+
+def crashed(attempts, source):
+    attempts.write(HEAD + source)
+    if attempts.run(env={"CRASH": ""}).code != -9:
+        pytest.fail("the first attempt was not killed")
+
+
+@known("once the run has begun to append, the lines past its last call are matched by their text")
+def test_another_writers_equal_line_just_after_the_runs_own_costs_it_none(attempts):
+    source = """
+print("yes", file=(file := open("out", "a")), flush=True)
+IS_FIRST and (libc.system(b"echo yes >> out"), libc.kill(os.getpid(), 9))
+print("yes", file=file)
+"""
+    crashed(attempts, source)
+    assert attempts.run().code == 75 or (attempts.cwd / "out").read_text() == "yes\n" * 3
+
+
+@known("a changed word in such a file is taken for a rotated secret")
+def test_a_token_that_is_data_is_not_read_anew(attempts):
+    (attempts.cwd / "page_token.txt").write_text("old")
+    crashed(attempts, "text = open('page_token.txt').read()\nos.system('true'), crash(), print(text)")
+    (attempts.cwd / "page_token.txt").write_text("newer")
+    assert attempts.run().stdout != "newer\n"
+
+
+@known("a temporary folder is made again, since C code may need it")
+def test_replay_does_not_make_a_temporary_folder_again(attempts):
+    source = """
+with tempfile.TemporaryDirectory(dir=".") as folder:
+    IS_FIRST or libc.access(folder.encode(), 0) or os.write(2, b"it is there again")
+    os.system("true")
+os.system("true"), crash()
+"""
+    crashed(attempts, source)
+    assert "it is there again" not in attempts.run().stderr
+
+
+@known("an open file is not compared in a script with threads")
+def test_a_difference_in_an_open_file_parks_a_script_with_threads(attempts):
+    source = """
+(thread := threading.Thread(target=tool(lambda: os.system("true")))).start(), thread.join()
+print(IS_FIRST, file=(file := open("out", "a")), flush=True), os.system("true"), os.system("true"), crash()
+"""
+    crashed(attempts, source)
+    assert attempts.run().code == 75
+
+
+@known("a write to memory makes no system call")
+def test_replay_does_not_write_again_to_memory_that_it_has_inherited(attempts):
+    with open(os.memfd_create("counter"), "r+b", buffering=0) as file:
+        file.truncate(1)
+        attempts.write(f"import mmap\nmmap.mmap({file.fileno()}, 1)[0] += 1\nos.system('true'), crash()")
+        for env in {"CRASH": ""}, {}:
+            how = attempts.how(env)
+            command = [sys.executable, "-m", "lookahead", "run", "--run-id", "r", attempts.path]
+            env = attempts.scripts.env(how["run"]) | how["env"]
+            subprocess.run(command, env=env, cwd=attempts.cwd, pass_fds=[file.fileno()], timeout=120, check=False)
+        assert mmap.mmap(file.fileno(), 1)[0] == 1
+
+
+@known("in a window, a change from before its end may be the run's own")
+def test_an_edit_just_after_a_burst_of_changes_is_not_taken_for_the_runs_own(tmp_path):
+    (path := tmp_path / "shared").write_text("edited")
+    edited = raw.stamp(raw.status(str(path)))[2]
+    recorder = Mock(is_fresh=True, began=edited + 10**10)
+    recorder.earlier = Mock(rest={}, attempts=[], window=(edited - 10**9, False))
+    opening = Opening(Mock(recorder=recorder, zones=zones.Zones(recorder)))
+    assert opening._maybe_edited(str(path), None)
+
+
+@known("the check of the lease and the write are two steps")
+def test_a_runner_that_is_paused_just_after_its_check_does_not_write(tmp_path):
+    recorder, handle = Mock(is_fresh=True), Mock(scratch=-1, is_rebuilt=False)
+    recorder.make_sure.side_effect = (tmp_path / "taken over").touch  # The run moves as the check returns.
+    with open(tmp_path / "shared", "ab", buffering=0) as file:
+        leases.guard(recorder, handle, file, lambda: True)
+        file.write(b"late")
+    assert not ((tmp_path / "taken over").exists() and (tmp_path / "shared").read_bytes())
