@@ -1024,6 +1024,17 @@ for n in range(5):
     assert (attempts.cwd / "rows").read_text() == "line 2\nline 3\nline 4\n"
 
 
+@pytest.mark.parametrize("mode", "aw")
+def test_a_file_that_is_renamed_while_it_is_open_needs_no_operator(attempts, tmp_path, mode):
+    source = f"""
+file = open("rows.part", "{mode}", buffering=1)
+for n in range(4):
+    print(call(n), file=file), n == 1 and os.rename("rows.part", "rows")
+"""
+    crashed(attempts, source, 3)
+    ends_as_plain(attempts, tmp_path)
+
+
 def test_a_followed_file_is_read_as_it_is_once_the_record_has_ended(attempts):
     source = """
 Path("log").write_text("first "), (log := open("log")), os.system("echo second >> log")

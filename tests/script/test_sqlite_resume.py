@@ -6,6 +6,8 @@ from contextlib import closing
 
 import pytest
 
+from .test_files_proof import await_end
+
 HEAD = """
 import sqlite3
 db = sqlite3.connect("jobs.db")
@@ -69,7 +71,7 @@ def test_a_transaction_may_draw_the_time_again_and_nothing_else_may_differ(attem
     change(attempts, f"create table log (n, drawn default ({default}))")
     steps = "db.execute('insert into log (n) values (1)'), db.execute('select * from log, jobs').fetchall()"
     attempts.write(f"{HEAD}{steps}\npause(), crash(), db.commit()")
-    attempts.crash()
+    attempts.crash(), await_end(attempts)
     change(attempts, other)
     assert attempts.run().code == code
 
@@ -114,6 +116,34 @@ for _ in "open", "closed":
     except sqlite3.OperationalError as error:
         print(error)
     cursor.close()
+pause(), crash()
+""",
+    "no lock on the main file for a sorted query of another": """
+db.executescript("create temp table few (n); insert into few values (1), (2), (3)"), pause(), crash()
+for row in db.execute("select n from few order by -n"):
+    sqlite3.connect("jobs.db", timeout=0).executescript("update jobs set done = done + 1")
+""",
+    "groups are computed in their turn": """
+pause(), crash(), db.create_function("show", 1, lambda n: print(n) or 1 // (n - 3))
+try:
+    for row in db.execute("select show(min(id)) from jobs group by item"):
+        print(row)
+except sqlite3.OperationalError as error:
+    print(error)
+""",
+    "an error after the first sorted row": """
+pause(), crash()
+sqlite3.register_converter("stop", lambda data: data == b"4" and other.interrupt())
+other = sqlite3.connect("jobs.db", detect_types=sqlite3.PARSE_COLNAMES)
+try:
+    for row in other.execute('select id as "id [stop]" from jobs order by item'):
+        print(row)
+except sqlite3.OperationalError as error:
+    print(error)
+""",
+    "a transaction that has read the clock and chance": """
+db.execute("create table log (n, at default (julianday()))"), db.execute("insert into log (n) values (1)")
+db.execute("select at * 2 from log").fetchall(), db.execute("select id from jobs order by random()").fetchall()
 pause(), crash()
 """,
     "a function in an open transaction": """

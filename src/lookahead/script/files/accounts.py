@@ -9,6 +9,7 @@ from __future__ import annotations
 import os
 import posix
 from collections import Counter
+from contextlib import suppress
 from zlib import crc32
 
 from lookahead.script.files import notes, pids, raw
@@ -58,7 +59,7 @@ class Accounts:
             is_named = pids.is_in(os.fsencode(key[PATH]), earlier.pids)
             if answer.attempt < len(earlier.attempts) - len(earlier.pids) and self._is_usual_in_format2(key, answer):
                 continue
-            if key[OPERATION] != "rename" and (is_temporary or is_named):
+            if (key[OPERATION] != "rename" and (is_temporary or is_named)) or (is_named and answer.errno is None):
                 continue
             if not (recorder.is_fresh and self._zones.is_rebuilt(path, answer.attempt)):
                 shown = recorder.full(key[PATH + (key[OPERATION] == "rename")])
@@ -80,6 +81,9 @@ class Accounts:
             recorder.add(notes.REMOVED, short)
             recorder.flush()
             raw.remove(old)
+            with suppress(OSError), raw.permit:  # Its folders may have that name, and be empty now.
+                while (old := os.path.dirname(old)) != (new := os.path.dirname(new)):
+                    posix.rmdir(old)
         elif not old.endswith(".log") and not set(had.splitlines()).isdisjoint(has.splitlines()):
             recorder.refuse(f"go on with {new}, which repeats a part of {old}")
 

@@ -59,6 +59,10 @@ def within_limit(sql: str, values: Any, had: int, after: list[Any]) -> list[Any]
     return None
 
 
+def is_grouped(sql: str) -> bool:
+    return bool(re.search(r"(?i)\bgroup\s+by\b", sql))
+
+
 def is_running(cursor: Any) -> bool:
     """A cursor lets go of its statement as it gives the last row. Nothing else tells that without taking a step."""
     return any(type(one).__name__ == "Statement" for one in gc.get_referents(cursor))
