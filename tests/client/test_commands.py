@@ -334,3 +334,10 @@ def test_a_local_log_that_is_cut_short_says_so(scripts):
 @pytest.mark.parametrize(("option", "hint"), [("prefech", "did you mean prefetch="), ("cache", "its options are")])
 def test_a_misspelt_mark_names_the_remedy(scripts, option, hint):
     assert hint in scripts.ahead(scripts.write(f"from lookahead import tool\ntool({option}=True)")).stderr
+
+
+def test_a_run_that_ends_by_a_sudden_exit_with_0_has_finished(scripts):
+    script = scripts.write("import os\nprint('done', flush=True), os._exit(0)")
+    for _ in "run", "replayed":
+        assert scripts.ahead(script, options=["--run-id", "r"]).stdout == "done\n"
+        wait_until(lambda: json.loads(scripts.cli("show", "--json", "r").stdout)["state"] == "finished")

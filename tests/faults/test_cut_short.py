@@ -148,3 +148,22 @@ def test_a_printed_stream_that_is_settled_keeps_what_was_shown_and_prints_its_se
     clustered.finish(75)
     assert clustered.cli("settle", "--not-done", "--wait").stdout == "before\n1.0\n1.1\n2.0\n2.1\n2.2\n"
     assert clustered.cli("verify").code == 0
+
+
+@pytest.mark.xfail(strict=True, reason="the rest of the stream dies with the gateway's connection")
+def test_a_script_that_is_reading_a_stream_lives_through_its_gateways_death(clustered, server):
+    clustered.start(STREAM.format(url=server.url, use="print(word, flush=True), seen(word)"))
+    wait_until(lambda: len(clustered.seen()) == 2)
+    clustered.nodes.signal(gateways := clustered.nodes.named("gateway"), signal.SIGKILL)
+    server.ended.set()
+    clustered.nodes.start(gateways, wait=True)
+    assert clustered.finish() == "1.0\n1.1\n1.2\n"
+
+
+@pytest.mark.xfail(strict=True, reason="output that was shown is never taken back")
+def test_the_output_of_a_settled_stream_has_only_its_second_answer(clustered, server):
+    clustered.start(STREAM.format(url=server.url, use="print(word, flush=True)"))
+    wait_until(lambda: "1.1" in clustered.cli("logs").stdout)
+    kill_all_and_resume(clustered)
+    clustered.finish(75)
+    assert clustered.cli("settle", "--not-done", "--wait").stdout == "2.0\n2.1\n2.2\n"

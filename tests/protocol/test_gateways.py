@@ -5,6 +5,8 @@ The simulator starts first: starting it blocks the event loop, and the runner wo
 
 import asyncio
 import signal
+import socket
+from contextlib import suppress
 from hashlib import sha256
 
 import pytest
@@ -319,3 +321,32 @@ async def test_a_full_gateway_sheds_runs_to_one_that_has_fewer(start_rig, tmp_pa
     moved = [await rig.next_attempt() for _ in range(2)]
     assert [attempt.gateway for attempt in moved] == ["gateway2"] * 2
     assert sum(attempt.revoked for attempt in first) == 2
+
+
+CUT_OFF = """
+import asyncio, os
+from lookahead.gateway import host, peers
+
+def unless_cut_off(method):
+    async def call(*args):
+        while sys.argv[2] == "gateway1" and os.path.exists(sys.argv[1] + "/cut"):
+            await asyncio.sleep(0.1)
+        return await method(*args)
+    return call
+
+peers.Peers.beat, host.Host.reconcile = unless_cut_off(peers.Peers.beat), unless_cut_off(host.Host.reconcile)
+"""
+
+
+@pytest.mark.xfail(reason="calls go on through a stall of the store, which looks the same")
+async def test_a_gateway_that_is_cut_off_sends_no_request_for_a_run_that_has_moved(start_rig):
+    rig = await start_rig(2, patch=CUT_OFF)
+    attempt = await rig.begin("run")
+    with socket.create_server(("127.0.0.1", 0), backlog=0) as server, socket.create_connection(server.getsockname()):
+        attempt.ask("http://{}:{}".format(*server.getsockname()), "key")  # The backlog is full, so it has to wait.
+        (rig.folder / "cut").touch()
+        assert (await rig.next_attempt()).gateway == "gateway2"
+        server.settimeout(20), server.accept()[0].close()
+        with suppress(TimeoutError), (await asyncio.to_thread(server.accept))[0] as late:
+            late.settimeout(20)
+            assert await asyncio.to_thread(late.recv, 100) == b""
