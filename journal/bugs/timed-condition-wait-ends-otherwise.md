@@ -7,4 +7,5 @@
 - **Fix:** One rule at `Condition.wait`, on which the others are built: the outcome is recorded, and a wait that ran out has
   a place in the order.
 - **Test:** tests/script/test_order.py, the "whose wait ran out" cases.
-- **Cost:** Such a wait takes its time again on replay.
+- **Cost:** A `put` that timed out takes its time again on replay. At first every such wait did, which made one resume take 25 s
+  in place of 1.

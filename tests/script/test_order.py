@@ -230,6 +230,12 @@ for _ in range(5):
             "a thread pool": "multiprocessing.pool.ThreadPool(6).imap",
         }.items()
     },
+    "jobs that count as they begin": """
+import itertools
+count = itertools.count()
+pools = [ThreadPoolExecutor(1, initializer=lambda n=n: n == FIRST and select.select([], [], [], 1)) for n in range(2)]
+seen += [job.result() for job in [pool.submit(lambda: tool(abs)(next(count))) for pool in pools]]
+""",
     "commands that threads wait for": """
 last = subprocess.Popen(["cat"], stdin=subprocess.PIPE)
 first = subprocess.Popen(["true"])

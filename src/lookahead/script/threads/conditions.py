@@ -12,6 +12,7 @@ from functools import partial
 from time import monotonic
 
 from lookahead.core.locks import plain_acquire
+from lookahead.script import origin
 from lookahead.script.origin import is_users
 from lookahead.script.patches import wrap
 from lookahead.script.threads import locks
@@ -72,10 +73,11 @@ def install(runtime: Runtime, threading: Any) -> None:
 
 
 def _timed(runtime: Runtime, condition: Any, wait: Callable[[float], Any], timeout: float) -> Any:
-    """It takes its time on replay too, since its callers compare the real clock with their deadlines."""
+    """One that ran out takes no time on replay, but for a queue's, which compares the real clock with its deadline."""
     was_met, asleep, name = runtime.recall("notified"), runtime.strands.asleep, runtime.strands.current().name
     if was_met is False:
         asleep.add(name)
+        timeout *= "queue" in origin.modules()
     try:
         outcome = wait(timeout + _PATIENCE if was_met is True else timeout)
     finally:

@@ -10,6 +10,7 @@ from collections import Counter, deque
 from time import monotonic, process_time, thread_time
 
 from lookahead.script import origin
+from lookahead.script.journal.past import START
 from lookahead.script.journal.trail import Woke
 from lookahead.script.threads.baton import LATER, SELDOM, Baton, Bell, Consumers
 
@@ -29,6 +30,7 @@ _CPU_OF_A_TICK = 0.0005  # At most. More is the work of another task.
 _MOST_IDLE_WAKES = 200  # Of one strand, between two steps of any. The rest of a heartbeat is not recorded.
 _LONGEST_LOCK = 60.0  # The patience with a thread that has its turn, and is waiting for the lock itself.
 _FIRST_RETURN = 0.25  # Live calls take time, in which the script starts its other threads. Replayed ones need some too.
+_STARTING_HOLD = 0.01  # Less, since jobs that only compute would otherwise run one at a time.
 _LIVE_HOLD, _REPLAYED_HOLD = 0.05, 0.25  # Seconds for which one that has woken may keep the others waiting.
 
 
@@ -112,6 +114,15 @@ class Order:
             yield from self._wake(wait, False, strand, True, is_new, is_idle=seconds != 0)
 
         return ticks()
+
+    def await_start(self, strand: Strand, may_be_unrecorded: bool) -> Iterator[Bell]:
+        """A job is about to begin, and may read what the others change, such as a counter, before its first call."""
+        if (wait := (0, strand.name, START)) in self._due:
+            yield from self._await_turn(wait, False, strand, True)
+        elif not (self._left[strand.name] or (self._queue and (may_be_unrecorded or self._lacks_new_waits))):
+            yield from self._await_head(None, bell := Bell())
+            yield from self.baton.take(strand, bell, _STARTING_HOLD)
+            self._journal.add(Woke(wait, strand.name))
 
     def await_lock(self, wait: tuple[object, ...], is_replaying: bool) -> Iterator[Bell]:
         """Yields until this thread may take a lock. It keeps its turn until it calls `leave`."""

@@ -9,6 +9,8 @@ from time import monotonic
 from weakref import WeakValueDictionary
 
 from lookahead.core.threads import get_ident
+from lookahead.script import origin
+from lookahead.script.calls.wrappers import sit_out
 from lookahead.script.journal.trail import Input
 from lookahead.script.patches import wrap
 from lookahead.script.threads.strands import item_name
@@ -23,6 +25,8 @@ if TYPE_CHECKING:
 _PATIENCE = 10.0  # For the recorded worker to come for its job. After that, whoever is free gets it.
 _LOOK_AGAIN = 0.25
 _MOST_IDLE_JOBS = 200  # Between two steps of any thread. The rest are not recorded.
+_MOST_IDLE_STARTS = 32  # The same, of those that begin in turn.
+_STARTS, _GAPS = -1, "unordered starts"
 
 
 class Takers:
@@ -30,7 +34,7 @@ class Takers:
 
     def __init__(self, runtime: Runtime, threading: Any) -> None:
         self._runtime, self.changed = runtime, threading.Condition()
-        self._has_given_up = False
+        self._has_given_up = self._has_gaps = False
         self._pools: WeakValueDictionary[int, _PoolsQueue] = WeakValueDictionary()  # By the id of their queue.
 
     @property
@@ -52,6 +56,21 @@ class Takers:
         if self.is_replaying:
             with self.changed:
                 self.changed.notify_all()
+
+    def begin_job(self) -> None:
+        """This thread has become a job that the script itself has handed out, outside any tool."""
+        runtime = self._runtime
+        if runtime.detached or runtime.scope.get() is not runtime.root:
+            return
+        counts, earlier = runtime.order.idle_wakes, runtime.root.earlier
+        counts[_STARTS] = count = counts.get(_STARTS, 0) + 1
+        if count <= _MOST_IDLE_STARTS or not runtime.order.is_over:
+            has_gaps = bool(earlier and (-1, _GAPS) in earlier.inputs)
+            sit_out(runtime.order.await_start(runtime.strands.current(), has_gaps))
+            runtime.waits.restart()  # That was no wait of the script's.
+        elif not self._has_gaps:
+            self._has_gaps = True
+            runtime.journal.add(Input(0, -1, _GAPS, None))
 
     def await_own(self, worker: int, next_job: Callable[[], int | None], has_come: Callable[[], object]) -> None:
         """Waits while the next job is another worker's. Call with `changed` held."""
@@ -94,6 +113,20 @@ class Takers:
                 shared = self._share(args[place], lambda job: name_of(job.future))
                 args = *args[:place], _WorkersEnd(shared, int(number)), *args[place + 1 :]
             work(*args)
+
+        strands.keep_originals(executors._WorkItem, "__init__")
+
+        @wrap(executors._WorkItem, "__init__")
+        def _(initialise: Any, job: Any, future: Any, /, *args: Any) -> None:
+            initialise(job, future, *args)
+            if (strand := strands.of(future)) and strand.employers == ():
+                strand.is_scripts_job = origin.modules() <= {"concurrent"}
+
+        @wrap(executors._base.Future, "set_running_or_notify_cancel")
+        def _(begin: Any, future: Any) -> Any:
+            if (is_running := begin(future)) and (strand := strands.of(future)) and strand.is_scripts_job:
+                self.begin_job()
+            return is_running
 
         @wrap(executors.ThreadPoolExecutor, "submit")
         def _(submit: Any, pool: Any, /, *args: Any, **kwargs: Any) -> Any:
