@@ -35,3 +35,11 @@ notices the loss, and only a backup has the rows. These were weighed:
 | Keep each row in two tables | It would work, at twice the log and the disk. |
 
 `pg_checksums` was not used, since it needs a clean shutdown.
+
+## Limits that follow from the promises
+
+- **Commits wait for the third replica once the primary and a standby have both stopped.** Take a commit that only those two
+  had. The standby returns, and cannot tell whether its disk is the one that it had. If it is an older one, the two that run
+  lack the commit, and look just as they would if it had never been made. Going on would lose it to one bad disk.
+- **A restore cannot know what came after its backup once every disk is lost.** An id that ran later looks like a new one, and a
+  run that went further looks like one that did not. So unfinished runs are parked, and only an operator resumes them.

@@ -150,3 +150,24 @@ def test_an_id_that_ran_after_the_backup_parks_though_every_disk_was_lost(replic
         replicas.sql("DROP SCHEMA lookahead CASCADE", database)
         cluster.command("restore", file)
     assert marks.read_text() == "ran\n"
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the backup has no record of what came after it")
+def test_a_restored_run_does_not_repeat_what_it_did_after_the_backup(replicas, scripts, tmp_path):
+    source = (
+        f"import os, sys, time\nprint(flush=True)\nwhile not os.path.exists(sys.argv[2]):\n time.sleep(0.1)\n{MARKS}"
+    )
+    marks, go, file = tmp_path / "marks", tmp_path / "go", tmp_path / "store.backup"
+    flags = "--gateways=1", "--runners=1", "--postgres", replicas.conninfo(replicas.new_database())
+    with running_cluster(tmp_path / "cluster", *flags) as cluster:
+        client = Client(cluster.config)
+        client.submit(scripts.write(source), [str(marks), str(go)], run_id="r")
+        wait_until(lambda: client.logs("r")[0])
+        cluster.command("backup", file)
+        go.touch()
+        client.wait("r")
+        cluster.command("stop", "gateway1")
+        cluster.command("restore", file, "--replace")
+        cluster.command("start", "gateway1")
+        client.wait(client.resume("r").id)
+    assert marks.read_text() == "ran\n"

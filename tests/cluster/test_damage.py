@@ -3,6 +3,7 @@
 import asyncio
 import os
 import shutil
+import subprocess
 from contextlib import closing
 from functools import partial
 
@@ -242,3 +243,19 @@ async def test_a_backup_passes_over_a_server_that_has_lost_rows(tmp_path, monkey
         replicas.sql("DELETE FROM gateways")
         backup.restore(config, file, replace=True)
         assert replicas.sql("SELECT data FROM runs JOIN files ON run = id") == [(b"kept",)]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="no disk that is left has the commit")
+async def test_a_commit_outlasts_a_failover_to_a_standby_that_has_gone_back():
+    with closing(Replicas()) as replicas:
+        async with joined(replicas.conninfo("postgres")) as store:
+            replicas.stop("standby")
+            subprocess.run(["cp", "-a", "standby", "old"], cwd=replicas.folder, check=True)
+            replicas.start("standby")
+            await store.queue.submit("confirmed", JOB, {}, take=False)
+        replicas.stop("primary"), replicas.stop("standby")
+        shutil.rmtree(replicas.folder / "standby")
+        (replicas.folder / "old").rename(replicas.folder / "standby")
+        replicas.start("standby")
+        replicas.promote()
+        assert replicas.sql("SELECT id FROM runs", server="standby") == [("confirmed",)]

@@ -46,6 +46,16 @@ def test_two_returning_replicas_wait_for_the_third_disk(replicas):
     replicas.wait_until_ready()
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a replica cannot prove that its disk is not an old one")
+def test_two_replicas_commit_while_the_last_primary_stays_down(replicas):
+    primary, returning, _ = replicas.roles()
+    replicas.signal(signal.SIGSTOP, *STORES)  # So that no election comes between the two deaths.
+    replicas.kill(primary, returning)
+    replicas.signal(signal.SIGCONT, *set(STORES) - {primary, returning})
+    replicas.start(returning)
+    assert replicas.commit(timeout=15)
+
+
 def test_without_the_gate_the_same_faults_lose_commits(tmp_path, monkeypatch):
     (tmp_path / "sitecustomize.py").write_text(
         "import sys\n"

@@ -23,6 +23,7 @@ _ELECTION_SECONDS = 5.0
 _CLEAN_STOP_SECONDS = 10.0
 _RETRY_COPY_SECONDS = 2.0
 _THIRD_SECONDS = 10.0  # For a replica that is answering to catch up. Without it, a whole copy replaces a rewind.
+_CHECKING = "checking its disk"
 _INSPECT_SECONDS = 6 * 3600.0
 _MEND_AGAIN_SECONDS = 3600.0  # Damage that a new copy still has is on every disk, and another copy would do no better.
 
@@ -153,10 +154,12 @@ class StoreNode(Supervisor[Replica]):
         lead = await ask(self.session, primary, "status", Replica)
         if lead is None or lead.position is None or not lead.primary:
             return False
-        for _ in range(round(_THIRD_SECONDS / TICK)):
+        ticks = round(_THIRD_SECONDS / TICK)
+        while ticks:
             thirds = [other for other in self.others() if other.name != lead.name]
             if not thirds or (thirds[0].trusted and (thirds[0].position or NOTHING) >= lead.position):
                 return bool(thirds)
+            ticks -= thirds[0].state != _CHECKING  # That takes as long as its disk is large, and it streams meanwhile.
             await asyncio.sleep(TICK)
         return False
 
@@ -185,7 +188,7 @@ class StoreNode(Supervisor[Replica]):
 
     async def _admit(self, me: Replica, others: list[Replica]) -> None:
         if self._inspected_at is None:  # Afterwards, the gate is passed by what holds then.
-            self.say("checking its disk")
+            self.say(_CHECKING)
             return await self._inspect(me, others, gently=False)
         self._postgres.promise(rules.newest_timeline([me, *others]))
         self._trusted, self._goal, self._rewound = True, None, 0
