@@ -60,7 +60,7 @@ def check_keys(runtime: Runtime, request: Request, step: Step, is_replayed: bool
         return runtime.journal.add(Input(0, -1, kind, now))
     saved = runtime.root.earlier.inputs.get((-1, kind)) if runtime.root.earlier else None
     for (name, value), new, old in zip(found, now, saved[0] if saved else (), strict=False):
-        if new != old and not _is_credential(runtime, value) and (key := f"key.{old[:6]}") not in runtime.settled:
+        if new != old and not _is_credential(runtime, value) and (key := f"key.{name.lower()}") not in runtime.settled:
             reason = (
                 f"{step.shown} now has another `{name}` than it had in the run. If that is a credential which has "
                 "been replaced, settle this as not done. If it is data, restore the script and its inputs, and resume."
