@@ -35,7 +35,8 @@ of the same script that has sent nothing and is of lower rank. Only the last opt
 | Send lower ranks to the back as a higher one asks | Kept. All nine reproductions end. It needs no change of protocol, since a script's messages arrive in order. |
 
 It costs two messages for each waiting tool at each request, so only 32 tasks ask at a time. The script cannot tell whether its request
-will have to wait, so a tool may lose a slot needlessly. A sync tool takes one again before it sends. An async one asks, and cannot wait.
+will have to wait, so a tool may lose a slot needlessly. A sync tool takes one again before it sends. A task cannot wait at a socket,
+and at first that put 11 calls at a quota of 4. So a task that may yet use one gives way only after 2 s.
 
 ## What cannot be had
 

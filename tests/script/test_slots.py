@@ -67,6 +67,20 @@ def run(scripts, box, source, slots):
 
 
 CROWDS = {
+    "commands in tasks' threads, beside requests": """
+        @tool(quota="box")
+        async def job():
+            await asyncio.sleep(0.2)
+            return (await asyncio.to_thread(subprocess.run, WORK, capture_output=True)).stdout.count(b"\\n")
+
+        async def main():
+            jobs = asyncio.gather(*(job() for _ in range(4)))
+            for _ in range(4):
+                await asyncio.sleep(0.1), await asyncio.to_thread(ask)
+            print(sum(await jobs))
+
+        asyncio.run(main())
+    """,
     "a tool's own threads": """
         @tool(quota="box")
         def job():
@@ -179,6 +193,9 @@ TASKS = """
 
         limit = asyncio.Semaphore()
 
+        async def command():
+            await (await asyncio.create_subprocess_exec("sleep", "0.2")).wait()
+
         async def in_turn(*steps):
             async with limit:
                 return [await step() for step in steps]
@@ -206,6 +223,22 @@ NESTED = {
             print(len(await asyncio.gather(*jobs)))
 
         asyncio.run(main())
+    """,
+    "in a command behind a semaphore": TASKS.format(
+        "len(await in_turn(lambda: client.get(URL + '/quick'), lambda: asyncio.sleep(0.5), command))", ""
+    ),
+    "behind a semaphore, after a command": TASKS.format(
+        "len([await client.get(URL), await command(), await in_turn(*[lambda: client.get(URL)] * 2)])", ""
+    ),
+    "in a thread's command behind a lock": """
+        limit = __import__("threading").Lock()
+
+        @tool(quota="box")
+        def job(n):
+            with limit:
+                return ask(), time.sleep(0.5), subprocess.run(["true"]).returncode
+
+        print(len(list(ThreadPoolExecutor(3).map(job, range(3)))))
     """,
     "behind a lock": """
         limit = __import__("threading").Lock()

@@ -312,6 +312,12 @@ class Response:
         self._settled()
         self._ask(call, direct)
 
+    def _going_first(self, quota: str | None) -> Any:
+        if quota not in lines:
+            return nullcontext()
+        key = self._step.key
+        return lines[quota].going_first(lambda: key in idle_slots.responses and not (self._inbox or self._taken))
+
     def _ask(self, call: Call, direct: Callable[[], Exchange]) -> None:
         runtime, request, key = self._runtime, self._request, self._step.key
         relayed = request.portable and not (runtime.settings.loopback_is_remote and is_loopback(request))
@@ -338,7 +344,7 @@ class Response:
             with self._lock:
                 if not self._is_given_up:
                     self._is_needed, runtime.link.inboxes[key], runtime.in_flight[key] = True, self._inbox, need.call_id
-                    with lines[call.quota].going_first() if call.quota in lines else nullcontext():
+                    with self._going_first(call.quota):
                         runtime.link_after_trail(need)
             with idle_slots.wanted(call.quota):
                 self._wait()

@@ -2,6 +2,7 @@
 
 from __future__ import annotations
 
+from contextlib import ExitStack
 from functools import wraps
 
 from lookahead.core.marks import without_runtime_frames
@@ -18,11 +19,19 @@ if TYPE_CHECKING:
 def install(runtime: Runtime, base_events: Any) -> None:
     def after_slot(plain: Any) -> Any:
         @wraps(plain)
-        async def start(*args: Any, **kwargs: Any) -> Any:
+        async def start(loop: Any, /, *args: Any, **kwargs: Any) -> Any:
+            body = None if runtime.detached else runtime.scope.get().body
             try:
-                if not runtime.detached and (body := runtime.scope.get().body) and body.state != ENDED:
+                if not body or body.state == ENDED:
+                    return await plain(loop, *args, **kwargs)
+                with ExitStack() as stack:
+                    stack.callback(body.command_ended)
                     await await_out(body.await_slot())
-                return await plain(*args, **kwargs)
+                    transport, protocol = await plain(loop, *args, **kwargs)
+                    if transport.get_returncode() is None:
+                        transport._exit_waiters.append(ended := loop.create_future())
+                        ended.add_done_callback(lambda _, later=stack.pop_all(): later.close())  # noqa: B008
+                    return transport, protocol
             except BaseException as error:
                 error.__traceback__ = without_runtime_frames(error.__traceback__)
                 raise

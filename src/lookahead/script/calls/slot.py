@@ -16,6 +16,9 @@ from lookahead.script.journal import values
 
 TYPE_CHECKING = False
 if TYPE_CHECKING:
+    from collections.abc import Callable
+
+    from lookahead.script.calls.tools import Habits
     from lookahead.script.interfaces import Runtime
 
 # Seconds for which a generator may be left alone: in all while a call waits, and otherwise at a stretch.
@@ -24,8 +27,8 @@ _LOOK = 0.05
 
 
 class Slot:
-    def __init__(self, runtime: Runtime, call: Call) -> None:
-        self._runtime, self._call = runtime, call
+    def __init__(self, runtime: Runtime, call: Call, habits: Habits, is_async: bool) -> None:
+        self._runtime, self._call, self._habits, self._is_async = runtime, call, habits, is_async
         self.key: str | None = None  # Under which it is held or asked for.
         self.request = ""  # The key of the tool's latest HTTP request, which has a slot of its own.
         self.has_sent = False  # The tool has reached a server in another way.
@@ -41,9 +44,9 @@ class Slot:
         self._runtime.link.inboxes[key] = deque()
         self._runtime.link.send(Need(key, self._call, None, reading=idle_slots.reading(self._call.quota)))
 
-    def line_up(self, name: str, rank: float, is_task: bool) -> None:
-        self._name, self.rank = name, rank
-        lines[self._call.quota].join(self, is_task)
+    def line_up(self, name: str, rank: float) -> None:
+        self._name, self.rank = name, inf if self.has_sent else rank
+        lines[self._call.quota].join(self, self._is_async)
 
     def send_need(self) -> None:
         """Each has its own key, since the grant of an earlier one may be on its way."""
@@ -59,6 +62,9 @@ class Slot:
             self._has_lost = True
         return self._hand_back(unused=True)
 
+    def gives_way_at_once(self) -> bool:
+        return not self._is_async or (self._habits.gives_way and not self._habits.has_strayed)
+
     def give_way(self) -> None:
         self.was_taken = True
         self.release(for_request=True)
@@ -66,7 +72,7 @@ class Slot:
     def begin(self) -> None:
         """It waits no longer."""
         with (line := lines[self._call.quota]).lock:
-            line.holders[self] = None
+            line.holders[self] = monotonic()
             line.stop_waiting(self)
 
     def is_granted(self) -> bool:
@@ -92,6 +98,7 @@ class Slot:
 
     def release(self, error: str = "", for_request: bool = False) -> None:
         """A tool's requests count against a rate, and its slot only if it has sent something before them."""
+        self._habits.gives_way |= for_request and bool(self.key)
         unused = bool(self.request) or (for_request and not self.has_sent)
         if not self._name:
             return self._hand_back(error, unused)
@@ -118,8 +125,11 @@ class Slot:
 
     def _start_watching(self) -> None:
         if self._watching.acquire(blocking=False):
-            with self._runtime.audit:
-                origin.start_relay(self._watch)
+            self.start_thread(self._watch)
+
+    def start_thread(self, work: Callable[[], None]) -> None:
+        with self._runtime.audit:
+            origin.start_relay(work)
 
     def _watch(self) -> None:
         """A call that waits, here or in a worker, may be the very one that the generator's reader is waiting for."""

@@ -2,7 +2,9 @@
 
 A tool may wait for anything, such as a semaphore or a client's connection, whose holder needs a slot to go on. So no
 call waits behind one of lower rank that has sent nothing yet. That one gives its slot up, or goes to the back. A
-request has the highest rank, and a tool's rank grows with the number of tools that it is inside.
+request has the highest rank, as has a tool that is about to send. Another's grows with the number of tools it is in.
+
+A task cannot wait for a slot as it writes to a socket. So one that may yet do so gives its slot up only after a while.
 """
 
 from __future__ import annotations
@@ -11,12 +13,13 @@ from collections import defaultdict
 from contextlib import contextmanager
 from itertools import islice
 from math import inf
+from time import monotonic
 
-from lookahead.core.threads import RLock
+from lookahead.core.threads import RLock, pause
 
 TYPE_CHECKING = False
 if TYPE_CHECKING:
-    from collections.abc import Iterator
+    from collections.abc import Callable, Iterator
     from typing import Protocol
 
     class Slot(Protocol):
@@ -24,18 +27,22 @@ if TYPE_CHECKING:
         rank: float
         has_sent: bool
 
+        def gives_way_at_once(self) -> bool: ...
+        def start_thread(self, work: Callable[[], None]) -> None: ...
         def send_need(self) -> None: ...
         def step_back(self) -> None: ...
         def give_way(self) -> None: ...
 
 
 _MOST_ASKING = 32  # Of the tasks that have yet to begin, since each request sends them to the back.
+_PATIENCE, _LOOK = 2.0, 0.1
 
 
 class Line:
     def __init__(self) -> None:
         self.lock = RLock()
-        self.holders: dict[Slot, None] = {}
+        self.holders: dict[Slot, float] = {}  # Since when each has had its slot.
+        self._behind: list[tuple[float, float, Callable[[], object]]] = []  # Calls that have spared one: see `_watch`.
         self._tasks: dict[Slot, None] = {}  # Those that wait, and are inside no tool.
         self._others: dict[Slot, None] = {}
         self._passing = 0
@@ -44,7 +51,7 @@ class Line:
         return slot in self._tasks or slot in self._others
 
     def join(self, slot: Slot, is_task: bool) -> None:
-        with self.lock, self.going_first(slot.rank):
+        with self.lock, self.going_first(lambda: self.has(slot), slot.rank):
             (self._tasks if is_task and not slot.rank else self._others)[slot] = None
 
     def stop_waiting(self, slot: Slot) -> None:
@@ -55,8 +62,8 @@ class Line:
                 self._ask()
 
     @contextmanager
-    def going_first(self, rank: float = inf) -> Iterator[None]:
-        """Around the asking for a slot."""
+    def going_first(self, may_wait: Callable[[], object], rank: float = inf) -> Iterator[None]:
+        """Around the asking for a slot. `may_wait` says later whether the call may still be without one."""
         try:
             with self.lock:
                 self._passing += 1
@@ -66,13 +73,30 @@ class Line:
                 for slot in list(self.holders) if rank else ():
                     if slot.has_sent:
                         del self.holders[slot]
-                    elif slot.rank < rank:
+                    elif slot.rank < rank and slot.gives_way_at_once():
                         slot.give_way()
+                if spared := rank and next((slot for slot in self.holders if slot.rank < rank), None):
+                    self._behind.append((monotonic(), rank, may_wait))
+                    if len(self._behind) == 1:
+                        spared.start_thread(self._watch)
             yield
         finally:
             with self.lock:
                 self._passing -= 1
                 self._ask()
+
+    def _watch(self) -> None:
+        while True:
+            pause(_LOOK)
+            with self.lock:
+                long_ago = monotonic() - _PATIENCE
+                self._behind = [one for one in self._behind if one[2]()]
+                highest = max((rank for since, rank, _ in self._behind if since < long_ago), default=0)
+                for slot, since in list(self.holders.items()):
+                    if since < long_ago and slot.rank < highest and not slot.has_sent:
+                        slot.give_way()
+                if not self._behind:
+                    return
 
     def _front(self) -> list[Slot]:
         return [*self._others, *islice(self._tasks, _MOST_ASKING)]
