@@ -15,7 +15,8 @@ of a stall before it is over, which a paused gateway cannot give. So the timer a
 
 **Threads and alarms.** Nearly every timed wait of a thread is one on a `Condition`, so that is where the question is asked, with
 `join` and the script's locks. Polling by further calls of `wait` could lose a notice between two of them, so the extension has a waiter
-of its own. An alarm cannot wait in its handler, since the answer has to be read by the same thread: it ticks until the gateway answers.
+of its own. The first version let the script go on while the question was out, and that lost alarms with no fault: a script cleared its
+timer before the answer came. Now the timer's thread waits, and the gateway says either yes or how much longer.
 The question used to be asked only with a side effect's request out. That missed a tool that had made its side effect and was reading.
 uvloop was listed as open, but a test showed that it already waited.
 

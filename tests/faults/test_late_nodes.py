@@ -437,6 +437,7 @@ def test_a_scripts_own_timeout_runs_out_for_a_server_that_is_silent(clustered):
         wait_until(lambda run=run: "over" in run.seen(), 120, f"the timeout by {name}")
     wait_until(lambda: (clustered.scripts.sim.release(), all(r.process.poll() is not None for r in runs.values()))[1])
     assert {name: run.finish() for name, run in runs.items()} == dict.fromkeys(runs, "timed out\n")
+    assert "no result for \n" not in runs["asyncio"].cli("verify").stdout  # Its question to the gateway is no call.
 
 
 @pytest.mark.xfail(reason="the clocks run on through a stall")

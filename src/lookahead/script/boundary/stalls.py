@@ -2,6 +2,7 @@
 
 The server may have answered long ago, and a script that timed out would send the request again. So such a timer asks
 the gateway first, and goes off only once the run has been served without a break for the timer's whole length.
+The timer's thread waits for the answer. If it went on, it could do what Python's timeout would have kept it from.
 """
 
 from __future__ import annotations
@@ -13,8 +14,9 @@ from itertools import count
 from time import monotonic
 
 from lookahead.core.marks import without_runtime_frames
-from lookahead.core.messages import CALM, Call, Leave, Need
+from lookahead.core.messages import CALM, Call, Leave, Need, Part
 from lookahead.core.threads import Local, allocate_lock, are_green
+from lookahead.script.origin import is_users
 from lookahead.script.patches import wrap
 
 TYPE_CHECKING = False
@@ -26,8 +28,7 @@ if TYPE_CHECKING:
 
 _TIMEOUTS = frozenset({"Timeout._on_timeout", "_release_waiter", "TimeoutHandle.__call__", "CancelScope._timeout"})
 """What asyncio, aiohttp and anyio call when one runs out."""
-_POLL_SECONDS = 0.005
-_TICK_SECONDS = 0.02
+_MOMENT = 0.001
 _TRUSTED_SECONDS = 0.5  # For so long an answer holds for other timers too, so a loop of short waits seldom asks.
 _NEVER = float("inf")
 _numbers = count()
@@ -49,57 +50,41 @@ def is_in_doubt(runtime: Any, seconds: float) -> bool:
     return bool(link.waiting or runtime.in_flight) or link.waited_long_at > now - seconds
 
 
-class _Question:
-    def __init__(self, runtime: Any, seconds: float) -> None:
-        self._runtime, self._seconds = runtime, seconds
-        self._key = f"{CALM}{round(min(seconds, 1e6) * 1000)}.{next(_numbers)}"
-        self._inbox: deque[Any] = deque()
-        runtime.link.inboxes[self._key] = self._inbox
-        runtime.link.send(Need(self._key, Call("", None, ""), None))
-
-    def is_answered(self) -> bool:
-        global _calm
-        if not (self._runtime.detached or self._inbox):
-            self._runtime.link.poll()
-        if self._inbox:
-            _calm = monotonic(), self._seconds
-        return self._runtime.detached or bool(self._inbox)
-
-    def close(self) -> None:
-        if self._runtime.link.inboxes.pop(self._key, None) is not None and not self._runtime.detached:
-            self._runtime.link.send(Leave(self._key))
+def time_owed(runtime: Any, seconds: float) -> float:
+    """For how much longer a timer of this length has to run, now that it has run out. It waits out any stall."""
+    global _calm
+    if not is_in_doubt(runtime, seconds):
+        return 0.0
+    link, key = runtime.link, f"{CALM}{round(min(seconds, 1e6) * 1000)}.{next(_numbers)}"
+    inbox: deque[Any] = deque()
+    link.inboxes[key] = inbox
+    try:
+        link.send(Need(key, Call("", None, ""), None))
+        link.wait(lambda: inbox or runtime.detached)
+    finally:
+        del link.inboxes[key]
+        link.awaited.discard(key)
+        if not runtime.detached:
+            link.send(Leave(key))
+    if inbox and type(inbox[0]) is Part:
+        return float(inbox[0].data)
+    _calm = monotonic(), seconds
+    return 0.0
 
 
 def go_off(runtime: Any, loop: Any, seconds: float, is_off: Callable[[], bool], act: Callable[[], object]) -> None:
     """For a timeout in an event loop."""
-    if not is_in_doubt(runtime, seconds):
-        act()
-        return
-    question = _Question(runtime, seconds)
-
-    def look() -> None:
-        if not (is_off() or question.is_answered()):
-            loop.call_later(_POLL_SECONDS, look)
-            return
-        question.close()
-        if not is_off():
-            act()
-
-    look()
+    if not is_off():
+        owed = time_owed(runtime, seconds)
+        loop.call_later(owed, go_off, runtime, loop, seconds, is_off, act) if owed else act()
 
 
 def outwait(runtime: Any, seconds: float, wait: Callable[[float], object]) -> bool:
-    """A thread's wait has run out. It goes on until `wait` succeeds, which gives True, or the gateway has answered."""
-    if are_green() or not is_in_doubt(runtime, seconds):
-        return False
-    question = _Question(runtime, seconds)
-    try:
-        while not wait(_POLL_SECONDS):
-            if question.is_answered():
-                return False
-        return True
-    finally:
-        question.close()
+    """A thread's wait has run out. It goes on for the time that it is owed, and gives True if `wait` succeeds."""
+    while not are_green() and (owed := time_owed(runtime, seconds)):
+        if wait(owed):
+            return True
+    return False
 
 
 def hold_threads(runtime: Any, threading: Any) -> None:
@@ -118,7 +103,7 @@ def hold_threads(runtime: Any, threading: Any) -> None:
         condition._waiters.append(waiter)
         state = condition._release_save()
         try:
-            return outwait(runtime, seconds, lambda more: waiter.acquire(True, more))
+            return outwait(runtime, seconds, lambda more: waiter.acquire(True, more)) or waiter.acquire(False)
         finally:
             condition._acquire_restore(state)
             with suppress(ValueError):
@@ -134,54 +119,37 @@ def hold_threads(runtime: Any, threading: Any) -> None:
 
 
 class Alarm:
-    """The script's timer, if it rings once. While it waits for the gateway, it ticks unseen by the script."""
+    """The script's timer, if it rings once."""
 
     def __init__(self) -> None:
         self.seconds, self._due = 0.0, _NEVER
-        self._question: _Question | None = None
-        self.is_held = False
 
     def set(self, seconds: float, left: float | None = None) -> None:
         """Call before the timer is set or moved. With no `seconds`, it will not be held."""
-        self._due = _NEVER
-        if self.is_held:
-            _signal.setitimer(_signal.ITIMER_REAL, self.seconds)
-            self.is_held = False
-        question, self._question = self._question, None
-        if question:
-            question.close()
-        self.seconds = seconds
-        if seconds > 0:
-            self._due = monotonic() + (seconds if left is None else left)
+        self.seconds, self._due = seconds, monotonic() + (left or seconds) if seconds > 0 else _NEVER
 
     def rings(self, runtime: Any, frame: FrameType | None) -> bool:
         """A SIGALRM has come. Whether the script's handler is to hear of it."""
         if monotonic() < self._due:
-            return not self.is_held
-        if not self.is_held:
-            if not is_in_doubt(runtime, self.seconds):
-                self.set(0)
-                return True
-            self.is_held = True
-            _signal.setitimer(_signal.ITIMER_REAL, _TICK_SECONDS, _TICK_SECONDS)
-        if _is_amid_message(frame):
-            return False
-        self._question = self._question or _Question(runtime, self.seconds)
-        if is_over := self._question.is_answered():
-            self.set(0)
-            _signal.setitimer(_signal.ITIMER_REAL, 0)
-        return is_over
+            return True
+        self._due = _NEVER
+        if not is_in_doubt(runtime, self.seconds):
+            return True
+        if frame and "pause" in frame.f_code.co_names and is_users(frame.f_code.co_filename):
+            return True  # `signal.pause` is over, whether or not a handler runs.
+        if owed := _MOMENT if _is_amid_message(frame) else time_owed(runtime, self.seconds):
+            self.set(self.seconds, owed)
+            _signal.setitimer(_signal.ITIMER_REAL, owed)
+        return not owed
 
 
 alarm = Alarm()
 
 
 def _is_amid_message(frame: FrameType | None) -> bool:
-    """Whether a signal has found the main thread sending or reading, or at work on the signal before it."""
+    """Whether a signal has found the main thread sending or reading."""
     while frame:
         module, function = frame.f_globals.get("__name__"), frame.f_code.co_qualname
-        if module == __name__ and function.startswith("Alarm."):
-            return True
         if module == "lookahead.script.link" and function in ("Link.queue", "Link.push", "Link._receive"):
             return True
         frame = frame.f_back

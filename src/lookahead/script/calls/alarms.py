@@ -68,7 +68,6 @@ def follow(runtime: Any, place: object) -> None:
         runtime.note(kind, tuple(signals.heard.items()))
     scope.heard = dict(signals.heard)
     if now := getitimer(ITIMER_REAL)[0]:
-        now = stalls.alarm.seconds if stalls.alarm.is_held else now
         left = runtime.recorded(f"alarm left.{place}", lambda: now)
         if left != now:
             stalls.alarm.set(stalls.alarm.seconds, left)

@@ -1,0 +1,33 @@
+"""A timer that has run out, with a gateway whose answer takes a wait."""
+
+from types import SimpleNamespace
+from unittest.mock import Mock
+
+import pytest
+
+from lookahead.core.messages import Granted, Part
+from lookahead.script.boundary import stalls
+
+
+@pytest.fixture(params=[0, 7], ids=["calm", "after a stall"])
+def runtime(request, monkeypatch):
+    def wait(ready):
+        for key, inbox in link.inboxes.items():
+            inbox.append(Part(key, 0, b"%f" % request.param, True) if request.param else Granted(key))
+
+    link = Mock(inboxes={}, waiting=[0], wait=wait)
+    monkeypatch.setattr(stalls, "_calm", (float("-inf"), 0))
+    monkeypatch.setattr(stalls, "_signal", Mock())
+    return SimpleNamespace(link=link, local=False, detached=False, owed=request.param)
+
+
+def test_an_alarm_rings_or_is_set_again_before_the_script_goes_on(runtime):
+    (alarm := stalls.Alarm()).set(10, left=-1)
+    assert alarm.rings(runtime, None) == (not runtime.owed)
+    assert [call.args[1] for call in stalls._signal.setitimer.call_args_list] == [7] * bool(runtime.owed)
+
+
+def test_a_timeout_goes_off_or_is_set_again_before_its_loop_goes_on(runtime):
+    stalls.go_off(runtime, loop := Mock(), 10, bool, act := Mock())
+    assert act.called == (not runtime.owed)
+    assert [call.args[0] for call in loop.call_later.call_args_list] == [7] * bool(runtime.owed)
