@@ -1264,11 +1264,22 @@ def test_a_folder_that_nothing_has_touched_keeps_its_time_on_a_cluster(scripts, 
     assert submit(scripts, cluster, tmp_path, source).stdout == "True\n"
 
 
-def test_a_file_that_a_thread_has_renamed_is_rebuilt_though_a_command_used_its_name_again(scripts, cluster, tmp_path):
-    source = """
-def job():
-    add("draft", "one"), os.replace("draft", "kept"), time.sleep(0.1), os.system("echo two > draft")
+KEEPINGS = [
+    'os.mkdir("b"), os.replace("a/draft", "b/draft")',
+    'os.rename("a", "b"), os.mkdir("a")',
+    'os.mkdir("b"), os.link("a/draft", "b/draft")',
+]
 
-elsewhere(job), call(2), print(subprocess.getoutput("cat kept draft").split())
+
+@pytest.mark.parametrize("keeping", KEEPINGS)
+def test_a_file_that_a_thread_has_renamed_is_rebuilt_though_a_command_used_its_name_again(
+    scripts, cluster, tmp_path, keeping
+):
+    source = f"""
+def job():
+    os.mkdir("a"), add("a/draft", "one"), {keeping}
+    time.sleep(0.1), os.system("rm -f a/draft; echo two > a/draft")
+
+elsewhere(job), call(2), print(subprocess.getoutput("cat b/draft a/draft").split())
 """
     assert submit(scripts, cluster, tmp_path, source).stdout == "['one', 'two']\n"

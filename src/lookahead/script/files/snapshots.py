@@ -15,6 +15,7 @@ from contextlib import suppress
 from lookahead.core.messages import MAX_RESULT
 from lookahead.script.files import notes, raw, trees
 from lookahead.script.files.contents import RECENT
+from lookahead.script.files.earlier import OPERATION
 
 TYPE_CHECKING = False
 if TYPE_CHECKING:
@@ -39,6 +40,7 @@ class Snapshots:
             for short in [one[1] for one in changes if one[0] != _MIXED]:
                 self._with.setdefault(short, []).append(at)
         self._folders = {one[1] for _, all in self._saved for one in all if stat.S_ISDIR(one[2])}
+        self._has_links = any(key[OPERATION] == "link" for key, _ in recorder.earlier.changes)
         self.count = len(self._saved)
         self.databases: set[str] = set()  # Those to which the script has connected.
         self.is_stale = True  # The script may have changed something since the last listing.
@@ -110,12 +112,14 @@ class Snapshots:
         """Whether a snapshot after the first `count` has this path, so that replay need not change it.
 
         One that is yet to be applied does not do for a folder, which it may have without the script's files, or for a
-        file that the script may first rename.
+        file that the script may first link to, or rename by itself or with its folder.
         """
         short = self._recorder.short(path)
         if self.has_replaced(path, count):
             return short not in self._folders or not os.path.isdir(path)
-        is_needed = short in self._folders or self._recorder.earlier.removals[short] > 0
+        parts, earlier = short.split("/"), self._recorder.earlier
+        is_needed = short in self._folders or self._has_links
+        is_needed |= any(earlier.removals["/".join(parts[: at + 1])] > 0 for at in range(len(parts)))
         return not is_needed and self._with.get(short, [-1])[-1] >= count
 
     def has_replaced(self, path: str, count: int) -> bool:
