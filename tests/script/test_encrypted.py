@@ -79,6 +79,8 @@ ROTATIONS = [
     ("api_token.txt", "{}\n"),
     ("secrets/database", "{}"),
     (".env", "MODEL=small\nSERVICE_KEY={}\nDATABASE_URL=postgres://me:{}@host/db\n"),
+    (".env", "DB_PWD={}\n"),
+    ("token.json", '{{"access_token": "same", "issued_at": "{}"}}'),
     (".netrc", "machine host login me password {}"),
     ("token.json", '{{"access_token": "{}", "expiry": "{}", "scope": "read"}}'),
     ("tls.pem", "-----BEGIN KEY-----\n{}\n-----END KEY-----"),

@@ -146,6 +146,20 @@ db.execute("create table log (n, at default (julianday()))"), db.execute("insert
 db.execute("select at * 2 from log").fetchall(), db.execute("select id from jobs order by random()").fetchall()
 pause(), crash()
 """,
+    "named values of other kinds": """
+import collections
+db.execute("insert into jobs (kind, item) values (:a, :b)", collections.Counter("aaa")), pause(), crash()
+""",
+    "a blob that is only read": """
+print(db.blobopen("jobs", "item", 1).read()), pause(), crash(), print(*db.execute("select 'changes()'"))
+""",
+    "the first row of a large sorted query, many times": """
+db.executemany("insert into jobs (item) values (?)", [("x" * 2000,)] * 5000)
+for n in range(20):
+    job = db.execute("select id, item from jobs where done is null order by item, id").fetchone()
+    db.execute("update jobs set done = 1 where id = ?", job[:1]), db.commit()
+pause(), crash(), db.execute("update jobs set item = 0")
+""",
     "a function in an open transaction": """
 numbers = iter(range(99))
 db.create_function("next", 0, lambda: next(numbers))
@@ -224,7 +238,7 @@ LOST_STATE = {
     " delete from jobs; commit",
     "random values": "create temp table sample as select id from jobs order by random() limit 3",
     "count the changes": "db.execute('delete from jobs'), db.commit()",
-    "open a blob": "db.blobopen('jobs', 'item', 1).close()",
+    "open a blob": "db.blobopen('jobs', 'item', 1).write(b'new')",
 }
 
 

@@ -22,7 +22,8 @@ _ONE_WORD = rb"\s*(?![\d.]+\s*$)(?![A-Z_]+=)[^\s{\[]\S*\s*"  # And no number, va
 _SECRETS = (
     rb"(?s)-----BEGIN .*-----END ",
     rb"(?<=:)[^\s:/@]+(?=@)",  # The password in a URL.
-    rb"""(?i)(?:token(?!s)|secret|pass(?:w|\b)|(?:api|access|private)[_-]?key|_key(?=\s*=)|expir)\w*+["']?[ :=]+"""
+    rb"""(?i)(?:token(?!s)|secret|passw|(?:api|access|private)[_-]?key|_key(?=\s*=)|expir"""
+    rb"""|(?:pass|pwd?|auth|_at|_on|refresh)\b)\w*+["']?[ :=]+"""
     rb"""(?:"[^"\n]*"|[^\s,]*)""",
     rb"(?<![\w+/.=-])(?=[\w+/.-]*\d)(?=[\w+/.-]*[a-zA-Z])[\w+/.-]{16,}=*",
 )
@@ -54,7 +55,8 @@ def outline(path: str) -> tuple[int, ...]:
         for pattern in _SECRETS:
             data = re.sub(pattern, b"*", data)
         if re.search(r"\.env(\.\w+)?$", path):
-            return tuple(crc32(line) for line in map(bytes.strip, data.splitlines()) if line[:1] not in b"#")
+            lines = (line.strip().removeprefix(b"export ").translate(None, b"'\"") for line in data.splitlines())
+            return tuple(crc32(line) for line in lines if line[:1] not in b"#")
         return (crc32(data.strip()),)
     return (-1,)
 
