@@ -7,4 +7,4 @@
   versions were considered: they do not show a delete. It is left out under MySQL's autocommit, where it would change
   `ROW_COUNT()`, and while another connection has uncommitted writes, for whose locks it might wait.
 - **Test:** `tests/script/test_databases.py`: a script that changed what it read under a lock, and another holder's change.
-- **Cost:** Only under such a lock: three rounds of reads, and then at most 0.5 s and 4% of the time.
+- **Cost:** Only under such a lock: one round of reads, and then at most 0.5 s and 4% of the time.

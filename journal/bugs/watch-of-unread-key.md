@@ -3,6 +3,6 @@
 - **Found by:** A model that tested the connectors
 - **How it showed:** The resumed transaction overwrote a person's edit, where Python raises `WatchError`.
 - **Cause:** Only the script's own reads were compared.
-- **Fix:** A digest of each key's `DUMP` is saved with the `WATCH`, and compared.
+- **Fix:** A digest of each key is saved with the `WATCH`, and compared.
 - **Test:** `tests/script/test_clients.py`: a watch covers a key that the script has not read.
-- **Cost:** One `DUMP` for each watched key, in every run.
+- **Cost:** See [the first try's](watch-dumps-key.md).

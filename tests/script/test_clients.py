@@ -119,6 +119,53 @@ def test_a_watch_covers_a_key_that_the_script_has_not_read(attempts, cache):
     assert attempts.run(env=env).code == 0 and cache.get("n") == b"2"
 
 
+FILLS = {
+    "hash": lambda cache, n: cache.hset("k", str(n), 1),
+    "set": lambda cache, n: cache.sadd("k", f"m{n}"),
+    "zset": lambda cache, n: cache.zadd("k", {n: n}),
+    "list": lambda cache, n: cache.rpush("k", n),
+    "stream": lambda cache, n: cache.xadd("k", {"n": n}),
+}
+
+
+@pytest.mark.parametrize(
+    ("kind", "size", "read", "code"),
+    [*((kind, 1030, "", 0) for kind in FILLS), ("hash", 2001, "", 75), ("hash", 2001, "pipe.hgetall('k')", 0)],
+)
+def test_a_watched_key_of_any_kind_is_checked_by_its_content(attempts, cache, kind, size, read, code):
+    source = f"""
+    import redis
+    (pipe := redis.Redis("127.0.0.1", PORT).pipeline()).watch("k"), {read}
+    stop(1), pipe.ping(), stop(2)
+    pipe.multi(), pipe.set("n", 2).execute()
+    """
+    attempts.write(HEAD + textwrap.dedent(source))
+    env = {"PORT": str(cache.port)}
+    for n in range(size):
+        FILLS[kind](cache, n)
+    assert attempts.run(env=env | {"CRASH": "1"}).code == -9
+    for n in range(size * (kind == "hash")):  # Reads move a hash's fields about.
+        cache.hget("k", str(n))
+    assert attempts.run(env=env | {"CRASH": "2"}).code == (code or -9)
+    FILLS[kind](cache, size)
+    assert attempts.run(env=env).code == 75 and not cache.exists("n")
+
+
+def test_a_grpc_stream_that_fails_to_begin_fails_alike_on_replay(attempts):
+    source = """
+    import grpc
+    (channel := grpc.insecure_channel(f"127.0.0.1:{PORT}")).unary_unary("/test/add")(b"a")
+    for spell in [channel.unary_stream("/test/spell", serialize) for serialize in (int, bytes)]:
+        try:
+            spell(b"a")
+        except (grpc.RpcError, ValueError) as error:
+            print(type(error)), channel.close()
+    stop()
+    """
+    with grpc_server() as (port, heard):
+        resume(attempts, port, source, [""], emptied(heard))
+
+
 def test_a_grpc_stream_ends_at_a_response_that_cannot_be_read(attempts):
     source = """
     import grpc

@@ -1298,3 +1298,33 @@ def test_a_mysql_snapshot_does_not_show_what_changed_while_the_run_was_down(tria
     run.crash()
     run.sql(f"insert into {run.env['NAME']}.t (n) values (5)")
     assert run.attempts.run(env=run.env).stdout != "1\n"
+
+
+def test_a_read_under_a_lock_is_not_made_again_if_it_may_have_an_effect(trial):
+    source = """
+    (db := connect()).execute("create sequence s; create view ticket as select nextval('s') as n")
+    db.execute("select pg_advisory_lock(hashtext(%s))", [NAME])
+    for _ in range(3):
+        row = db.execute("select ticket.n from ticket left join t on false").fetchone()
+        db.execute("insert into t values (%s)", row), db.commit()
+    """
+    run = trial("psycopg", source)
+    run.attempts.finish(env=run.env)
+    assert run.rows() == [1, 2, 3]
+
+
+@pytest.mark.parametrize("change", ["Path('new').write_text('2'), os.replace('new', 'n')", "os.system('echo 2 >> n')"])
+@pytest.mark.parametrize("order", ["{}; stop()", "stop(); {}"])
+def test_a_file_that_the_script_changed_under_a_lock_does_not_park(trial, change, order):
+    source = f"""
+    from pathlib import Path
+    (db := connect()).execute("select 1 from t for update")
+    n = int(Path("n").read_text())
+    {order.format(change)}
+    db.execute("insert into t values (%s)", [n]), db.commit()
+    """
+    run = trial("psycopg", source)
+    (run.attempts.cwd / "n").write_text("1")
+    run.crash()
+    run.attempts.finish(env=run.env)
+    assert run.rows() == [1]

@@ -26,7 +26,9 @@ class Owed(NamedTuple):
 
 def _summary(outcome: Outcome) -> bytes:
     """An error is told by its class alone, since its text may name the connection."""
-    value = sorted(outcome.value, key=repr) if type(outcome.value) is set else outcome.value
+    value = outcome.value
+    if type(value) in (set, dict):  # Redis gives these in any order.
+        value = sorted(value.items() if type(value) is dict else value, key=repr)
     return values.digest(type(outcome.error).__name__ if outcome.error else (value,))
 
 
