@@ -113,3 +113,55 @@ asyncio.run(main())
     interrupt(attempts, source)
     attempts.finish()
     assert attempts.notes() == ["job"]
+
+
+ELSEWHERE = {
+    "a generator": """
+def steps():
+    try:
+        yield from (ask, lambda: post("work"))
+    finally:
+        post("last")
+def main():
+    for step in steps():
+        step()
+main()
+""",
+    "an inner handler": """
+try:
+    ask(), post("work")
+finally:
+    try:
+        int("")
+    except ValueError:
+        post("last")
+""",
+    "a tool": """
+@tool
+def job():
+    try:
+        ask(), post("work")
+    finally:
+        post("last")
+job()
+""",
+    "a task's request": """
+import httpx
+async def main():
+    async with httpx.AsyncClient(timeout=None) as client:
+        tell = lambda text: client.post(os.environ["AGENT_URL"] + "/tools/notify", json={"channel": "a", "text": text})
+        try:
+            await tell("first"), stop(), await asyncio.sleep(0), await tell("work"), post("work")
+        finally:
+            await tell("last"), post("last")
+asyncio.run(main())
+""",
+}
+
+
+@pytest.mark.parametrize("name", ELSEWHERE)
+def test_so_do_those_made_elsewhere(attempts, name):
+    interrupt(attempts, ELSEWHERE[name])
+    outcome = attempts.run()
+    assert outcome.code == 75 and "as Ctrl-C stopped it" in outcome.stderr
+    assert attempts.settle("--not-done").code == 0 and attempts.notes() == ["last", "work", "last"]

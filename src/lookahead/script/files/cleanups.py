@@ -66,10 +66,10 @@ class CleanUp:
         if not (error or self._why or self.signal) or self._recorder.is_fresh or not self._is_main():
             return False
         why = self.signal or (INTERRUPTED if isinstance(error, KeyboardInterrupt) else FAILING if error else 0)
-        if self._why == FAILING and not (why == FAILING and self._error in _chain(error)):
+        if self._why == FAILING and not (why == FAILING and self._error in chain(error)):
             self._note(0)  # The script has handled that one.
         if why != self._why:
-            self._error = next(_chain(error), None)
+            self._error = next(chain(error), None)
             self._note(why)
         return bool(why)
 
@@ -142,7 +142,7 @@ class CleanUp:
     def finish(self, code: int) -> None:
         self.changed(*(path for path, left in self._after.items() if left is None))
         error = getattr(sys, "last_value", None)
-        if self._why == FAILING and (self.signal or (error and self._error not in _chain(error))):
+        if self._why == FAILING and (self.signal or (error and self._error not in chain(error))):
             self._note(0)
         if code or self.signal:
             self._recorder.add(notes.STOPPED, code < 0 or bool(self.signal))
@@ -240,7 +240,7 @@ def _rows(path: str) -> bytes | None:
     return None
 
 
-def _chain(error: BaseException | None) -> Iterator[tuple[int, type] | None]:
+def chain(error: BaseException | None) -> Iterator[tuple[int, type] | None]:
     """It, and those that were being handled when it was raised."""
     seen = set()
     while error and id(error) not in seen:

@@ -22,6 +22,7 @@ class Errand:
         self._runtime, self._become_task = runtime, runtime.strands.successor()
         self.owed: list[tuple[Any, bool, bool]] = []  # The waits that only the thread has ended so far.
         self._step, self._trips = 0, 0
+        runtime.last_steps.note_request()
 
     def take_over(self) -> None:
         self._become_task()
