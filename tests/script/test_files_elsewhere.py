@@ -402,3 +402,9 @@ def test_nor_without_a_file_that_a_command_names_by_a_variable_or_by_a_folder_ab
 def test_a_pickle_that_differs_on_replay_parks_the_run(run):
     _, found = run('put("new", pickle.dumps(len(posix.listdir(MARKS))), "ab"), call(0)', "0", code=75)
     assert found["new"] == pickle.dumps(0)
+
+
+def test_a_new_disk_that_has_the_old_ones_device_number_is_another_disk(run):
+    source = ANOTHER_DISK.replace("(len(posix.listdir(MARKS)),) * 2", "(7, len(posix.listdir(MARKS)))")
+    source += 'tool(os.system)(f"mkdir {AWAY}/clone"), call(0), think(1)'
+    assert "which is on another machine" in run(source, "0", code=75)[0].stderr
