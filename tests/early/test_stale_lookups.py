@@ -302,3 +302,11 @@ def test_no_lookup_is_sent_while_the_side_effect_in_which_the_snapshot_was_taken
     """
     world.run(source, held=False)
     assert next(one.path for one in world.log if one.path != "/ask") == "/act"
+
+
+def test_a_package_that_only_computes_keeps_lookups_early_wherever_it_is_installed(world, scripts):
+    folder = scripts.write(SAVE, "vendor/PIL/c_writer.py").parent
+    world.awaits = lambda: world.sent("/page")
+    head = f"sys.path.append({str(folder.parent)!r})\nfrom PIL import c_writer\nc_writer.load_client()\n"
+    world.run(head + "ask('first')\nlook('/page')")
+    assert len(world.sent("/page")) == 1

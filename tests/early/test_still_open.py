@@ -1,6 +1,9 @@
 """Bugs of early calls that are still open."""
 
+import subprocess
+
 import pytest
+from support.scripts import LOOKAHEAD
 
 pytestmark = pytest.mark.xfail(raises=AssertionError)
 
@@ -8,8 +11,15 @@ C_CODE = """
 import ctypes
 libc = ctypes.CDLL(None)
 
-def read(settings):
-    return libc.read(libc.open(settings["path"], 2048), ctypes.create_string_buffer(99), 99)
+def read():
+    return libc.read(libc.open(b"pipe", 2048), ctypes.create_string_buffer(99), 99)
+"""
+REFUSED = """
+import httpx, traceback
+try:
+    asyncio.run(httpx.AsyncClient().get(URL.replace("http:", "https:")))
+except httpx.ConnectError as error:
+    print([frame.name for frame in traceback.extract_tb(error.__traceback__)], type(error.__cause__.__context__))
 """
 
 
@@ -26,7 +36,7 @@ def test_a_lookup_waits_for_a_wait_in_c_that_is_over_at_once(world):
 
 def test_the_shadow_leaves_a_named_pipe_that_a_package_finds_by_itself(world, package):
     head = "os.mkfifo('pipe')\nos.write(os.open('pipe', os.O_RDWR), b'text')\n"
-    world.same(package + head + "ask('first')\nprint(c_code.read({'path': b'pipe'}))")
+    world.same(package + head + "ask('first')\nprint(c_code.read())")
 
 
 def test_lookups_keep_to_a_sleep_in_a_side_effects_bounded_poll(world):
@@ -54,7 +64,54 @@ def test_lookups_keep_to_a_sleep_in_a_side_effects_bounded_poll(world):
     [
         "import sqlite3; print(type(sqlite3.connect('a.db')) is sqlite3.Connection)",
         "open('a', 'w').close(); print(type(next(os.scandir('.'))) is os.DirEntry)",
+        "import traceback; print(len(traceback.extract_stack()))",
+        REFUSED,
     ],
 )
 def test_the_runtimes_stand_ins_do_not_show(world, fact):
     world.same("ask('first')\n" + fact)
+
+
+def test_a_childs_output_is_a_file_if_the_scripts_is(scripts, tmp_path):
+    script = scripts.write("import os\nos.system('test -f /dev/stdout && echo file || echo pipe')")
+    with open(tmp_path / "output", "w") as output:
+        subprocess.run([*LOOKAHEAD, "run", script], stdout=output, env=scripts.env("run"), timeout=240, check=True)
+    assert (tmp_path / "output").read_text() == "file\n"
+
+
+def test_a_profilers_hook_is_not_called_in_a_snapshot(world):
+    hook = "me = os.getpid()\nsys.setprofile(lambda *_: os.getpid() != me and open('seen', 'w').close())\n"
+    world.same(hook + "ask('first')\nprint(os.path.exists('seen'))")
+
+
+def test_a_lookup_sees_a_change_that_something_else_has_made(world):
+    world.answer = lambda request: request.path == "/state" and world.state.get("first", "too early")
+    world.awaits = lambda: world.sent("/state")
+    world.same("ask('first')\nprint(look('/state'))")
+
+
+def test_a_lookup_sees_a_change_that_a_tools_mark_leaves_out(world):
+    world.answer = lambda request: request.path == "/state" and str(len(world.sent("/act")))
+    world.awaits = lambda: world.sent("/state")
+    world.same("ask('first')\ntool(writes='other')(http)('/act', 1)\nprint(look('/state'))")
+
+
+def test_a_resume_does_not_ask_again_what_a_tools_worker_has_consumed(scripts, tmp_path):
+    script = scripts.write("""
+        import os
+        from agent_tools import ask
+        from lookahead import tool
+
+        @tool(prefetch=True)
+        def fetch():
+            if not (child := os.fork()):
+                ask("a question"), os._exit(0)
+            os.waitpid(child, 0)
+            if "CRASH" in os.environ:
+                os.kill(os.getpid(), 9)
+
+        fetch()
+    """)
+    first = scripts.ahead(script, options=["--run-id", "r"], env={"CRASH": ""})
+    scripts.ahead(script, options=["--run-id", "r"], run=first.run, cwd=first.cwd)
+    assert len(scripts.sim.log(first.run)) == 1

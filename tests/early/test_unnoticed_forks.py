@@ -156,3 +156,19 @@ def test_a_snapshot_leaves_no_trace(world, case):
 def test_an_audit_hook_hears_no_fork(world):
     hook = "sys.addaudithook(lambda event, args: event == 'os.fork' and print(event))\n"
     world.same(hook + "ask('first'), look('/stream'), look('/stream')", held=False)
+
+
+@pytest.mark.parametrize("given", ["{'path': 'pipe'}", "['file://' + os.path.abspath('pipe')]"])
+def test_a_package_is_not_given_a_named_pipe_in_another_form(world, scripts, given):
+    source = """
+        import ctypes
+        libc = ctypes.CDLL(None)
+
+        def read(given):
+            (path,) = given.values() if type(given) is dict else given
+            fd = libc.open(path.removeprefix("file://").encode(), 2048)
+            return libc.read(fd, ctypes.create_string_buffer(99), 99)
+    """
+    head = f"sys.path.append({str(scripts.write(source, 'site-packages/reader.py').parent)!r})\nimport reader\n"
+    head += "os.mkfifo('pipe')\nos.write(os.open('pipe', os.O_RDWR), b'text')\n"
+    world.same(f"{head}ask('first')\nprint(reader.read({given}))")

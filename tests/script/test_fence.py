@@ -1,5 +1,6 @@
 """Replay never repeats a send that has no record, and the fence leaves no trace once replay has caught up."""
 
+import ctypes
 import os
 import socket
 import subprocess
@@ -233,3 +234,23 @@ def test_a_send_from_c_on_an_inherited_socket_is_not_repeated(attempts):
                 how = attempts.how(env | {"PORT": "1"})
                 attempts.scripts.start("run", "--run-id=r", attempts.path, stdin=theirs, **how).wait(120)
         assert ours.recv(9) == b"x"
+
+
+def test_a_mapping_of_an_inherited_descriptor_is_not_changed_again(attempts):
+    with open(os.memfd_create("counter"), "r+b", 0) as counter:
+        counter.write(b"\0")
+        attempts.write(f"import mmap\nmmap.mmap({counter.fileno()}, 1)[0] += 1\ntool(int)()\ncrash()")
+        attempts.crash(pass_fds=[counter.fileno()])
+        outcome = attempts.run(pass_fds=[counter.fileno()])
+        assert (outcome.code, os.pread(counter.fileno(), 1, 0)) == (75, b"\1")
+
+
+def test_system_v_memory_is_not_changed_again(attempts):
+    libc = ctypes.CDLL(None)
+    block = libc.shmget(0, 1, 0o600)
+    try:
+        attempts.write(f"import ctypes\nctypes.CDLL(None).shmat({block}, None, 0)\ntool(int)()\ncrash()")
+        attempts.crash()
+        assert "shared memory" in attempts.park()
+    finally:
+        libc.shmctl(block, 0, None)

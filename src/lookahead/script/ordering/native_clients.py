@@ -17,8 +17,9 @@ from lookahead.script.boundary.fence.untraced import ACCOUNTED_FOR
 
 SENDING = "connect", "sendto"
 # The connections of these are Python's own sockets, or stay open, where `fence/sockets.py` finds them.
-_IN_SIGHT = ACCOUNTED_FOR | {"ddtrace", "duckdb", "gevent", "lxml", "polars", "pyarrow", "torch"}
+_IN_SIGHT = ACCOUNTED_FOR | set("cv2 ddtrace duckdb gevent lxml onnxruntime polars pyarrow torch".split())
 _PLUG_INS = "libnss_", "libpython"  # Loaded by the C library, or by a program that embeds Python.
+_NOT_CLIENTS = "ld-", "libc.", "libX11", "libxcb"  # The last two reach only a display.
 _DYNAMIC, _NEEDED, _OWN_NAME = 6, 1, 14
 
 
@@ -51,8 +52,9 @@ def _is_in_sight(path: str) -> bool:
         return True
     if name.startswith("libpq.") and "psycopg" in sys.modules:  # Its pure Python build loads that by ctypes.
         return True
-    top = path.rpartition("-packages/")[2].partition("/")[0].partition(".")[0]
-    return top in _IN_SIGHT or top.lstrip("_").partition("_")[0] in _IN_SIGHT
+    inside = [path.rpartition("-packages/")[2], *(path.removeprefix(f"{entry}/") for entry in sys.path)]
+    tops = (one.partition("/")[0].partition(".")[0] for one in inside)
+    return any(top in _IN_SIGHT or top.lstrip("_").partition("_")[0] in _IN_SIGHT for top in tops)
 
 
 @cache
@@ -70,5 +72,5 @@ def _read(path: str) -> tuple[str, list[str], bool]:
         own_name = "".join(names[_OWN_NAME])
         # A linker may store a name as the end of a longer one. ODBC's manager loads its drivers only as it connects.
         is_named = any(f"{name}\0".encode() in text for name in (*SENDING, "SQLDriverConnect"))
-        return own_name, names[_NEEDED], is_named and not own_name.startswith(("libc.", "ld-"))
+        return own_name, names[_NEEDED], is_named and not own_name.startswith(_NOT_CLIENTS)
     return "", [], False

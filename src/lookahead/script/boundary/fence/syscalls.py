@@ -2,6 +2,7 @@
 
 from __future__ import annotations
 
+import mmap
 import os
 import socket
 import stat
@@ -28,6 +29,8 @@ _NUMBERS = {  # For each of `MACHINES`.
     "sendmmsg": (307, 269),
     "msgsnd": (69, 189),
     "mq_timedsend": (242, 182),
+    "shmat": (30, 196),
+    "mmap": (9, 222),
     "clone": (56, 220),
     "clone3": (435, 435),
     "fork": (57, None),
@@ -49,6 +52,7 @@ _NUMBERS = {  # For each of `MACHINES`.
     "renameat2": (316, 276),
 }
 _WORKING_FOLDER = -100 & 0xFFFFFFFF
+_SHM_READ_ONLY = 0o10000
 _CLONE_VM, _CLONE_THREAD = 0x100, 0x10000
 
 Action = tuple[int, str]  # Its kind, and words that complete "C code would ...".
@@ -89,6 +93,10 @@ class Process:
                 return None if is_probe or args[0] == self.pid else (SIGNAL, "signal another process")
             if name in ("msgsnd", "mq_timedsend"):
                 return SOCKET, "write to a message queue"
+            if name == "shmat":
+                return None if args[2] & _SHM_READ_ONLY else (FILE, "write to shared memory")
+            if name == "mmap":
+                return self._map(args[4]) if args[2] & mmap.PROT_WRITE and args[3] & mmap.MAP_SHARED else None
             if name in ("open", "openat"):
                 folder, pointer, flags = args[:3] if name == "openat" else (_WORKING_FOLDER, *args[:2])
                 return self._open(thread, folder, pointer, flags)
@@ -125,6 +133,11 @@ class Process:
     def _open(self, thread: int, folder: int, pointer: int, flags: int, source: str = "") -> Action | None:
         words = self._on_open(self._path(folder, pointer), flags, thread == self.pid, source)
         return (FILE, words) if words else None
+
+    def _map(self, fd: int) -> Action | None:
+        status = os.stat(self._link(fd))
+        inherited = self._inherited.get((status.st_dev, status.st_ino))
+        return (FILE, f"write to {inherited}") if inherited else None
 
     def _path(self, folder: int, pointer: int) -> str:
         start = f"/proc/{self.pid}/cwd" if folder & 0xFFFFFFFF == _WORKING_FOLDER else self._link(folder)
