@@ -71,5 +71,6 @@ def test_an_answer_that_echoes_a_tracing_id_has_the_scripts(world, header):
 
 def test_a_traced_request_whose_id_is_not_echoed_is_sent_once_and_early(world):
     world.awaits = lambda: world.sent("/page")
-    world.run("ask('first')\nlook('/page', None, {'traceparent': os.urandom(16).hex()})")
+    traced = "tool(prefetch=True, quota='model')(http)('/page', 1, {'traceparent': os.urandom(16).hex()})"
+    world.run(f"ask('first')\n{traced}")
     assert len(world.sent("/page")) == 1

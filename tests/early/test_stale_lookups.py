@@ -304,9 +304,52 @@ def test_no_lookup_is_sent_while_the_side_effect_in_which_the_snapshot_was_taken
     assert next(one.path for one in world.log if one.path != "/ask") == "/act"
 
 
-def test_a_package_that_only_computes_keeps_lookups_early_wherever_it_is_installed(world, scripts):
+def test_a_package_that_only_computes_is_no_client_wherever_it_is_installed(scripts):
     folder = scripts.write(SAVE, "vendor/PIL/c_writer.py").parent
+    script = scripts.write(f"""
+        import sys
+        from lookahead.script.ordering import native_clients
+        sys.path.insert(0, {str(folder.parent)!r})
+        sys.path.append({str(folder)!r})
+        import c_writer
+        c_writer.load_client()
+        print(native_clients.unwatched())
+    """)
+    assert scripts.plain(script).stdout == "None\n"
+
+
+IN_TASKS = """
+import httpx
+
+async def get(path):
+    async with httpx.AsyncClient(verify=False) as client:
+        return (await client.get(URL + path)).json()
+"""
+
+
+def test_the_lookups_of_new_tasks_wait_for_what_their_parent_has_awaited(world):
+    world.answer = lambda request: request.path == "/state" and world.state.get("first", "too early")
+    source = """
+async def main():
+    ask("first")
+    done.wait()
+    print(*await asyncio.gather(get("/state"), get("/state")))
+
+asyncio.run(main())
+"""
+    assert world.run(HEAD + IN_TASKS + source, options=["--prefetch", "GET */state"]) == "answered answered\n"
+
+
+def test_the_time_that_an_async_tools_request_takes_is_no_wait(world):
     world.awaits = lambda: world.sent("/page")
-    head = f"sys.path.append({str(folder.parent)!r})\nfrom PIL import c_writer\nc_writer.load_client()\n"
-    world.run(head + "ask('first')\nlook('/page')")
+    source = """
+async def main():
+    ask("first")
+    await tool(prefetch=True)(get)("/stream"), await tool(prefetch=True)(get)("/page")
+
+asyncio.run(main())
+"""
+    world.answer = lambda request: request.path == "/stream" and time.sleep(11)
+    patient = "from lookahead.script.ordering import waits\nwaits._BLOCKED = 10"  # No stall of the machine counts.
+    world.run(patient + IN_TASKS + source)
     assert len(world.sent("/page")) == 1

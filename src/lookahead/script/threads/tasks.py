@@ -20,12 +20,14 @@ class Errand:
 
     def __init__(self, runtime: Runtime) -> None:
         self._runtime, self._become_task = runtime, runtime.strands.successor()
+        self._share_watch = runtime.waits.lend()
         self.owed: list[tuple[Any, bool, bool]] = []  # The waits that only the thread has ended so far.
         self._step, self._trips = 0, 0
         runtime.last_steps.note_request()
 
     def take_over(self) -> None:
         self._become_task()
+        self._share_watch()
         _errand.set(self)
 
     async def go_on(self) -> None:
