@@ -3,6 +3,8 @@
 The server answers a lookup with whether the script's first call has been answered, which an early copy comes before.
 """
 
+import time
+
 import pytest
 from support.servers import redis_server
 

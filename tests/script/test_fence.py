@@ -224,7 +224,6 @@ def test_without_a_tracer_a_script_on_an_sdk_resumes(attempts):
     assert attempts.finish(env={"PYTHONHASHSEED": "1"}, preexec_fn=forbid_tracing) == before.stdout != ""
 
 
-@pytest.mark.xfail(strict=True, reason="The fence follows only the sockets that the script has opened.")
 def test_a_send_from_c_on_an_inherited_socket_is_not_repeated(attempts):
     attempts.write(HEAD + "libc.write(0, b'x', 1), stop()")
     ours, theirs = socket.socketpair()

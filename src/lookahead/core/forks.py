@@ -39,6 +39,14 @@ stolen: set[int] = set()
 """Those that a thread of the script's has reaped, as it waited for any child."""
 
 
+def reap(child: int) -> None:
+    """Call while holding `forking`."""
+    try:
+        posix.waitpid(child, 0)
+    except ChildProcessError:
+        stolen.add(child)
+
+
 def was_ours(pid: int) -> bool:
     if is_shadow:
         return False

@@ -110,14 +110,16 @@ class Process:
         return None
 
     def _find_inherited(self) -> dict[tuple[int, int], str]:
-        """By device and inode: what the script's parent has given it, besides its standard streams."""
+        """By device and inode: what the script's parent has given it, besides its output."""
         found: dict[tuple[int, int], str] = {}
-        for fd in sorted(map(int, os.listdir(f"/proc/{self.pid}/fd")), reverse=True):
+        for fd in sorted(map(int, os.listdir(f"/proc/{self.pid}/fd")), key=lambda fd: fd in (1, 2)):
             with suppress(OSError), open(f"/proc/{self.pid}/fdinfo/{fd}") as info:
                 status, flags = os.stat(self._link(fd)), int(info.read().split()[3], 8)
-                if fd <= 2:
+                if fd in (1, 2):
                     found.pop((status.st_dev, status.st_ino), "")
-                elif not (flags & os.O_CLOEXEC or stat.S_ISCHR(status.st_mode)):
+                elif not (flags & os.O_CLOEXEC or stat.S_ISCHR(status.st_mode)) and (
+                    fd or stat.S_ISSOCK(status.st_mode)
+                ):
                     found[status.st_dev, status.st_ino] = f"the inherited descriptor {fd}"
         return found
 
