@@ -138,3 +138,18 @@ def test_what_a_log_handler_has_sent_is_not_sent_again(attempts, server):
         syslog.sendto(b"end", syslog.getsockname())
         assert list(iter(lambda: syslog.recv(100), b"end")) == [b"<11>first\0", b"<11>second\0"]
     assert [b"msg=first" in body for body in server.bodies] == [True, False]
+
+
+def test_an_alert_is_sent_once_and_does_not_park_the_resume_that_has_no_cause_for_it(attempts, server):
+    attempts.write(f"""
+        import logging.handlers
+        logging.root.addHandler(logging.handlers.HTTPHandler({server.host!r}, "/alert", "POST"))
+        tool(note)("first")
+        logging.warning("slow")
+        if "CRASH" in os.environ:
+            logging.error("failed")
+        crash()
+        tool(note)("second")
+    """)
+    attempts.crash(), attempts.finish()
+    assert (attempts.notes(), len(server.bodies)) == (["first", "second"], 2)

@@ -1,14 +1,17 @@
 """The handlers of `logging` that send over the network. The fence lets them pass, as it does all that `logging` does.
 
-A request is a side effect like any other. Lines for a log server are like telemetry, which replay leaves out.
+Lines for a log server are like telemetry, which replay leaves out. A request is sent at most once, even after the last
+call. It is counted and not compared, or the alert about an error would park the resume that gets past that error.
 """
 
 from __future__ import annotations
 
-from functools import partial
+from collections import Counter
 from typing import Any
 
-from lookahead.script.boundary.drivers.port import Call, Hook, Port
+from lookahead.script.boundary.drivers.port import Hook, Port
+
+_SENT = "log request"
 
 
 def adapt(port: Port, handlers: Any) -> None:
@@ -18,10 +21,13 @@ def adapt(port: Port, handlers: Any) -> None:
         if not (port.is_replaying or port.is_trial):
             real(handler, record)
 
+    sent = Counter(port.words_left(_SENT))
+
     @port.around(handlers.HTTPHandler, "emit")
     def _(real: Hook, handler: Any, record: Any) -> None:
-        if port.is_old:
-            return real(handler, record)  # type: ignore[no-any-return]
-        # The record is not compared, since it holds the process id and the like.
-        shown = f"a request to {handler.host} for {str(record.msg)[:60]!r}"
-        port.cross(Call(shown, (handler.method, handler.host), partial(real, handler, record), True)).get()
+        source = f"{handler.url} {record.name} {record.levelno} {record.funcName}"
+        if port.is_trial or (sent[source] and (port.is_resuming or port.is_replaying)):
+            sent[source] -= 1
+        else:
+            port.leave_word(_SENT, source, at_once=True)
+            real(handler, record)
