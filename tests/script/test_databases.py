@@ -1328,3 +1328,20 @@ def test_a_file_that_the_script_changed_under_a_lock_does_not_park(trial, change
     run.crash()
     run.attempts.finish(env=run.env)
     assert run.rows() == [1]
+
+
+@pytest.mark.parametrize("driver", ["psycopg", "psycopg2"])
+@pytest.mark.parametrize("mark", ["", "tool", "tool(prefetch=True)"])
+def test_an_error_keeps_its_code_on_replay(trial, driver, mark):
+    source = f"""
+    def divide():
+        (db := connect()).autocommit = True
+        db.cursor().execute("insert into t select 1 / 0" if {mark!r} == "tool" else "select 1 / 0")
+    try:
+        {mark}(divide)()
+    except driver.DataError as error:
+        code = getattr(error, "pgcode", None), getattr(error, "pgerror", None), error.diag.sqlstate
+    stop()
+    print(code)
+    """
+    trial(driver, source).resumes()

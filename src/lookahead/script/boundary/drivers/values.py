@@ -32,7 +32,7 @@ class _Results(pickle.Pickler):
         if isinstance(thing, BaseException) and kind.__reduce__ is BaseException.__reduce__:
             # Pickle's own way calls the class, which fails for most that have an `__init__`.
             return copyreg.__newobj__, (kind,), {**vars(thing), "args": thing.args}  # type: ignore[attr-defined]
-        if isinstance(thing, BaseException) and "_pgconn" in vars(thing):  # psycopg's way changes the error itself.
+        if isinstance(thing, BaseException) and hasattr(thing, "_pgconn"):  # psycopg's way changes the error itself.
             vars(twin := kind.__new__(kind, *thing.args)).update(vars(thing))
             return twin.__reduce__()
         if kind is type and hasattr(thing, "_fields") and not _has_name(thing):  # A row factory has made it.
