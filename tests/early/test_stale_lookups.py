@@ -322,10 +322,10 @@ def test_a_package_that_only_computes_is_no_client_wherever_it_is_installed(scri
 
 IN_TASKS = """
 import httpx
+client = httpx.AsyncClient(timeout=None)
 
 async def get(path):
-    async with httpx.AsyncClient(verify=False) as client:
-        return (await client.get(URL + path)).json()
+    return (await client.get(URL + path)).json()
 """
 
 
