@@ -8,6 +8,7 @@ from functools import wraps
 from lookahead.core.marks import without_runtime_frames
 from lookahead.script.calls.states import ENDED
 from lookahead.script.calls.wrappers import await_out
+from lookahead.script.patches import wrap
 
 TYPE_CHECKING = False
 if TYPE_CHECKING:
@@ -16,7 +17,7 @@ if TYPE_CHECKING:
     from lookahead.script.interfaces import Runtime
 
 
-def install(runtime: Runtime, base_events: Any) -> None:
+def install(runtime: Runtime, asyncio: Any) -> None:
     def after_slot(plain: Any) -> Any:
         @wraps(plain)
         async def start(loop: Any, /, *args: Any, **kwargs: Any) -> Any:
@@ -29,8 +30,7 @@ def install(runtime: Runtime, base_events: Any) -> None:
                     await await_out(body.await_slot())
                     transport, protocol = await plain(loop, *args, **kwargs)
                     if transport.get_returncode() is None:
-                        transport._exit_waiters.append(ended := loop.create_future())
-                        ended.add_done_callback(lambda _, later=stack.pop_all(): later.close())  # noqa: B008
+                        transport._lookahead_at_exit = stack.pop_all().close
                     return transport, protocol
             except BaseException as error:
                 error.__traceback__ = without_runtime_frames(error.__traceback__)
@@ -38,5 +38,10 @@ def install(runtime: Runtime, base_events: Any) -> None:
 
         return start
 
+    @wrap(asyncio.base_subprocess.BaseSubprocessTransport, "_process_exited")
+    def _(exited: Any, transport: Any, code: int) -> None:
+        vars(transport).pop("_lookahead_at_exit", bool)()
+        exited(transport, code)
+
     for name in "subprocess_exec", "subprocess_shell":
-        setattr(base_events.BaseEventLoop, name, after_slot(getattr(base_events.BaseEventLoop, name)))
+        setattr(asyncio.BaseEventLoop, name, after_slot(getattr(asyncio.BaseEventLoop, name)))
