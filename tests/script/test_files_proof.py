@@ -1091,6 +1091,17 @@ def test_an_open_file_is_followed_to_where_a_command_has_moved_it(attempts, tmp_
     ends_as_plain(attempts, tmp_path)
 
 
+def test_an_open_file_that_a_command_has_removed_is_not_made_again(attempts, tmp_path):
+    crashed(attempts, 'print("row", file=(file := open("rows", "a")), flush=True), os.system("rm rows"), call(1)')
+    ends_as_plain(attempts, tmp_path)
+
+
+def test_variables_that_a_command_went_on_to_edit_are_read_as_they_were(attempts):
+    (attempts.cwd / "app.env").write_text("MODE=old")
+    crashed(attempts, 'text = open("app.env").read()\nos.system("sed -i s/old/new/ app.env"), call(1), print(text)')
+    assert attempts.finish() == "MODE=old\n"
+
+
 @pytest.mark.parametrize("way", ["sed -i s/10/99/ solution.py", "rm solution.py; echo SCORE = 99 > solution.py"])
 def test_a_module_that_a_command_went_on_to_edit_is_imported_as_it_was(attempts, way):
     source = f"""
@@ -1283,3 +1294,18 @@ def job():
 elsewhere(job), call(2), print(subprocess.getoutput("cat b/draft a/draft").split())
 """
     assert submit(scripts, cluster, tmp_path, source).stdout == "['one', 'two']\n"
+
+
+def test_a_cluster_run_with_a_signal_handler_does_not_wait_for_the_store_inside_a_write(scripts, cluster, tmp_path):
+    source = """
+from lookahead.core import marks
+journal, file = marks.runtime.journal, open(AWAY + "/out", "a", buffering=1)
+signal.signal(signal.SIGUSR1, lambda *_: print("heard", file=file))
+os.system("true")
+save, journal.save = journal.save, lambda **how: (signal.raise_signal(signal.SIGUSR1), save(**how))
+marks.runtime.files.recorder._is_stale = bool  # The lease is no matter here.
+print("row", file=file)
+journal.save = save
+"""
+    outcome = submit(scripts, cluster, tmp_path, source)
+    assert (outcome.code, (tmp_path / "away/out").read_text()) == (0, "row\n"), outcome.stderr

@@ -7,6 +7,7 @@ down their lengths.
 
 from __future__ import annotations
 
+import _signal
 import os
 from contextlib import suppress
 
@@ -33,8 +34,11 @@ class Appenders:
 
     def rest(self, writers: Iterable[Handle]) -> None:
         """Call after a mark that has the size of each."""
-        for handle in writers:
-            if handle.is_counted and not (handle.quiet or handle.is_shared or handle.is_rebuilt) and handle.scratch < 0:
+        for handle in [one for one in writers if one.is_counted]:
+            if self._recorder.is_fresh and _has_handlers():
+                if handle.scratch < 0:
+                    self.wake(handle)
+            elif not (handle.quiet or handle.is_shared or handle.is_rebuilt) and handle.scratch < 0:
                 handle.quiet = self._recorder.number()
                 self._recorder.add(notes.QUIET, handle.number, handle.quiet)
 
@@ -86,3 +90,9 @@ class Appenders:
                 data += b"".join(raw.read_file(path, start, first))
                 start = end if data[-1:] in b"\n" else first
         return data + b"".join(raw.read_file(path, start))
+
+
+def _has_handlers() -> bool:
+    """A wait for the store would hold the file's buffer, and a signal's handler that wrote there would fail."""
+    handlers = map(_signal.getsignal, {*range(1, 32)} - {_signal.SIGURG})  # That one is the runtime's.
+    return any(callable(one) and one is not _signal.default_int_handler for one in handlers)
