@@ -152,10 +152,28 @@ def test_the_requests_of_an_iterator_that_a_tool_is_given_are_not_the_tools(worl
     """)
 
 
-def test_a_lookup_sees_what_a_generator_that_a_tool_was_given_has_written(world):
+@pytest.mark.parametrize("given", ["made", "map(str, made)", "itertools.chain('a', made)", "map(http, ['/act'])"])
+def test_a_lookup_sees_what_an_iterator_that_a_tool_was_given_has_written(world, given):
     world.answer = lambda request: request.path == "/state" and str(len(world.sent("/act")))
-    world.same("""
+    world.same(f"""
+        import itertools
+        made = (http("/act", word) for word in "ab")
         ask("first")
-        tool(prefetch=True)(list)(http("/act", word) for word in "ab")
+        tool(prefetch=True)(list)({given})
         print(look("/state"))
     """)
+
+
+def test_a_tool_that_is_given_a_map_of_another_keeps_its_mark(scripts):
+    script = scripts.write("""
+        from agent_tools import ask
+        from lookahead import tool
+        from lookahead.core import marks
+
+        @tool(prefetch=True)
+        def summarise(items):
+            print(len(list(items)), marks.runtime.scope.get().body.is_in_argument)
+
+        summarise(map(ask, "ab"))
+    """)
+    assert scripts.ahead(script).stdout == "2 False\n"

@@ -14,6 +14,7 @@ _PURE = frozenset(
     xml.etree.ElementTree _elementtree zlib""".split()
 )
 _WITH_SUBMODULES = frozenset({"collections", "html", "json", "re", "tomllib"})
+_READ_VARIABLES = "environ", "environb", "expanduser", "expandvars", "getenv", "home"
 _STANDARD = os.path.dirname(os.__file__) + os.sep
 
 
@@ -36,7 +37,7 @@ def settings(modules: dict[str, None], names: set[str]) -> list[Any]:
     import _locale
 
     found: list[Any] = [sys.get_int_max_str_digits(), _locale.setlocale(_locale.LC_ALL), os.environ.get("TZ")]
-    if not names.isdisjoint(("environ", "environb", "getenv")):
+    if not names.isdisjoint(_READ_VARIABLES):
         found += map("=".join, os.environ.items())
     if "decimal" in modules:
         found.append(repr(sys.modules["decimal"].getcontext()))
