@@ -61,7 +61,11 @@ def hide(paths: tuple[str, ...]) -> None:
                 with suppress(FileNotFoundError):
                     _mount(b"none", path, b"tmpfs", 0)
         else:
-            _mount(os.fsencode(os.devnull), path, None, _BIND)
+            try:
+                _mount(os.fsencode(os.devnull), path, None, _BIND)
+            except FileNotFoundError:  # It was replaced at that very moment, or has gone.
+                with suppress(FileNotFoundError):
+                    _mount(os.fsencode(os.devnull), path, None, _BIND)
     if os.geteuid():  # With the capabilities that made the mounts, the script could undo them.
         _check(_libc.capset((ctypes.c_uint32 * 2)(_CAPABILITIES_VERSION, 0), (ctypes.c_uint32 * 6)()))
 
