@@ -67,3 +67,16 @@ def test_waitid_finds_a_replayed_child(attempts):
     attempts.write(f"import subprocess\nchild = subprocess.Popen(['true'])\n{wait}\n{END}")
     attempts.crash()
     attempts.finish()
+
+
+@pytest.mark.xfail(strict=True, reason="unread input is given back only when the script waits for the child")
+def test_a_second_child_gets_what_the_first_has_left(attempts):
+    source = """
+from subprocess import PIPE, Popen
+source, sink = os.pipe()
+os.write(sink, b"head\\nbody\\n"), os.close(sink)
+(first := Popen(["sh", "-c", "read line"], stdin=source, stdout=PIPE)).stdout.read()
+print(Popen(["cat"], stdin=source, stdout=PIPE).communicate()[0])
+"""
+    attempts.write(source)
+    assert attempts.finish() == "b'body\\n'\n"

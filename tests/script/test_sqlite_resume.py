@@ -160,6 +160,9 @@ for n in range(20):
     db.execute("update jobs set done = 1 where id = ?", job[:1]), db.commit()
 pause(), crash(), db.execute("update jobs set item = 0")
 """,
+    "a sorted loop after a look at its first row": 'db.execute("select id, done from jobs order by item").fetchone()'
+    + each('"select id, done from jobs order by item"', '"update jobs set done = done + 1"'),
+    "a loop over groups that sets another column": each('"select min(id), item from jobs group by item"', MARKS_DONE),
     "a function in an open transaction": """
 numbers = iter(range(99))
 db.create_function("next", 0, lambda: next(numbers))
@@ -229,6 +232,12 @@ def test_a_resume_has_the_output_and_rows_of_plain_python(attempts, tmp_path, na
     plain = attempts.scripts.plain(attempts.path, cwd=shutil.copytree(attempts.cwd, tmp_path / "plain"))
     attempts.crash()
     assert (plain.code, attempts.finish()) == (0, plain.stdout)
+
+
+def test_a_loop_over_groups_parks_rather_than_show_its_own_updates(attempts):
+    attempts.write(HEAD + each('"select item, sum(done) from jobs group by item"', '"update jobs set done = done + 1"'))
+    attempts.crash()
+    assert "rows have changed" in attempts.park()
 
 
 LOST_STATE = {

@@ -87,6 +87,16 @@ def may_have_left(connection: Any, sql: str, changed: set[str]) -> bool:
     return bool(tables & changed and (words & _FILTERS or changed & {"delete", "replace"}))
 
 
+def may_show(connection: Any, sql: str, changed: set[str]) -> bool:
+    """Whether statements with the words `changed` can have added rows to the query, or set a column that it shows."""
+    tables = {str(name).lower() for name, _ in PlainCursor(connection).execute(_SCHEMA).fetchall()}
+    if (tables & changed).isdisjoint(re.findall(r"\w+", sql := sql.lower())):
+        return False
+    shown = re.split(r"\bfrom\b", sql)[0].replace("(*)", "")
+    assigned = {word[:-1] for word in changed if word.endswith("=")}
+    return "insert" in changed or bool(assigned if "*" in shown else assigned.intersection(re.findall(r"\w+", shown)))
+
+
 def key_of(connection: Any, sql: str, columns: Sequence[str]) -> int | None:
     """The place of a column that the schema makes unique, if the query reads one table once."""
     cursor, words = PlainCursor(connection), re.findall(r"\w+", sql.lower())
