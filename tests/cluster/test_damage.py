@@ -84,7 +84,8 @@ def test_a_damaged_disk_does_not_pass_the_gate_and_a_whole_one_is_not_copied(tmp
             nodes.wait_until_ready()
             with nodes.connect(name) as store:
                 assert store.execute(ROWS).fetchall() == rows
-            assert ("its disk has" in log.read_text()[seen:]) == bool(damage)
+            said = log.read_text()[seen:]
+            assert "copying from" in said if damage else "its disk has" not in said
 
 
 async def test_a_replica_that_is_behind_raises_no_false_alarm_and_still_shows_a_lost_page():
@@ -98,9 +99,10 @@ async def test_a_replica_that_is_behind_raises_no_false_alarm_and_still_shows_a_
         checkpoint(*(partial(psycopg.connect, login, autocommit=True) for login in (own, other)))
         replicas.sql("SELECT pg_wal_replay_pause()", server="standby")
         wait_until(lambda: replicas.sql("SELECT pg_get_wal_replay_pause_state()", server="standby") == [("paused",)])
-        for statement in "DELETE FROM public.shrunk", "VACUUM public.shrunk", "DROP TABLE public.dropped", "CHECKPOINT":
-            replicas.sql(statement)
-        assert replicas.sql("SELECT pg_relation_size('public.shrunk')") == [(0,)]
+        replicas.sql("DELETE FROM public.shrunk; DROP TABLE public.dropped")
+        size = "SELECT pg_relation_size('public.shrunk')"
+        wait_until(lambda: replicas.sql("VACUUM public.shrunk") or replicas.sql(size) == [(0,)])
+        replicas.sql("CHECKPOINT")
         assert await scrub.lost_page(replicas.folder / "primary", own, [other], 1) is None
         with (replicas.folder / "primary" / path).open("r+b") as file:
             zero(file)
