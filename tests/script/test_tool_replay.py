@@ -116,6 +116,23 @@ def test_a_destructor_can_send_as_the_script_exits(attempts):
     assert len(attempts.calls("notify")) == 2
 
 
+@pytest.mark.parametrize("use", ["time.time()", "os.urandom(1)", "tool(prefetch=True)(lambda: 1)()", "batch.add()"])
+def test_the_destructor_of_a_global_runs_whatever_the_script_has_used(attempts, use):
+    attempts.write(f"""
+        class Batch:
+            def __del__(self):
+                print("flushed")
+
+            @tool
+            def add(self):
+                self.items = [1]
+
+        batch = Batch()
+        {use}
+    """)
+    assert attempts.finish() == "flushed\n"
+
+
 def test_what_a_destructor_sent_at_exit_is_not_sent_again(attempts):
     attempts.write(DESTRUCTOR)
     attempts.finish(), attempts.finish()

@@ -255,6 +255,12 @@ def _is_users_class(kind: type) -> bool:
     return _is_users_module(sys.modules.get(str(kind.__module__)))
 
 
+def let_go() -> None:
+    """Keep the script's classes alive no longer."""
+    for cached in _reader_of, _slots, _is_users_class:
+        cached.cache_clear()
+
+
 _known_names: dict[int, tuple[CodeType, tuple[str, ...]]] = {}  # By id, since hashing a code object reads all of it.
 
 

@@ -279,6 +279,10 @@ class Clocks:
             for series in list(clock.elsewhere.values()) if clock.elsewhere and clock.thread else ():
                 clock.save_block(series)
 
+    def let_go(self) -> None:
+        for clock in self._all:
+            clock._users, clock._busy_caller = None, _NOBODY
+
     def run_free(self) -> None:
         for clock in self._all:
             clock.thread = None
