@@ -2,6 +2,7 @@
 
 import fcntl
 import gzip
+import os
 import subprocess
 from contextlib import closing, suppress
 from pathlib import Path
@@ -81,6 +82,18 @@ def test_a_second_backup_to_one_file_is_refused(replicas, tmp_path):
         with pytest.raises(UsageError, match="another backup"):
             backup(config, file)
     assert (file.read_text(), partial.read_text()) == ("the last one", "the first half")
+
+
+def test_a_backup_follows_a_link_and_replaces_no_pipe_or_settings(replicas, tmp_path):
+    replicas.sql(RELEASED, store := replicas.new_database())
+    config = layout.create(tmp_path / "cluster", postgres=replicas.conninfo(store))
+    os.mkfifo(pipe := tmp_path / "pipe")
+    for path in pipe, Path(config.path):
+        with pytest.raises(UsageError, match="no place for a backup"):
+            backup(config, path)
+    (link := tmp_path / "latest").symlink_to("elsewhere")
+    backup(config, link)
+    assert pipe.is_fifo() and link.is_symlink() and (tmp_path / "elsewhere").read_bytes().startswith(b"PGDMP")
 
 
 def test_a_lagging_standby_is_not_copied_and_a_restore_runs_nothing_again(scripts, tmp_path):

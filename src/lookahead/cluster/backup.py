@@ -92,8 +92,10 @@ COMMIT;
 
 def backup(config: Config, path: Path) -> None:
     """The file has all that was confirmed before the call. It appears whole or not at all, for its owner alone."""
+    if path.exists() and (not path.is_file() or path.samefile(config.path)):
+        raise UsageError(f"{path} is no place for a backup, which would replace it: choose an ordinary file")
     try:
-        with _replacing(path) as file:
+        with _replacing(Path(os.path.realpath(path))) as file:
             *spares, last = asyncio.run(_complete_servers(config))
             for server in spares:
                 with suppress(UsageError):  # Its disk may be damaged.
