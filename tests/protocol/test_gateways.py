@@ -329,7 +329,7 @@ from lookahead.gateway import host, peers
 
 def unless_cut_off(method):
     async def call(*args):
-        while sys.argv[2] == "gateway1" and os.path.exists(sys.argv[1] + "/cut"):
+        while sys.argv[2] == "gateway1" and os.path.exists(f"{sys.argv[1]}/{method.__name__}"):
             await asyncio.sleep(0.1)
         return await method(*args)
     return call
@@ -344,9 +344,24 @@ async def test_a_gateway_that_is_cut_off_sends_no_request_for_a_run_that_has_mov
     attempt = await rig.begin("run")
     with socket.create_server(("127.0.0.1", 0), backlog=0) as server, socket.create_connection(server.getsockname()):
         attempt.ask("http://{}:{}".format(*server.getsockname()), "key")  # The backlog is full, so it has to wait.
-        (rig.folder / "cut").touch()
+        (rig.folder / "beat").touch(), (rig.folder / "reconcile").touch()
         assert (await rig.next_attempt()).gateway == "gateway2"
         server.settimeout(20), server.accept()[0].close()
         with suppress(TimeoutError), (await asyncio.to_thread(server.accept))[0] as late:
             late.settimeout(20)
+            assert await asyncio.to_thread(late.recv, 100) == b""
+
+
+async def test_a_gateway_that_hears_of_a_takeover_sends_nothing_until_it_has_let_go(start_rig):
+    rig = await start_rig(2, patch=CUT_OFF)
+    attempt = await rig.begin("run")
+    with socket.create_server(("127.0.0.1", 0), backlog=0) as server, socket.create_connection(server.getsockname()):
+        attempt.ask("http://{}:{}".format(*server.getsockname()), "key")
+        (rig.folder / "beat").touch(), (rig.folder / "reconcile").touch()
+        assert (await rig.next_attempt()).gateway == "gateway2"
+        (rig.folder / "beat").unlink()
+        await until(lambda: "gave up on this one" in (rig.folder / "gateway1.log").read_text())
+        server.settimeout(20), server.accept()[0].close()
+        with suppress(TimeoutError), (await asyncio.to_thread(server.accept))[0] as late:
+            late.settimeout(2)  # Nothing has to happen in these times.
             assert await asyncio.to_thread(late.recv, 100) == b""
