@@ -1,5 +1,6 @@
 """What an operator does with a local run, such as settling it or repeating its command, means what the docs say."""
 
+import fcntl
 import json
 import signal
 import socket
@@ -153,3 +154,21 @@ def test_an_alert_is_sent_once_and_does_not_park_the_resume_that_has_no_cause_fo
     """)
     attempts.crash(), attempts.finish()
     assert (attempts.notes(), len(server.bodies)) == (["first", "second"], 2)
+
+
+@pytest.mark.xfail(reason="neither file says how much the other should hold")
+@pytest.mark.parametrize("lost", ["record.db*", "trail"])
+def test_a_run_that_has_lost_one_of_its_files_repeats_nothing(attempts, server, lost):
+    attempts.write(f"""
+        import urllib.request
+        urllib.request.urlopen("http://{server.host}/pay", b"1")
+        os.system("echo ran >> $NOTES")
+        crash()
+    """)
+    attempts.crash()
+    with (attempts.scripts.state / "runs/r/lock").open() as lock:
+        fcntl.flock(lock, fcntl.LOCK_EX)  # The sidecar has ended.
+        for path in (attempts.scripts.state / "runs/r").glob(lost):
+            path.unlink()
+    attempts.run()
+    assert (server.bodies, attempts.notes()) == ([b"1"], ["ran"])
