@@ -30,6 +30,10 @@ no mark. No other workload lost over 30%, and every run was right. These rules w
 Twenty crowded chains took 1.12 to 1.22 times plain Python's time at loads of 25 to 60, against 1.10 and 1.13 before. That is
 with all of this release's other fixes, and was not split up.
 
+A second round added rules for native clients, commands, drivers' reads, locks and tasks. Six workloads gave 3.63x with most of
+them and 3.38x without, one run each at a load of about 60. They make only HTTP requests, so that shows no loss where the
+rules do not apply. Where one does, a loop of 12 lookups and commands went from 0.9 s to 5.3 s.
+
 ## Tried, and dropped
 
 | Idea | Why not |
@@ -51,6 +55,9 @@ Three more were only reasoned about:
 Each has a test in `tests/early/test_still_open.py`.
 
 - A wait that C code makes, and that is over at once, has no event and no name to replace.
+- C code that reaches `connect` through cffi, or in a package that is taken only to compute, is not seen.
+- A stream cannot be asked again once the script has its start, so a later echo of a tracing id stands.
+- The shadow does not learn that a command or a lock makes its lookups stale, so it goes on sending copies.
 - Seccomp cannot read a path, so C code can open a named pipe that it was not handed as an argument.
 - A sleep in a side effect is foreseen from its source, and some look like retries.
 - The runtime's stand-ins for SQLite connections and folder entries have types of their own.

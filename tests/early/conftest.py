@@ -13,6 +13,7 @@ from pathlib import Path
 from types import SimpleNamespace
 
 import pytest
+from support.waiting import wait_until
 
 PRELUDE = """
 import asyncio, json, os, sys, threading, time, urllib.request
@@ -43,12 +44,22 @@ class Handler(BaseHTTPRequestHandler):
         if request.body == "first":
             world.was_held = world.is_through.wait(120)
             world.state["first"] = "answered"
+        if self.path == "/events":
+            return self.stream(world)
         answer = json.dumps(world.answer(request) or f"<{request.body or request.path}>").encode()
         self.send_response(200)
         self.send_header("Content-Length", str(len(answer)))
         self.end_headers()
         time.sleep(0.3 * (self.path == "/stream"))  # So that its body is a part by itself.
         self.wfile.write(answer)
+
+    def stream(self, world):
+        """Its second line, a tracing id, comes once the script has said that it has the first."""
+        self.send_response(200)
+        self.end_headers()
+        self.wfile.write(b"start\n")
+        wait_until(lambda: world.sent("/act"))
+        self.wfile.write(self.headers["traceparent"].encode())
 
     do_POST = do_GET
 

@@ -115,3 +115,52 @@ def test_a_resume_does_not_ask_again_what_a_tools_worker_has_consumed(scripts, t
     first = scripts.ahead(script, options=["--run-id", "r"], env={"CRASH": ""})
     scripts.ahead(script, options=["--run-id", "r"], run=first.run, cwd=first.cwd)
     assert len(scripts.sim.log(first.run)) == 1
+
+
+BY_CFFI = """
+import cffi, socket, struct
+(ffi := cffi.FFI()).cdef("int socket(int, int, int), connect(int, char *, int), write(int, char *, size_t);")
+ffi.cdef("int read(int, char *, size_t), close(int);")
+libc = ffi.dlopen(None)
+
+def send(port):
+    fd = libc.socket(socket.AF_INET, socket.SOCK_STREAM, 0)
+    libc.connect(fd, struct.pack("=H", socket.AF_INET) + struct.pack("!H4B8x", port, 127, 0, 0, 1), 16)
+    libc.write(fd, b"GET /act HTTP/1.0\\r\\n\\r\\n", 21)
+    libc.read(fd, ffi.new("char[9]"), 9)
+    libc.close(fd)
+"""
+
+
+def test_a_lookup_waits_for_a_brief_connection_through_cffi(world, scripts):
+    world.answer = lambda request: request.path == "/state" and str(len(world.sent("/act")))
+    world.awaits = lambda: world.sent("/state")
+    head = f"sys.path.append({str(scripts.write(BY_CFFI, 'site-packages/native.py').parent)!r})\nimport native\n"
+    world.same(head + "native.send(int(URL.split(':')[2]) + 0 * len(ask('first')))\nprint(look('/state'))")
+
+
+def test_a_stream_echoes_the_scripts_tracing_id(world):
+    world.awaits = lambda: world.sent("/events")
+    world.same("""
+        ask("first")
+        own = os.urandom(16).hex()
+        request = urllib.request.Request(URL + "/events", headers={"traceparent": own})
+        events = tool(prefetch=True)(urllib.request.urlopen)(request)
+        events.readline(), http("/act")
+        print(events.read().decode() == own)
+    """)
+
+
+def test_a_script_that_adopts_orphans_has_no_child_of_the_runtimes(world):
+    world.same("""
+        import ctypes, psutil
+        ctypes.CDLL(None).prctl(36, 1, 0, 0, 0)
+        ask("first")
+        print(psutil.Process().children())
+    """)
+
+
+def test_a_lookup_behind_a_command_is_sent_once(world):
+    world.awaits = lambda: world.sent("/page")
+    world.run("ask('first')\ntool(writes='workspace')(os.system)('true')\nlook('/page')")
+    assert len(world.sent("/page")) == 1
