@@ -5,4 +5,4 @@
 - **Cause:** A regression. The script went on while its timer asked the gateway about stalls, and cleared the timer first. An event loop's timeouts had the same flaw.
 - **Fix:** The timer's thread waits for the answer, which is yes or the time still owed. `verify` answers the question too: it had reported it as a call with no result.
 - **Test:** `tests/script/test_stalls.py`.
-- **Cost:** An event loop with a timeout that is due stands still through a stall.
+- **Cost:** A round trip before a timeout goes off.

@@ -11,12 +11,13 @@ from lookahead.script.boundary import stalls
 
 @pytest.fixture(params=[0, 7], ids=["calm", "after a stall"])
 def runtime(request, monkeypatch):
-    def wait(ready):
+    def wait(*_):
         for key, inbox in link.inboxes.items():
             inbox.append(Part(key, 0, b"%f" % request.param, True) if request.param else Granted(key))
 
     link = Mock(inboxes={}, waiting=[0], wait=wait)
     monkeypatch.setattr(stalls, "_calm", (float("-inf"), 0))
+    monkeypatch.setattr(stalls, "_unanswered_at", float("-inf"))
     monkeypatch.setattr(stalls, "_signal", Mock())
     return SimpleNamespace(link=link, local=False, detached=False, owed=request.param)
 
@@ -31,3 +32,23 @@ def test_a_timeout_goes_off_or_is_set_again_before_its_loop_goes_on(runtime):
     stalls.go_off(runtime, loop := Mock(), 10, bool, act := Mock())
     assert act.called == (not runtime.owed)
     assert [call.args[0] for call in loop.call_later.call_args_list] == [7] * bool(runtime.owed)
+
+
+def test_a_loop_goes_on_while_the_gateway_is_silent(runtime):
+    answer, runtime.link.wait = runtime.link.wait, Mock()
+    stalls.go_off(runtime, loop := Mock(), 10, bool, act := Mock())
+    assert len(runtime.link.wait.call_args.args) == 2 and not act.called, "its wait has a deadline"
+    answer(), loop.call_later.call_args.args[1]()
+    assert act.called == (not runtime.owed)
+
+
+def test_a_spent_deadline_does_not_wait_for_an_earlier_timeout(runtime):
+    class Condition:
+        def wait(self, timeout):
+            waits.append(timeout)
+            return timeout > 0
+
+    waits = []
+    stalls.hold_threads(runtime, SimpleNamespace(Condition=Condition, Thread=Mock()))
+    assert [Condition().wait(seconds) for seconds in (600, -1)] == [True, False]
+    assert waits == [600, -1] and not runtime.link.send.called

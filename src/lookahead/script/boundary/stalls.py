@@ -28,12 +28,14 @@ if TYPE_CHECKING:
 
 _TIMEOUTS = frozenset({"Timeout._on_timeout", "_release_waiter", "TimeoutHandle.__call__", "CancelScope._timeout"})
 """What asyncio, aiohttp and anyio call when one runs out."""
-_MOMENT = 0.001
+_MOMENT, _POLL_SECONDS = 0.001, 0.01
+_LOOPS_PATIENCE = 1.0
 _TRUSTED_SECONDS = 0.5  # For so long an answer holds for other timers too, so a loop of short waits seldom asks.
 _NEVER = float("inf")
 _numbers = count()
 _calm = -_NEVER, 0.0  # When the gateway last answered, and for how many seconds it vouched.
-_last_timeout = Local()
+_unanswered_at = -_NEVER  # When an event loop last found that it had no answer yet.
+_held_until = Local()  # To when the thread's last timed wait was drawn out, if it was.
 
 
 def is_timeout(callback: object) -> bool:
@@ -50,38 +52,73 @@ def is_in_doubt(runtime: Any, seconds: float) -> bool:
     return bool(link.waiting or runtime.in_flight) or link.waited_long_at > now - seconds
 
 
+class _Question:
+    def __init__(self, runtime: Any, seconds: float) -> None:
+        self._runtime, self._seconds = runtime, seconds
+        self._key = f"{CALM}{round(min(seconds, 1e6) * 1000)}.{next(_numbers)}"
+        self._inbox: deque[Any] = deque()
+        runtime.link.inboxes[self._key] = self._inbox
+        runtime.link.send(Need(self._key, Call("", None, ""), None))
+
+    def is_answered(self) -> bool:
+        return bool(self._inbox or self._runtime.detached)
+
+    def close(self) -> float:
+        """Gives the time that is owed."""
+        global _calm
+        link = self._runtime.link
+        del link.inboxes[self._key]
+        link.awaited.discard(self._key)
+        if not self._runtime.detached:
+            link.send(Leave(self._key))
+        if self._inbox and type(self._inbox[0]) is Part:
+            return float(self._inbox[0].data)
+        if self._inbox:
+            _calm = monotonic(), self._seconds
+        return 0.0
+
+
 def time_owed(runtime: Any, seconds: float) -> float:
     """For how much longer a timer of this length has to run, now that it has run out. It waits out any stall."""
-    global _calm
     if not is_in_doubt(runtime, seconds):
         return 0.0
-    link, key = runtime.link, f"{CALM}{round(min(seconds, 1e6) * 1000)}.{next(_numbers)}"
-    inbox: deque[Any] = deque()
-    link.inboxes[key] = inbox
+    question = _Question(runtime, seconds)
     try:
-        link.send(Need(key, Call("", None, ""), None))
-        link.wait(lambda: inbox or runtime.detached)
+        runtime.link.wait(question.is_answered)
     finally:
-        del link.inboxes[key]
-        link.awaited.discard(key)
-        if not runtime.detached:
-            link.send(Leave(key))
-    if inbox and type(inbox[0]) is Part:
-        return float(inbox[0].data)
-    _calm = monotonic(), seconds
-    return 0.0
+        owed = question.close()
+    return owed
 
 
 def go_off(runtime: Any, loop: Any, seconds: float, is_off: Callable[[], bool], act: Callable[[], object]) -> None:
-    """For a timeout in an event loop."""
-    if not is_off():
-        owed = time_owed(runtime, seconds)
-        loop.call_later(owed, go_off, runtime, loop, seconds, is_off, act) if owed else act()
+    """For a timeout in an event loop. If the answer is slow, there is a stall, and the loop's other tasks go on."""
+    if is_off():
+        return
+    if not is_in_doubt(runtime, seconds):
+        act()
+        return
+    question = _Question(runtime, seconds)
+
+    def look() -> None:
+        global _unanswered_at
+        if not (is_off() or question.is_answered()):
+            _unanswered_at = monotonic()
+            runtime.link.poll()
+            loop.call_later(_POLL_SECONDS, look)
+        elif owed := question.close():
+            loop.call_later(owed, go_off, runtime, loop, seconds, is_off, act)
+        elif not is_off():
+            act()
+
+    if monotonic() > _unanswered_at + _LOOPS_PATIENCE:
+        runtime.link.wait(question.is_answered, monotonic() + _LOOPS_PATIENCE)
+    look()
 
 
 def outwait(runtime: Any, seconds: float, wait: Callable[[float], object]) -> bool:
     """A thread's wait has run out. It goes on for the time that it is owed, and gives True if `wait` succeeds."""
     while not are_green() and (owed := time_owed(runtime, seconds)):
+        _held_until.set(monotonic() + owed)
         if wait(owed):
             return True
     return False
@@ -93,17 +130,18 @@ def hold_threads(runtime: Any, threading: Any) -> None:
     @wrap(threading.Condition, "wait")
     def _(wait: Any, condition: Any, timeout: float | None = None) -> Any:
         if timeout and timeout > 0:
-            _last_timeout.set(timeout)
+            _held_until.set(None)
+        elif timeout and (left := (_held_until.get() or 0.0) - monotonic()) > 0:
+            return wait(condition, left)  # It is the rest of the same deadline, as in `pool.map`.
         if (is_notified := wait(condition, timeout)) or not timeout:
             return is_notified
-        # A time below zero is what is left of a deadline, as in `pool.map`, which an earlier wait has used up.
-        if are_green() or not is_in_doubt(runtime, seconds := _last_timeout.get() or 0.0):
+        if are_green() or not is_in_doubt(runtime, timeout):
             return False
         (waiter := allocate_lock()).acquire()  # Between two calls of `wait`, a notice could be lost.
         condition._waiters.append(waiter)
         state = condition._release_save()
         try:
-            return outwait(runtime, seconds, lambda more: waiter.acquire(True, more)) or waiter.acquire(False)
+            return outwait(runtime, timeout, lambda more: waiter.acquire(True, more)) or waiter.acquire(False)
         finally:
             condition._acquire_restore(state)
             with suppress(ValueError):
