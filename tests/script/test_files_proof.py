@@ -1122,6 +1122,13 @@ def test_rows_in_a_file_that_is_named_after_the_process_are_there_once(attempts)
     assert [path.read_text() for path in attempts.cwd.iterdir()] == ["0\n1\n4\n9\n"]
 
 
+def test_a_listing_after_the_last_call_has_such_a_file_once(attempts):
+    crashed(
+        attempts, PARTS + '\ncrash("end"), print(len(os.listdir())), os.rename(f"part-{os.getpid()}", "all")', "end"
+    )
+    assert (attempts.finish(), os.listdir(attempts.cwd)) == ("1\n", ["all"])
+
+
 def test_such_a_file_is_not_written_again_once_it_has_been_consumed(attempts):
     crashed(attempts, PARTS)
     next(attempts.cwd.iterdir()).unlink()

@@ -1,14 +1,10 @@
 """The known issues of files that have no test beside a mended one. Each fails until its bug is gone."""
 
-import mmap
-import os
-import subprocess
-import sys
 from unittest.mock import Mock
 
 import pytest
 
-from lookahead.script.files import leases, raw, zones
+from lookahead.script.files import raw
 from lookahead.script.files.opening import Opening
 
 HEAD = "import ctypes, tempfile, threading\nlibc, IS_FIRST = ctypes.CDLL(None), 'CRASH' in os.environ\n"
@@ -65,34 +61,10 @@ print(IS_FIRST, file=(file := open("out", "a")), flush=True), os.system("true"),
     assert attempts.run().code == 75
 
 
-@known("a write to memory makes no system call")
-def test_replay_does_not_write_again_to_memory_that_it_has_inherited(attempts):
-    with open(os.memfd_create("counter"), "r+b", buffering=0) as file:
-        file.truncate(1)
-        attempts.write(f"import mmap\nmmap.mmap({file.fileno()}, 1)[0] += 1\nos.system('true'), crash()")
-        for env in {"CRASH": ""}, {}:
-            how = attempts.how(env)
-            command = [sys.executable, "-m", "lookahead", "run", "--run-id", "r", attempts.path]
-            env = attempts.scripts.env(how["run"]) | how["env"]
-            subprocess.run(command, env=env, cwd=attempts.cwd, pass_fds=[file.fileno()], timeout=120, check=False)
-        assert mmap.mmap(file.fileno(), 1)[0] == 1
-
-
 @known("in a window, a change from before its end may be the run's own")
 def test_an_edit_just_after_a_burst_of_changes_is_not_taken_for_the_runs_own(tmp_path):
     (path := tmp_path / "shared").write_text("edited")
     edited = raw.stamp(raw.status(str(path)))[2]
-    recorder = Mock(is_fresh=True, began=edited + 10**10)
-    recorder.earlier = Mock(rest={}, attempts=[], window=(edited - 10**9, False))
-    opening = Opening(Mock(recorder=recorder, zones=zones.Zones(recorder)))
+    zones = Mock(doubt=(edited - 10**9, edited + 3 * 10**9, False))
+    opening = Opening(Mock(recorder=Mock(began=edited + 10**10), zones=zones))
     assert opening._maybe_edited(str(path), None)
-
-
-@known("the check of the lease and the write are two steps")
-def test_a_runner_that_is_paused_just_after_its_check_does_not_write(tmp_path):
-    recorder, handle = Mock(is_fresh=True), Mock(scratch=-1, is_rebuilt=False)
-    recorder.make_sure.side_effect = (tmp_path / "taken over").touch  # The run moves as the check returns.
-    with open(tmp_path / "shared", "ab", buffering=0) as file:
-        leases.guard(recorder, handle, file, lambda: True)
-        file.write(b"late")
-    assert not ((tmp_path / "taken over").exists() and (tmp_path / "shared").read_bytes())

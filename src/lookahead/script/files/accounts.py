@@ -33,6 +33,7 @@ class Accounts:
         self._made, self._handles = made, handles
         self._recorder, self._earlier, self._zones = recorder, recorder.earlier, zones
         self.is_open = bool(self._earlier.attempts) and not recorder.is_trial
+        self._twins = [short for short in self._earlier.left if pids.is_in(os.fsencode(short), self._earlier.pids)]
         self._is_main_done = False
         self._steps, waiting = {0}, past.root.left()  # Those whose work replay repeats.
         never_run = past.never_run() if self.is_open else set()
@@ -68,13 +69,20 @@ class Accounts:
                 recorder.add(notes.VOID, key)
                 self._zones.keep_standing()
 
-    def _drop_twin(self, short: str) -> None:
+    def drop_twins(self) -> None:
+        """Call before a look or a change that the record lacks. No new step may follow."""
+        if self.is_open and self._twins and not self._recorder.is_behind() and self._recorder.is_alone():
+            with self._recorder.lock, self._recorder.quiet:
+                for short in self._twins:
+                    self._drop_twin(short, is_final=False)
+
+    def _drop_twin(self, short: str, is_final: bool = True) -> None:
         """Replay has written again, under this attempt's process id, a file that is named after an earlier one's."""
         recorder, old = self._recorder, self._recorder.full(short)
         names = {pids.renamed(old, pid, posix.getpid()) for pid in self._earlier.pids} - {old}
         if not ((new := next(iter(names & self._made), "")) and os.path.isfile(new) and os.path.isfile(old)):
             return
-        self._handles.flush([handle.number for handle in self._handles.at_path(new)])
+        self._handles.flush([handle.number for handle in self._handles.at_path(new) if is_final])
         ids = [posix.getpid(), *self._earlier.pids]
         had, has = (pids.without(b"".join(raw.read_file(path)), ids) for path in (old, new))
         if has.startswith(had) or not Counter(had.splitlines()) - Counter(has.splitlines()):
@@ -84,7 +92,7 @@ class Accounts:
             with suppress(OSError), raw.permit:  # Its folders may have that name, and be empty now.
                 while (old := os.path.dirname(old)) != (new := os.path.dirname(new)):
                     posix.rmdir(old)
-        elif not old.endswith(".log") and not set(had.splitlines()).isdisjoint(has.splitlines()):
+        elif is_final and not old.endswith(".log") and not set(had.splitlines()).isdisjoint(has.splitlines()):
             recorder.refuse(f"go on with {new}, which repeats a part of {old}")
 
     def _is_usual_in_format2(self, key: Key, answer: Answer) -> bool:
