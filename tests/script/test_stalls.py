@@ -1,5 +1,6 @@
 """A timer that has run out, with a gateway whose answer takes a wait."""
 
+import threading
 from types import SimpleNamespace
 from unittest.mock import Mock
 
@@ -52,3 +53,22 @@ def test_a_spent_deadline_does_not_wait_for_an_earlier_timeout(runtime):
     stalls.hold_threads(runtime, SimpleNamespace(Condition=Condition, Thread=Mock()))
     assert [Condition().wait(seconds) for seconds in (600, -1)] == [True, False]
     assert waits == [600, -1] and not runtime.link.send.called
+
+
+def test_a_timers_thread_is_not_held(runtime):
+    condition = type("Condition", (threading.Condition,), {})
+    stalls.hold_threads(runtime, SimpleNamespace(**vars(threading) | {"Condition": condition, "Thread": Mock()}))
+    timer = threading.Timer(0.01, act := Mock())
+    timer.daemon, timer.finished._cond = True, condition()
+    timer.start(), timer.join(60)
+    assert act.called and not runtime.link.send.called
+
+
+@pytest.mark.xfail(strict=True, reason="a wait does not show whether it is for a call or for something else")
+def test_a_wait_for_something_other_than_a_call_is_not_drawn_out():
+    def wait(*_):
+        for key, inbox in link.inboxes.items():
+            inbox.append(Part(key, 0, b"7", True))
+
+    link = Mock(inboxes={}, waiting=[0], wait=wait)  # Another thread has a call in flight.
+    assert not stalls.outwait(SimpleNamespace(link=link, local=False, detached=False), 1e5, lambda more: True)

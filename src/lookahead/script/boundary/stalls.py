@@ -15,7 +15,7 @@ from time import monotonic
 
 from lookahead.core.marks import without_runtime_frames
 from lookahead.core.messages import CALM, Call, Leave, Need, Part
-from lookahead.core.threads import Local, allocate_lock, are_green
+from lookahead.core.threads import Local, allocate_lock, are_green, get_ident
 from lookahead.script.origin import is_users
 from lookahead.script.patches import wrap
 
@@ -137,6 +137,8 @@ def hold_threads(runtime: Any, threading: Any) -> None:
             return is_notified
         if are_green() or not is_in_doubt(runtime, timeout):
             return False
+        if isinstance(threading._active.get(get_ident()), threading.Timer):
+            return False  # It is mostly the watchdog of a command, which no stall holds up.
         (waiter := allocate_lock()).acquire()  # Between two calls of `wait`, a notice could be lost.
         condition._waiters.append(waiter)
         state = condition._release_save()
