@@ -53,8 +53,8 @@ Each has an expected-failure test in `tests/quota/test_slots.py`.
 
 ## Not done
 
-An `async` tool that writes to a raw socket after a request holds no slot for it. The write comes in synchronous code on the event
-loop, where a wait would stop the tasks that hold the slots.
+An `async` tool that runs a command or writes to a socket after a request holds no slot for it. A wait in synchronous code would stop
+the tasks that hold the slots. A wait before the command [was built, and taken back](bugs/async-command-after-request-has-no-slot.md).
 
 ## The 5% promise
 

@@ -5,7 +5,7 @@ import signal
 import pytest
 
 PRELUDE = """
-import asyncio, atexit, subprocess, threading
+import asyncio, atexit, queue, subprocess, threading
 from concurrent.futures import ThreadPoolExecutor
 
 signal.signal(signal.SIGINT, signal.default_int_handler)
@@ -165,3 +165,91 @@ def test_so_do_those_made_elsewhere(attempts, name):
     outcome = attempts.run()
     assert outcome.code == 75 and "as Ctrl-C stopped it" in outcome.stderr
     assert attempts.settle("--not-done").code == 0 and attempts.notes() == ["last", "work", "last"]
+
+
+@pytest.mark.parametrize(
+    "tell", ["stopped.set()", pytest.param("flag.append(1)", marks=pytest.mark.xfail(reason="no flag is seen"))]
+)
+def test_so_do_those_of_a_thread_that_it_told_to_stop(attempts, tell):
+    source = f"""
+def keep():
+    while not (flag or stopped.is_set()):
+        time.sleep(0.01)
+    post("last")
+flag, keeper = [], threading.Thread(target=keep)
+keeper.start()
+try:
+    ask(), post("work")
+finally:
+    {tell}, keeper.join()
+"""
+    interrupt(attempts, source)
+    assert attempts.run().code == 75
+    assert attempts.settle("--not-done").code == 0 and attempts.notes() == ["last", "work", "last"]
+
+
+def test_a_worker_that_ran_out_of_jobs_after_it_does_the_rest(attempts):
+    source = """
+jobs, (heard, told) = queue.Queue(), os.pipe()
+def work():
+    "STOP" in os.environ and os.read(heard, 1)
+    try:
+        while job := jobs.get(timeout=0.01 if "STOP" in os.environ else 999):
+            post(job)
+    except queue.Empty:
+        pass
+threading.Thread(target=work).start()
+try:
+    jobs.put(ask()), jobs.put(None)
+finally:
+    os.write(told, b'.')
+"""
+    interrupt(attempts, source)
+    attempts.finish()
+    assert attempts.notes() == ["answer"]
+
+
+def test_workers_do_not_wait_for_an_item_that_only_its_clean_up_had_put(attempts):
+    source = """
+items = queue.Queue()
+def work():
+    while not stopped.is_set():
+        try:
+            items.get(timeout=0.1), items.task_done()
+        except queue.Empty:
+            pass
+workers = [threading.Thread(target=work) for _ in range(3)]
+[worker.start() for worker in workers]
+try:
+    answer = ask()
+except KeyboardInterrupt:
+    items.put("stopped early")
+    raise
+finally:
+    items.join(), stopped.set(), [worker.join() for worker in workers]
+post(answer)
+"""
+    interrupt(attempts, source)
+    attempts.finish()
+    assert attempts.notes() == ["answer"]
+
+
+@pytest.mark.parametrize("closes", [False, True])
+def test_only_what_follows_the_item_that_its_clean_up_had_put_parks_the_run(attempts, closes):
+    source = f"""
+jobs = queue.Queue()
+def work():
+    stopped.wait()
+    while job := jobs.get():
+        post(job)
+    {closes} and post("last")
+jobs.put("queued"), (worker := threading.Thread(target=work)).start()
+try:
+    jobs.put(ask())
+finally:
+    jobs.put(None), stopped.set(), worker.join()
+"""
+    interrupt(attempts, source)
+    assert attempts.run().code == 75 * closes
+    assert not closes or attempts.settle("--not-done").code == 0
+    assert attempts.notes() == ["queued", *["last"] * closes, "answer", *["last"] * closes]

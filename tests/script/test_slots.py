@@ -67,6 +67,15 @@ def run(scripts, box, source, slots):
 
 
 CROWDS = {
+    "a command, beside a request from its tool's thread": """
+        @tool(quota="box")
+        def job(n):
+            with subprocess.Popen(WORK, stdout=subprocess.PIPE) as process:
+                ThreadPoolExecutor().submit(requests.get, URL + "/progress").result()
+                return process.stdout.read().count(b"\\n")
+
+        print(sum(ThreadPoolExecutor(4).map(job, range(4))))
+    """,
     "commands in tasks' threads, beside requests": """
         @tool(quota="box")
         async def job():
@@ -136,10 +145,6 @@ ASYNC_CROWD = """
 
     asyncio.run(main())
 """
-CROWDS["an async request, then a command"] = ASYNC_CROWD.format(
-    """process = await asyncio.create_subprocess_exec(*WORK, stdout=subprocess.PIPE)
-        return (await process.communicate())[0].count(b"\\n")"""
-)
 
 
 @pytest.mark.parametrize("name", CROWDS)
@@ -147,14 +152,36 @@ def test_the_server_never_has_more_than_the_quota(scripts, box, name):
     assert (run(scripts, box, CROWDS[name], 1), box.peak) == ("12\n", 1)
 
 
-@pytest.mark.xfail(reason="a write to a socket comes in sync code, where a task cannot wait", raises=AssertionError)
-def test_an_async_tool_keeps_to_its_quota_on_a_raw_socket_after_a_request(scripts, box):
-    source = ASYNC_CROWD.format(
+@pytest.mark.xfail(reason="a wait for a slot would stop the loop, or count in a timeout", raises=AssertionError)
+@pytest.mark.parametrize(
+    "work",
+    [
+        """process = await asyncio.create_subprocess_exec(*WORK, stdout=subprocess.PIPE)
+        return (await process.communicate())[0].count(b"\\n")""",
         """reader, writer = await asyncio.open_connection(*URL[7:].split(":"))
         writer.write(b"GET /work HTTP/1.0\\r\\n\\r\\n")
-        return (await reader.read()).partition(b"\\r\\n\\r\\n")[2].count(b"\\n")"""
-    )
-    assert (run(scripts, box, source, 1), box.peak) == ("12\n", 1)
+        return (await reader.read()).partition(b"\\r\\n\\r\\n")[2].count(b"\\n")""",
+    ],
+    ids=["a command", "a socket"],
+)
+def test_an_async_tool_keeps_to_its_quota_after_a_request(scripts, box, work):
+    assert (run(scripts, box, ASYNC_CROWD.format(work), 1), box.peak) == ("12\n", 1)
+
+
+@pytest.mark.xfail(reason="nobody can tell that a socket's call has ended, so its slot gives way only after 10 minutes")
+def test_a_tool_that_has_used_a_socket_gives_way_to_the_request_that_it_waits_for(scripts, box):
+    source = """
+        @tool(quota="box")
+        def job():
+            __import__("socket").create_connection(URL[7:].split(":")).close()
+            return begun.set() or asked.wait(5)
+
+        begun, asked = (__import__("threading").Event() for _ in range(2))
+        waiting = ThreadPoolExecutor().submit(job)
+        begun.wait(), ask(), asked.set()
+        print(waiting.result())
+    """
+    assert run(scripts, box, source, 1) == "True\n"
 
 
 @pytest.mark.xfail(reason="a generator that is in a waiting call's way gives its slot up", raises=AssertionError)
@@ -239,6 +266,29 @@ NESTED = {
                 return ask(), time.sleep(0.5), subprocess.run(["true"]).returncode
 
         print(len(list(ThreadPoolExecutor(3).map(job, range(3)))))
+    """,
+    "after a command that has ended": """
+        @tool(quota="box")
+        def job():
+            subprocess.run(["true"]), begun.set(), asked.wait()
+
+        begun, asked = (__import__("threading").Event() for _ in range(2))
+        ThreadPoolExecutor().submit(job), begun.wait()
+        print(len([ask() for _ in range(3)])), asked.set()
+    """,
+    "behind a stream of requests": """
+        @tool(quota="box")
+        def judge():
+            return subprocess.run(["true"]).returncode + 3
+
+        def work(n):
+            while not judged:
+                ask(), begun.set()
+
+        pool, judged, begun = ThreadPoolExecutor(9), [], __import__("threading").Event()
+        pool.map(work, range(8)), begun.wait()
+        judged.append(judge())
+        print(*judged)
     """,
     "behind a lock": """
         limit = __import__("threading").Lock()

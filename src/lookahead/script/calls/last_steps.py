@@ -23,26 +23,59 @@ if TYPE_CHECKING:
 class LastSteps:
     def __init__(self, runtime: Runtime) -> None:
         self._runtime = runtime
-        self._strands: set[int] = set()  # Those that have made a step with a Ctrl-C in flight.
+        self._marks: set[tuple[int, bool]] = set()  # The strands that Ctrl-C has diverted: at a step, or only a wait.
+        self._has_told = False  # It has set an event.
+        self._items: list[object] = []  # It has put these.
         self._tasks: set[int] = set()  # A task's request is made by a thread, which has no exception.
-        self._signals, self._went_on = 0, False  # How many had come then, and whether an ordinary step has followed.
+        self._signals, self._went_on = 0, False  # How many have come, and whether an ordinary step has followed.
 
     def before(self, step: Any) -> None:
-        """The main thread, or one of its tasks, has come to a step."""
+        """A thread or task has come to a step."""
         runtime = self._runtime
-        if not (signals := runtime.files.operations.endings.clean_up.signals):
+        if not self._has_heard():
             return
-        if self._went_on and signals != self._signals:
-            self._strands.clear()
-        strand = runtime.scope.get().strand if step.ordered else runtime.strands.current().name
-        if not (self._is_unwinding() if get_ident() == runtime.main_thread else strand in self._tasks):
+        strand, is_main = runtime.strands.current(), get_ident() == runtime.main_thread
+        name = runtime.scope.get().strand if step.ordered else strand.name
+        if not (is_main or strand.is_task):
+            is_told = self._has_told and name == runtime.strands.thread_name()  # A job goes on with its own work.
+            if (name, False) in self._marks or (is_told and not self._went_on):
+                self._mark(name, step.shown)
+        elif not (self._is_unwinding() if is_main else strand.name in self._tasks):
             self._went_on = True
-        elif (step.write or step.kind != trail.CROSSING) and strand not in self._strands:
-            if is_first := not self._strands:
-                self._signals, self._went_on = signals, False
-            self._strands.add(strand)
-            runtime.files.recorder.save()
-            runtime.journal.add(trail.Input(0, -1, UNWINDS, (strand, step.shown, is_first)))
+        elif step.write or step.kind != trail.CROSSING:
+            self._mark(name, step.shown)
+
+    def tells_others(self, *items: object) -> None:
+        """The script sets an event or puts an item. If Ctrl-C has made it, what others do may follow from that."""
+        if get_ident() == self._runtime.main_thread and self._has_heard() and self._is_unwinding():
+            self._has_told |= not items
+            self._items += items
+
+    def took(self, item: object) -> None:
+        if any(item is one for one in self._items):
+            self.wait_ended(is_starved=True)
+
+    def wait_ended(self, is_starved: bool) -> None:
+        """Call before a timed wait's outcome is recorded. It `is_starved` if no real job came."""
+        runtime = self._runtime
+        is_workers = get_ident() != runtime.main_thread and runtime.scope.get() is runtime.root
+        if is_workers and self._has_heard() and (is_starved or self._has_told) and not self._went_on:
+            self._mark(runtime.strands.current().name, "")
+
+    def _has_heard(self) -> bool:
+        signals = self._runtime.files.operations.endings.clean_up.signals
+        if signals != self._signals:
+            if self._went_on:
+                self._marks, self._has_told, self._items = set(), False, []
+            self._signals, self._went_on = signals, False
+        return bool(signals) and not self._runtime.detached
+
+    def _mark(self, strand: int, shown: str) -> None:
+        if (strand, bool(shown)) not in self._marks:
+            is_first = not self._marks
+            self._marks.add((strand, bool(shown)))
+            self._runtime.files.recorder.save()
+            self._runtime.journal.add(trail.Input(0, -1, UNWINDS, (strand, shown, is_first)))
 
     def note_request(self) -> None:
         """A task is about to hand a request to its thread."""
@@ -60,8 +93,7 @@ class LastSteps:
 
     def finish(self) -> None:
         """The script has died of Ctrl-C."""
-        is_same = self._signals == self._runtime.files.operations.endings.clean_up.signals
-        if self._strands and (is_same or not self._went_on):
+        if self._has_heard() and self._marks:
             self._runtime.journal.add(trail.Input(0, -1, DIED, None))
 
 

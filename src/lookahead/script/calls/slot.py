@@ -13,6 +13,7 @@ from lookahead.script import origin
 from lookahead.script.calls import idle_slots
 from lookahead.script.calls.slot_line import lines
 from lookahead.script.journal import values
+from lookahead.script.ordering.writes import has_children
 
 TYPE_CHECKING = False
 if TYPE_CHECKING:
@@ -32,9 +33,11 @@ class Slot:
         self.key: str | None = None  # Under which it is held or asked for.
         self.request = ""  # The key of the tool's latest HTTP request, which has a slot of its own.
         self.has_sent = False  # The tool has reached a server in another way.
+        self.is_at_work = False  # It is in a crossing, or has used a socket.
         self.rank = 0.0  # See `slot_line`.
         self.was_taken = False  # A call of higher rank has taken its slot away.
-        self._name, self._asks, self._has_lost = "", 0, False
+        self.asks = 0
+        self._name, self._has_lost = "", False
         self._idle_since = inf
         self._gives_way = False  # Its generator has been in a waiting call's way, and keeps no slot across a yield.
         self._watching = allocate_lock()
@@ -50,8 +53,8 @@ class Slot:
 
     def send_need(self) -> None:
         """Each has its own key, since the grant of an earlier one may be on its way."""
-        self._asks += 1
-        self.ask(f"{self._name}.{self._asks}")
+        self.asks += 1
+        self.ask(f"{self._name}.{self.asks}")
 
     def step_back(self) -> None:
         """It does so only once with a slot that is granted, or a loop of requests could keep it from beginning."""
@@ -64,6 +67,9 @@ class Slot:
 
     def gives_way_at_once(self) -> bool:
         return not self._is_async or (self._habits.gives_way and not self._habits.has_strayed)
+
+    def is_idle(self) -> bool:
+        return not (self.has_sent and (self.is_at_work or has_children()))
 
     def give_way(self) -> None:
         self.was_taken = True

@@ -5,6 +5,7 @@ call waits behind one of lower rank that has sent nothing yet. That one gives it
 request has the highest rank, as has a tool that is about to send. Another's grows with the number of tools it is in.
 
 A task cannot wait for a slot as it writes to a socket. So one that may yet do so gives its slot up only after a while.
+So does a tool whose commands have ended.
 """
 
 from __future__ import annotations
@@ -26,7 +27,9 @@ if TYPE_CHECKING:
         key: str | None
         rank: float
         has_sent: bool
+        asks: int
 
+        def is_idle(self) -> bool: ...
         def gives_way_at_once(self) -> bool: ...
         def start_thread(self, work: Callable[[], None]) -> None: ...
         def send_need(self) -> None: ...
@@ -35,7 +38,9 @@ if TYPE_CHECKING:
 
 
 _MOST_ASKING = 32  # Of the tasks that have yet to begin, since each request sends them to the back.
-_PATIENCE, _LOOK = 2.0, 0.1
+_MOST_STEPS_BACK = 8
+_PATIENCE, _LONGEST_WORK = 2.0, 600.0  # Seconds in a call's way: for an idle tool, and for one that may be at work.
+_LOOK = 0.1
 
 
 class Line:
@@ -67,33 +72,38 @@ class Line:
         try:
             with self.lock:
                 self._passing += 1
-                for slot in self._front() if rank else ():
-                    if slot.key and slot.rank < rank:
-                        slot.step_back()
-                for slot in list(self.holders) if rank else ():
-                    if slot.has_sent:
-                        del self.holders[slot]
-                    elif slot.rank < rank and slot.gives_way_at_once():
-                        slot.give_way()
-                if spared := rank and next((slot for slot in self.holders if slot.rank < rank), None):
+                if rank and (spared := self._clear_way(rank)):
                     self._behind.append((monotonic(), rank, may_wait))
                     if len(self._behind) == 1:
-                        spared.start_thread(self._watch)
+                        spared[0].start_thread(self._watch)
             yield
         finally:
             with self.lock:
                 self._passing -= 1
                 self._ask()
 
+    def _clear_way(self, rank: float) -> list[Slot]:
+        """Returns some that may still be in the way. The first in line steps back only so often, lest it starve."""
+        firsts = [*islice(self._others, 1), *islice(self._tasks, 1)]
+        staying = [slot for slot in firsts if slot.asks > _MOST_STEPS_BACK]
+        for slot in self._front():
+            if slot.key and slot.rank < rank and slot not in staying:
+                slot.step_back()
+        for slot in list(self.holders):
+            if slot.rank < rank and not slot.has_sent and slot.gives_way_at_once():
+                slot.give_way()
+        return [*staying, *islice(self.holders, 1)]
+
     def _watch(self) -> None:
         while True:
             pause(_LOOK)
             with self.lock:
-                long_ago = monotonic() - _PATIENCE
-                self._behind = [one for one in self._behind if one[2]()]
-                highest = max((rank for since, rank, _ in self._behind if since < long_ago), default=0)
+                now, self._behind = monotonic(), [one for one in self._behind if one[2]()]
+                began = {rank: since for since, rank, _ in reversed(self._behind)}  # The oldest of each rank.
                 for slot, since in list(self.holders.items()):
-                    if since < long_ago and slot.rank < highest and not slot.has_sent:
+                    above = [began[rank] for rank in began if rank > slot.rank or rank == inf]
+                    in_the_way = now - max(since, min(above, default=now))
+                    if in_the_way > _LONGEST_WORK or (in_the_way > _PATIENCE and slot.is_idle()):
                         slot.give_way()
                 if not self._behind:
                     return

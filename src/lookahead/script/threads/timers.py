@@ -23,7 +23,7 @@ if TYPE_CHECKING:
     from lookahead.script.interfaces import Runtime
     from lookahead.script.threads.strands import Strand
 
-_STAND_INS = "lookahead.script.ordering.", "lookahead.script.calls.async_commands"  # For functions of asyncio's.
+_STAND_INS = "lookahead.script.ordering."  # The one for `asyncio.sleep` is there.
 _GO_BETWEENS = "asyncio.", "anyio.", "contextlib", "tenacity"  # They set timers for the script, not for themselves.
 
 
@@ -111,7 +111,7 @@ def is_scripts(frame: FrameType, strand: Strand) -> bool:
 def _maker(frame: FrameType | None, is_task: bool, packages: tuple[str, ...] = ("asyncio.",)) -> str:
     """The outermost function of asyncio's through which the script sets the timer. Nothing if a library does."""
     name = "call_at"
-    while frame and (module := str(frame.f_globals.get("__name__"))).startswith((*packages, *_STAND_INS)):
+    while frame and (module := str(frame.f_globals.get("__name__"))).startswith((*packages, _STAND_INS)):
         # The loop itself, or a task that is just a call of `sleep` or `wait_for`. uvloop has no frames of its own.
         if frame.f_code.co_name == "_run" or frame.f_code.co_qualname == "Runner.run":
             return name * is_task

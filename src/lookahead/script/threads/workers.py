@@ -82,13 +82,17 @@ class Takers:
                 self._has_given_up = True
             self.changed.wait(_LOOK_AGAIN)
 
-    def await_item(self, queue: Any, block: bool) -> None:
+    def await_item(self, queue: Any, block: bool, is_timed: bool) -> None:
         """A thread is about to take an item from a `queue.Queue`."""
         if self.is_replaying:
             strands, size = self._runtime.strands, queue.qsize
-            worker = strands.thread_name()
+
+            def next_job() -> int | None:
+                may_come = block and not (is_timed and self._runtime.order.is_over)
+                return strands.next_item(queue) if may_come or size() else None
+
             with self.changed:
-                self.await_own(worker, lambda: strands.next_item(queue) if block or size() else None, size)
+                self.await_own(strands.thread_name(), next_job, size)
 
     def note_item(self) -> None:
         self.note(self._runtime.strands.last_item.get(), self._runtime.strands.thread_name())
