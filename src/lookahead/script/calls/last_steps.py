@@ -37,7 +37,8 @@ class LastSteps:
         strand, is_main = runtime.strands.current(), get_ident() == runtime.main_thread
         name = runtime.scope.get().strand if step.ordered else strand.name
         if not (is_main or strand.is_task):
-            is_told = self._has_told and name == runtime.strands.thread_name()  # A job goes on with its own work.
+            # A job goes on with its own work. A thread that has been polling may have seen a flag.
+            is_told = (self._has_told or strand.naps > 1) and name == runtime.strands.thread_name()
             if (name, False) in self._marks or (is_told and not self._went_on):
                 self._mark(name, step.shown)
         elif not (self._is_unwinding() if is_main else strand.name in self._tasks):

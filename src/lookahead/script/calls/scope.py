@@ -117,7 +117,7 @@ class Scope:
         """The record of this step, or None if it is new."""
         earlier, found = self.earlier, None
         strand = self.strands.current()
-        strand.steps, strand.takings = strand.steps + 1, 0
+        strand.steps, strand.takings, strand.naps = strand.steps + 1, 0, 0
         strand.next("step", self.number)
         if step.ordered:
             self.stretch += 1
