@@ -153,15 +153,16 @@ def test_the_requests_of_an_iterator_that_a_tool_is_given_are_not_the_tools(worl
 
 
 @pytest.mark.parametrize("given", ["made", "map(str, made)", "itertools.chain('a', made)", "map(http, ['/act'])"])
-def test_a_lookup_sees_what_an_iterator_that_a_tool_was_given_has_written(world, given):
-    world.answer = lambda request: request.path == "/state" and str(len(world.sent("/act")))
-    world.same(f"""
+def test_what_an_iterator_that_a_tool_was_given_sends_is_a_side_effect(world, given):
+    printed = world.run(f"""
         import itertools
-        made = (http("/act", word) for word in "ab")
+        from lookahead.core import marks
+        made = (http("/act", word) for word in "a")
         ask("first")
         tool(prefetch=True)(list)({given})
-        print(look("/state"))
+        print(marks.runtime.journal.ledger.writes)
     """)
+    assert printed == "1\n"
 
 
 def test_a_tool_that_is_given_a_map_of_another_keeps_its_mark(scripts):

@@ -52,14 +52,6 @@ print(status())
         "import pycurl; transfers = pycurl.CurlMulti()",
         "transfers.perform(); print(status())",
     ),
-    "a timeout that runs out in a task": (
-        """
-async def rest():
-    await asyncio.wait([asyncio.Future()], timeout=0.001)
-    return status()
-""",
-        "print(asyncio.run(rest()))",
-    ),
     "a file that a tool has opened": (
         "file = tool(writes='other')(lambda: open('notes', 'w'))()",
         "file.write('text'); file.close(); print(read())",
@@ -86,18 +78,6 @@ async def rest():
     "a package's queue": (
         "import c_writer; (items := queue.Queue()).put(1)",
         "c_writer.call(items.get); print(status())",
-    ),
-    "a lock that another thread has let go of": (
-        "(held := threading.Lock()).acquire(); (job := threading.Thread(target=held.release)).start(); job.join()",
-        "held.acquire(); print(status())",
-    ),
-    "a lock that another thread has held": (
-        "held = threading.RLock(); ThreadPoolExecutor().submit(lambda: (held.acquire(), held.release())).result()",
-        "with held: print(status())",
-    ),
-    "a semaphore as a signal": (
-        "ready = threading.Semaphore(0); ThreadPoolExecutor().submit(ready.release).result()",
-        "ready.acquire(); print(status())",
     ),
     "a short wait for a lock": ("(held := threading.Lock()).acquire()", "held.acquire(timeout=0.001); print(status())"),
     "an event that is found to be set": (
@@ -331,8 +311,10 @@ async def get(path):
 
 def test_the_lookups_of_new_tasks_wait_for_what_their_parent_has_awaited(world):
     world.answer = lambda request: request.path == "/state" and world.state.get("first", "too early")
+    world.awaits = lambda: world.sent("/state")
     source = """
 async def main():
+    done.wait()
     ask("first")
     done.wait()
     print(*await asyncio.gather(get("/state"), get("/state")))
@@ -355,3 +337,30 @@ asyncio.run(main())
     patient = "from lookahead.script.ordering import waits\nwaits._BLOCKED = 10"  # No stall of the machine counts.
     world.run(patient + IN_TASKS + source)
     assert len(world.sent("/page")) == 1
+
+
+ELSEWHERE = """
+import _thread
+def elsewhere(*steps):
+    # The runtime does not follow such a thread, so only the lock tells of it.
+    (over := _thread.allocate_lock()).acquire()
+    _thread.start_new_thread(lambda: ([step() for step in steps], over.release()), ())
+    over.acquire()
+"""
+UNFORESEEN = {
+    "a lock as a signal": ("(held := threading.Lock()).acquire(); elsewhere(held.release)", "with held: pass"),
+    "a lock that was held": ("held = threading.RLock(); elsewhere(held.acquire, held.release)", "with held: pass"),
+    "a semaphore as a signal": ("held = threading.Semaphore(0); elsewhere(held.release)", "with held: pass"),
+    "a timeout in a task": (
+        "async def rest():\n    await asyncio.wait([asyncio.get_running_loop().create_future()], timeout=0.001)",
+        "asyncio.run(rest())",
+    ),
+}
+
+
+@pytest.mark.parametrize("case", UNFORESEEN)
+def test_a_lookup_that_was_sent_before_a_wait_is_asked_again(world, case):
+    world.answer = lambda request: request.path == "/state" and world.state.get("first", "too early")
+    world.awaits = lambda: world.sent("/state")
+    before, wait = UNFORESEEN[case]
+    assert world.run(f"{ELSEWHERE}{before}\nask('first')\n{wait}\nprint(look('/state'))") == "answered\n"
