@@ -1316,3 +1316,22 @@ journal.save = save
 """
     outcome = submit(scripts, cluster, tmp_path, source)
     assert (outcome.code, (tmp_path / "away/out").read_text()) == (0, "row\n"), outcome.stderr
+
+
+APPLIED_EARLY = """
+from lookahead.core import marks
+snapshots, is_resumed = marks.runtime.files.operations.snapshots, posix.access(AWAY + "/../crashed", 0)
+
+def job():
+    os.mkdir("work"), add("work/kept", 1), add("work/junk", 2)
+    with marks.runtime.audit:
+        is_resumed and snapshots.apply(snapshots.count)  # As another thread does that replays sooner.
+    os.rename("work", "done"), time.sleep(0.1), os.system("rm done/junk")
+
+elsewhere(job), call(2), print(subprocess.getoutput("find work done -type f 2>/dev/null"))
+"""
+
+
+def test_a_renamed_folder_does_not_bring_back_what_an_applied_snapshot_has_removed(scripts, cluster, tmp_path):
+    outcome = submit(scripts, cluster, tmp_path, APPLIED_EARLY)
+    assert outcome.stdout == "done/kept\n", outcome.stderr

@@ -127,6 +127,13 @@ class Snapshots:
         places = self._with.get(self._recorder.short(path), [])
         return bisect_left(places, count) < bisect_left(places, self._applied)
 
+    def has_renamed(self, source: str, target: str, count: int) -> bool:
+        """Whether one that has been applied already has the whole of this rename."""
+        old, new = self._recorder.short(source), self._recorder.short(target)
+        at = next((at for at in self._with.get(old, ()) if count <= at < self._applied), None)
+        is_first = at is not None and next((one for one in self._with.get(new, ()) if one >= count), None) == at
+        return is_first and any(one[0] == _GONE and one[1] == old for one in self._saved[at or 0][1])
+
     def have_part_of(self, command: int) -> bool:
         """Whether they may hold some of what an unfinished command did."""
         return any(command in running for running, _ in self._saved)
