@@ -168,6 +168,32 @@ def test_an_async_tool_keeps_to_its_quota_after_a_request(scripts, box, work):
     assert (run(scripts, box, ASYNC_CROWD.format(work), 1), box.peak) == ("12\n", 1)
 
 
+@pytest.mark.xfail(reason="a task that has given its slot up cannot wait at its socket", raises=AssertionError)
+def test_an_async_tool_whose_calls_differ_in_their_client_keeps_to_its_quota(scripts, box):
+    source = """
+        @tool(quota="box")
+        async def job(client, by_socket):
+            if not by_socket:
+                return await client.get(URL + "/work")
+            await asked.wait()
+            reader, writer = await asyncio.open_connection(*URL[7:].split(":"))
+            writer.write(b"GET /work HTTP/1.0\\r\\n\\r\\n"), await reader.read()
+
+        async def main():
+            async with httpx.AsyncClient(timeout=None) as client:
+                await job(client, False)
+                jobs = asyncio.gather(*(job(client, True) for _ in range(3)))
+                for _ in range(3):
+                    await asyncio.sleep(0.3), await asyncio.to_thread(ask)
+                asked.set(), await jobs
+
+        asked = asyncio.Event()
+        asyncio.run(main())
+    """
+    run(scripts, box, source, 1)
+    assert box.peak == 1
+
+
 @pytest.mark.xfail(reason="nobody can tell that a socket's call has ended, so its slot gives way only after 10 minutes")
 def test_a_tool_that_has_used_a_socket_gives_way_to_the_request_that_it_waits_for(scripts, box):
     source = """

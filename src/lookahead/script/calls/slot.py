@@ -3,6 +3,7 @@
 from __future__ import annotations
 
 from collections import deque
+from contextlib import nullcontext
 from math import inf
 from time import monotonic
 
@@ -67,6 +68,11 @@ class Slot:
 
     def gives_way_at_once(self) -> bool:
         return not self._is_async or (self._habits.gives_way and not self._habits.has_strayed)
+
+    def sends(self) -> None:
+        """From here on, no other thread takes its slot away."""
+        with lines[self._call.quota].lock if self._name else nullcontext():
+            self.has_sent = self.is_at_work = True
 
     def is_idle(self) -> bool:
         return not (self.has_sent and (self.is_at_work or has_children()))
