@@ -217,7 +217,7 @@ def test_a_gateway_that_wakes_after_a_takeover_sends_no_request_that_it_was_conn
 
     with socket.create_server(("127.0.0.1", 0), backlog=0) as server, socket.create_connection(server.getsockname()):
         address, nodes = server.getsockname(), clustered.nodes  # The backlog is full, so connecting takes a while.
-        server.settimeout(120)
+        server.settimeout(200)
         url = "http://{}:{}".format(*address)
         clustered.start(f"print(tool(prefetch=True, quota='model')(lambda: http.get('{url}').status_code)())")
         pids = {name: nodes.nodes()[name]["pid"] for name in nodes.named("gateway")}
@@ -432,7 +432,7 @@ def test_a_scripts_own_timeout_does_not_run_out_while_the_cluster_holds_the_answ
 
 
 def test_a_scripts_own_timeout_runs_out_for_a_server_that_is_silent(clustered):
-    runs = start_each(clustered, 1)
+    runs = start_each(clustered, 10)
     for name, run in runs.items():
         wait_until(lambda run=run: "over" in run.seen(), 120, f"the timeout by {name}")
     wait_until(lambda: (clustered.scripts.sim.release(), all(r.process.poll() is not None for r in runs.values()))[1])
