@@ -47,6 +47,17 @@ With all fixes but one, 1,000 new seeds of the first kind gave none wrong and 7 
 runtime's own copy of a database was taken for C code's write. 240 more stops by a timer gave no park, and 3 logs with
 asyncio's report. These trials were all local.
 
+## Hunting with ordinary scripts
+
+About 95 ordinary scripts (csv, logging, zipfile, shelve, pandas, SQLAlchemy, peewee, aiofiles, pools, pipelines) were each
+stopped once or twice, by a kill, SIGTERM or Ctrl-C within 15 ms of a request. The first 700 trials found seven bugs, each
+with its file in `bugs/`. With those mended, 184 more gave no park, and one empty temporary file that was left behind.
+About 400 random sequences of file operations and commands, mostly on threads of a cluster run, found one lost file, and
+caught one regression before it landed. Two of them parked, since another thread's snapshot had been applied first.
+
+Reading a sorted SQLite query ahead was the costliest fix. It caused four regressions, two of them in runs with no crash.
+Its first form trusted any temporary b-tree in the plan, and suppressed errors.
+
 ## Still open
 
 A rollback cannot tell a command's changes from another process's. A command's changes to unnamed paths are not on the

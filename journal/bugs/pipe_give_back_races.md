@@ -8,3 +8,4 @@
 - **Test:** `tests/script/test_pipes.py`: test_each_attempt_sees_what_plain_python_does,
   test_a_second_child_gets_what_the_first_has_left.
 - **Cost:** None measured.
+- **Also:** By reading, input that was noted just after the exit could park a replay. Replay now takes it too.
