@@ -1,5 +1,6 @@
 """Deleting and pruning runs, on this machine and on a cluster, and rotating logs."""
 
+import fcntl
 import json
 import os
 import subprocess
@@ -53,6 +54,9 @@ def test_a_run_that_ctrl_c_or_a_limit_ended_does_not_expire(scripts, monkeypatch
     for name in ("finished", "interrupted"):
         scripts.cli("run", "--run-id", name, script, name)
     assert scripts.cli("run", "--run-id", "slow", "--time-limit", "1", script, "slow").code == 124
+    for path in scripts.state.glob("runs/*/lock"):
+        with path.open() as lock:
+            fcntl.flock(lock, fcntl.LOCK_EX)  # Its sidecar has written its last.
     assert len(states(scripts)) == 3
     for path in scripts.stored():
         os.utime(path, (0, time.time() - sqlite.KEEP_SECONDS - 1))
@@ -68,7 +72,7 @@ def test_a_run_that_passed_a_limit_is_deleted_only_like_one_that_can_be_resumed(
     assert scripts.cli(*start, "--run-id", "own", scripts.write("raise SystemExit(124)", "own.py")).code == 124
     wait_until(lambda: set(states(scripts, *flags).values()) == {"finished"})
     prune = ["prune", *flags, "--older-than=0", "--json"]
-    assert json.loads(scripts.cli(*prune, "--dry-run").stdout)["resumable"] == {"interrupted": 1}
+    wait_until(lambda: json.loads(scripts.cli(*prune, "--dry-run").stdout)["resumable"] == {"interrupted": 1})
     wait_until(lambda: scripts.cli(*prune).code == 0 and "own" not in states(scripts, *flags))
     assert "--force" in scripts.cli("delete", *flags, "slow").stderr
     assert list(states(scripts, *flags)) == ["slow"]

@@ -174,16 +174,21 @@ def test_cancel_ends_a_script_that_reads_a_stream_on_its_own_connection(clustere
     wait_until(lambda: not script.is_running())
 
 
-def test_cancel_succeeds_only_once_the_script_has_ended(clustered):
+@pytest.mark.parametrize("is_stopped", [True, False], ids=["stopped", "running"])
+def test_cancel_succeeds_only_once_the_script_has_ended(clustered, is_stopped):
     clustered.start("import time\nseen('asleep'), time.sleep(600)")
     wait_until(clustered.seen)
     script = psutil.Process(int(clustered.traces.read_text().split()[1]))
-    places = record(clustered).places
-    clustered.nodes.signal([runner := places[max(places)].runner], signal.SIGSTOP)
-    unsure, is_alive = clustered.cli("cancel"), script.is_running()
+    if is_stopped:
+        places = record(clustered).places
+        clustered.nodes.signal([runner := places[max(places)].runner], signal.SIGSTOP)
+    else:
+        runner = pause_runner_alone(clustered)
+    unsure, is_alive = clustered.cli("cancel"), script.status() != psutil.STATUS_ZOMBIE
     clustered.nodes.signal([runner], signal.SIGCONT)
     wait_until(lambda: not script.is_running())
-    assert is_alive and unsure.code and f"may still act: {runner}" in unsure.stderr
+    assert is_alive or is_stopped  # A takeover that comes before the cancel kills a stopped script.
+    assert not is_alive or (unsure.code and f"may still act: {runner}" in unsure.stderr)
     assert clustered.cli("cancel").code == 0
 
 
@@ -435,6 +440,7 @@ def test_a_scripts_own_timeout_runs_out_for_a_server_that_is_silent(clustered):
     runs = start_each(clustered, 10)
     for name, run in runs.items():
         wait_until(lambda run=run: "over" in run.seen(), 120, f"the timeout by {name}")
+    wait_until(lambda: runs["aiohttp"].process.poll() is not None, 200)  # No thread keeps this one waiting.
     wait_until(lambda: (clustered.scripts.sim.release(), all(r.process.poll() is not None for r in runs.values()))[1])
     assert {name: run.finish() for name, run in runs.items()} == dict.fromkeys(runs, "timed out\n")
     assert "no result for \n" not in runs["asyncio"].cli("verify").stdout  # Its question to the gateway is no call.

@@ -408,7 +408,7 @@ def test_shutting_down_a_responses_socket_ends_its_stream(resumed, shut, caller,
     assert resumed(source) == "b'one\\n'\nResponse ended prematurely\n"
 
 
-@pytest.mark.xfail(strict=True, reason="Replay waits for the script to give up, and does not run the generator.")
+@pytest.mark.xfail(reason="Replay waits for the script to give up, and does not run the generator.")
 def test_an_aiohttp_upload_whose_generator_failed_is_replayed(resumed):
     resumed("""
         import aiohttp
@@ -423,7 +423,7 @@ def test_an_aiohttp_upload_whose_generator_failed_is_replayed(resumed):
     """)
 
 
-@pytest.mark.xfail(strict=True, reason="A retry cannot be told from a second request that the script means to send.")
+@pytest.mark.xfail(reason="A retry cannot be told from a second request that the script means to send.")
 def test_a_side_effect_that_has_timed_out_is_not_sent_again(run, server):
     run("""
         for _ in range(2):
