@@ -41,3 +41,45 @@ These promise less overlap than before, because the system gives less. None acce
 | `session/test_guesses.py`, `test_providers.py` | A new run's 100 to 700 unclaimed guesses broke the limit on waste. Runs now earn that allowance first, or are more. Proven code starts 48 guesses, not all. `quota/test_slots.py` checks the limit. |
 | `session/test_guesses.py`, a quota of one | A dead script's own call now keeps its slot for a time, which the test sets to 2 s. `quota/test_slots.py` checks the default. |
 | `script/test_adoption.py` | Unmarked functions are no longer adopted, so the cases for their list of libraries went with that code. An object that holds an open file is now refused. The whole script adopts one call, not one of four, and checks the same. |
+
+# Second review: the tests that changed after 4c206a5
+
+Another model that wrote none of the changes read every edit, and ran the old form of the expected failures that had
+been rewritten or removed. No fault test's seed changed, and none has a lighter fault.
+
+## Weaker than before, and mended
+
+| Test | What was lost | Mend |
+|---|---|---|
+| `script/test_order.py`, a condition's timed wait | The expected failure was removed with a fix, but its script still fails: the outcome of `Event.is_set` is not recorded. | It is back, as an expected failure. |
+| `cluster/test_secrets.py`, the hidden secret | It no longer checked the script's groups, which a user namespace does not show. | A test checks them wherever no user namespace is needed. |
+| `faults/test_late_nodes.py`, a silent server | The server now answered before the run had to end. | The run that the old test had must end first. |
+
+## Could fail by chance, and mended
+
+| Test | The race | Mend |
+|---|---|---|
+| `faults/test_late_nodes.py`, cancel | A takeover before the cancel kills a stopped script, so the cancel rightly succeeds. A delay made it fail twice in two tries. | A zombie no longer counts as alive. A second case keeps the script running, and there the cancel must always fail. |
+| `client/test_housekeeping.py`, expiry and prune | A sidecar may still be writing as the test looks at its run. | The tests wait for it. |
+| `transport/test_giving_up.py`, two expected failures | They were strict, though they depend on when a client gives up. | They are not strict. |
+
+## As strict as before
+
+| Test | Verdict |
+|---|---|
+| `client/test_housekeeping.py`, expiry after Ctrl-C | Its successor keeps both runs and both checks, and adds a run that passed a limit. |
+| `faults/test_late_nodes.py`, a timeout in a stall | Its times changed: 45 s and a stall of 46 s, from 15 s and 16 s, so that eleven runs share one stall. The stall is longer, and still outlasts the timeout. |
+| `faults/test_late_nodes.py`, a script that wakes | It is stopped only after the takeover. Otherwise it would be killed, and its lease not tested. |
+| `faults/test_cut_short.py`, appended lines | A cluster may now take its own lines back, as a local run does. Both outcomes are checked exactly. |
+| `faults/test_checker.py`, `chaos/check.py` | The checker excuses fewer parks and repeats. |
+| `script/test_files.py`, `test_sqlite_resume.py` | They asked for what Python does not give: two files, and a random value that is not stored. A sorted loop now resumes, so the test of the park uses an unsorted one. |
+| `script/test_clients.py`, `test_databases.py`, `session/test_saving.py` | They follow a new message, value or way to park, or lost a short timer. |
+| `support/scripts.py` | Searches of the state folder skip one empty file, which can vanish as they run. |
+| Expected failures that now pass | Their successors check as much or more. |
+
+## Outdated by a right fix that costs a park
+
+| Test | Verdict |
+|---|---|
+| `script/test_mcp.py`, `test_commands.py` | An idempotent tool now parks unless its server's calls only read. Both sides are tested. |
+| `transport/test_as_the_client_would.py` | A changed key that cannot be told from data now parks. Real rotations have their own test. |

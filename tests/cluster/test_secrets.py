@@ -187,6 +187,15 @@ def test_a_script_cannot_read_the_secret(cluster, scripts):
     assert scripts.submit(cluster, script, cluster.dir).stdout == f"False []\n{os.getuid()}\n"
 
 
+@pytest.mark.skipif(
+    subprocess.run(["unshare", "--mount", "true"], capture_output=True).returncode != 0,
+    reason="a user namespace shows no group but the user's own",
+)
+def test_a_script_keeps_its_runners_groups(cluster, scripts):
+    script = scripts.write("import os\nprint(sorted(os.getgroups()))")
+    assert scripts.submit(cluster, script).stdout == f"{sorted(os.getgroups())}\n"
+
+
 @needs_namespaces
 def test_nor_can_a_script_or_its_packages_under_an_ordinary_user(scripts, tmp_path):
     with unprivileged(scripts, tmp_path / "cluster") as cluster:

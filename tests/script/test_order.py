@@ -447,6 +447,22 @@ side_by_side(lambda: add(0), lambda: add(1))
     assert crash(attempts, env) == attempts.finish(env=env)
 
 
+@pytest.mark.xfail(raises=AssertionError, reason="a look at an event is no wait, and its outcome is not recorded")
+def test_a_conditions_wait_for_an_event_that_ran_out_does_so_again(attempts, env):
+    attempts.write(
+        PRELUDE
+        + """
+worker = threading.Thread(target=lambda: (FIRST and gates[0].wait(), gates[1].set()))
+worker.start(), FIRST or worker.join()
+with (condition := threading.Condition()):
+    seen.append(condition.wait_for(gates[1].is_set, 0.01))
+gates[0].set(), worker.join()
+"""
+        + END
+    )
+    assert crash(attempts, env) == attempts.finish(env=env)
+
+
 @pytest.mark.xfail(raises=AssertionError, reason="these come from the kernel, or by way of C code")
 @pytest.mark.parametrize("reading", ["os.getpid()", "__import__('ssl').RAND_bytes(9)"])
 def test_a_resume_reads_what_is_not_recorded_as_the_run_did(attempts, env, reading):
