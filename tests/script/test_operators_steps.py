@@ -149,11 +149,13 @@ def test_an_alert_is_sent_once_and_does_not_park_the_resume_that_has_no_cause_fo
         logging.warning("slow")
         if "CRASH" in os.environ:
             logging.error("failed")
+        else:
+            logging.error("another alert from the same place")
         crash()
         tool(note)("second")
     """)
     attempts.crash(), attempts.finish()
-    assert (attempts.notes(), len(server.bodies)) == (["first", "second"], 2)
+    assert (attempts.notes(), len(server.bodies)) == (["first", "second"], 3)
 
 
 @pytest.mark.xfail(reason="neither file says how much the other should hold")

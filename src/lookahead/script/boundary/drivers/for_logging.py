@@ -21,13 +21,17 @@ def adapt(port: Port, handlers: Any) -> None:
         if not (port.is_replaying or port.is_trial):
             real(handler, record)
 
-    sent = Counter(port.words_left(_SENT))
+    earlier = {tuple(word) for word in port.words_left(_SENT)}
+    sent = Counter(word[0] for word in port.words_left(_SENT))
 
     @port.around(handlers.HTTPHandler, "emit")
     def _(real: Hook, handler: Any, record: Any) -> None:
-        source = f"{handler.url} {record.name} {record.levelno} {record.funcName}"
-        if port.is_trial or (sent[source] and (port.is_resuming or port.is_replaying)):
+        text = record.msg[:200] if type(record.msg) is str else ""
+        source = f"{handler.url} {record.name} {record.levelno} {record.funcName} {text!r}"
+        # A record that a buffer has held comes after replay has caught up. Its time is the one that it had before.
+        is_replayed = port.is_resuming or port.is_replaying or (source, record.created) in earlier
+        if port.is_trial or (sent[source] and is_replayed):
             sent[source] -= 1
         else:
-            port.leave_word(_SENT, source, at_once=True)
+            port.leave_word(_SENT, (source, record.created), at_once=True)
             real(handler, record)
