@@ -1096,6 +1096,16 @@ def test_an_open_file_that_a_command_has_removed_is_not_made_again(attempts, tmp
     ends_as_plain(attempts, tmp_path)
 
 
+def test_a_token_that_others_rotate_between_two_commands_is_not_stored(attempts):
+    (attempts.cwd / "api_token.txt").write_text("old")
+    source = """
+token = open("api_token.txt").read()
+os.system("true"), IS_FIRST and libc.system(b"printf newer > api_token.txt"), os.system("true"), call(1), print(token)
+"""
+    crashed(attempts, source)
+    assert attempts.finish() == "newer\n"
+
+
 def test_variables_that_a_command_went_on_to_edit_are_read_as_they_were(attempts):
     (attempts.cwd / "app.env").write_text("MODE=old")
     crashed(attempts, 'text = open("app.env").read()\nos.system("sed -i s/old/new/ app.env"), call(1), print(text)')
