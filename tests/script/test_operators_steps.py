@@ -147,6 +147,8 @@ def test_an_alert_is_sent_once_and_does_not_park_the_resume_that_has_no_cause_fo
         logging.root.addHandler(logging.handlers.HTTPHandler({server.host!r}, "/alert", "POST"))
         tool(note)("first")
         logging.warning("slow")
+        logging.warning("process " + str(os.getpid()))
+        tool(note)("logged")
         if "CRASH" in os.environ:
             logging.error("failed")
         else:
@@ -155,7 +157,7 @@ def test_an_alert_is_sent_once_and_does_not_park_the_resume_that_has_no_cause_fo
         tool(note)("second")
     """)
     attempts.crash(), attempts.finish()
-    assert (attempts.notes(), len(server.bodies)) == (["first", "second"], 3)
+    assert (attempts.notes(), len(server.bodies)) == (["first", "logged", "second"], 4)
 
 
 @pytest.mark.xfail(reason="neither file says how much the other should hold")

@@ -21,17 +21,19 @@ def adapt(port: Port, handlers: Any) -> None:
         if not (port.is_replaying or port.is_trial):
             real(handler, record)
 
-    earlier = {tuple(word) for word in port.words_left(_SENT)}
     sent = Counter(word[0] for word in port.words_left(_SENT))
+    moments = {word[1]: word[0] for word in port.words_left(_SENT)}
 
     @port.around(handlers.HTTPHandler, "emit")
     def _(real: Hook, handler: Any, record: Any) -> None:
-        text = record.msg[:200] if type(record.msg) is str else ""
-        source = f"{handler.url} {record.name} {record.levelno} {record.funcName} {text!r}"
-        # A record that a buffer has held comes after replay has caught up. Its time is the one that it had before.
-        is_replayed = port.is_resuming or port.is_replaying or (source, record.created) in earlier
-        if port.is_trial or (sent[source] and is_replayed):
+        place = f"{handler.host}{handler.url} {record.name} {record.levelno} {record.funcName}"
+        source = f"{place} {record.msg[:200]!r}" if type(record.msg) is str else place
+        # A record has the time that it had before, also if its text holds the process id, or a buffer has held it.
+        moment = f"{place} {record.lineno} {record.created}"
+        if moment in moments:
+            sent[moments[moment]] -= 1
+        elif port.is_trial or (sent[source] > 0 and (port.is_resuming or port.is_replaying)):
             sent[source] -= 1
         else:
-            port.leave_word(_SENT, (source, record.created), at_once=True)
+            port.leave_word(_SENT, (source, moment), at_once=True)
             real(handler, record)
