@@ -5,7 +5,7 @@ import signal
 import pytest
 
 PRELUDE = """
-import asyncio, atexit, queue, select, subprocess, threading
+import asyncio, atexit, queue, subprocess, threading
 from concurrent.futures import ThreadPoolExecutor
 
 signal.signal(signal.SIGINT, signal.default_int_handler)
@@ -171,7 +171,6 @@ def test_so_do_those_made_elsewhere(attempts, name):
 def test_so_do_those_of_a_thread_that_it_told_to_stop(attempts, tell):
     source = f"""
 def keep():
-    "flag" in "{tell}" and (time.sleep(0.01), time.sleep(0.01))
     while not (flag or stopped.is_set()):
         time.sleep(0.01)
     post("last")
@@ -187,22 +186,23 @@ finally:
     assert attempts.settle("--not-done").code == 0 and attempts.notes() == ["last", "work", "last"]
 
 
-@pytest.mark.xfail(raises=AssertionError, reason="nothing shows that the thread had looked at a plain variable")
-def test_so_do_those_of_a_thread_that_never_sleeps(attempts):
+def test_a_thread_that_only_finished_its_work_needs_no_operator(attempts):
     source = """
-def keep():
-    while not flag:
-        select.select([], [], [], 0.01)
-    post("last")
-flag, keeper = [], threading.Thread(target=keep)
-keeper.start()
+heard, told = os.pipe()
+def work():
+    "STOP" in os.environ and os.read(heard, 1)
+    for n in range(3):
+        time.sleep(0.01), time.sleep(0.01), post(n)
+(worker := threading.Thread(target=work)).start()
 try:
-    ask(), post("work")
+    answer = ask()
 finally:
-    flag.append(1), keeper.join()
+    stopped.set(), os.write(told, b".")
+worker.join(), post(answer)
 """
     interrupt(attempts, source)
-    assert attempts.run().code == 75
+    attempts.finish()
+    assert attempts.notes() == ["0", "1", "2", "answer"]
 
 
 def test_a_worker_that_ran_out_of_jobs_after_it_does_the_rest(attempts):

@@ -67,6 +67,15 @@ def run(scripts, box, source, slots):
 
 
 CROWDS = {
+    "a tool's own threads, after a command": """
+        @tool(quota="box")
+        def job():
+            subprocess.run(["true"])
+            with ThreadPoolExecutor(4) as pool:
+                return sum(pool.map(lambda _: requests.get(URL + "/work").text.count("\\n"), range(4)))
+
+        print(job())
+    """,
     "a command, beside a request from its tool's thread": """
         @tool(quota="box")
         def job(n):
@@ -299,8 +308,9 @@ NESTED = {
             subprocess.run(["true"]), begun.set(), asked.wait()
 
         begun, asked = (__import__("threading").Event() for _ in range(2))
-        ThreadPoolExecutor().submit(job), begun.wait()
-        print(len([ask() for _ in range(3)])), asked.set()
+        with subprocess.Popen(["cat"], stdin=subprocess.PIPE):  # It is not the tool's.
+            ThreadPoolExecutor().submit(job), begun.wait()
+            print(len([ask() for _ in range(3)])), asked.set()
     """,
     "behind a stream of requests": """
         @tool(quota="box")

@@ -2,6 +2,9 @@
 
 A resume goes on from before the Ctrl-C. Those calls cannot be taken back, and may have torn down what the rest of the
 script needs. So the run parks first, and a settlement as not done takes them out of the record.
+
+Another thread's calls may be its ordinary work, or follow from the Ctrl-C. Replay tells which: the run parks only if
+the thread does not come to them by itself.
 """
 
 from __future__ import annotations
@@ -37,10 +40,8 @@ class LastSteps:
         strand, is_main = runtime.strands.current(), get_ident() == runtime.main_thread
         name = runtime.scope.get().strand if step.ordered else strand.name
         if not (is_main or strand.is_task):
-            # A job goes on with its own work. A thread that has been polling may have seen a flag.
-            is_told = (self._has_told or strand.naps > 1) and name == runtime.strands.thread_name()
-            if (name, False) in self._marks or (is_told and not self._went_on):
-                self._mark(name, step.shown)
+            if (name, False) in self._marks or (name == runtime.strands.thread_name() and not self._went_on):
+                self._mark(name, step.shown, is_other=True)
         elif not (self._is_unwinding() if is_main else strand.name in self._tasks):
             self._went_on = True
         elif step.write or step.kind != trail.CROSSING:
@@ -71,12 +72,12 @@ class LastSteps:
             self._signals, self._went_on = signals, False
         return bool(signals) and not self._runtime.detached
 
-    def _mark(self, strand: int, shown: str) -> None:
+    def _mark(self, strand: int, shown: str, is_other: bool = False) -> None:
         if (strand, bool(shown)) not in self._marks:
             is_first = not self._marks
             self._marks.add((strand, bool(shown)))
             self._runtime.files.recorder.save()
-            self._runtime.journal.add(trail.Input(0, -1, UNWINDS, (strand, shown, is_first)))
+            self._runtime.journal.add(trail.Input(0, -1, UNWINDS, (strand, shown, is_first, is_other)))
 
     def note_request(self) -> None:
         """A task is about to hand a request to its thread."""

@@ -14,7 +14,6 @@ from lookahead.script import origin
 from lookahead.script.calls import idle_slots
 from lookahead.script.calls.slot_line import lines
 from lookahead.script.journal import values
-from lookahead.script.ordering.writes import has_children
 
 TYPE_CHECKING = False
 if TYPE_CHECKING:
@@ -35,6 +34,7 @@ class Slot:
         self.request = ""  # The key of the tool's latest HTTP request, which has a slot of its own.
         self.has_sent = False  # The tool has reached a server in another way.
         self.is_at_work = False  # It is in a crossing, or has used a socket.
+        self.processes: list[Callable[[], bool]] = []  # Whether each that it has started is still running.
         self.rank = 0.0  # See `slot_line`.
         self.was_taken = False  # A call of higher rank has taken its slot away.
         self.asks = 0
@@ -75,7 +75,7 @@ class Slot:
             self.has_sent = self.is_at_work = True
 
     def is_idle(self) -> bool:
-        return not (self.has_sent and (self.is_at_work or has_children()))
+        return not (self.is_at_work or any(is_running() for is_running in self.processes))
 
     def give_way(self) -> None:
         self.was_taken = True

@@ -16,7 +16,8 @@ from lookahead.script.threads.baton import LATER, SELDOM, Baton, Bell, Consumers
 
 TYPE_CHECKING = False
 if TYPE_CHECKING:
-    from collections.abc import Generator, Iterator
+    from collections.abc import Callable, Generator, Iterator
+    from typing import Any
 
     from lookahead.script.journal.past import Past
     from lookahead.script.journal.writer import Journal
@@ -44,6 +45,8 @@ class Order:
         self._own: dict[int, deque[object]] = {}  # By strand: its waits in order, and some that it has passed.
         for wait, name in self._due.items():
             self._own.setdefault(name, deque()).append(wait)
+        self._suspects = past.suspects
+        self.on_diverted: Callable[[str, str], object] = lambda key, shown: None  # See `calls.last_steps`.
         self.has_others = past.has_threads  # A thread or task other than the main one has a place in the order.
         self._lacks_new_waits = past.start.version < 3
         self._bells: dict[Bell, object] = {}  # Those who are waiting for their turn, and their waits.
@@ -220,12 +223,15 @@ class Order:
             while (head := self._head()) is not None and head != wait and (wait is None or wait in self._due):
                 now, cpu = monotonic(), process_time() - self._spent_waiting
                 is_asleep = self._due.get(head) in self._strands.asleep or now < self._set_until.get(head, 0)
-                if head is not last or is_asleep:
+                diverted = self._suspects and self._suspect_at(head)
+                if head is not last or (is_asleep and not diverted):
                     last, since, idle_since, worked = head, now, now, cpu
                 elif now > idle_since + (_LONGEST_LOCK if self._may_get_lock(head) else self._patience):
                     if cpu - worked > self._patience / 4 and now < since + _LONGEST_WORK:
                         idle_since, worked = now, cpu
                     else:
+                        if diverted:
+                            self.on_diverted(diverted, self._suspects[diverted].shown)
                         self._patience = _LESS_PATIENCE
                         self._give_up(head)
                 self.baton.rest() if bell.blocks else self.baton.rest_unless_in_loop()
@@ -240,6 +246,11 @@ class Order:
                 del self._bells[bell]
                 if was_watcher and self._bells:
                     next(iter(self._bells)).ring()
+
+    def _suspect_at(self, head: Any) -> str | None:
+        """A key to settle, if this is the beginning of a call that a thread made as Ctrl-C stopped the script."""
+        step, strand = -head if type(head) is int else head[0] * (len(head) == 2), self._due.get(head)
+        return next((key for key, mark in self._suspects.items() if mark.strand == strand and step >= mark.step), None)
 
     def _may_get_lock(self, head: object) -> bool:
         """Whether the thread whose turn it is waits for a lock, and another is free to release that."""
