@@ -80,3 +80,20 @@ print(Popen(["cat"], stdin=source, stdout=PIPE).communicate()[0])
 """
     attempts.write(source)
     assert attempts.finish() == "b'body\\n'\n"
+
+
+@pytest.mark.xfail(reason="destructors run after the threads that serve the pipes have been frozen")
+def test_a_globals_destructor_may_end_its_child(attempts):
+    source = """
+from subprocess import PIPE, Popen
+
+class Helper:
+    def __del__(self, write=os.write):
+        self.child.stdin.close(), write(1, self.child.stdout.read())
+
+helper = Helper()
+helper.child = Popen(["sh", "-c", "cat; echo bye"], stdin=PIPE, stdout=PIPE)
+signal.alarm(10)  # It ends the hang.
+"""
+    attempts.write(source)
+    assert attempts.finish() == "bye\n"
