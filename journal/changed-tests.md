@@ -53,7 +53,7 @@ been rewritten or removed. No fault test's seed changed, and none has a lighter 
 |---|---|---|
 | `script/test_order.py`, a condition's timed wait | The expected failure was removed with a fix, but its script still fails: the outcome of `Event.is_set` is not recorded. | It is back, as an expected failure. |
 | `cluster/test_secrets.py`, the hidden secret | It no longer checked the script's groups, which a user namespace does not show. | A test checks them wherever no user namespace is needed. |
-| `faults/test_late_nodes.py`, a silent server | The server now answered before the run had to end. | The run that the old test had must end first. |
+| `faults/test_late_nodes.py`, a silent server | The server now answered before the run had to end, and the timeout was 10 s, not 1 s. | The run that the old test had keeps its 1 s and must end first. The added ones keep 10 s, so that their requests are out. |
 
 ## Could fail by chance, and mended
 

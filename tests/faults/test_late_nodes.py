@@ -407,12 +407,12 @@ TIMED = {
 }
 
 
-def start_each(clustered, seconds):
+def start_each(clustered, seconds, **others):
     """One run for each way of timing out, whose side effect the server holds."""
     runs = {name: type(clustered)(clustered.scripts, clustered.nodes) for name in TIMED}
     for name, run in runs.items():
         run.traces = run.traces.with_name(name)
-        run.write(IMPATIENT.format(call=TIMED[name], seconds=seconds), f"by_{name}.py")
+        run.write(IMPATIENT.format(call=TIMED[name], seconds=others.get(name, seconds)), f"by_{name}.py")
         run.steps("hold", match="pay")
         run.traces.with_suffix(".wait").touch()
     for run in runs.values():
@@ -437,7 +437,7 @@ def test_a_scripts_own_timeout_does_not_run_out_while_the_cluster_holds_the_answ
 
 
 def test_a_scripts_own_timeout_runs_out_for_a_server_that_is_silent(clustered):
-    runs = start_each(clustered, 10)
+    runs = start_each(clustered, 10, aiohttp=1)
     for name, run in runs.items():
         wait_until(lambda run=run: "over" in run.seen(), 120, f"the timeout by {name}")
     wait_until(lambda: runs["aiohttp"].process.poll() is not None, 200)  # No thread keeps this one waiting.
