@@ -82,7 +82,6 @@ print(Popen(["cat"], stdin=source, stdout=PIPE).communicate()[0])
     assert attempts.finish() == "b'body\\n'\n"
 
 
-@pytest.mark.xfail(reason="destructors run after the threads that serve the pipes have been frozen")
 def test_a_globals_destructor_may_end_its_child(attempts):
     source = """
 from subprocess import PIPE, Popen
@@ -93,7 +92,7 @@ class Helper:
 
 helper = Helper()
 helper.child = Popen(["sh", "-c", "cat; echo bye"], stdin=PIPE, stdout=PIPE)
-signal.alarm(10)  # It ends the hang.
+tool(time.time)()
 """
     attempts.write(source)
     assert attempts.finish() == "bye\n"
