@@ -169,3 +169,10 @@ def test_uncaught_ctrl_c_ends_by_the_signal(scripts):
     _, stderr = process.communicate()
     assert process.returncode == -signal.SIGINT
     assert stderr.endswith("KeyboardInterrupt\n") and "/lookahead/" not in stderr
+
+
+@pytest.mark.xfail(raises=AssertionError, reason="the runtime has imported the standard module of that name")
+@pytest.mark.parametrize("name", ["select", "types"])
+def test_a_module_beside_the_script_hides_a_standard_one(scripts, name):
+    scripts.write("OWN = True", f"{name}.py")
+    scripts.same(scripts.write(f"import {name}\nprint(hasattr({name}, 'OWN'))"))
