@@ -84,6 +84,7 @@ print(Popen(["cat"], stdin=source, stdout=PIPE).communicate()[0])
 
 def test_a_globals_destructor_may_end_its_child(attempts):
     source = """
+import multiprocessing
 from subprocess import PIPE, Popen
 
 class Helper:
