@@ -101,3 +101,74 @@ parks first, and [resume.md](../docs/resume.md#parked-runs) says so. It is still
 | `test_page` | The parked run is now cut short in a command. | Yes for the page. A write of a process id, after which a settled run parked again, was taken out of its script and not checked here. |
 
 `tests/data` tested only the deleted heap watcher, and was not read case by case.
+
+## The check at `6e1299c`
+
+These were the published results until the check at `96f54f0`.
+
+A model that wrote none of the code checked clients' records under faults at `6e1299c`. Of 1,294 runs under 233 faults, none was lost,
+no side effect was repeated, and no consumed result changed. **Promises 1, 3 and 4 broke,** as [listed below](#what-broke).
+
+### Method
+
+Each campaign had its own cluster of 3 etcd members, 3 store nodes, 3 gateways and 3 runners, each node in its own network namespace.
+Several clusters ran at once on one 32-core AMD EPYC machine with Python 3.11, which other work kept at a load of 25 to 60.
+
+One campaign was `lookahead chaos --seed 204`. The others used a separate load, server and checker, which are not in this repository.
+Their 7 to 10 clients submitted 13 scripts under a quota of 40 slots, by `submit --wait` and by `Client`, and settled parked runs as an operator would.
+The scripts use votes, chains, streams, thread pools, the OpenAI SDK with asyncio tasks, short timeouts, commands, files and PostgreSQL.
+
+The server gives random answers and logs every request, and each attempt at a run writes down every result that it receives. The checker
+imports nothing from lookahead. It runs each script under plain Python on those results, and compares output, exit code, side effects, rows and
+files. It found each of 15 errors that were planted in a record.
+
+### Runs and faults
+
+| Seed | Load | Quota is cancellable | Faults | Runs | Restarted | Parks | Most calls at once | Promises broken |
+|---|---|---|---|---|---|---|---|---|
+| 201 | Nine scripts, with no SDK | No | 25 | 248 | 12 | 0 | 33 | 4 |
+| 202 | The SDK, threads that stream, short timeouts, and model calls by `curl` | No | 21 | 142 | 16 | 1 | 34 | 3 |
+| 203 | All 13 scripts | Yes, with 1,500 requests a minute | 28 | 123 | 17 | 0 | 37 | 4 |
+| 205 | As 202, and thread pools; faults of runners and gateways | No | 48 | 114 | 54 | 5 | 33 | 3, 4 |
+| 207 | All 13 scripts | Yes | 31 | 266 | 40 | 20 | 39 | 1, 4 |
+| 208 | The SDK; kills of runners and scripts | No | 72 | 102 | 67 | 0 | 34 | 3 |
+| 204 | `lookahead chaos`, with 30 slots | Yes | 8 | 299 | | 0 | | None |
+| 206 | As 203, with no fault | Yes, with 1,500 requests a minute | 0 | 72 | 0 | 0 | 29 | None |
+
+The separate load met faults for 150 to 170 s a campaign, up to two at once. There were 73 kills of a runner's scripts, 36 kills of a node, 31 pauses
+(5 of them repeated), 27 cuts of the network (12 of them one-way), 23 power losses, 16 empty or old disks, 15 drains, and 4 power losses of
+every node of one role. `chaos` also filled a replica's disk and shrank the provider.
+
+### What broke
+
+| Promise | What the record shows | How often |
+|---|---|---|
+| 1. A run equals a sequential run | A stream was being printed to standard error when all gateways lost power. After `settle --not-done`, the two words of the first answer stayed before the second answer. This is a [known issue](../README.md#output-after-a-resume). | 1 run |
+| 3. A consumed result is never asked for again | After a resume, a script with a thread pool or asyncio tasks sent prompts again whose answers it had consumed. Where a timeline shows them, they are guesses at a second occurrence. The new answers were not used, so the cost is model time and tokens. [The cause](bugs/tasks_ask_consumed_again.md) is fixed in later code, on which the campaigns were not repeated. | 44 requests, in 14 of the 206 restarted runs, and in no other run |
+| 4. Needed calls never wait behind guesses | Under a quota that is not cancellable, a needed call waited for up to 1.9 s. This is a [known issue](../README.md#quotas). | 22 waits of over 0.1 s |
+| The same | Under a cancellable quota, it waited for up to 0.17 s. A slot rests for 0.1 s after a hang-up. | 33 waits of over 0.1 s |
+| The same | Under a cancellable quota with a limit by the minute, it waited for 2.9 to 7.4 s. Each wait began while a node was cut off. | 7 waits |
+
+The break of promise 3 also shows on one gateway and one runner. Killing the runner under scripts with thread pools gave it in each of 3 tries
+of 24 runs, and 2 tries with no kill did not.
+
+One run also failed with exit code 70 through no fault of its own. Four runners were killed under it in 16 s, and it was
+[set aside](../docs/scheduling.md#a-script-that-kills-its-runner). It gave the right output once it was resumed by `Client.resume`.
+
+### What held
+
+- **Promise 1.** Every other run of the separate load had plain Python's output, exit code, rows and files. No read was stale, and each client got each byte once.
+- **Promise 2.** Its 3,846 side effects came in order, once each, and none before its script had reached it. The 26 parks were in 18 runs. Each followed the loss
+  of the node that was making a side effect (16) or receiving a stream (10), and each run finished after it was settled.
+- **The rest of promise 3.** All attempts at a run received the same whole answers. 14 streams that were cut short were asked afresh. 4 clock readings were
+  drawn afresh, before any answer that rested on them was consumed.
+- **The rest of promise 4.** The server never had more calls than the quota.
+- **Recovery.** In the separate load, every run had ended and every node was ready within 21 s of the last fault.
+
+### What this check does not show
+
+- Promise 5 was timed only on 14 chains of calls with no fault in force, from their first request. All were within 5%.
+- Waits behind guesses come from the cluster's own timelines, not from the server's log.
+- The busiest minute under the limit of 1,500 requests had 1,206, so that limit was not reached.
+- In the separate load, all clocks agree and a power loss keeps unsynced writes. No script used gRPC, Redis, MySQL or MCP.
+- All nodes shared one machine. The last check on ten virtual machines was at `18b041b`, where 1,612 runs met 16 faults and none was lost or wrong.
