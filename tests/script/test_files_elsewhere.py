@@ -82,6 +82,16 @@ def run_again(n):
 for n in range(3):
     skipped(), run_again(n), call(n), logging.info("same"), crash(f"after{n}")
 """,
+    "a path that goes up from a link": """
+os.mkdir(AWAY / "below"), os.symlink(AWAY / "below", "link"), os.mkdir("folder")
+held = open("link/../held", "a")
+for n in range(3):
+    for path in "link/../new", "folder/../new":
+        with open(path, "a") as file:
+            print(call(n), file=file), print(n, file=held, flush=True)
+    crash(f"after{n}")
+print(Path("new").read_text())
+""",
     "a file that is begun anew": """
 put("old", "", "w")
 for n in range(3):

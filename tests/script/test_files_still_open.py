@@ -83,18 +83,3 @@ saver = Saver()
     attempts.write(source)
     attempts.run(), attempts.run()
     assert (attempts.cwd / "out").read_text() == "row"
-
-
-@known("it cannot be told that the loop has set only the rows that it has had")
-def test_a_long_sorted_loop_that_marks_its_rows_needs_no_operator(attempts):
-    source = """
-import sqlite3
-db = sqlite3.connect("jobs.db")
-db.execute("create table jobs (id integer primary key, rank, done)")
-db.executemany("insert into jobs values (?, ?, 0)", [(n, -n) for n in range(10_010)])
-for at, row in enumerate(db.execute("select * from jobs order by rank")):
-    if at < 2:
-        db.execute("update jobs set done = 1 where id = ?", row[:1]), db.commit(), os.system("true"), crash()
-"""
-    crashed(attempts, source)
-    assert attempts.run().code == 0

@@ -76,14 +76,15 @@ def test_a_transaction_may_draw_the_time_again_and_nothing_else_may_differ(attem
     assert attempts.run().code == code
 
 
-@pytest.mark.xfail(strict=True, reason="a transaction that is run again reads SQLite's own clock again")
-def test_a_transaction_that_is_run_again_stores_the_time_that_the_script_was_given(attempts):
-    change(attempts, "create table log (n, drawn default (julianday()))")
+@pytest.mark.parametrize("clock", ["julianday()", "strftime('%Y-%m-%d %H:%M:%f', 'now')"])
+def test_a_transaction_that_is_run_again_stores_the_time_that_the_script_was_given(attempts, clock):
+    change(attempts, f"create table log (n, drawn default ({clock}))")
     query = "db.execute('select * from log').fetchall()"
-    steps = f"db.execute('insert into log (n) values (1)')\nrows = {query}\npause(), crash(), db.commit()"
-    attempts.write(f"{HEAD}{steps}\nprint(rows == {query})")
-    attempts.crash()
-    assert attempts.run().stdout != "False\n"
+    insert = "db.execute('insert into log (n) values (1)')"
+    steps = f"{insert}\nrows = {query}\npause(), crash(), pause(), crash('again'), {insert}, db.commit()"
+    attempts.write(f"{HEAD}{steps}\nold, new = {query}\nprint(rows == [old], new > old)")
+    attempts.crash(), attempts.crash("again")
+    assert attempts.finish() == "True True\n"
 
 
 def each(query, change, last=2):
@@ -219,6 +220,30 @@ print(db.execute("pragma user_version").fetchall())
 other.execute("create table log (n, at default current_date)"), other.execute("insert into log (n) values (1)")
 pause(), crash()
 """,
+    "a trace callback": """
+db.set_trace_callback(print), db.execute("create temp table seen (n)"), db.execute("delete from jobs where id = ?", [1])
+db.commit(), db.executemany("insert into jobs (item) values (?)", "ab")
+"""
+    + each('"select id from jobs order by item"', '"select last_insert_rowid()"'),
+    "a trace callback in an open transaction": """
+db.set_trace_callback(print), db.execute("delete from jobs where id = 1"), pause(), crash()
+""",
+    "an authorizer": """
+db.set_authorizer(lambda *asked: print(asked) or 0), db.execute("select id from jobs order by item").fetchone()
+pause(), crash(), db.execute("select kind from jobs order by item").fetchone()
+""",
+    "an authorizer that has refused a statement of an open transaction": """
+db.execute("update jobs set done = 1"), db.set_authorizer(lambda *_: sqlite3.SQLITE_DENY)
+try:
+    db.execute("delete from jobs")
+except sqlite3.DatabaseError as error:
+    print(error), db.set_authorizer(None), pause(), crash()
+""",
+    "a progress handler": """
+pause(), crash(), db.set_progress_handler(lambda: print(end="."), 1)
+for row in db.execute("select id from jobs order by item"):
+    print(row)
+""",
     "a pragma that did nothing": """
 db.execute("delete from jobs"), db.execute("pragma foreign_keys = on"), db.commit(), pause(), crash()
 print(db.execute("pragma foreign_keys").fetchall())
@@ -319,12 +344,43 @@ pause(), crash(), reader.{last}
     assert attempts.run().code == code
 
 
-@pytest.mark.xfail(strict=True, reason="only the functions of `create_function` are called for what is left out")
-def test_a_trace_callback_hears_of_the_statements_that_are_left_out(attempts):
-    steps = "db.set_trace_callback((heard := []).append), db.execute('delete from jobs'), db.commit()"
-    attempts.write(f"{HEAD}{steps}, pause(), crash(), print(len(heard))")
+@pytest.mark.xfail(strict=True, reason="nothing is called in place of an aggregate's steps")
+def test_an_aggregate_hears_of_the_statements_that_are_left_out(attempts):
+    source = """
+seen = []
+db.create_aggregate("see", 1, type("See", (), {"step": lambda _, one: seen.append(one), "finalize": lambda _: 0}))
+db.execute("select see(id) from jobs").fetchall(), pause(), crash(), print(len(seen))
+"""
+    attempts.write(HEAD + source)
     attempts.crash()
     assert attempts.run().stdout != "0\n"
+
+
+@pytest.mark.parametrize(
+    ("where", "code"),
+    [
+        ('"id = ?", row[:1]', 0),
+        ('"id = :id and not done", {"id": row[0]}', 0),
+        ('"id = ?", [at]', 75),
+        ('"id = ? or id = 0", row[:1]', 75),
+    ],
+)
+def test_a_long_sorted_loop_goes_on_if_it_has_set_only_rows_that_it_has_had(attempts, where, code):
+    source = f"""
+db.executemany("insert into jobs values (?, 0, 0, 0)", zip(range(10, 10_010))), db.commit()
+done = 0
+for at, row in enumerate(db.execute("select * from jobs order by -id")):
+    done += row[-1]
+    if at < 2:
+        db.execute("update jobs set done = 1 where " + {where}), db.execute("insert into log values (1)")
+        db.commit(), pause(), crash()
+print(at, done)
+"""
+    change(attempts, "create table log (n)")
+    attempts.write(HEAD + source)
+    attempts.crash()
+    outcome = attempts.run()
+    assert (outcome.code, outcome.stdout) == (code, "" if code else "10009 0\n"), outcome.stderr
 
 
 STILL_DRAWN = pytest.mark.xfail(strict=True, reason="SQLite's own function was not replaced in time")
