@@ -1,5 +1,8 @@
 """Calls that a script hands to threads or to an event loop are found early too, with the real libraries."""
 
+import os
+import signal
+
 import pytest
 
 SETUP = """
@@ -134,3 +137,31 @@ asyncio.run(main())
     sim.wait_for(lambda log: len(log) == 6)
     sim.release()
     assert process.wait(60) == 0 and len(sim.log()) == 6
+
+
+def test_a_resume_with_a_rotated_key_sends_no_replayed_task_again_and_overlaps_later_calls(scripts, start_sim):
+    sim = scripts.sim = start_sim(latency={"ask": 1.5})
+    source = """
+async def shown(text):
+    await chat(text)
+    print(text, flush=True)
+async def main():
+    await asyncio.gather(shown("a"), shown("b"), shown("c"))
+    await chat("next")
+    for n in range(3):
+        await chat(f"later {n}")
+asyncio.run(main())
+"""
+    command = "run", "--prefetch", "POST */chat/completions", "--run-id", "r", scripts.write(SETUP + OPENAI + source)
+    sim.script(["hold"], run="old")
+    first = scripts.start(*command, run="old")
+    (cut,) = {"a", "b", "c"} - {first.stdout.readline().strip() for _ in range(2)}
+    os.killpg(first.pid, signal.SIGKILL)
+    first.communicate()
+    sim.script(["hold"] * 3, match="later", run="new")
+    resumed = scripts.start(*command, run="new")
+    sim.wait_for(lambda log: len(log) >= 5, "new")
+    sim.release()
+    assert resumed.wait(60) == 0
+    asked = sorted(entry["args"]["prompt"] for entry in sim.log("new"))
+    assert asked == [cut, "later 0", "later 1", "later 2", "next"]

@@ -40,6 +40,7 @@ class Summons:
         self._key: str | None = None
         self._group: deque[str] = deque(maxlen=_LARGEST_GROUP)  # The latest calls, if they have overlapped.
         self.has_heard = False  # Some call has had a part of its answer since the last was counted.
+        self._follows_replay = False
 
     def install(self) -> None:
         if _signal.getsignal(_SUMMONS) == _signal.SIG_DFL:
@@ -47,10 +48,19 @@ class Summons:
 
     def note(self, key: str) -> None:
         """A call has been counted. It takes a moment to get under way, so one just before it may not be yet."""
-        if not self._runtime.in_flight and self.has_heard:
+        if self._group and not self._runtime.in_flight and self.has_heard:
             self._group.clear()
+            self._follows_replay = False
         self._group.append(key)
         self.has_heard = False
+
+    def note_replay(self) -> None:
+        """A summoned shadow redoes the expression in progress, and would send this call again if its key is rotated.
+
+        So none is summoned for it, nor for the first new calls, which may be part of the same expression.
+        """
+        self._group.clear()
+        self._follows_replay = True
 
     def send(self, key: str | None) -> None:
         """On the thread that waits for the call with this key, while the agent wants a snapshot."""
@@ -64,12 +74,12 @@ class Summons:
     def __call__(self, number: int, frame: FrameType | None) -> None:
         key, self._key = self._key, None
         if self._may_fork(key, frame):
-            self._runtime.serve_snapshot(key, tuple(self._group) or (str(key),))  # Replay notes none.
+            self._runtime.serve_snapshot(key, tuple(self._group) or (str(key),))
 
     def _may_fork(self, key: str | None, frame: FrameType | None) -> bool:
         """A group that the script has started itself runs as written, since its size may be a limit."""
         runtime = self._runtime
-        if runtime.detached or key not in runtime.in_flight or not _is_waiting(frame):
+        if runtime.detached or self._follows_replay or key not in runtime.in_flight or not _is_waiting(frame):
             return False
         is_alone = len(runtime.in_flight) == 1 and (len(self._group) == 1 or key not in self._group)
         return is_alone or (key in self._group and len(self._group) < _LARGEST_GROUP and _is_in_package(frame))
