@@ -2,18 +2,22 @@
 
 import collections
 import gc
+import json
 import os
 import pickle
 import random
 import re
 import socket
+import subprocess
 import sys
 from operator import setitem as put
 
+import pymysql
 import pytest
 
 from lookahead.core import chance, closed
 from lookahead.core.marks import Tool
+from lookahead.core.purity.inputs import Inputs
 
 NOTHING = tuple("no")
 
@@ -122,3 +126,61 @@ def test_the_key_says_which_helper_a_second_name_stands_for():
     exec(compile("one, two = lambda: 1, lambda: 2\ndef f(): return one(), two(), again()", "script.py", "exec"), names)
     keys = {names.update(again=names[name]) or closed.digest_of(tool_of(names["f"]), (), {}) for name in ("one", "two")}
     assert len(keys - {None}) == 2
+
+
+RENDER = """
+import functools, json, socket, string, textwrap
+
+@tool(prefetch=True)
+def render(word):
+    port = int(URL.rpartition(":")[2])
+    with socket.create_connection(("127.0.0.1", port)) as link:
+        link.sendall(b"GET /render HTTP/1.0\\r\\n\\r\\n")
+        link.makefile("rb").read()
+    return json.dumps({word: [1, 2]}), string.Template("$a $b").safe_substitute(a=1), textwrap.fill("a-b " * 30)
+
+ask("first")
+"""
+
+
+@pytest.mark.parametrize(
+    "change",
+    [
+        "json._default_encoder.ensure_ascii = False",
+        "json._default_encoder = json.JSONEncoder(indent=1)",
+        "json.JSONEncoder.item_separator = ';'",
+        "json.dumps.__kwdefaults__['ensure_ascii'] = False",
+        "json.JSONEncoder.encode = lambda self, value: json.encoder.encode_basestring(str(value))",
+        "string.Template.safe_substitute = lambda self, **values: 'mine'",
+        "textwrap.fill.__defaults__ = (20,)",
+        "resolve = socket.getaddrinfo; socket.getaddrinfo = lambda *args: print('resolving') or resolve(*args)",
+    ],
+)
+def test_a_closed_tool_sees_what_the_script_has_changed_in_a_library(world, change):
+    """The shadow does not see the change, which a side effect makes."""
+    world.awaits = lambda: world.sent("/render")
+    world.same(f"{RENDER}tool(writes='other')(lambda: exec({change!r}, globals()))()\nprint(render('é'))")
+
+
+def dumps(value):
+    return json.dumps(value)
+
+
+def test_the_key_of_pure_work_covers_the_default_encoder(monkeypatch):
+    key = Inputs(dumps, ((1,),)).key
+    assert dumps(1) and Inputs(dumps, ((1,),)).key == key
+    monkeypatch.setattr(json.JSONEncoder, "item_separator", ";")
+    assert Inputs(dumps, ((1,),)).key != key
+
+
+def test_the_key_of_a_tool_that_connects_covers_its_drivers_table_of_types(monkeypatch):
+    tool = tool_of(lambda port: pymysql.connect(port=port))
+    key = closed.digest_of(tool, (1,), {})
+    monkeypatch.setitem(pymysql.converters.conversions, pymysql.FIELD_TYPE.NEWDECIMAL, float)
+    assert None is not key != closed.digest_of(tool, (1,), {})
+
+
+def test_a_file_in_memory_can_be_made_where_os_has_no_function_for_it():
+    """As in conda's builds of Python."""
+    source = "import os; del os.memfd_create; import lookahead.core.memory_files as m; os.write(m.create('a'), b'b')"
+    subprocess.run([sys.executable, "-c", source], check=True)

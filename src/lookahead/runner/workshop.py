@@ -3,7 +3,6 @@
 from __future__ import annotations
 
 import asyncio
-import ctypes
 import os
 import socket
 import time
@@ -14,7 +13,7 @@ from functools import partial
 from pathlib import Path
 from typing import NamedTuple
 
-from lookahead.core import bundle, wire
+from lookahead.core import bundle, memory_files, wire
 from lookahead.core.config import Config, Node, Quota
 from lookahead.core.job import MIB, Job
 from lookahead.core.nodes import Assign, Prepare
@@ -32,8 +31,6 @@ _OF_THE_OPERATOR = (
     *("GIT_DIR", "GIT_WORK_TREE", "GIT_INDEX_FILE", "GIT_COMMON_DIR", "GIT_OBJECT_DIRECTORY", "GIT_PREFIX"),
     *("OLDPWD", "INIT_CWD", "UV_PROJECT", "npm_config_local_prefix"),
 )
-_MFD_CLOEXEC = 1
-_libc = ctypes.CDLL(None, use_errno=True)
 
 Fetch = Callable[[str], Awaitable[bytes | None]]
 
@@ -203,9 +200,7 @@ def _pipe(ours: ExitStack, theirs: ExitStack) -> tuple[int, int]:
 
 def _memory_file(data: bytes, stack: ExitStack) -> int:
     """A file that is on no disk, since a launch holds the run's secrets."""
-    fd: int = _libc.memfd_create(b"lookahead", _MFD_CLOEXEC)  # conda's builds of Python leave it out of `os`.
-    if fd < 0:
-        raise OSError(ctypes.get_errno(), os.strerror(ctypes.get_errno()))
+    fd = memory_files.create("lookahead")
     stack.callback(os.close, fd)
     with open(fd, "wb", closefd=False) as file:
         file.write(data)

@@ -17,6 +17,7 @@ import sys
 from collections.abc import Callable
 from typing import Any
 
+from lookahead.core import memory_files
 from lookahead.core.marks import ANYTHING
 from lookahead.shadow.models import databases
 from lookahead.shadow.state import MOVE_DATABASES, S
@@ -34,7 +35,7 @@ def _descriptor(path: Any, flags: int, *args: Any, **kwargs: Any) -> int:
     elif name not in _files:
         return _plain_os_open(path, flags, *args, **kwargs)
     if name not in _files or flags & (os.O_TRUNC | os.O_EXCL):
-        _files[name] = os.memfd_create("scratch")
+        _files[name] = memory_files.create("scratch")
         with contextlib.suppress(OSError), _plain_open(name, "rb") as original:
             os.write(_files[name], b"" if flags & (os.O_TRUNC | os.O_EXCL) else original.read(_LARGEST))
     os.lseek(_files[name], 0, os.SEEK_END if flags & os.O_APPEND else os.SEEK_SET)
