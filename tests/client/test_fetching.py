@@ -98,3 +98,45 @@ def test_a_copy_of_cluster_toml_hides_none_of_the_project(cluster, tmp_path):
     script = project(tmp_path / "app", "", f"mkdir data logs; touch data/a logs/b; cp {cluster.config} .")
     entries = Client(script.with_name("cluster.toml")).pack(script).entries
     assert {entry.path for entry in entries} == {b"main.py", b"data", b"data/a", b"logs", b"logs/b"}
+
+
+@pytest.mark.parametrize("manifest", ["pip", "conda"])
+def test_what_a_run_writes_in_an_environment_comes_back_without_what_was_installed(cluster, tmp_path, manifest):
+    listing = {
+        "pip": "write('lib/python3.11/site-packages/a-1.dist-info/RECORD', '../../../bin/tool,sha256=x,1')",
+        "conda": """write('conda-meta/a-1.json', '{"files": ["bin/tool"]}')""",
+    }
+    source = f"""import venv
+def write(name, text="1"):
+    os.makedirs(os.path.dirname(path := "work/" + name), exist_ok=True)
+    open(path, "w").write(text)
+venv.create("work", symlinks=True)
+{listing[manifest]}
+for name in "bin/tool", "bin/mine", "results.json", "out/rows.csv", "shipped":
+    write(name)
+"""
+    run_and_fetch(cluster, project(tmp_path / "app", source, "mkdir work; echo 0 > work/shipped"))
+    found = {str(path): data for path, data in tree(tmp_path / "app/work").items() if type(data) is not bool}
+    assert found == dict.fromkeys(["bin/mine", "results.json", "out/rows.csv", "shipped"], b"1")
+
+
+@pytest.mark.parametrize(
+    "words", [["main.py", "/dev/stdin"], ["main.py", "/dev/fd/0"], ["--env=IN=/dev/stdin", "main.py"]]
+)
+def test_standard_input_is_shipped_if_the_command_names_it(cluster, tmp_path, words):
+    script = project(tmp_path / "app", "import sys; print(open(os.environ.get('IN') or sys.argv[1]).read())")
+    command = [*LOOKAHEAD, "submit", "--cluster", cluster.config, "--wait", *words]
+    assert subprocess.check_output(command, cwd=script.parent, input=b"rows") == b"rows\n"
+
+
+def test_a_folder_with_links_is_the_run_that_the_last_release_submitted(cluster, tmp_path):
+    setup = "mkdir lib; echo 'print(1)' > lib/real.py; ln -s $PWD/lib/real.py helper.py; ln -s $PWD/lib pkg"
+    setup += "; ln -s gone.py dangling.py; ln -s lib/real.py direct.py; ln -s direct.py chain.py"
+    script, client = project(tmp_path / "app", "", setup), Client(cluster.config)
+    script.write_text("import helper\n")
+    released = "6f0f075796ca356a39eb10d4d42b8cb6d19a0a629d5e1b9c8345440be9639601"  # By 0.2.0's `pack`.
+    first = client.run(client.pack(script)._replace(code=released))
+    assert client.run(script, run_id=first.run.id) == first
+    (script.parent / "lib/real.py").write_text("print(2)")
+    with pytest.raises(Conflict, match="other code"):
+        client.submit(script, run_id=first.run.id)

@@ -2,6 +2,7 @@
 
 import fcntl
 import json
+import shutil
 import signal
 import socket
 import threading
@@ -160,9 +161,12 @@ def test_an_alert_is_sent_once_and_does_not_park_the_resume_that_has_no_cause_fo
     assert (attempts.notes(), len(server.bodies)) == (["first", "logged", "second"], 4)
 
 
-@pytest.mark.xfail(reason="neither file says how much the other should hold")
-@pytest.mark.parametrize("lost", ["record.db*", "trail"])
-def test_a_run_that_has_lost_one_of_its_files_repeats_nothing(attempts, server, lost):
+@pytest.mark.parametrize(
+    ("lost", "code"),
+    [("record.db*", 2), ("record.db* intents", 2), ("trail", 2), ("trail intents", 2), ("trail launch", 2)]
+    + [(">trail", 2), (">record.db*", 75)],
+)
+def test_a_run_that_has_lost_one_of_its_files_repeats_nothing(attempts, server, tmp_path, lost, code):
     attempts.write(f"""
         import urllib.request
         urllib.request.urlopen("http://{server.host}/pay", b"1")
@@ -170,9 +174,37 @@ def test_a_run_that_has_lost_one_of_its_files_repeats_nothing(attempts, server, 
         crash()
     """)
     attempts.crash()
-    with (attempts.scripts.state / "runs/r/lock").open() as lock:
+    with ((folder := attempts.scripts.state / "runs/r") / "lock").open() as lock:
         fcntl.flock(lock, fcntl.LOCK_EX)  # The sidecar has ended.
-        for path in (attempts.scripts.state / "runs/r").glob(lost):
-            path.unlink()
-    attempts.run()
+        whole = shutil.copytree(folder, tmp_path / "whole")
+        for pattern in lost.split():
+            for path in folder.glob(pattern.lstrip(">")):
+                path.write_bytes(b"") if pattern.startswith(">") else path.unlink()
+    for _ in range(2):
+        outcome = attempts.run()
+        assert outcome.code == code and "has lost" in outcome.stderr
+    with (folder / "lock").open() as lock:
+        fcntl.flock(lock, fcntl.LOCK_EX)
+        shutil.rmtree(folder)
+    whole.rename(folder)
+    attempts.finish()
     assert (server.bodies, attempts.notes()) == ([b"1"], ["ran"])
+
+
+def test_a_record_that_has_lost_its_log_repeats_nothing(attempts, server):
+    """A sidecar that is killed leaves its latest commits in the log alone."""
+    attempts.write(f"""
+        import urllib.request
+        for body in b"1", b"2":
+            urllib.request.urlopen("http://{server.host}/pay", body)
+        urllib.request.urlopen("http://{server.host}/held", b"3")
+    """)
+    folder, copy = attempts.scripts.state / "runs/r", attempts.scripts.state / "copy"
+    process = attempts.scripts.start("run", "--run-id", "r", attempts.path, **attempts.how())
+    wait_until(lambda: len(server.bodies) == 3)
+    shutil.copytree(folder, copy, ignore=shutil.ignore_patterns("record.db-*", "alive-*"))
+    process.kill()
+    folder.rename(attempts.scripts.state / "original")
+    copy.rename(folder)
+    outcome = attempts.run()
+    assert outcome.code == 75 and "record.db-wal" in outcome.stderr and server.bodies == [b"1", b"2", b"3"]

@@ -5,6 +5,7 @@ from __future__ import annotations
 import os
 import sys
 from collections.abc import Collection, Iterable, Iterator, Mapping, Sequence
+from contextlib import suppress
 from typing import TYPE_CHECKING, Any, NamedTuple
 
 from lookahead.client import folder
@@ -52,6 +53,9 @@ class Client:
 
     def pack(self, script: Path) -> Shipment:
         """Read a script's folder now, to submit it many times. The cluster's own files are left out."""
+        return folder.pack(script, self._private(), self.config.key("folder names")[:16] if self.config else b"")
+
+    def _private(self) -> Sequence[str]:
         private = [state_folder()]
         if self.config:
             nodes, place = self.config.nodes, self.config.folder
@@ -59,7 +63,14 @@ class Client:
             # Beside a submitter's copy of cluster.toml, folders of these names are the project's own.
             if any(os.path.exists(os.path.join(place, "run", f"{node.name}.lock")) for node in nodes):
                 private += [place, *(os.path.join(place, name) for name in ("logs", "run"))]
-        return folder.pack(script, private, self.config.key("folder names")[:16] if self.config else b"")
+        return private
+
+    def _earlier_code(self, shipment: Shipment) -> str:
+        """The hash that 0.2.0 gave the same Python files, where links are among them."""
+        with suppress(UsageError):
+            if any(entry.is_link for entry in shipment.entries) and self.pack(shipment.path).code == shipment.code:
+                return folder.pack(shipment.path, self._private(), as_0_2_0=True).code
+        return shipment.code
 
     def submit(
         self,
@@ -116,7 +127,12 @@ class Client:
             priority=priority,
         )
         job.check(run_id, asked, env)
-        self._backend.submit(run_id, asked, env, shipment)
+        try:
+            self._backend.submit(run_id, asked, env, shipment)
+        except Conflict:
+            if (code := self._earlier_code(shipment)) == shipment.code:
+                raise
+            self._backend.submit(run_id, asked._replace(code=code), env, shipment)
         return run_id
 
     def follow(self, run_id: str) -> Iterator[Output | Run]:

@@ -15,6 +15,7 @@ from typing import Any
 from lookahead.client.client import Client
 from lookahead.client.describe import CANCELLED, describe, exit_code, files_remark, flags_for, tally_of, target, trouble
 from lookahead.client.folder import Shipment
+from lookahead.client.stdin_use import names_stdin
 from lookahead.core import limits
 from lookahead.core.errors import UsageError, say
 from lookahead.core.job import MAX_STDIN
@@ -38,14 +39,14 @@ def submit(
     if not (cluster := cluster or os.environ.get("LOOKAHEAD_CLUSTER")):
         raise UsageError("submit needs --cluster DIR/cluster.toml: use `lookahead run` to run a script without one")
     client = Client(cluster)
-    shipment = client.pack(script)
+    shipment, variables = client.pack(script), _environment(env)
     run_id = client.submit(
         shipment,
         args,
-        env=_environment(env),
+        env=variables,
         time_limit=None if time_limit is None else limits.seconds(time_limit, "--time-limit"),
         memory_limit=None if memory_limit is None else limits.size(memory_limit, "--memory-limit"),
-        stdin=_standard_input(stdin, shipment),
+        stdin=_standard_input(stdin, shipment, [*args, *variables.values()]),
         line_buffered=not wait or os.isatty(1),
         **options,
     )
@@ -68,10 +69,10 @@ def _environment(settings: Sequence[str]) -> dict[str, str]:
     return {name: value if given else os.environ[name] for name, given, value in pairs if given or name in os.environ}
 
 
-def _standard_input(wanted: bool | None, shipment: Shipment) -> bytes:
+def _standard_input(wanted: bool | None, shipment: Shipment, words: Sequence[str]) -> bytes:
     """By default it is read only for a script that would read it: a pipe may never close, or feed a shell's loop."""
     if wanted is None and sys.stdin is not None:
-        wanted = not stat.S_ISCHR(os.fstat(0).st_mode) and shipment.reads_stdin()
+        wanted = not stat.S_ISCHR(os.fstat(0).st_mode) and (any(map(names_stdin, words)) or shipment.reads_stdin())
     return sys.stdin.buffer.read(MAX_STDIN + 1) if wanted and sys.stdin else b""
 
 

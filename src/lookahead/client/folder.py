@@ -71,15 +71,20 @@ def _is_named(path: bytes, imported: set[bytes], searched: set[bytes]) -> bool:
     return False
 
 
-def pack(script: str | os.PathLike[str], private: Collection[str] = (), salt: bytes = b"") -> Shipment:
-    """Read a script's folder, but for the `private` paths. A link to what is not shipped is replaced by that."""
+def pack(
+    script: str | os.PathLike[str], private: Collection[str] = (), salt: bytes = b"", as_0_2_0: bool = False
+) -> Shipment:
+    """Read a script's folder, but for the `private` paths. A link to what is not shipped is replaced by that.
+
+    Up to 0.2.0, so was a link that is absolute or leads through another, and a dangling one was left out.
+    """
     script = os.path.realpath(script)
     if not os.path.isfile(script):
         raise UsageError(f"{script} is not a file: give the path of a Python script")
     root, name = os.path.split(script)
     try:
         found, size = [], 0
-        for path, status in _Walk(script, private).everything(root):
+        for path, status in _Walk(script, private).everything(root, as_0_2_0):
             found.append((path, status))
             size += status.st_size if stat.S_ISREG(status.st_mode) else 0
             if len(found) > MAX_FILES or size > MAX_CONTENT:
@@ -120,14 +125,16 @@ class _Walk:
         self._private = {_inode(os.stat(path)) for path in private if os.path.exists(path)}
         self._links: list[tuple[str, _Place]] | None = []  # Put off until it is known what else is shipped.
 
-    def everything(self, root: str) -> Iterator[tuple[str, os.stat_result]]:
+    def everything(self, root: str, as_0_2_0: bool) -> Iterator[tuple[str, os.stat_result]]:
         shipped = {root}
         for path, status in self._below(root, _place_above(root)):
             shipped.add(path)
             yield path, status
         links, self._links = self._links or [], None
         for path, place in links:
-            if os.path.realpath(path) in shipped or not os.path.exists(path):
+            if not os.path.exists(path):
+                yield from [] if as_0_2_0 else [(path, os.lstat(path))]
+            elif os.path.realpath(path) in shipped and (not as_0_2_0 or _is_direct(root, path)):
                 yield path, os.lstat(path)
             else:
                 yield from self._at(path, os.stat(path), place)
@@ -229,11 +236,14 @@ def _entry(root: str, path: str, status: os.stat_result) -> Entry:
 def _link(root: str, path: str) -> str:
     """What a link has to say to reach the same file of the folder, wherever that is unpacked."""
     target, real = os.readlink(path), os.path.realpath(path)
-    inside = os.path.normpath(os.path.join(os.path.dirname(os.path.relpath(path, root)), target))
-    leaves = inside.partition("/")[0] in ("", "..")
-    is_direct = not leaves and real == os.path.normpath(os.path.join(root, inside))
     is_outside = os.path.commonpath([root, real]) != root
-    return target if is_direct or is_outside else os.path.relpath(real, os.path.dirname(path))
+    return target if _is_direct(root, path) or is_outside else os.path.relpath(real, os.path.dirname(path))
+
+
+def _is_direct(root: str, link: str) -> bool:
+    inside = os.path.normpath(os.path.join(os.path.dirname(os.path.relpath(link, root)), os.readlink(link)))
+    leaves = inside.partition("/")[0] in ("", "..")
+    return not leaves and os.path.realpath(link) == os.path.normpath(os.path.join(root, inside))
 
 
 def _too_large(root: str, found: list[tuple[str, os.stat_result]]) -> Refused:

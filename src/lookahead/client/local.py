@@ -20,7 +20,7 @@ from lookahead.core.errors import UsageError
 from lookahead.core.messages import Output
 from lookahead.core.polling import holds_within
 from lookahead.core.settings import MODULE, absolute, run_folder, state_folder
-from lookahead.script.journal import logs, spool
+from lookahead.script.journal import complete, logs, spool
 from lookahead.store import sqlite
 from lookahead.store.base import Kind, Run
 from lookahead.store.record import Record
@@ -139,6 +139,7 @@ class Local:
                 if entry is not None:
                     raise Conflict(f"run {run.id} has been settled or resumed meanwhile: see `lookahead show`")
                 return
+            complete.check(run_folder(run.id))
             origin, folder = started_as(run.id)
             for path in (origin.script, folder):
                 if path != MODULE and not os.path.exists(path):

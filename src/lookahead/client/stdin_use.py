@@ -6,12 +6,18 @@ import re
 import warnings
 
 _MENTION = re.compile(
-    rb"stdin|\b(input|fileinput|FileType|click|typer|getpass|rich\.prompt)\b|\b(open|fdopen|read|FileIO)\(\s*0\b"
+    rb"stdin|/fd/0|\b(input|fileinput|FileType|click|typer|getpass|rich\.prompt)\b|\b(open|fdopen|read|FileIO)\(\s*0\b"
 )
 _NAMES = frozenset({"stdin", "__stdin__", "fileinput", "FileType"})
-_IN_A_COMMAND = re.compile(r"^stdin$|/dev/stdin|--[\w-]*stdin\b")
+_PATH = re.compile(r"/dev/stdin\b|(/dev|/proc/self)/fd/0\b")
+_IN_A_COMMAND = re.compile(rf"^stdin$|{_PATH.pattern}|--[\w-]*stdin\b")
 _IN_A_COMMENT = re.compile(rb"#.*\bstdin\b")  # The way to say so of a library that does the reading.
 _OF_A_CHILD = frozenset({"write", "writelines", "flush", "close", "drain", "write_eof", "send"})
+
+
+def names_stdin(word: str) -> bool:
+    """Whether an argument or a variable holds a path to standard input."""
+    return bool(_PATH.search(word))
 
 
 def reads_stdin(source: bytes) -> bool:

@@ -17,7 +17,7 @@ from lookahead.core.settings import MODULE, Settings, run_folder, state_folder
 from lookahead.local import dormant
 from lookahead.local.crowd import Crowd
 from lookahead.script import link
-from lookahead.script.journal import logs, spool, trail
+from lookahead.script.journal import complete, logs, spool, trail
 
 TYPE_CHECKING = False
 if TYPE_CHECKING:
@@ -54,6 +54,7 @@ def launch(script: str, args: Sequence[str], settings: Settings, is_again: bool 
             os.makedirs(level, 0o700, exist_ok=True)
         lock = descriptors.keep(lock_run(folder, settings.run_id))
         vault.pin()
+        complete.check(folder)
         if has_finished := _has_finished(folder):
             _refuse_other_arguments(folder, args, settings.run_id)
         record = spool.Spool(spool.trail_of(settings.run_id))

@@ -18,10 +18,10 @@ from lookahead.core.job import MIB
 from lookahead.core.kept import DELETED, KEPT, LEFT_OUT, MAX_KEPT_BYTES, MAX_KEPT_FILES, PIECE, File, Tally
 from lookahead.core.nodes import FilePiece, FilePieceKept
 from lookahead.core.sealing import Seal
+from lookahead.runner.environments import MARKS, Environment
 
 _RETRY_SECONDS = 3.0
 _RUNNERS_FAULT = (errno.EMFILE, errno.ENFILE, errno.ENOMEM, errno.EIO)  # No reason to lose a file: the run is replayed.
-_ENVIRONMENT_MARKS = ("pyvenv.cfg", "conda-meta")
 
 Inventory = dict[str, tuple[int, ...]]
 """By path, what tells that a file is untouched. It begins with the size and the modification time."""
@@ -32,9 +32,12 @@ def _signature(status: os.stat_result) -> tuple[int, ...]:
 
 
 def _walk(root: Path, above: bool = False) -> Iterator[tuple[str, os.stat_result | str]]:
-    """Each path with its status, or with the reason why a folder was not looked into. It follows no link."""
-    folders = ["", kept.ABOVE] if above else [""]
-    for folder in folders:
+    """Each path with its status, or with the reason why some of a folder is left out. It follows no link.
+
+    Of a Python environment, it gives the files that were not installed, and no folders.
+    """
+    folders: list[tuple[str, Environment | None]] = [("", None), (kept.ABOVE, None)][: 1 + above]
+    for folder, environment in folders:
         try:
             entries = list(os.scandir(root / folder))
         except (FileNotFoundError, NotADirectoryError):
@@ -44,12 +47,12 @@ def _walk(root: Path, above: bool = False) -> Iterator[tuple[str, os.stat_result
                 raise
             yield folder, f"it could not be read ({error.strerror})"
             continue
-        if folder not in ("", kept.ABOVE) and any(entry.name in _ENVIRONMENT_MARKS for entry in entries):
+        if folder not in ("", kept.ABOVE) and any(entry.name in MARKS for entry in entries):
             yield folder, kept.ENVIRONMENT
-            continue
+            environment = Environment(root, folder)
         for entry in entries:
             path = folder + entry.name
-            if path == kept.ABOVE + root.name:
+            if path == kept.ABOVE + root.name or (environment and environment.has_installed(path)):
                 continue
             try:
                 status = entry.stat(follow_symlinks=False)
@@ -59,8 +62,9 @@ def _walk(root: Path, above: bool = False) -> Iterator[tuple[str, os.stat_result
                 yield path, f"it could not be read ({error.strerror})"
                 continue
             if stat.S_ISDIR(status.st_mode) and entry.name != "__pycache__":
-                folders.append(f"{path}/")
-                yield f"{path}/", status
+                folders.append((f"{path}/", environment))
+                if not environment:
+                    yield f"{path}/", status
             elif stat.S_ISREG(status.st_mode) or stat.S_ISLNK(status.st_mode):
                 yield path, status
 

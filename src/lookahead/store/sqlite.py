@@ -15,7 +15,7 @@ from lookahead.core.errors import UsageError
 from lookahead.core.messages import Exit, Made
 from lookahead.core.settings import Settings, absolute, run_folder, state_folder
 from lookahead.core.wire import pack, unpack
-from lookahead.store import migrations
+from lookahead.store import migrations, witness
 from lookahead.store.base import UNFENCED, Batch, Ending, Kind, Row, Run
 from lookahead.store.record import Record, span_of, timeline_row
 
@@ -76,6 +76,7 @@ class SqliteStore:
         os.close(os.open(path, os.O_CREAT | os.O_WRONLY, 0o600))  # SQLite gives its other files the same mode.
         self._db = db = sqlite3.connect(path, timeout=10, isolation_level=None)
         self._trail: int | None = None
+        self._intents: set[tuple[str, int]] = set()
         self._unmoved = 0
         self._move: TimerHandle | None = None
         version = _version(db, self._folder)
@@ -86,7 +87,10 @@ class SqliteStore:
         db.execute("PRAGMA synchronous = NORMAL")
 
     def begin(self, script: str, args: Sequence[str]) -> int:
-        """Start an attempt, and return its epoch."""
+        """Start an attempt, and return its epoch. Raises `Incomplete` if the record has gone back, as with a lost log."""
+        self._intents = set(self._db.execute("SELECT key, number FROM rows WHERE kind = ?", (Kind.INTENT,)))
+        if len(self._intents) < witness.count(self._folder):
+            raise witness.Incomplete(self._folder, f"a part of its {_FILE}, or its {_FILE}-wal")
         with contextlib.suppress(FileNotFoundError):
             os.unlink(os.path.join(self._folder, _DONE))
         with self._transaction():
@@ -127,6 +131,9 @@ class SqliteStore:
                 self._db.executemany("INSERT OR IGNORE INTO rows VALUES (?, ?, ?, ?)", map(self._sealed, rows))
         if durable and self._trail is not None:
             getattr(os, "fdatasync", os.fsync)(self._trail)  # The script has been at it meanwhile, so it is quick.
+            owned = (row for batch in batches if batch.epoch == run.epoch for row in batch.rows)
+            self._intents.update((row.key, row.number) for row in owned if row.kind == Kind.INTENT)
+            witness.note(self._folder, len(self._intents))
         if not fenced and any(ending and not _may_go_on(ending) for *_, ending in batches):
             with contextlib.suppress(OSError):
                 os.close(os.open(os.path.join(self._folder, _DONE), os.O_CREAT | os.O_WRONLY, 0o600))
