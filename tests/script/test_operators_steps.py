@@ -162,11 +162,10 @@ def test_an_alert_is_sent_once_and_does_not_park_the_resume_that_has_no_cause_fo
 
 
 @pytest.mark.parametrize(
-    ("lost", "code"),
-    [("record.db*", 2), ("record.db* intents", 2), ("trail", 2), ("trail intents", 2), ("trail launch", 2)]
-    + [(">trail", 2), (">record.db*", 75)],
+    "lost", ["record.db*", "record.db* intents", "trail", "trail intents", "trail launch", ">trail", ">record.db*"]
 )
-def test_a_run_that_has_lost_one_of_its_files_repeats_nothing(attempts, server, tmp_path, lost, code):
+def test_a_run_that_has_lost_one_of_its_files_repeats_nothing(attempts, server, tmp_path, lost):
+    """Those after a ">" are emptied."""
     attempts.write(f"""
         import urllib.request
         urllib.request.urlopen("http://{server.host}/pay", b"1")
@@ -182,7 +181,7 @@ def test_a_run_that_has_lost_one_of_its_files_repeats_nothing(attempts, server, 
                 path.write_bytes(b"") if pattern.startswith(">") else path.unlink()
     for _ in range(2):
         outcome = attempts.run()
-        assert outcome.code == code and "has lost" in outcome.stderr
+        assert outcome.code == (75 if lost == ">record.db*" else 2) and "has lost" in outcome.stderr
     with (folder / "lock").open() as lock:
         fcntl.flock(lock, fcntl.LOCK_EX)
         shutil.rmtree(folder)

@@ -87,7 +87,7 @@ class SqliteStore:
         db.execute("PRAGMA synchronous = NORMAL")
 
     def begin(self, script: str, args: Sequence[str]) -> int:
-        """Start an attempt, and return its epoch. Raises `Incomplete` if the record has gone back, as with a lost log."""
+        """Start an attempt, and return its epoch. Raises `Incomplete` if the record has lost intents."""
         self._intents = set(self._db.execute("SELECT key, number FROM rows WHERE kind = ?", (Kind.INTENT,)))
         if len(self._intents) < witness.count(self._folder):
             raise witness.Incomplete(self._folder, f"a part of its {_FILE}, or its {_FILE}-wal")
