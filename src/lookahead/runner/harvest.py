@@ -36,7 +36,7 @@ def _walk(root: Path, above: bool = False) -> Iterator[tuple[str, os.stat_result
 
     Of a Python environment, it gives the files that were not installed, and no folders.
     """
-    folders: list[tuple[str, Environment | None]] = [("", None), (kept.ABOVE, None)][: 1 + above]
+    folders: list[tuple[str, Environment | None]] = [("", None), (kept.ABOVE, None)] if above else [("", None)]
     for folder, environment in folders:
         try:
             entries = list(os.scandir(root / folder))
