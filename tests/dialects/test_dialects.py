@@ -8,7 +8,7 @@ import random
 import pytest
 
 from lookahead.core.messages import Head, Part, Request
-from lookahead.dialects import has_side_effects, hazards, is_model_route
+from lookahead.dialects import has_side_effects, hazards, is_model_route, looked_up
 from lookahead.dialects.hints import Budget, hints_of
 from lookahead.dialects.reader import Reader, Trouble
 from lookahead.dialects.size import size_of
@@ -225,3 +225,40 @@ def test_how_long_to_stay_away_is_read(headers, body, seconds):
 def test_what_is_left_of_a_limit_is_read(pattern, reset):
     headers = tuple((pattern.format(k), v) for k, v in {"limit": "100", "remaining": "5", "reset": reset}.items())
     assert hints_of(Head(200, "", headers), b"", NOW).budgets == (Budget(pattern.format("remaining"), 5, 100, 90),)
+
+
+FILE = "https://files.test/a.png"
+
+
+@pytest.mark.parametrize(
+    ("block", "is_fetched"),
+    [
+        ({"type": "image_url", "image_url": {"url": FILE}}, True),
+        ({"type": "input_image", "image_url": FILE}, True),
+        ({"type": "input_file", "file_url": FILE}, True),
+        ({"type": "tool_result", "content": [{"type": "image", "source": {"type": "url", "url": FILE}}]}, True),
+        ({"document": {"source": {"s3Location": {"uri": FILE}}}}, True),
+        ({"fileData": {"fileUri": FILE}}, True),
+        ({"type": "image_url", "image_url": {"url": "data:image/png;base64,AA://"}}, False),
+        ({"type": "text", "text": FILE}, False),
+        ({"type": "tool_use", "input": {"url": FILE}}, False),
+    ],
+)
+def test_a_model_call_looks_up_the_files_that_its_provider_would_fetch(block, is_fetched):
+    request = post(CHAT, {"messages": [{"role": "user", "content": [block]}]})
+    assert looked_up(request, None) == looked_up(request, "model") == (request.url, FILE) * is_fetched
+
+
+@pytest.mark.parametrize(
+    ("path", "fields", "is_lookup"),
+    [
+        (PROXY, {"messages": [{"role": "user", "content": "a"}]}, False),
+        (RESPONSES, {"input": "a"}, False),
+        (GEMINI, {"contents": [{"parts": []}]}, False),
+        (PROXY, {"input": "stock"}, True),
+        (PROXY, {"fields": ["prompt", "messages"]}, True),
+        ("/search/completions", {"model": None, "input": "a"}, True),
+    ],
+)
+def test_only_a_request_that_surely_asks_a_model_is_no_lookup(path, fields, is_lookup):
+    assert bool(looked_up(post(path, fields), None)) == is_lookup

@@ -26,6 +26,14 @@ os.mkdir("store")
 # Each has what comes before the first call, and what comes after it.
 CASES = {
     "an unmarked request to another URL": ("", "http('/act', 1); print(status())"),
+    "a lookup with the words of a model call": (
+        "",
+        "http('/act', 1); print(look('/state', {'variables': {'input': {'model': 'golf'}}}))",
+    ),
+    "a model call that names a file": (
+        "",
+        "http('/act', 1); print(tool(prefetch=True, quota='model')(http)('/state', {'image_url': URL + '/act'}))",
+    ),
     "a side effect by GET": ("", "tool(writes='lamp')(http)('/state?turn=on'); print(status())"),
     "a connection in a tool that names its writes": (
         "",

@@ -125,17 +125,16 @@ FILLS = {
     "zset": lambda cache, n: cache.zadd("k", {n: n}),
     "list": lambda cache, n: cache.rpush("k", n),
     "stream": lambda cache, n: cache.xadd("k", {"n": n}),
+    "string": lambda cache, n: cache.setrange("k", n % 3000 * 500, str(n)),
 }
 
 
-@pytest.mark.parametrize(
-    ("kind", "size", "read", "code"),
-    [*((kind, 1030, "", 0) for kind in FILLS), ("hash", 2001, "", 75), ("hash", 2001, "pipe.hgetall('k')", 0)],
-)
-def test_a_watched_key_of_any_kind_is_checked_by_its_content(attempts, cache, kind, size, read, code):
-    source = f"""
+@pytest.mark.parametrize("size", [1030, 3001])
+@pytest.mark.parametrize("kind", FILLS)
+def test_a_watched_key_of_any_kind_is_checked_by_its_content(attempts, cache, kind, size):
+    source = """
     import redis
-    (pipe := redis.Redis("127.0.0.1", PORT).pipeline()).watch("k"), {read}
+    (pipe := redis.Redis("127.0.0.1", PORT).pipeline()).watch("k")
     stop(1), pipe.ping(), stop(2)
     pipe.multi(), pipe.set("n", 2).execute()
     """
@@ -146,9 +145,51 @@ def test_a_watched_key_of_any_kind_is_checked_by_its_content(attempts, cache, ki
     assert attempts.run(env=env | {"CRASH": "1"}).code == -9
     for n in range(size * (kind == "hash")):  # Reads move a hash's fields about.
         cache.hget("k", str(n))
-    assert attempts.run(env=env | {"CRASH": "2"}).code == (code or -9)
+    assert attempts.run(env=env | {"CRASH": "2"}).code == -9
     FILLS[kind](cache, size)
     assert attempts.run(env=env).code == 75 and not cache.exists("n")
+
+
+@pytest.mark.parametrize(
+    ("watched", "change", "code"),
+    [
+        ("pipe.hget('k', 1), crash('')", None, 0),
+        ("pipe.hget('k', 1), crash('')", 1, 75),
+        ("pipe.hget('k', 1), stop()", 2, 75),
+        ("pipe.ping(), crash('')", 2, 75),
+        ("pipe.hgetall('k'), stop()", None, 0),
+    ],
+)
+def test_a_watched_key_with_no_digest_is_checked_by_the_reads_that_it_guarded(attempts, cache, watched, change, code):
+    source = f"""
+    import redis
+    (pipe := redis.Redis("127.0.0.1", PORT, username="plain", password="any").pipeline()).watch("k"), {watched}
+    pipe.multi(), pipe.set("n", 2).execute()
+    """
+    attempts.write(HEAD + textwrap.dedent(source))
+    cache.execute_command("ACL SETUSER plain on nopass ~* +@all -eval"), cache.hset("k", 1, 1)
+    env = {"PORT": str(cache.port)}
+    assert attempts.run(env=env | {"CRASH": ""}).code == -9
+    if change:
+        cache.hset("k", change, 2)
+    assert attempts.run(env=env).code == code and cache.exists("n") == (not code)
+
+
+@pytest.mark.parametrize("call", ["client.incr('n')", "asyncio.run(client.incr('n'))"], ids=["thread", "task"])
+def test_equal_calls_of_a_thread_or_task_to_two_databases_do_not_change_places(attempts, cache, call):
+    source = f"""
+    import asyncio, redis.asyncio, threading
+    def work():
+        for db in "01" if "CRASH" in os.environ else "10":
+            client = redis{".asyncio" * ("asyncio" in call)}.Redis(host="127.0.0.1", port=PORT, db=int(db))
+            {call}, stop()
+    (thread := threading.Thread(target=work)).start(), thread.join()
+    """
+    attempts.write(HEAD + textwrap.dedent(source))
+    env = {"PORT": str(cache.port)}
+    assert attempts.run(env=env | {"CRASH": ""}).code == -9
+    outcome = attempts.run(env=env)
+    assert outcome.code == 75 and "on another server or account" in outcome.stderr and cache.get("n") == b"1"
 
 
 def test_a_grpc_stream_that_fails_to_begin_fails_alike_on_replay(attempts):
@@ -181,11 +222,12 @@ def test_a_grpc_stream_ends_at_a_response_that_cannot_be_read(attempts):
         resume(attempts, port, source, [""], emptied(heard))
 
 
-def test_a_watched_key_that_changed_while_the_run_was_down_parks_it(attempts, cache):
-    source = """
+@pytest.mark.parametrize(("key", "shown"), [("n", "a look at the watched keys"), ("version", "GET")])
+def test_a_watched_key_that_changed_while_the_run_was_down_parks_it(attempts, cache, key, shown):
+    source = f"""
     import redis
     pipe = redis.Redis("127.0.0.1", PORT).pipeline()
-    pipe.watch("n")
+    pipe.watch({key!r})
     n = int(pipe.get("n"))
     stop()
     pipe.multi()
@@ -197,7 +239,7 @@ def test_a_watched_key_that_changed_while_the_run_was_down_parks_it(attempts, ca
     assert attempts.run(env=env | {"CRASH": ""}).code == -9
     cache.set("n", 10)
     outcome = attempts.run(env=env)
-    assert outcome.code == 75 and "gave another result" in outcome.stderr and cache.get("n") == b"10"
+    assert outcome.code == 75 and f"but {shown} gave another result" in outcome.stderr and cache.get("n") == b"10"
 
 
 def test_a_mail_session_is_opened_again(attempts):

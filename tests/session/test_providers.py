@@ -8,7 +8,7 @@ import pytest
 from support.providers import Fleet, Provider, crowd, later
 from support.virtual import run_virtually
 
-from lookahead.core.messages import Head, Part
+from lookahead.core.messages import Failure, Head, Part
 from lookahead.gateway import bulk
 from lookahead.gateway.waste import FIRST_TOKENS
 from lookahead.quota.fairness import Owner
@@ -252,3 +252,21 @@ def test_a_run_whose_wrong_guesses_used_up_a_window_loses_no_second_one():
     plain = play(lambda fleet: fleet.script("run").chain(60), Provider())
     provider = Provider(window=("requests", 20, 10))
     assert play(lambda fleet: fleet.script("run").gamble(60), provider) < plain + 10
+
+
+def test_calls_that_their_server_always_cuts_are_tried_only_a_few_times():
+    class Cutting(Provider):
+        async def send(self, key, request, *_, **__):
+            tries.append(key)
+            await asyncio.sleep(0.15)
+            if key == "batch 0":
+                yield Part(key, 0, b"{}", True, Head(200, "", ()))
+            else:
+                yield Part(key, 0, b"", True, None, Failure("disconnected", "cut"))
+
+    async def scenario(fleet):
+        return await fleet.script("batch").batch(8)
+
+    tries = []
+    seconds = play(scenario, Cutting())
+    assert max(map(tries.count, tries)) <= 5 and seconds < 10

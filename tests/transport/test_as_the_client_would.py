@@ -428,12 +428,16 @@ def test_an_async_clients_error_has_the_frames_of_its_backend(scripts):
         scripts.same(scripts.write(START + textwrap.dedent(source)), url)
 
 
-@pytest.mark.xfail(strict=True, reason="Threads may share out a pool of keys in any way, so theirs are not compared.")
-def test_a_threads_equal_requests_for_two_accounts_do_not_change_places(scripts, server):
-    loop = textwrap.indent(ACCOUNTS.format("'ab' if IS_FIRST else 'ba'").removesuffix("crash()\n"), "    ")
+@pytest.mark.parametrize(
+    ("accounts", "path", "code"), [("ba", "", 75), ("ab", "", 0), ("cd", "", 0), ("ba", "?{next(numbers)}", 0)]
+)
+def test_a_threads_equal_requests_for_two_accounts_do_not_change_places(scripts, server, accounts, path, code):
+    """Requests that differ may share out a pool of keys in any way."""
+    loop = ACCOUNTS.format(f"'ab' if IS_FIRST else {accounts!r}").replace('"/plain"', f'f"/plain{path}"')
+    loop = textwrap.indent("\nnumbers = iter(range(2))" + loop.removesuffix("crash()\n"), "    ")
     source = (
         f"import threading\ndef work():{loop}(thread := threading.Thread(target=work)).start(), thread.join(), crash()"
     )
     script, options, env = scripts.write(START + source), ["--run-id", "r"], {"HOME_URL": server.url}
     first = scripts.ahead(script, server.url, options=options, env=env | {"FIRST": "1"})
-    assert scripts.ahead(script, server.url, options=options, env=env, cwd=first.cwd).code == 75
+    assert scripts.ahead(script, server.url, options=options, env=env, cwd=first.cwd).code == code

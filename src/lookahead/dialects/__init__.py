@@ -20,7 +20,7 @@ if TYPE_CHECKING:
     from collections.abc import Collection, Iterator
 
     from lookahead.core.messages import Request
-    from lookahead.dialects.dialect import Dialect
+    from lookahead.dialects.dialect import Dialect, Json
 
 _PROMPTS = b'"messages"', b'"input"', b'"prompt"', b'"contents"'
 _MODEL_IN_PATH = "/models/", "/model/", "/endpoints/", "/tunedModels/"
@@ -53,15 +53,21 @@ def has_prompt(request: Request) -> bool:
     return _has_prompt(request.url, request.body)
 
 
-@lru_cache(4)
-def _has_prompt(url: str, body: bytes) -> bool:
+@lru_cache(1)
+def _fields(body: bytes) -> Json | None:
+    """None unless it is a JSON object."""
     import json
 
     try:
         fields = json.loads(body)
     except (ValueError, RecursionError):
-        return False
-    if not isinstance(fields, dict):
+        return None
+    return fields if isinstance(fields, dict) else None
+
+
+@lru_cache(4)
+def _has_prompt(url: str, body: bytes) -> bool:
+    if (fields := _fields(body)) is None:
         return False
     path = url.partition("?")[0]
     if any(part in path for part in _MODEL_IN_PATH) and not path.endswith(_COMMON_ENDINGS):
@@ -70,18 +76,36 @@ def _has_prompt(url: str, body: bytes) -> bool:
     return is_named and not fields.keys().isdisjoint(("messages", "input", "prompt"))
 
 
-def asks_model(request: Request) -> bool:
-    """Whether a model makes up the answer, on a known route or any other. No two such answers are alike."""
+def asks_model(request: Request, quota: str | None = None) -> bool:
+    """Whether a model seems to make up the answer, on a known route or any other. No two such answers are alike."""
     if request.method in ("GET", "HEAD"):
         return False
+    if quota == "model":
+        return True
     if any(field in request.body for field in _PROMPTS) and (b'"model"' in request.body or is_model_route(request.url)):
         return True
     return is_model_route(request.url) and has_prompt(request)
 
 
-def is_lookup(request: Request, quota: str | None) -> bool:
-    """Whether its answer seems to tell how things stand, rather than to be made up for it."""
-    return request.method in ("GET", "HEAD") or not (quota == "model" or asks_model(request))
+def looked_up(request: Request, quota: str | None) -> tuple[str, ...]:
+    """The URLs whose state its answer may tell. Only what surely asks a model, and names no file, has none."""
+    if not asks_model(request, quota):
+        return (request.url,)
+    is_sure, files = _judge_prompt(request.url, request.body, quota == "model")
+    return () if is_sure and not files else (request.url, *files)
+
+
+@lru_cache(4)
+def _judge_prompt(url: str, body: bytes, is_declared: bool) -> tuple[bool, tuple[str, ...]]:
+    """Whether it is surely a model's prompt, and the files that the provider would fetch for it."""
+    from lookahead.dialects import prompts
+
+    may_name_files = b"://" in body or rb":\/\/" in body
+    if is_declared and not may_name_files:
+        return True, ()
+    fields = _fields(body) or {}
+    is_sure = is_declared or prompts.is_conversation(fields) or (is_model_route(url) and _has_prompt(url, body))
+    return is_sure, prompts.files_in(fields) if may_name_files else ()
 
 
 def has_side_effects(request: Request, harmless: Collection[str] = ()) -> bool:
@@ -101,13 +125,7 @@ def hazards(request: Request) -> Iterator[str]:
         yield "a hosted agent"
     if not request.body or not (dialect or any(mark in request.body for mark in (b'"model"', *_PROMPTS))):
         return
-    import json
-
-    try:
-        fields = json.loads(request.body)
-    except (ValueError, RecursionError):
-        fields = None
-    if not isinstance(fields, dict):
+    if (fields := _fields(request.body)) is None:
         if dialect:
             yield "a body that is not a JSON object"
     elif dialect:

@@ -107,9 +107,15 @@ class Retries:
         if flight.verdict is Verdict.REFUSED or (flight.verdict is Verdict.DOUBTFUL and self._resends > 1):
             self._failures += 1
             wait = flight.retry_after or min(_FIRST_WAIT * 2 ** min(self._failures - 1, 8), _LONGEST_WAIT)
+            is_strained = gate.quota.congestion.phase is not Phase.CALM
+            is_test = flight.verdict is Verdict.DOUBTFUL and is_strained and self._resends >= _TRIES_AFTER_503
+            if is_test:  # A try with no guess before it or beside it shows whether the failure is the call's own.
+                wait = max(wait, _LATELY + _LOOK)
             self.not_before = max(self.not_before, time.monotonic() + min(wait, LONGEST_PAUSE))
-            if self._resends >= _TRIES_AFTER_503 or gate.quota.congestion.phase is not Phase.CALM:
+            if self._resends >= _TRIES_AFTER_503 or is_strained:
                 gate.quota.congestion.make_way(flight.run, gate.now(), wait, self._failures > 1, flight.scope)
+                if is_test:
+                    gate.quota.congestion.keep_clear(min(2 * (time.monotonic() - flight.sent_at) + _LOOK, _PATIENCE))
                 gate.stir()
         return None
 

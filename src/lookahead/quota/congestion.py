@@ -187,6 +187,10 @@ class Congestion:
             self._ceiling, self._is_clearing = 0, True
             self._alarms += 1
 
+    def keep_clear(self, seconds: float) -> None:
+        """After `make_way`: guesses stay stopped for so much longer, while that call is out. Needed calls go."""
+        self._until += seconds
+
     def ended(self, call: Hashable, now: float, answered: bool) -> None:
         sent = self._calls.pop(call)
         self._guesses -= sent.guess

@@ -2,6 +2,7 @@
 
 A step is compared without its address or credential, so that a server may move and a key be rotated. But then the old
 one is out of use. If the script still uses it, only for another step, the calls have been swapped.
+Threads and tasks may share out a pool of keys in any way, so among theirs that counts only between equal calls.
 """
 
 from __future__ import annotations
@@ -19,46 +20,52 @@ if TYPE_CHECKING:
 
 _KEY = "targets"
 _usual: dict[str, tuple[int, str]] = {}  # By group: its first step, and that one's target, which others need not note.
-_used: set[str] = set()  # By replayed steps.
-_replaced: dict[str, str] = {}  # Recorded targets that replay has not kept to, and the step of each.
+# In these two, each target is paired with what a thread or task asked of it, or with "" for the main thread.
+_used: set[tuple[str, str]] = set()  # By replayed steps.
+_replaced: dict[tuple[str, str], str] = {}  # Recorded targets that replay has not kept to, and the step of each.
 
 
-def before_step(runtime: Runtime, group: str, target: str) -> None:
-    """A park here leaves no step that would count as cut short."""
+def before_step(runtime: Runtime, group: str, target: str, asked: str) -> None:
+    """Call it once other threads have replayed theirs. A park here leaves no step that would count as cut short."""
     if _replaced:
-        _refuse_if_replaced(runtime, _name(group, target))
+        _refuse_if_replaced(runtime, _name(group, target), asked)
 
 
 def at_step(runtime: Runtime, group: str, target: str, step: Any, is_replayed: bool) -> None:
-    """Threads may share out a pool of keys in any way, so their steps are left out."""
-    if not step.ordered or get_ident() != runtime.main_thread:
-        return
-    now, earlier = _name(group, target), runtime.root.earlier
-    saved = earlier.inputs if earlier else {}
-    if group not in _usual and (first := saved.get((-1, f"targets of {group}"))):
-        _usual[group] = tuple(first[0])
-    if is_replayed:
-        _used.add(now)
+    is_main = step.ordered and get_ident() == runtime.main_thread
+    now, earlier, asked = _name(group, target), runtime.root.earlier, "" if is_main else step.asked
+    saved, group = earlier.inputs if earlier else {}, group if is_main else f"{group}, for threads"
+    with runtime.journal.lock:
+        if group not in _usual and (first := saved.get((-1, f"targets of {group}"))):
+            _usual[group] = tuple(first[0])
+        if not is_replayed:
+            return _note(runtime, group, now, step.number)
+        _used.update([(now, asked), (now, step.asked)])
         since, usual = _usual.get(group, (step.number + 1, ""))  # Earlier releases noted none.
-        if step.number >= since and (old := (saved.get((-1, f"target {step.number}")) or [usual])[-1]) != now:
-            _replaced.setdefault(old, step.shown)
-            if old in _used:
-                _refuse_if_replaced(runtime, old)
-    elif group not in _usual:
-        _usual[group] = step.number, now
+        old = (saved.get((-1, f"target {step.number}")) or [usual if step.number >= since else now])[-1]
+        if old != now:
+            _replaced.setdefault((old, asked), step.shown)
+    if (old, asked) in _used:
+        _refuse_if_replaced(runtime, old, asked)
+    _refuse_if_replaced(runtime, now, step.asked)
+
+
+def _note(runtime: Runtime, group: str, name: str, number: int) -> None:
+    if group not in _usual:
+        _usual[group] = number, name
         runtime.journal.add(Input(0, -1, f"targets of {group}", _usual[group]))
-    elif now != _usual[group][1]:
-        runtime.journal.add(Input(0, -1, f"target {step.number}", now))
+    elif name != _usual[group][1] or number < _usual[group][0]:
+        runtime.journal.add(Input(0, -1, f"target {number}", name))
 
 
 def _name(group: str, target: str) -> str:
     return digest(f"{group} {target}".encode(errors="replace"))[:16]
 
 
-def _refuse_if_replaced(runtime: Runtime, name: str) -> None:
-    if name in _replaced and _KEY not in runtime.settled:
+def _refuse_if_replaced(runtime: Runtime, name: str, asked: str) -> None:
+    if (shown := _replaced.get((name, "")) or _replaced.get((name, asked))) and _KEY not in runtime.settled:
         runtime.ends.park(
-            f"replay has made {_replaced[name]} on another server or account than the run did, though the script "
+            f"replay has made {shown} on another server or account than the run did, though the script "
             "still uses that one. Make it go through them in the same order, and resume. If any of them will do, "
             "settle this as not done.",
             origin.line(),
