@@ -38,6 +38,29 @@ print(len(source.stdout.read()), source.wait())
 """
         for size in (4, 200_000)
     },
+    "a second child gets what the first has left": """
+source, sink = os.pipe()
+os.write(sink, b"head\\nbody\\n"), os.close(sink)
+(first := Popen(["sh", "-c", "read line"], stdin=source, stdout=PIPE)).stdout.read()
+print(Popen(["cat"], stdin=source, stdout=PIPE).communicate()[0], first.wait())
+""",
+    "waitid finds a child": """
+child = Popen(["sh", "-c", "read line; exit 3"], stdin=PIPE)
+print(os.waitid(os.P_PID, child.pid, os.WEXITED | os.WNOHANG)), child.stdin.close()
+found = os.waitid(os.P_PID, child.pid, os.WEXITED | os.WNOWAIT)
+print(found.si_pid == child.pid, found.si_status, child.wait())
+child = Popen(["sh", "-c", "exit 4"])
+found = os.waitid(os.P_ALL, 0, os.WEXITED)
+print(found.si_pid == child.pid, found.si_status)
+""",
+    "children end in their order": """
+gates = [os.mkfifo(name) or name for name in "abc"]
+children = [Popen(["sh", "-c", f"read line < {name}; exit {at}"]) for at, name in enumerate(gates)]
+for at, wait in (2, os.wait), (1, lambda: os.waitpid(-1, 0)), (0, lambda: os.wait3(0)):
+    os.system(f"echo > {gates[at]}; rm {gates[at]}")
+    pid, status, *_ = wait()
+    print(pid == children[at].pid, status)
+""",
     "a line does not wait for errors that nobody reads yet": """
 child = Popen(["sh", "-c", "echo ready; seq 200000 >&2; echo done"], stdout=PIPE, stderr=PIPE, bufsize=0)
 print(child.stdout.readline(), list(map(len, child.communicate())))
@@ -59,24 +82,14 @@ def test_output_to_a_file_in_memory_is_not_taken_for_empty(attempts):
     assert "subprocess" in attempts.park()
 
 
-@pytest.mark.xfail(
-    strict=True, reason="`os.waitid` has no stand-in, so it is given the id of the earlier attempt's child"
-)
-def test_waitid_finds_a_replayed_child(attempts):
-    wait = "os.waitid(os.P_PID, child.pid, os.WEXITED | os.WNOWAIT), child.wait()"
-    attempts.write(f"import subprocess\nchild = subprocess.Popen(['true'])\n{wait}\n{END}")
-    attempts.crash()
-    attempts.finish()
-
-
-@pytest.mark.xfail(strict=True, reason="unread input is given back only when the script waits for the child")
-def test_a_second_child_gets_what_the_first_has_left(attempts):
+@pytest.mark.xfail(strict=True, reason="unread input is given back only at a wait, or as another child starts")
+def test_the_script_gets_what_a_child_has_left_before_it_waits(attempts):
     source = """
 from subprocess import PIPE, Popen
 source, sink = os.pipe()
 os.write(sink, b"head\\nbody\\n"), os.close(sink)
 (first := Popen(["sh", "-c", "read line"], stdin=source, stdout=PIPE)).stdout.read()
-print(Popen(["cat"], stdin=source, stdout=PIPE).communicate()[0])
+print(os.read(source, 100))
 """
     attempts.write(source)
     assert attempts.finish() == "b'body\\n'\n"
