@@ -63,6 +63,7 @@ def launch(script: str, args: Sequence[str], settings: Settings, is_again: bool 
         _note_launch(folder, wire.pack((_LAUNCH_VERSION, script, tuple(args), os.getcwd(), settings)))
         if has_finished:
             logs.keep_as_finished(folder)
+            _note_end(folder)
         logs.clear(folder, but_whole=is_again)
         if not is_again:
             _note_input(folder)
@@ -107,6 +108,14 @@ def _has_finished(folder: str) -> bool:
         found = unrecorded.parse(file.read())
         return bool(found and any(type(message) is Exit and message.code >= 0 for message in found[3]))
     return os.path.exists(os.path.join(folder, "done"))
+
+
+def _note_end(folder: str) -> None:
+    """0.2.0 kept no time of the end. After a reboot, a resume would take its finished run for one that lost power."""
+    with suppress(FileNotFoundError, FileExistsError):
+        time = os.stat(os.path.join(folder, "done")).st_mtime_ns
+        with open(ended := os.path.join(folder, "ended"), "xb"):
+            os.utime(ended, ns=(time, time))
 
 
 def _refuse_other_arguments(folder: str, args: Sequence[str], run_id: str) -> None:
