@@ -150,6 +150,72 @@ def test_a_printed_stream_that_is_settled_keeps_what_was_shown_and_prints_its_se
     assert clustered.cli("verify").code == 0
 
 
+class Gated(BaseHTTPRequestHandler):
+    """The first answer to each path stops for good after as many words as the path says."""
+
+    protocol_version = "HTTP/1.1"
+
+    def do_GET(self):
+        self.server.heard.append(self.path)
+        take = self.server.heard.count(self.path)
+        with suppress(OSError):
+            self.wfile.write(b"HTTP/1.1 200 OK\r\nTransfer-Encoding: chunked\r\n\r\n")
+            for number in range(3):
+                if take == 1 and number == int(self.path[-1]):
+                    self.server.ended.wait()
+                self.wfile.write(b"4\r\n%d.%d\n\r\n" % (take, number))
+            self.wfile.write(b"0\r\n\r\n")
+
+    def log_message(self, *_):
+        pass
+
+
+GATHERED = """
+import threading
+from concurrent.futures import ThreadPoolExecutor
+
+def gather(path):
+    words = []
+    with http.stream("GET", "{url}/" + path) as response:
+        path.endswith("0") and begun.release()
+        for word in response.iter_lines():
+            words.append(word)
+            len(words) == int(path[-1]) and begun.release()
+    return " ".join(words)
+
+begun, jobs = threading.Semaphore(0), []
+with ThreadPoolExecutor() as pool:
+    for path in "a{words}", "b{words}":
+        jobs.append(pool.submit({job}, path))
+        begun.acquire()
+    {meanwhile}
+    seen("waiting")
+    print([job.result() for job in jobs])
+"""
+IN_A_TOOL = "tool(prefetch=True)(gather)"
+UNPROVED = pytest.mark.xfail(strict=True, reason="a plain variable may have carried the words to the side effect")
+
+
+@pytest.mark.parametrize(
+    ("job", "words", "meanwhile"),
+    [
+        (IN_A_TOOL, 1, "ask('meanwhile')"),
+        (IN_A_TOOL, 0, "notify('meanwhile')"),
+        ("gather", 0, "notify('meanwhile')"),
+        pytest.param("gather", 1, "notify('meanwhile')", marks=UNPROVED),
+    ],
+    ids=["a read", "before the words, in a tool", "before the words", "after a word"],
+)
+def test_streams_that_threads_were_only_gathering_are_asked_again(place, server, job, words, meanwhile):
+    server.RequestHandlerClass, place.options = Gated, ["--sequential"]
+    place.scripts.write("prefetch = ['GET *']", "lookahead.toml")
+    place.start(GATHERED.format(url=server.url, job=job, words=words, meanwhile=meanwhile))
+    wait_until(place.seen)
+    kill_all_and_resume(place)
+    assert place.finish() == f"{['2.0 2.1 2.2'] * 2}\n"
+    assert len(place.calls()) == 1 and place.cli("verify").code == 0
+
+
 @pytest.mark.xfail(strict=True, reason="the rest of the stream dies with the gateway's connection")
 def test_a_script_that_is_reading_a_stream_lives_through_its_gateways_death(clustered, server):
     clustered.start(STREAM.format(url=server.url, use="print(word, flush=True), seen(word)"))

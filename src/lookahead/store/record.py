@@ -71,7 +71,10 @@ class Mark(NamedTuple):
     logged: int | None = None  # To standard error. Earlier releases did not count it.
 
     def is_past(self, earlier: Mark) -> bool:
-        return self[:2] != earlier[:2] or earlier.logged not in (None, self.logged)
+        return self.intents != earlier.intents or self.has_printed_since(earlier)
+
+    def has_printed_since(self, earlier: Mark) -> bool:
+        return self.printed != earlier.printed or earlier.logged not in (None, self.logged)
 
 
 def _encode(value: object) -> bytes:

@@ -171,6 +171,8 @@ class Response:
             self._reader = None
             runtime.waits.left_call()  # The time spent on this was no wait of the script's own.
         self._taken += 1
+        if part.data:
+            runtime.unread.discard(self._step.number)
         self._check(part)
         if part.last:
             self._is_over = not framing.is_cut_for_size(part)
@@ -344,6 +346,8 @@ class Response:
             with self._lock:
                 if not self._is_given_up:
                     self._is_needed, runtime.link.inboxes[key], runtime.in_flight[key] = True, self._inbox, need.call_id
+                    if not need.effect:
+                        runtime.unread.add(self._step.number)
                     with self._going_first(call.quota):
                         runtime.link_after_trail(need)
             with idle_slots.wanted(call.quota):
@@ -457,6 +461,7 @@ class Response:
         with self._lock:
             is_needed, self._is_needed = self._is_needed, False
         idle_slots.responses.pop(key, None)
+        runtime.unread.discard(self._step.number)
         if is_needed:
             del runtime.link.inboxes[key], runtime.in_flight[key]
             if self._step.write and not (body and body.write):
