@@ -459,6 +459,78 @@ def test_a_deadline_by_the_clock_does_not_pass_while_the_cluster_holds_the_answe
     assert clustered.finish() == "200\n"
 
 
+RETRIED = """
+import threading, time
+from concurrent.futures import ThreadPoolExecutor
+from lookahead.core import marks
+
+URL, HEADERS = os.environ["AGENT_URL"] + "/tools/notify", {{"Authorization": "Bearer " + os.environ["AGENT_RUN"]}}
+pool = ThreadPoolExecutor()
+
+def pay():
+    return httpx.post(URL, json={{"text": "pay"}}, headers=HEADERS, timeout=600).status_code
+
+def await_stall():
+    while posix.access(os.environ["TRACES"] + ".wait", os.F_OK):
+        time.sleep(0.05)
+
+def by_clock():
+    job = pool.submit(pay)
+    await_stall()
+    deadline = time.time() + 3
+    while time.time() < deadline and not job.done():
+        time.sleep(0.01)
+
+def by_timer():
+    job, is_over = pool.submit(pay), threading.Event()
+    await_stall()
+    threading.Timer(3, is_over.set).start()
+    is_over.wait()
+
+def by_trio():
+    import trio
+
+    async def main():
+        async with httpx.AsyncClient(headers=HEADERS, timeout=600) as client, trio.open_nursery() as nursery:
+            nursery.start_soon(lambda: client.post(URL, json={{"text": "pay"}}))
+            while posix.access(os.environ["TRACES"] + ".wait", os.F_OK):
+                await trio.sleep(0.05)
+            nursery.cancel_scope.deadline = trio.current_time() + 3
+
+    trio.run(main)
+
+def tell_once_asking():
+    while not any(key.startswith("calm") for key in list(marks.runtime.link.inboxes)):
+        select.poll().poll(10)
+    seen("retrying")
+
+by_{timer}()
+if not posix.fstat(traces.fileno()).st_size:
+    import _thread, select
+    _thread.start_new_thread(tell_once_asking, ())
+print(pay())
+"""
+
+
+@pytest.mark.parametrize(
+    ("timer", "settlement", "sent"), [("clock", "--done", 1), ("timer", "--not-done", 2), ("trio", "--done", 1)]
+)
+def test_a_retry_parks_if_a_stall_has_run_out_a_timer_that_is_not_held(clustered, timer, settlement, sent):
+    gateways, gate = clustered.nodes.named("gateway"), clustered.traces.with_name("traces.txt.wait")
+    gate.touch(), clustered.steps("hold")
+    clustered.start(RETRIED.format(timer=timer))
+    clustered.await_call("pay")
+    clustered.nodes.signal(gateways, signal.SIGSTOP)
+    gate.unlink()
+    wait_until(clustered.seen)
+    clustered.scripts.sim.release()
+    clustered.nodes.signal(gateways, signal.SIGCONT)
+    clustered.finish(PARKED)
+    assert "may be a retry" in clustered.stderr and len(clustered.calls()) == 1
+    settled = clustered.cli("settle", settlement, "--wait")
+    assert (settled.stdout, len(clustered.calls())) == ("200\n", sent), settled.stderr
+
+
 UNNOTED = """
 import signal, time
 attempt = len(posix.listdir("{folder}/attempts"))

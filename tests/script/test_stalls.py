@@ -7,7 +7,7 @@ from unittest.mock import Mock
 import pytest
 
 from lookahead.core.messages import Granted, Part
-from lookahead.script.boundary import stalls
+from lookahead.script.boundary import retries, stalls
 
 
 @pytest.fixture(params=[0, 7], ids=["calm", "after a stall"])
@@ -72,3 +72,17 @@ def test_a_wait_for_something_other_than_a_call_is_not_drawn_out():
 
     link = Mock(inboxes={}, waiting=[0], wait=wait)  # Another thread has a call in flight.
     assert not stalls.outwait(SimpleNamespace(link=link, local=False, detached=False), 1e5, lambda more: True)
+
+
+@pytest.mark.parametrize("first", ["in flight", "given up", "answered", "timed out in a calm", "just sent"])
+def test_an_equal_request_is_taken_for_a_retry_only_if_a_stall_explains_it(runtime, monkeypatch, first):
+    clock, step = Mock(return_value=0.0), SimpleNamespace(asked="pay", key="effect.1.0")
+    monkeypatch.setattr(retries, "_unanswered", {})
+    monkeypatch.setattr(stalls, "_timed_out_at", 9.0 if first == "timed out in a calm" else float("-inf"))
+    for module in retries, stalls:
+        monkeypatch.setattr(module, "monotonic", clock)
+    retries.began(step)
+    clock.return_value = 0.5 if first == "just sent" else 10.0
+    if first not in ("in flight", "just sent"):
+        retries.ended(step, is_answered=first == "answered")
+    assert retries.is_owed_to_stall(runtime, step) == (bool(runtime.owed) and first in ("in flight", "given up"))

@@ -2,7 +2,7 @@
 
 An error is a result like any other. It reaches the script and is recorded, and whatever the script sends next is a new
 occurrence. There are two exceptions, which park the run: a fault of our own, and a request whose outcome is unknown
-being sent again within one call of a side-effect `@tool`.
+being sent again, within one call of a side-effect `@tool` or after a stall of the cluster.
 """
 
 from __future__ import annotations
@@ -31,7 +31,7 @@ from lookahead.core.messages import (
 )
 from lookahead.core.threads import RLock, get_ident
 from lookahead.script import origin
-from lookahead.script.boundary import repeats
+from lookahead.script.boundary import repeats, retries
 from lookahead.script.boundary.own_responses import OwnResponse
 from lookahead.script.calls import idle_slots
 from lookahead.script.calls.interrupts import PART
@@ -61,6 +61,10 @@ _MOST_REPEATS = 3  # In one attempt, of an idempotent request that a fault of ou
 _HANGS_UP_AT_LAST = 10.0  # Seconds that a replay allows the script to hang up, if the record has no time for it.
 _LOOK_SECONDS = 0.05
 _LONGEST_BATCH = 0.6  # Seconds for which the gateway may hold data that has come.
+_RETRY = (
+    "has not been sent. An equal request had no answer yet when the cluster stalled, so this may be a retry that "
+    "would repeat it. If so, settle this one as the first turned out"
+)
 _LOOPBACK = ("localhost", "127.", "[::1]", "0.0.0.0")
 _OPTIONAL_CODINGS = {"br": "brotli", "zstd": "zstandard"}  # And the package that a client needs for each.
 
@@ -144,14 +148,40 @@ class Response:
         runtime.waits.left_call()
 
     def _begin(self, call: Call, direct: Callable[[], Exchange]) -> None:
-        part = self._runtime.alone.fetched.pop(self._step.key, None) or self._settled()
+        runtime, step = self._runtime, self._step
+        part = runtime.alone.fetched.pop(step.key, None) or self._settled()
         self._hold_as_recorded()
         if part:
             self._inbox.append(part)
         else:
+            if step.write and not (runtime.local or self._may_repeat or self._request.method in _POLLS):
+                if step is self._step:  # Otherwise an operator has asked for it.
+                    self._refuse_retry()
+                retries.began(self._step)
             self._ask(call, direct)
             while self._may_repeat and self._inbox and _is_our_fault(self._inbox[0]):
                 self._repeat(call, direct)
+
+    def _refuse_retry(self) -> None:
+        runtime, kind = self._runtime, f"retry {self._step.key}"
+        if self._is_replayed:
+            is_retry = bool(runtime.root.earlier and runtime.root.earlier.inputs.get((-1, kind)))
+        else:
+            try:
+                is_retry = retries.is_owed_to_stall(runtime, self._step)
+            except BaseException:
+                self._end_unsent()
+                raise
+            if self._is_given_up:
+                raise _GivenUp
+            if is_retry:
+                runtime.journal.add(Input(0, -1, kind, True))
+        if is_retry:
+            runtime.ends.park_unknown(self._step, self._scope, _RETRY)
+
+    def _end_unsent(self) -> None:
+        if not (self._scope.body and self._scope.body.write):
+            self._runtime.writes.end(self._step.write)
 
     def __next__(self) -> Part:
         runtime = self._runtime
@@ -179,6 +209,7 @@ class Response:
             self._end()
             self._is_passing = framing.is_cut_for_size(part)
         if self._is_first:
+            retries.ended(self._step, is_answered=True)
             self._keep_the_time()
         self._size += len(part.data)
         if runtime.order.has_others or origin.other_threads():
@@ -229,6 +260,7 @@ class Response:
         if runtime.detached:
             return
         with self._lock:
+            retries.ended(self._step, is_answered=False)
             if self._is_needed:
                 runtime.link.send(Leave(key))
                 self._end()
@@ -249,8 +281,8 @@ class Response:
             if not self._hang_up_on_record():
                 seconds = patience(runtime, self._began)
                 runtime.journal.add(Input(0, -1, f"hung up {self._step.key}", (self._taken, seconds)))
-            if not (self._is_needed or (self._scope.body and self._scope.body.write)):
-                runtime.writes.end(self._step.write)
+            if not self._is_needed:
+                self._end_unsent()
             self._leave()
 
     def _hang_up_on_record(self) -> Any:
@@ -290,12 +322,11 @@ class Response:
 
     def _settled(self) -> Part | None:
         """The response that an operator gave for a request whose own was lost."""
-        runtime, body = self._runtime, self._scope.body
+        runtime = self._runtime
         while settled := runtime.settled.get(key := self._step.key):
             repeats.announce(runtime)
             if settled.done:
-                if not (body and body.write):
-                    runtime.writes.end(self._step.write)
+                self._end_unsent()
                 return _as_settled(key, settled)
             front, _, last = key.rpartition(".")
             self._step, self._is_replayed = self._step._replace(key=f"{front}.{int(last) + _AGAIN}"), False

@@ -31,9 +31,11 @@ _TIMEOUTS = frozenset({"Timeout._on_timeout", "_release_waiter", "TimeoutHandle.
 _MOMENT, _POLL_SECONDS = 0.001, 0.01
 _LOOPS_PATIENCE = 1.0
 _TRUSTED_SECONDS = 0.5  # For so long an answer holds for other timers too, so a loop of short waits seldom asks.
+SHORTEST_STALL = 1.0
 _NEVER = float("inf")
 _numbers = count()
 _calm = -_NEVER, 0.0  # When the gateway last answered, and for how many seconds it vouched.
+_timed_out_at = -_NEVER  # When it last vouched for a timer that was long enough to be a call's timeout.
 _unanswered_at = -_NEVER  # When an event loop last found that it had no answer yet.
 _held_until = Local()  # To when the thread's last timed wait was drawn out, if it was.
 
@@ -65,7 +67,7 @@ class _Question:
 
     def close(self) -> float:
         """Gives the time that is owed."""
-        global _calm
+        global _calm, _timed_out_at
         link = self._runtime.link
         del link.inboxes[self._key]
         link.awaited.discard(self._key)
@@ -75,6 +77,8 @@ class _Question:
             return float(self._inbox[0].data)
         if self._inbox:
             _calm = monotonic(), self._seconds
+            if self._seconds >= SHORTEST_STALL:
+                _timed_out_at = _calm[0]
         return 0.0
 
 
@@ -88,6 +92,12 @@ def time_owed(runtime: Any, seconds: float) -> float:
     finally:
         owed = question.close()
     return owed
+
+
+def was_held_up(runtime: Any, seconds: float) -> bool:
+    """Whether the last so many seconds had a stall, and no timer that is held has run its whole length since."""
+    owed = time_owed(runtime, seconds)
+    return bool(owed) and _timed_out_at < monotonic() - (seconds - owed)
 
 
 def go_off(runtime: Any, loop: Any, seconds: float, is_off: Callable[[], bool], act: Callable[[], object]) -> None:
