@@ -2,6 +2,7 @@
 
 import os
 import signal
+import sys
 
 import pytest
 
@@ -171,8 +172,31 @@ def test_uncaught_ctrl_c_ends_by_the_signal(scripts):
     assert stderr.endswith("KeyboardInterrupt\n") and "/lookahead/" not in stderr
 
 
-@pytest.mark.xfail(raises=AssertionError, reason="the runtime has imported the standard module of that name")
-@pytest.mark.parametrize("name", ["select", "types"])
-def test_a_module_beside_the_script_hides_a_standard_one(scripts, name):
-    scripts.write("OWN = True", f"{name}.py")
-    scripts.same(scripts.write(f"import {name}\nprint(hasattr({name}, 'OWN'))"))
+@pytest.mark.parametrize("name", ["select", "types", "json", "pickle", "queue", "token", "email", "msgpack"])
+@pytest.mark.parametrize("file", ["{}.py", "{}/__init__.py"])
+def test_a_module_beside_the_script_hides_a_standard_one(scripts, name, file):
+    scripts.write("print('loaded')\nclass Thing: pass", file.format(name))
+    source = f"""
+import os, {name} as own
+print(hasattr(own, "Thing") and tool(lambda: own.Thing())().__module__, double(1), double(2), os.system("true"))
+print(sys.modules["{name}"] is own is __import__("{name}"))
+"""
+    script = scripts.write(TOOLS + source)
+    first = scripts.same(script, options=["--run-id=r"])
+    again = scripts.ahead(script, options=["--run-id=r"], run=first.run, cwd=first.cwd)
+    assert (again.code, again.stdout) == (0, first.stdout)
+
+
+def test_the_runtime_runs_no_file_beside_the_script_that_is_named_like_a_standard_module(scripts, tmp_path):
+    source = "from agent_tools import ask\nimport subprocess, sys\nsubprocess.run([ask(n) and 'true' for n in 'abc'])\n"
+    used = scripts.plain(scripts.write(source + "print(*sys.modules)")).stdout.split()
+    for name in sys.stdlib_module_names - {*used, "_winapi", "_wmi", "msvcrt", "nt", "winreg"}:
+        scripts.write(f"open({str(tmp_path / 'ran')!r}, 'a').write('{name} ')", f"{name}.py")
+    scripts.same(scripts.write(source), together=3)
+    assert not (tmp_path / "ran").exists()
+
+
+def test_a_namesake_puts_no_frame_under_the_scripts_imports(scripts):
+    scripts.write("", "token.py"), scripts.write("import sys\nprint(sys._getframe(1).f_code.co_filename)", "helper.py")
+    source = "try:\n    import helper, missing\nexcept ImportError as error:\n    print(error.__traceback__.tb_next)"
+    scripts.same(scripts.write(source))

@@ -55,5 +55,6 @@ class _Loader:
 
 def _is_users_namesake(spec: Any) -> bool:
     """Whether this is a file beside the script, such as its own `random.py`, that hides the module meant."""
-    folder, _, file = (spec.origin or "").rpartition("/")
-    return folder == sys.path[0] and file == f"{spec.name}.py"
+    stem = f"{sys.path[0]}/{spec.name.replace('.', '/')}"
+    is_package = spec.origin == f"{stem}/__init__.py" and spec.name.partition(".")[0] in sys.stdlib_module_names
+    return is_package or (spec.origin == f"{stem}.py" and "." not in spec.name)
