@@ -58,7 +58,7 @@ class Imports:
     def install(self) -> None:
         self._change_places()
         sys.meta_path.insert(sys.meta_path.index(PathFinder), self)
-        builtins.__import__ = self  # type: ignore[assignment]
+        builtins.__import__ = self
 
     @property
     def __call__(self) -> Any:
