@@ -12,7 +12,7 @@ import pytest
 from support.replicas import Replicas
 from support.stand_in_runner import JOB
 from support.store_nodes import StoreNodes
-from support.stores import joined
+from support.stores import REPORT, joined
 from support.waiting import wait_until
 
 from lookahead import Client
@@ -221,7 +221,7 @@ def test_a_write_into_a_primarys_zeroed_page_leaves_the_standbys_rows():
         assert ("old",) in replicas.sql("SELECT data FROM public.filled", server="standby")
 
 
-@pytest.mark.parametrize("table", ["files", "bundles", "runs"])
+@pytest.mark.parametrize("table", ["files", "bundles", "runs", "version"])
 async def test_a_backup_passes_over_a_server_that_has_lost_rows(tmp_path, monkeypatch, table):
     with closing(Replicas()) as replicas:
         async with joined(replicas.conninfo("postgres")) as store:
@@ -245,6 +245,19 @@ async def test_a_backup_passes_over_a_server_that_has_lost_rows(tmp_path, monkey
         replicas.sql("DELETE FROM gateways")
         backup.restore(config, file, replace=True)
         assert replicas.sql("SELECT data FROM runs JOIN files ON run = id") == [(b"kept",)]
+
+
+async def test_a_lost_version_ends_no_gateway_and_is_reported_as_damage():
+    with closing(Replicas()) as replicas:
+        async with joined(replicas.conninfo("postgres")) as store:
+            replicas.sql("CREATE TABLE public.copy AS SELECT * FROM version; DELETE FROM version")
+            await store.members.beat(REPORT, {}, False)
+            opening = asyncio.create_task(store.open())
+            reports = f"SELECT 1 FROM {scrub.REPORTS}"
+            await asyncio.to_thread(wait_until, lambda: opening.done() or replicas.sql(reports))
+            assert not opening.done()
+            replicas.sql("INSERT INTO version SELECT * FROM public.copy")  # As a replica that takes over would have it.
+            await opening
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="no disk that is left has the commit")

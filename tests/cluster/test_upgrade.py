@@ -1,5 +1,6 @@
 """A store from an earlier release, a rolling upgrade to a later one, and a restore from a backup."""
 
+import asyncio
 import gzip
 import os
 import shutil
@@ -18,11 +19,17 @@ from support.waiting import wait_until
 
 import lookahead
 from lookahead import Client
+from lookahead.cluster import layout
 from lookahead.cluster.programs import postgres_folder
 from lookahead.core.config import load
-from lookahead.store.base import Kind
+from lookahead.store.base import Kind, Row
+from lookahead.store.cipher import Cipher
+from lookahead.store.history import History
 from lookahead.store.memory import Memory
+from lookahead.store.old_runs import OldRuns
+from lookahead.store.search import Query, Search
 
+RELEASED = sorted(Path(__file__).with_name("released").glob("*.sql.gz"))
 SECRET = "the-secret-of-the-stored-cluster"  # As in released/make.py.
 CHAIN = """
 import os, sys
@@ -54,9 +61,7 @@ LATER = {
 STEP = "ALTER TABLE runs ADD colour text DEFAULT 'red'; ALTER TABLE gateways ADD size int NOT NULL DEFAULT 0;"
 
 
-@pytest.mark.parametrize(
-    "dump", sorted(Path(__file__).with_name("released").glob("*.sql.gz")), ids=lambda path: path.name
-)
+@pytest.mark.parametrize("dump", RELEASED, ids=lambda path: path.name)
 def test_a_released_store_opens_whole_and_its_unfinished_runs_go_on(tmp_path, dump):
     """The server that these runs called is gone, so they can end only on their saved results."""
     cluster = Cluster(tmp_path)
@@ -81,7 +86,10 @@ def test_a_released_store_opens_whole_and_its_unfinished_runs_go_on(tmp_path, du
                 result = client.wait(run)
                 assert (result.code, result.stdout) == (0, before[run].splitlines()[0] + b"\ntold\nended\n")
             assert client.wait("queued").stdout == b"sealed\nended\n"
-            assert stored <= set(replicas.sql(rows))
+            wait_until(lambda: not replicas.sql("SELECT id FROM runs WHERE position('.py' IN title) > 0"))
+            cipher, now = Cipher(client.config.key("records")), set(replicas.sql(rows))
+            assert stored <= {(run, *cipher.open_row(run, Row(*row))) for run, *row in now}
+            assert not any(row[-1] for row in stored & now)
             wait_until(lambda: not replicas.sql("SELECT hash FROM bundles WHERE substring(data FOR 1) = 'x'"))
 
             cluster.command("stop", "gateway1")
@@ -96,15 +104,40 @@ def test_a_released_store_opens_whole_and_its_unfinished_runs_go_on(tmp_path, du
             discard_disks(tmp_path)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only folders are encrypted at the upgrade")
-async def test_what_an_earlier_release_stored_is_encrypted_after_the_upgrade(tmp_path):
+@pytest.mark.parametrize("dump", RELEASED, ids=lambda path: path.name)
+async def test_what_an_earlier_release_stored_is_encrypted_under_its_own_secret_alone(tmp_path, dump):
+    config = layout.create(tmp_path)._replace(secret=SECRET)
     with closing(Replicas()) as replicas:
-        replicas.sql(
-            gzip.decompress(Path(__file__).with_name("released").joinpath("0.2.0.sql.gz").read_bytes()).decode()
-        )
-        async with joined(replicas.conninfo("postgres"), "gateway1/new") as store:
+        replicas.sql(gzip.decompress(dump.read_bytes()).decode())
+        async with joined(replicas.conninfo("postgres"), "gateway1/new", config.key("records")) as store:
+            await Search(store).fill_in()
+            replicas.sql("DELETE FROM gateways WHERE boot <> 'gateway1/new'")
             await Memory(store, str(tmp_path), "gateway1/new").begin()
-            assert not replicas.sql("SELECT run FROM records WHERE position('told' IN data) > 0")
+            await store.queue.reopen("parked", (await store.run("parked")).epoch)  # Its history now has its ending.
+            history, search = History(store), Search(store)
+
+            async def everything():
+                runs = [run.id for run in await store.runs()]
+                found = [
+                    (await history.life(run), await store.queue.job(run), set(await store.rows(run))) for run in runs
+                ]
+                return found, await search.page(Query("exit", "argument"), 10)
+
+            def in_clear():
+                places = {
+                    "records": "position('told' IN data) > 0",
+                    "runs": "position('script.py' IN title || job) > 0 OR position('Ending' IN ending) > 0",
+                    "runs AS history": f"position('{b'Park'.hex()}' IN changes::text) > 0",
+                    "words": "words @@ '2exited'",
+                }
+                return [bool(replicas.sql(f"SELECT 1 FROM {table} WHERE {test}")) for table, test in places.items()]
+
+            before = await everything()
+            assert not await OldRuns(store, b"another secret's".ljust(32)).go_through() and all(in_clear())
+            twice = [OldRuns(store, config.key("environment")) for _ in range(2)]
+            assert any(await asyncio.gather(*(one.go_through() for one in twice)))
+            assert not any(in_clear()) and not await twice[0].go_through()
+            assert await everything() == before and before[1][0]
 
 
 def test_a_rolling_upgrade_and_a_step_back_disturb_no_run(start_cluster, scripts, tmp_path, monkeypatch):

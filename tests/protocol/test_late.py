@@ -20,6 +20,7 @@ from lookahead.script.journal import trail
 from lookahead.store.base import Batch, Ending, Kind, Row
 from lookahead.store.cleanup import Cleanup
 from lookahead.store.files import Files
+from lookahead.store.primary import Lane
 from lookahead.store.queue import Superseded
 
 FINISHED = Ending(0, None, {})
@@ -101,6 +102,16 @@ async def test_a_late_cancel_or_delete_leaves_a_resumed_or_new_run_alone(store):
     await Cleanup(store, list).delete("run", seen.turn)
     assert await Cleanup(store, list).prune(0, ["finished"], None, False, asked) == {}
     assert (await store.run("run")).state == "finished"
+
+
+async def test_times_by_a_primary_whose_clock_was_ahead_keep_no_run_from_being_cancelled_or_deleted(store):
+    lane, cleanup = Lane(store.primary), Cleanup(store, list)
+    await store.queue.submit("run", JOB, {}, take=True)
+    await lane.run("UPDATE runs SET submitted = now() + '1 day'")
+    assert await store.queue.cancel_all(None, None, None, await cleanup.now()) == ["run"]
+    await lane.run("UPDATE runs SET ended = now() + '1 day'")
+    await cleanup.delete("run")
+    assert await store.run("run") is None
 
 
 @pytest.mark.parametrize(("limit", "higher"), [("time", 20), ("time", None), ("memory", 20)])

@@ -26,7 +26,7 @@ from lookahead.core.config import Config, Node
 from lookahead.core.errors import UsageError
 from lookahead.store import rollback
 from lookahead.store.primary import Lane, Primary
-from lookahead.store.schema import Schema
+from lookahead.store.schema import HAS_VERSION, Schema
 
 _MARK = b"lookahead backup 2\n"
 _TRAILER = 32 + 32 + len(_MARK)
@@ -37,8 +37,9 @@ _RESTORED = "was restored from a backup"
 _PSQL = "--no-psqlrc", "--quiet", "--set=ON_ERROR_STOP=1", "--set=VERBOSITY=terse"
 
 # `pg_dump` would leave out the rows of a page that has become zeros, with no word.
-_CHECK = """
+_CHECK = f"""
 DO $$ BEGIN
+    IF to_regclass('lookahead.version') IS NOT NULL THEN {HAS_VERSION} END IF;
     IF to_regclass('lookahead.sizes') IS NOT NULL THEN
         PERFORM lookahead.is_whole(run, true) FROM lookahead.sizes;
     END IF;

@@ -41,14 +41,28 @@ class Cipher:
 
     def pack(self, run: str, value: object) -> bytes:
         """For a column of `runs`."""
+        return self._close(run, pack(value), value)
+
+    def is_clear(self, stored: bytes) -> bool:
+        """Of a column of `runs`, or its start."""
+        return not stored.startswith(SEALED)
+
+    def is_clear_row(self, row: Row) -> bool:
+        return bool(row.data) and not row.data.startswith(_mark(row))
+
+    def close_column(self, run: str, stored: bytes) -> bytes:
+        """Encrypts a column of `runs` as it is, unless that has been done."""
+        return self._close(run, stored, unpack(stored)) if stored and self.is_clear(stored) else stored
+
+    def _close(self, run: str, packed: bytes, value: object) -> bytes:
         if not (self.is_on and self._seal):
-            return pack(value)
+            return packed
         flag = _FLAG if isinstance(value, Ending) and value.has_passed_limit else b""
-        return SEALED + flag + self._seal.close(f"run {run}", pack(value))
+        return SEALED + flag + self._seal.close(f"run {run}", packed)
 
     def unpack(self, run: str, stored: bytes, otherwise: Any = None) -> Any:
         """Gives `otherwise` if it was encrypted under another secret, so that one such run spoils no list of them."""
-        if not stored.startswith(SEALED):
+        if self.is_clear(stored):
             return unpack(stored)
         data = self._seal and self._seal.open(f"run {run}", stored[len(SEALED) :].removeprefix(_FLAG))
         return unpack(data) if data else otherwise

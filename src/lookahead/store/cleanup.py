@@ -16,10 +16,11 @@ _PAGE = 200
 _REST = 1.0  # Times as long as a page took, so that saves do not queue behind the deletes.
 _UPLOAD_SECONDS = 60.0  # A younger folder may be waiting for its submit.
 
-# A call that is still in flight has an outcome that the operator may want.
+# A call that is still in flight has an outcome that the operator may want. After a failover, `ended` may be by
+# a clock that was ahead.
 _QUIET = f"""
     state NOT IN ('queued', 'running') AND id <> ALL (%(busy)b::text[]) AND (
-        state = 'finished' OR epoch = base OR ended < now() - interval '{STOPPING_SECONDS} s'
+        state = 'finished' OR epoch = base OR abs(extract(epoch FROM now() - ended)) > {STOPPING_SECONDS}
         AND NOT EXISTS (SELECT FROM gateways WHERE boot = owners[epoch] AND gateways.state = 'deposed')
     )
 """

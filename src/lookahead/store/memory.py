@@ -35,7 +35,7 @@ _BEGIN_SEALING = """
             SELECT FROM gateways WHERE state <> 'dead' AND boot NOT IN (SELECT boot FROM marks)
                 AND (state = 'live' OR split_part(boot, '/', 1) NOT IN (SELECT gateway FROM marks))
         ) RETURNING 1
-    ) SELECT sealed OR EXISTS (SELECT FROM begun) FROM version
+    ) SELECT EXISTS (SELECT FROM version WHERE sealed) OR EXISTS (SELECT FROM begun)
 """
 
 

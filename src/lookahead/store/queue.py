@@ -303,7 +303,8 @@ class Queue:
     ) -> list[str]:
         """The queued, running and parked runs that match whatever is given. Returns their ids.
 
-        Those that were submitted or resumed after it was `asked`, by the store's clock, are left alone.
+        Those that were submitted or resumed after it was `asked`, by the store's clock, are left alone. A time that is
+        still to come is from before a failover, by a clock that was ahead.
         """
         found = await self._submits.run(
             "SELECT id, title FROM runs WHERE state = ANY (%(states)s) AND submitter = coalesce(%(name)s, submitter) "
@@ -320,7 +321,8 @@ class Queue:
                 f"""
                 {_CANCEL} WHERE id = ANY (ARRAY(
                     SELECT id FROM runs WHERE id = ANY (%b) AND state = ANY (%s)
-                        AND coalesce(opened, submitted) <= coalesce(to_timestamp(%s), 'infinity')
+                        AND coalesce(opened, submitted)
+                            NOT BETWEEN coalesce(to_timestamp(%s), 'infinity') + '1 microsecond' AND clock_timestamp()
                     ORDER BY id FOR NO KEY UPDATE
                 )) RETURNING id, pg_notify('lookahead', 'runs')
                 """,

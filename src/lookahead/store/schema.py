@@ -13,9 +13,15 @@ from lookahead.store.primary import Lane, Primary
 _LONGEST_SECONDS = 3600.0  # An index on a week of runs takes longer than any other statement may.
 _STILL_RUNNING = "LA001"
 
-_BEGIN = """
+HAS_VERSION = """
+    IF NOT EXISTS (SELECT FROM lookahead.version) THEN
+        RAISE data_corrupted USING MESSAGE = 'this server has lost the row of its table lookahead.version';
+    END IF;
+"""
+_BEGIN = f"""
     PERFORM pg_advisory_xact_lock(hashtext('lookahead schema'));
     IF to_regclass('lookahead.version') IS NOT NULL THEN
+        {HAS_VERSION}
         SELECT coalesce((to_jsonb(v) ->> 'applied')::int, 1) INTO had FROM lookahead.version v;
     END IF;
 """
@@ -47,7 +53,7 @@ class Schema:
         lane = Lane(primary, seconds=_LONGEST_SECONDS)
         try:
             await lane.run(self.program, None)
-            [(needed,)] = await lane.run("SELECT version FROM version")
+            [(needed,)] = await lane.run("SELECT max(version) FROM version")
         except psycopg.errors.InsufficientPrivilege as error:
             raise UsageError(
                 f"the store refused: {error}. Grant this user CREATE on the database, "
@@ -64,9 +70,9 @@ class Schema:
             await lane.close()
         self.check(needed)
 
-    def check(self, needed: int) -> None:
-        """`needed` is the store's `version`."""
-        if needed > len(self._steps):
+    def check(self, needed: int | None) -> None:
+        """`needed` is the store's `version`. A gateway that has begun can do without it, if a disk has lost it."""
+        if (needed or 0) > len(self._steps):
             raise UsageError(
                 f"the store's tables are version {needed}, and this lookahead reads up to version {len(self._steps)}: "
                 "install the cluster's release"
