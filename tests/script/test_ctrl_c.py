@@ -270,3 +270,19 @@ finally:
     assert attempts.run().code == 75 * closes
     assert not closes or attempts.settle("--not-done").code == 0
     assert attempts.notes() == ["queued", *["last"] * closes, "answer", *["last"] * closes]
+
+
+def test_a_job_that_was_both_submitted_and_cancelled_by_the_ctrl_c_is_done_by_the_resume(attempts):
+    source = """
+with ThreadPoolExecutor(1) as pool:
+    pool.submit(stopped.wait)
+    try:
+        ask()
+    finally:
+        job = pool.submit(str, "saved")
+        "STOP" in os.environ and job.cancel()
+        stopped.set()
+print(job.result())
+"""
+    interrupt(attempts, source)
+    assert attempts.finish() == "saved\n"

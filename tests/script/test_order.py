@@ -519,3 +519,17 @@ ThreadPoolExecutor().submit(tool(abs), 1).result(), crash()
     )
     attempts.run(env=env | {"CRASH": ""})
     assert attempts.run(env=env).stderr == "False\n"
+
+
+def test_a_simple_queue_can_be_mixed_with_a_class_of_any_metaclass(scripts):
+    source = """
+    import abc, queue, typing
+    class Sink(typing.Protocol):
+        def put(self, item): ...
+    class Own(metaclass=type("Meta", (type,), {})): ...
+    for other in abc.ABC, Sink, Own:
+        class Mixed(queue.SimpleQueue, other): ...
+        (items := Mixed()).put(1)
+        print(items.get(timeout=5), type(items), isinstance(items, queue.SimpleQueue), type(queue.SimpleQueue))
+    """
+    assert scripts.same(scripts.write(source)).code == 0

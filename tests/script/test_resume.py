@@ -3,6 +3,7 @@
 import json
 import os
 import signal
+import time
 
 import pytest
 from support.waiting import wait_until
@@ -516,3 +517,35 @@ def test_ids_times_and_figures_that_libraries_take_for_themselves_come_out_the_s
         """
     )
     assert attempts.crash().stdout == attempts.finish()
+
+
+TIMED = {
+    "checkpoint": ('open("saved", "a").write(str(n))', "345"),
+    "commit": ('db.execute("insert into t values (?)", [n]), db.commit()', "345"),
+    "time budget": ('open("saved", "a").write(str(n)), sys.exit()', "3"),
+}
+
+
+@pytest.mark.parametrize(("save", "saved"), TIMED.values(), ids=TIMED)
+def test_what_falls_due_while_the_run_is_down_is_saved_before_the_read_that_was_in_flight(attempts, save, saved):
+    attempts.write(
+        f"""
+        import atexit, sqlite3
+        from agent_tools import ask
+
+        db = sqlite3.connect("db")
+        db.execute("create table t(n)"), open("saved", "w").close()
+        atexit.register(lambda: print(open("saved").read(), *(n for n, in db.execute("select n from t")), sep=""))
+        for n in range(6):
+            if time.time() > float(os.environ["DUE"]):
+                {save}
+            ask(f"question {{n}}")
+        """
+    )
+    sim, options = attempts.scripts.sim, ["--quota=model=1", "--run-id=r"]
+    sim.script(["hold"], match="question 3", run=attempts.name)
+    process = attempts.scripts.start("run", *options, attempts.path, **attempts.how({"DUE": "inf"}))
+    sim.wait_for(lambda log: len(log) == 4, run=attempts.name)
+    process.kill(), process.wait(), sim.release()
+    due = {"DUE": str(time.time())}
+    assert attempts.finish(env=due) == attempts.finish(env=due) == saved + "\n"

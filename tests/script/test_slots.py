@@ -203,6 +203,13 @@ def test_an_async_tool_whose_calls_differ_in_their_client_keeps_to_its_quota(scr
     assert box.peak == 1
 
 
+@pytest.mark.xfail(reason="a tool whose socket may be at work lends its slot to its threads", raises=AssertionError)
+def test_a_tools_own_threads_keep_to_its_quota_after_a_socket(scripts, box):
+    connect = '__import__("socket").create_connection(URL[7:].split(":")).close()'
+    source = CROWDS["a tool's own threads, after a command"].replace('subprocess.run(["true"])', connect)
+    assert (run(scripts, box, source, 1), box.peak) == ("12\n", 1)
+
+
 @pytest.mark.xfail(reason="nobody can tell that a socket's call has ended, so its slot gives way only after 10 minutes")
 def test_a_tool_that_has_used_a_socket_gives_way_to_the_request_that_it_waits_for(scripts, box):
     source = """

@@ -72,6 +72,7 @@ class Scope:
         self.draws: dict[str, int] = {}  # By stream: how many random draws that thread has made in it.
         self.heard: dict[int, int] = {}  # The signals that had come when it last noted them.
         self.stretch = 0  # Ordered steps so far.
+        self.read_anew_at = -1  # The last stretch in which its thread took a clock reading that is not on record.
         self.is_unrecorded = False  # It lies inside a crossing, which replay does not enter.
         self.is_interrupted = False  # A signal's handler has raised an exception in it.
         self.is_cut_short = False  # Ctrl-C has ended one of its commands, so its result is not to be saved.
@@ -88,6 +89,13 @@ class Scope:
     def replaying(self) -> bool:
         """Whether the record is known to go on past this point."""
         return bool(self.earlier and (self.earlier.ordered or self.earlier.end))
+
+    @property
+    def is_behind(self) -> bool:
+        """As `replaying`, unless a new clock reading may have led the script away from the reads that are left."""
+        if not (self.earlier and self.read_anew_at == self.stretch) or self.earlier.end:
+            return self.replaying
+        return not all(one.is_optional and not one.end for one in list(self.earlier.ordered))
 
     def inner(self) -> Scope:
         """The scope inside a crossing."""

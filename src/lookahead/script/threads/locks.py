@@ -68,16 +68,14 @@ class _Maker(type):
 
 
 def subclass_for_script(plain: Any) -> Any:
-    """A class in C cannot be changed. Called by the script, this makes a subclass's instance, and otherwise its own."""
+    """A class in C cannot be changed. This is one whose `get` can, though libraries' instances keep the plain one."""
 
-    class Maker(type):
-        def __call__(cls, *args: Any, **kwargs: Any) -> Any:
-            return super().__call__(*args, **kwargs) if cls is not kind or _is_wanted() else plain(*args, **kwargs)
+    def make(cls: Any, /, *args: Any, **kwargs: Any) -> Any:
+        return plain.__new__(cls if cls is not kind or _is_wanted() else for_libraries, *args, **kwargs)
 
-        def __instancecheck__(cls, instance: object) -> bool:
-            return isinstance(instance, plain) if cls is kind else super().__instancecheck__(instance)
-
-    kind = Maker(plain.__name__, (plain,), {"__module__": plain.__module__, "__slots__": (), "get": plain.get})
+    names = {"__module__": plain.__module__, "__slots__": (), "get": plain.get}
+    kind = type(plain.__name__, (plain,), {**names, "__new__": make})
+    for_libraries = type(plain.__name__, (kind,), names)
     return kind
 
 
