@@ -5,6 +5,7 @@ The simulator starts first: starting it blocks the event loop, and the runner wo
 
 import asyncio
 import signal
+import select
 import socket
 from contextlib import suppress
 from hashlib import sha256
@@ -338,8 +339,25 @@ peers.Peers.beat, host.Host.reconcile = unless_cut_off(peers.Peers.beat), unless
 """
 
 
-@pytest.mark.xfail(reason="calls go on through a stall of the store, which looks the same")
-async def test_a_gateway_that_is_cut_off_sends_no_request_for_a_run_that_has_moved(start_rig):
+async def test_a_gateway_that_is_cut_off_sends_no_request_for_a_script_that_has_left_it(start_rig):
+    rig = await start_rig(2, patch=CUT_OFF)
+    attempt = await rig.begin("run")
+    attempt.held_back = []  # A runner answers only the gateway that has the script.
+    with socket.create_server(("127.0.0.1", 0), backlog=0) as server, socket.create_connection(server.getsockname()):
+        attempt.ask("http://{}:{}".format(*server.getsockname()), "key")
+        (rig.folder / "beat").touch(), (rig.folder / "reconcile").touch()
+        assert (await rig.next_attempt()).gateway == "gateway2"
+        server.settimeout(200), server.accept()[0].close()
+        with (await asyncio.to_thread(server.accept))[0] as late:
+            await until(lambda: attempt.held_back or select.select([late], [], [], 0)[0])
+            (rig.folder / "beat").unlink(), (rig.folder / "reconcile").unlink()
+            late.settimeout(200)
+            with suppress(ConnectionResetError):
+                assert await asyncio.to_thread(late.recv, 100) == b""
+
+
+@pytest.mark.xfail(reason="calls go on through a stall of the store, which looks the same to both nodes")
+async def test_a_gateway_that_is_cut_off_with_its_runner_sends_no_request_for_a_run_that_has_moved(start_rig):
     rig = await start_rig(2, patch=CUT_OFF)
     attempt = await rig.begin("run")
     with socket.create_server(("127.0.0.1", 0), backlog=0) as server, socket.create_connection(server.getsockname()):

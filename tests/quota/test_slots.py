@@ -459,6 +459,14 @@ def test_a_lost_gateways_share_is_freed_soon_after_its_short_calls():
     assert freed_after([0.5]) < 15
 
 
+@open_bug("it may have spent its whole share since its last report, and the server counts that for a minute")
+def test_a_dead_gateways_share_of_a_rate_is_freed_at_once_if_it_had_spent_none():
+    watch = Watch(pools_of({"model": Limit(requests=600, cancellable=True)}), 30, 600)
+    report = Report("lost", Process.current(), {"requests:model": Want()})
+    dead = [Member("lost/1", "dead", 7, 0, {"requests:model": 600}, report)]
+    assert any(type(order) is Reclaim for now in range(15) for order in watch.observe(dead, (), now))
+
+
 @open_bug("an undeclared limit is found by meeting it, and a side effect is never sent again")
 @virtually
 async def test_guesses_get_no_side_effect_refused_by_an_undeclared_limit():

@@ -227,7 +227,10 @@ def receipt_for(news: Outcome | Unsent | Gone) -> OutcomeKept:
 
 @record
 class GoAhead(NamedTuple):
-    """In an `Envelope`. The gateway has saved a side effect's intent and connected, and sends it once this is back."""
+    """In an `Envelope`. The gateway has saved a side effect's intent and connected, and sends it once this is back.
+
+    A gateway that has lost touch with the store also asks so before a read, under a key that is no call's.
+    """
 
     key: str
 

@@ -38,6 +38,11 @@ class Contact:
         return time.monotonic() - self._answered < _GAP_SECONDS
 
     @property
+    def is_lost(self) -> bool:
+        """Whether it makes beats, and they have stopped being answered."""
+        return self.hurry is not None and not self.is_fresh
+
+    @property
     def back_at(self) -> float:
         """When the last gap in its beats ended."""
         return self._back

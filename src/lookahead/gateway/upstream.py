@@ -4,6 +4,7 @@ from __future__ import annotations
 
 import asyncio
 import functools
+import time
 from collections.abc import AsyncGenerator, Awaitable, Callable, Hashable
 
 from lookahead.core.messages import Failure, Part, Pull, Request
@@ -15,6 +16,7 @@ from lookahead.transport import framing, http1
 
 _CHALLENGES = (401, 407)
 _BOUND_SCHEMES = ("ntlm ", "negotiate ")  # These sign in a connection rather than a request.
+_IDLE_SECONDS = 1.0  # A server that closes a new connection sooner would have done so under Python too.
 _GONE = Failure("ours", framing.TOO_LARGE.message)
 
 
@@ -38,6 +40,7 @@ class Upstream:
         progressed: Callable[[], None] = lambda: None,
         may_time_out: Callable[[], bool] = lambda: True,
         connected: Callable[[], Awaitable[None]] | None = None,
+        wanted: Callable[[], Awaitable[None]] | None = None,
         leaving: Callable[[], None] = lambda: None,
     ) -> AsyncGenerator[Part, None]:
         """Every error ends the parts with a failure. Leaving early, or being cancelled, closes the connection.
@@ -45,7 +48,7 @@ class Upstream:
         A side effect goes on a connection of its own client's, and is never sent twice. A read is sent once more if a
         shared connection turns out to have been closed. `run` stands for the attempt, until it is `release`d.
         `progressed` is called while connecting or uploading gets on. `connected` is awaited before anything is written,
-        and `leaving` is called last of all.
+        and `wanted` before each try. `leaving` is called last of all.
         """
         try:
             server, message = http1.prepare(request)
@@ -69,13 +72,17 @@ class Upstream:
                 if is_early():
                     connection.early_since = asyncio.get_running_loop().time()
             try:
+                idle_since = time.monotonic()
                 if connected:
                     await connected()
                     connected = None
+                if wanted:
+                    await wanted()
                 if self.ready:
                     await self.ready()
                 leaving()
-                if is_reused and not connection.is_open():  # It was closed as we waited, and nothing has been sent.
+                has_idled = is_reused or time.monotonic() - idle_since > _IDLE_SECONDS
+                if has_idled and not connection.is_open():  # It was closed as we waited, and nothing has been sent.
                     connection = None
                     continue
                 response = Response(key, request, self._streams, is_early, progressed, may_time_out)
