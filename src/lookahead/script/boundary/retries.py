@@ -17,21 +17,21 @@ if TYPE_CHECKING:
 _BACK_OFF = 120.0  # The longest between giving up on a request and a retry of it.
 _PATIENCE = 120.0
 
-# By a request's digest, and the key of each try that has no answer: when it began, and when the script gave up on it.
-_unanswered: dict[str, dict[str, tuple[float, float | None]]] = {}
+# By the key of each request that has no answer: its digest, when it began, and when the script gave up on it.
+_unanswered: dict[str, tuple[str, float, float | None]] = {}
 
 
 def began(step: Any) -> None:
-    _unanswered.setdefault(step.asked, {})[step.key] = monotonic(), None
+    _unanswered[step.key] = step.asked, monotonic(), None
 
 
 def ended(step: Any, is_answered: bool) -> None:
-    if (times := (tries := _unanswered.get(step.asked, {})).pop(step.key, None)) is None:
-        return
-    if not is_answered and (left := times[1] or monotonic()) - times[0] >= stalls.SHORTEST_STALL:
-        tries[step.key] = times[0], left
-    elif not tries:
-        _unanswered.pop(step.asked, None)
+    if known := _unanswered.get(step.key):
+        asked, start, left = known[0], known[1], known[2] or monotonic()
+        if is_answered or left - start < stalls.SHORTEST_STALL:
+            _unanswered.pop(step.key, None)
+        else:
+            _unanswered[step.key] = asked, start, left
 
 
 def is_owed_to_stall(runtime: Any, step: Any) -> bool:
@@ -40,8 +40,11 @@ def is_owed_to_stall(runtime: Any, step: Any) -> bool:
     If so, it also waits for the tries that are still wanted. One that has not left yet would go on the resume, after
     an operator has looked for its effect.
     """
-    now, tries = monotonic(), _tries(step)
-    oldest = min((start for start, left in tries if now - (left or now) < _BACK_OFF), default=now)
+    now = monotonic()
+    for key, (_, _, left) in _unanswered.copy().items():
+        if left and now - left > _BACK_OFF:
+            _unanswered.pop(key, None)
+    oldest = min((start for start, _ in _tries(step)), default=now)
     if now - oldest < stalls.SHORTEST_STALL or not stalls.was_held_up(runtime, now - oldest):
         return False
     runtime.link.wait(lambda: all(left for _, left in _tries(step)), monotonic() + _PATIENCE)
@@ -49,4 +52,4 @@ def is_owed_to_stall(runtime: Any, step: Any) -> bool:
 
 
 def _tries(step: Any) -> list[tuple[float, float | None]]:
-    return list(_unanswered.get(step.asked, {}).values())
+    return [(start, left) for asked, start, left in _unanswered.copy().values() if asked == step.asked]

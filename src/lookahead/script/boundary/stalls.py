@@ -84,8 +84,10 @@ class _Question:
 
 def time_owed(runtime: Any, seconds: float) -> float:
     """For how much longer a timer of this length has to run, now that it has run out. It waits out any stall."""
-    if not is_in_doubt(runtime, seconds):
-        return 0.0
+    return _ask(runtime, seconds) if is_in_doubt(runtime, seconds) else 0.0
+
+
+def _ask(runtime: Any, seconds: float) -> float:
     question = _Question(runtime, seconds)
     try:
         runtime.link.wait(question.is_answered)
@@ -96,7 +98,7 @@ def time_owed(runtime: Any, seconds: float) -> float:
 
 def was_held_up(runtime: Any, seconds: float) -> bool:
     """Whether the last so many seconds had a stall, and no timer that is held has run its whole length since."""
-    owed = time_owed(runtime, seconds)
+    owed = _ask(runtime, seconds)
     return bool(owed) and _timed_out_at < monotonic() - (seconds - owed)
 
 
