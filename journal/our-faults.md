@@ -20,6 +20,15 @@ timer before the answer came. Now the timer's thread waits, and the gateway says
 The question used to be asked only with a side effect's request out. That missed a tool that had made its side effect and was reading.
 uvloop was listed as open, but a test showed that it already waited.
 
-**Still open.** A deadline that the script computes from the clock, and trio's and gevent's timers. Taking our stalls out of the
-clocks would make them lie to servers. Parking on an equal request after a stall was considered: it misses a retry with a new id, and
-parks a script that means to send the same thing twice.
+**Timers that cannot be held.** A deadline that the script computes from the clock, a `threading.Timer`, and trio's and gevent's timers
+still run out. Their retry is caught instead, in `script/boundary/retries.py`.
+
+| Option | Outcome |
+|---|---|
+| Take our stalls out of the clocks | They would lie to servers, and a token or lease would seem to last longer than it does. |
+| Block a clock reading until the stall is over | The next reading is still past the deadline, before a request that the stall kept back has been answered. |
+| Park any equal request after a stall | It would park every script that sends a heartbeat or polls by POST. |
+| Park it only while the first has no answer, or was given up | Kept. It misses a retry with a new id, and parks equal requests that are meant to overlap. |
+
+The first version skipped the question if the script's waits had all been short, as they are on a thread while a snapshot is wanted.
+It missed 3 retries of 8.
