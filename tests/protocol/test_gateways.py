@@ -4,8 +4,8 @@ The simulator starts first: starting it blocks the event loop, and the runner wo
 """
 
 import asyncio
-import signal
 import select
+import signal
 import socket
 from contextlib import suppress
 from hashlib import sha256
