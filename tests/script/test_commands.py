@@ -285,6 +285,20 @@ def test_a_service_that_has_outlived_the_crash_is_used_again(attempts, how):
     assert attempts.finish() == "1\n"
 
 
+@pytest.mark.parametrize(("last", "code"), [("del server; subprocess.run('true')", 0), ("server.wait()", 75)])
+def test_the_end_of_such_a_service_parks_the_run_only_if_the_script_asks_for_its_code(attempts, last, code):
+    source = f"""
+import posix, subprocess
+server = subprocess.Popen(["sleep", "600"], stdout=subprocess.DEVNULL, stderr=subprocess.DEVNULL)
+os.system("true"), crash(), os.system(f"kill {{server.pid}}")
+posix.waitid(os.P_PID, vars(server)["pid"], os.WEXITED | os.WNOWAIT)  # Until the runtime has noticed.
+{last}
+"""
+    attempts.write(source)
+    attempts.crash()
+    assert attempts.run().code == code
+
+
 @pytest.mark.parametrize("how", STARTS)
 def test_a_service_that_is_gone_parks_the_run(attempts, how):
     attempts.write(SERVICE.format("", STARTS[how]).replace("crash()", "crash(), tool(note)('next')"))

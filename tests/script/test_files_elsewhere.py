@@ -151,6 +151,15 @@ for n in range(3):
         shell(f"echo {n} > {file.name}; cd {folder}")
         print(file.read(), (path := fetch(n)).read_text(), call(n)), path.unlink(), crash(f"after{n}")
 """,
+    "a database in a temporary folder elsewhere": """
+import tempfile
+for n in range(3):
+    with tempfile.TemporaryDirectory(dir=AWAY) as folder:
+        db = sqlite3.connect(f"{folder}/brief.db")
+        db.execute("create table rows (n)"), db.execute("insert into rows values (?)", [call(n)]), db.commit()
+        print(db.execute("select * from rows").fetchall()), db.close()
+    crash(f"after{n}")
+""",
     "lines and rows from threads": """
 from concurrent.futures import ThreadPoolExecutor
 

@@ -244,6 +244,18 @@ pause(), crash(), db.set_progress_handler(lambda: print(end="."), 1)
 for row in db.execute("select id from jobs order by item"):
     print(row)
 """,
+    "changes by triggers and scripts": """
+db.executescript("create table log (n); create trigger see after update on jobs begin insert into log values (1); end")
+db.executescript("insert into log values (1), (2); create temp table few (n); insert into few values (1)")
+db.execute("update jobs set done = 1"), db.commit(), db.execute("update jobs set done = 2"), print(db.total_changes)
+pause(), crash(), db.execute("delete from log"), print(db.total_changes)
+""",
+    "values with no checksum": """
+import datetime
+db.executemany("insert into jobs (kind, item) values (?, ?)", ((n, datetime.date(2020, 1, n)) for n in (1, 2)))
+db.execute("update jobs set done = ? where ? returning id", (datetime.date(2020, 1, 1), os.getpid())).fetchall()
+db.executemany("insert into jobs (item) values (?)", []), db.commit(), pause(), crash()
+""",
     "a pragma that did nothing": """
 db.execute("delete from jobs"), db.execute("pragma foreign_keys = on"), db.commit(), pause(), crash()
 print(db.execute("pragma foreign_keys").fetchall())
@@ -257,6 +269,46 @@ def test_a_resume_has_the_output_and_rows_of_plain_python(attempts, tmp_path, na
     plain = attempts.scripts.plain(attempts.path, cwd=shutil.copytree(attempts.cwd, tmp_path / "plain"))
     attempts.crash()
     assert (plain.code, attempts.finish()) == (0, plain.stdout)
+
+
+@pytest.mark.parametrize(
+    "statement",
+    [
+        "executemany(ADD, ([n] for n in range(count)))",
+        "executemany(ADD, [[n] for n in range(count - 1)])",
+        "executemany(ADD, [[datetime.date(2020, 1, count)]])",
+        "execute(ADD, [datetime.date(2020, 1, count)])",
+        "execute(ADD + ' returning id', [count]).fetchall()",
+    ],
+)
+def test_a_statement_is_not_left_out_if_it_now_writes_other_values(attempts, statement):
+    head = "import datetime\nADD, count = 'insert into jobs (item) values (?)', 1 if 'CRASH' in os.environ else 2\n"
+    attempts.write(f"{HEAD}{head}db.{statement}, db.commit(), pause(), crash()")
+    attempts.crash()
+    assert "other values" in attempts.park()
+
+
+def test_what_a_task_commits_as_ctrl_c_cancels_it_is_taken_back(attempts):
+    source = """
+import asyncio
+
+async def main():
+    rows = []
+    try:
+        for n in range(4):
+            rows.append([n]), pause()
+            if n == 1 and "STOP" in os.environ:
+                signal.raise_signal(signal.SIGINT)
+            await asyncio.sleep(0)
+    finally:
+        db.executemany("insert into jobs (item) values (?)", iter(rows)), db.commit()
+
+signal.signal(signal.SIGINT, signal.default_int_handler), asyncio.run(main())
+print(*db.execute("select item from jobs where done is null"))
+"""
+    attempts.write(HEAD + source)
+    assert "KeyboardInterrupt" in attempts.run(env={"STOP": ""}).stderr
+    assert attempts.finish() == "(0,) (1,) (2,) (3,)\n"
 
 
 def test_a_loop_over_groups_parks_rather_than_show_its_own_updates(attempts):

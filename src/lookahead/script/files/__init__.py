@@ -16,7 +16,8 @@ Three things need more than a note.
 Nothing is undone or overwritten without proof that it is the run's own, and untouched since. Otherwise the run parks.
 
 * `endings` says what a resume forgets of an attempt's last moments. `cleanups` takes back the changes of those, and
-  `signals` tells when they begin. `backups` takes the folder back for a command that runs again.
+  `signals` tells when they begin. `last_words` is for threads that a stop had cut short.
+  `backups` takes the folder back for a command that runs again.
 * `accounts` checks that replay has come to every recorded change. `vanished` knows what is missing, `appenders` what
   others have appended, and `power` what a power cut has taken.
 * `foreign` watches what C code opens, with the help of `ahead`, and `overwrites` takes back what it destroys.

@@ -43,6 +43,7 @@ class CleanUp:
         self.signal = 0  # `SIGNALLED` or `INTERRUPTED`, once one has come.
         self.signals, self.heard_at = 0, 0.0  # How many have come, and when the last did.
         self.opened_before = 0  # No handle that was open as the last came has a higher number.
+        self._is_signal_noted = False
         self._why = 0  # As last noted.
         self._error: tuple[int, type] | None = None  # The exception itself would keep the script's frames alive.
         self._after: dict[str, tuple[int, ...] | None] = {}  # How each path was left. None while it is being changed.
@@ -60,8 +61,15 @@ class CleanUp:
         """Whether a resume will forget the exception that a signal has raised, unless a step follows."""
         return self.signal == INTERRUPTED
 
+    def note_signal(self) -> None:
+        """Call before each look that is noted."""
+        if self.signal and not self._is_signal_noted:
+            self._recorder.add(notes.HEARD)
+            self._is_signal_noted = True
+
     def is_under_way(self) -> bool:
         """Call before each change."""
+        self.note_signal()
         error = sys.exception() or getattr(sys, "last_value", None)  # The second, for exit handlers.
         if not (error or self._why or self.signal) or self._recorder.is_fresh or not self._is_main():
             return False
@@ -117,7 +125,7 @@ class CleanUp:
 
     def before_commit(self, path: str, transaction: int, others: object) -> None:
         """`others` changes when anyone else commits. To copy it for each error that is handled would cost too much."""
-        if not (self.is_interrupted and others):
+        if not (self.signal and others):
             return self._give_up(path)
         name: str | None = ""
         size = 0
@@ -133,6 +141,11 @@ class CleanUp:
                     posix.close(fd)
         self._recorder.add(notes.UNDO, COMMITTED, path, 0, transaction, name, 0, size)
         return self._recorder.add(notes.AFTER, path, None)
+
+    def before_other_commit(self, path: str) -> None:
+        """One that is no part of the clean-up, though it may be on the same connection. A copy would undo it too."""
+        if path in self._databases:
+            self._give_up(path)
 
     def after_commit(self, path: str, others: Callable[[], object]) -> None:
         if path in self._databases:

@@ -25,7 +25,8 @@ if TYPE_CHECKING:
     from typing import Any
 
 _STOPS = _signal.SIGINT, _signal.SIGTERM
-_WAITS = "wait", "waitpid", "wait3", "wait4"
+_WAITS = "wait", "waitid", "waitpid", "wait3", "wait4"
+_ASKED_BY_WAITS = "timed out", "first to end", "has left its input"
 # An exception as one of these returns may be lost, or leave a block half entered.
 _UNSAFE_ENDS = "_close_raw", "__enter__", "__exit__"
 _UNCOUNTED = _signal.SIGHUP, _signal.SIGCHLD, _signal.SIGURG, _signal.SIGWINCH, _signal.SIGPROF, _signal.SIGVTALRM
@@ -83,7 +84,7 @@ def _awaits_child(frame: FrameType) -> bool:
     """The stand-ins for `os.wait` and the like pass through this package, and so does `Popen.wait` with a timeout."""
     if frame.f_code.co_name == "call":
         return getattr(frame.f_locals.get("plain"), "__name__", "") in _WAITS
-    return frame.f_code.co_name == "ask" and frame.f_locals["name"] == "timed out"
+    return frame.f_code.co_name == "ask" and frame.f_locals["name"] in _ASKED_BY_WAITS
 
 
 def install(tell: Callable[[bool], None]) -> None:

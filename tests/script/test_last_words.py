@@ -1,0 +1,52 @@
+"""A thread that a signal has cut short makes up for its work on a resume, and then sums up all of it or parks."""
+
+import pytest
+
+SOURCE = """
+import glob, shutil, sqlite3, threading
+from pathlib import Path
+stop, heard = [], threading.Lock()
+heard.acquire(), signal.signal(signal.SIGTERM, lambda *_: (stop.append(1), heard.release()))
+
+def add(text):
+    with open("log", "a") as file:
+        file.write(text)
+
+def work():
+    os.mkdir("parts"), (db := sqlite3.connect("rows.db", isolation_level=None)).execute("create table parts (n)")
+    held = open("held", "a", buffering=1)
+    for n in "0123":
+        if stop:
+            break
+        tool(note)(n)
+        {each}
+        if n == "1" and "STOP" in os.environ:
+            signal.pthread_kill(threading.main_thread().ident, signal.SIGTERM), heard.acquire()
+    {last}
+
+(thread := threading.Thread(target=work)).start()
+while thread.is_alive():
+    thread.join(0.01)
+sys.exit(len(stop))
+"""
+PART = 'Path(f"parts/{n}").write_text(n)'
+MERGE = 'Path("out").write_text("".join(Path(one).read_text() for one in sorted(glob.glob("parts/*"))))'
+CASES = {
+    "a merge": (PART, MERGE, 0),
+    "a merge, whose parts are removed": (PART, MERGE + ', shutil.rmtree("parts")', 0),
+    "a copy of an open file": ("held.write(n), held.flush()", 'shutil.copyfile("held", "out")', 0),
+    "a merge by a rename": (PART, MERGE.replace("out", "new") + ', os.replace("new", "out")', 0),
+    "a rename of an open file": ("held.write(n)", 'held.close(), os.replace("held", "out")', 75),
+    "a rename": ("add(n)", 'os.replace("log", "out")', 75),
+    "a commit": ('db.execute("insert into parts values (?)", n)', 'db.execute("delete from parts")', 75),
+}
+
+
+@pytest.mark.parametrize("name", CASES)
+def test_what_it_did_last_is_not_taken_for_done(attempts, name):
+    each, last, code = CASES[name]
+    attempts.write(SOURCE.format(each=each, last=last))
+    assert attempts.run(env={"STOP": ""}).code == 1
+    outcome = attempts.run()
+    assert outcome.code == code, outcome.stderr
+    assert "when it stopped" in outcome.stderr if code else (attempts.cwd / "out").read_text() == "0123"
