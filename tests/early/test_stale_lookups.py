@@ -111,6 +111,16 @@ async def take():
         "print(asyncio.run(take()))",
     ),
     "a poll object": ("poller = select.poll()", "poller.poll(1); print(status())"),
+    "an epoll object": (
+        "",
+        "with select.epoll() as poller: poller.poll(timeout=0.001)\n"
+        "assert poller.closed and isinstance(poller, select.epoll); print(status())",
+    ),
+    "a package's brief connection through cffi": (
+        "import c_writer; c_writer.declare('int connect(int, char *, int);')",
+        "print(status())",
+    ),
+    "the script's own use of cffi": ("import cffi; libc = cffi.FFI().dlopen(None)", "print(status())"),
     "an event that is set already": ("", "done.wait(); print(status())"),
     "a lock that is free": ("lock = open(__file__)", "fcntl.flock(lock, fcntl.LOCK_SH); print(status())"),
     "a short wait for an event": ("", "threading.Event().wait(0.001); print(status())"),
@@ -119,6 +129,11 @@ async def take():
     "an item from another thread": (
         "items = queue.Queue(); threading.Thread(target=items.put, args=[1]).start()",
         "items.get(timeout=60); print(status())",
+    ),
+    "a simple queue's item from a thread that goes on": (
+        "items = queue.SimpleQueue(); items.put(1)\n"
+        "threading.Thread(target=threading.Event().wait, daemon=True).start()",
+        "items.get(); print(status())",
     ),
     "a short sleep in a task": (
         """
@@ -160,6 +175,11 @@ def send(port):
 def load_client():
     folder = os.path.dirname(importlib.util.find_spec("uvloop").origin)  # Its library imports `connect`.
     ctypes.CDLL(shutil.copy(glob.glob(folder + "/loop*.so")[0], os.path.dirname(__file__) + "/client.so"))
+
+def declare(functions):
+    import cffi
+    (ffi := cffi.FFI()).cdef(functions)
+    return ffi.dlopen(None)
 
 def call(function):
     return function()

@@ -2,6 +2,7 @@
 
 import subprocess
 
+import cffi
 import pytest
 from support.scripts import LOOKAHEAD
 
@@ -31,7 +32,7 @@ def package(scripts):
 def test_a_lookup_waits_for_a_wait_in_c_that_is_over_at_once(world):
     world.answer = lambda request: request.path == "/state" and world.state.get("first", "too early")
     world.awaits = lambda: world.sent("/state")
-    world.same("import select\nevents = select.epoll()\nask('first')\nevents.poll(0.001)\nprint(look('/state'))")
+    world.same("import signal\nask('first')\nsignal.sigtimedwait([signal.SIGUSR1], 0.001)\nprint(look('/state'))")
 
 
 def test_the_shadow_leaves_a_named_pipe_that_a_package_finds_by_itself(world, package):
@@ -118,9 +119,8 @@ def test_a_resume_does_not_ask_again_what_a_tools_worker_has_consumed(scripts, t
 
 
 BY_CFFI = """
-import cffi, socket, struct
-(ffi := cffi.FFI()).cdef("int socket(int, int, int), connect(int, char *, int), write(int, char *, size_t);")
-ffi.cdef("int read(int, char *, size_t), close(int);")
+import socket, struct
+from declared import ffi
 libc = ffi.dlopen(None)
 
 def send(port):
@@ -132,7 +132,11 @@ def send(port):
 """
 
 
-def test_a_lookup_waits_for_a_brief_connection_through_cffi(world, scripts):
+def test_a_lookup_waits_for_a_brief_connection_through_a_module_that_cffi_has_compiled(world, scripts):
+    (ffi := cffi.FFI()).cdef("int socket(int, int, int), connect(int, char *, int), write(int, char *, size_t);")
+    ffi.cdef("int read(int, char *, size_t), close(int);")
+    ffi.set_source("declared", None)
+    ffi.emit_python_code(str(scripts.write("", "site-packages/declared.py")))
     world.answer = lambda request: request.path == "/state" and str(len(world.sent("/act")))
     world.awaits = lambda: world.sent("/state")
     head = f"sys.path.append({str(scripts.write(BY_CFFI, 'site-packages/native.py').parent)!r})\nimport native\n"

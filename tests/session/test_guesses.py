@@ -9,6 +9,7 @@ from support.waiting import until
 from lookahead.core.messages import Call, Exit, Granted, Guess, Leave, Part, Plan, Put, Revoked
 from lookahead.gateway import session
 from lookahead.quota.limit import Limit
+from lookahead.quota.machine import Quota, Start
 
 
 def prompts(sim, run):
@@ -88,7 +89,20 @@ async def test_guesses_never_get_a_needed_call_refused_by_an_undeclared_quota(at
 
 
 @pytest.mark.parametrize("cancellable", [True, False])
-async def test_with_guesses_wanting_three_times_the_quota(attempt, new_hub, start_sim, store, cancellable):
+async def test_with_guesses_wanting_three_times_the_quota(attempt, new_hub, start_sim, monkeypatch, cancellable):
+    """A new run's wait for its seat is judged by what happens meanwhile, as its length is the machine's speed."""
+    step, passed_over = Quota.step, []
+
+    def watched(quota, *args):
+        todo = step(quota, *args)
+        has_guessed = any(isinstance(one, Start) and one.holder in quota._guessing for one in todo)
+        if quota._joining and (has_guessed or quota._committed() < 9):
+            passed_over.extend(quota._joining)
+        return todo
+
+    monkeypatch.setattr(Quota, "step", watched)
+    monkeypatch.setattr(session, "_SEAT_SECONDS", math.inf)
+    monkeypatch.setattr(session, "_SEAT_PATIENCE", None)
     sim = start_sim(quota=9, hang_up="at-once" if cancellable else "never", latency={"ask": (0.1, 0.5, 0.03, 0.3)})
     hub = new_hub(Limit(9, cancellable=cancellable))
 
@@ -105,8 +119,7 @@ async def test_with_guesses_wanting_three_times_the_quota(attempt, new_hub, star
 
     await asyncio.gather(*(work(f"run{n}", n * 0.2) for n in range(4)))
     assert sim.stats()["refused"] == 0 and sim.stats()["peak"] > 4
-    # A run's first call is charged with the time that its seat took, which on a slow machine is enough to count.
-    assert hub.counters["calls_needed"] == 48 and hub.counters["needed_waited"] == hub.counters["runs_waited_for_seat"]
+    assert hub.counters["calls_needed"] == 48 and hub.counters["needed_waited"] == 0 and passed_over == []
     assert bool(sim.stats()["cancelled"]) == cancellable
 
 

@@ -10,6 +10,7 @@ from lookahead.core.copies import identity
 from lookahead.core.marks import without_runtime_frames
 from lookahead.core.threads import get_ident
 from lookahead.script import origin
+from lookahead.script.ordering.native_clients import SENDING
 from lookahead.script.patches import replace, wrap
 from lookahead.transport.imports import when_imported
 
@@ -177,6 +178,25 @@ def _select(runtime: Runtime, select: Any) -> None:
     replace(select, "select", wait)
     make = select.poll
     replace(select, "poll", lambda: _Poll(make(), runtime) if _is_scripts() else make())
+    if hasattr(select, "epoll"):
+        select.epoll = _epoll_maker(runtime, select.epoll)
+
+
+def _epoll_maker(runtime: Runtime, plain: Any) -> type:
+    """Event loops make theirs in a library, and get the built-in."""
+
+    class Maker(type):
+        def __call__(cls, *args: Any, **kwargs: Any) -> Any:
+            made = plain(*args, **kwargs)
+            return _Epoll(made, runtime) if origin.is_users(sys._getframe(1).f_code.co_filename) else made
+
+        def __instancecheck__(cls, instance: object) -> bool:
+            return isinstance(instance, plain | _Epoll)
+
+        def __getattr__(cls, name: str) -> Any:
+            return getattr(plain, name)
+
+    return Maker("epoll", (), {"__module__": "select", "__doc__": plain.__doc__})
 
 
 class _Poll:
@@ -186,13 +206,50 @@ class _Poll:
         self._plain, self._runtime = plain, runtime
         self.register, self.modify, self.unregister = plain.register, plain.modify, plain.unregister
 
-    def poll(self, timeout: float | None = None, /) -> Any:
+    def poll(self, *args: Any, **kwargs: Any) -> Any:
         if _is_scripts():
             self._runtime.waits.happens()
-        return self._plain.poll(timeout)
+        return self._plain.poll(*args, **kwargs)
 
     def __repr__(self) -> str:
         return repr(self._plain)
+
+
+class _Epoll(_Poll):
+    """It passes for a `select.epoll` object."""
+
+    def __getattr__(self, name: str) -> Any:
+        return getattr(object.__getattribute__(self, "_plain"), name)
+
+    def __enter__(self) -> _Epoll:
+        self._plain.__enter__()
+        return self
+
+    def __exit__(self, *_: object) -> None:
+        self._plain.close()
+
+
+def _cffi(runtime: Runtime, api: Any) -> None:
+    """This is no wait, but holds lookups back too. Unlike ctypes, cffi raises no event as it finds a function."""
+
+    def lose_sight() -> None:
+        if not (runtime.detached or runtime.audit.overlooks()):
+            runtime.writes.lose_sight()
+
+    @wrap(api.FFI, "dlopen")
+    def _(dlopen: Any, ffi: Any, /, *args: Any, **kwargs: Any) -> Any:
+        runtime.writes.modules_seen = 0
+        if origin.is_called_by_script():
+            lose_sight()
+        return dlopen(ffi, *args, **kwargs)
+
+    @wrap(api.FFI, "cdef")
+    def _(declare: Any, ffi: Any, /, csource: Any, *args: Any, **kwargs: Any) -> Any:
+        import re
+
+        if isinstance(csource, str) and re.search(rf"\b({'|'.join(SENDING)})\s*\(", csource):
+            lose_sight()
+        return declare(ffi, csource, *args, **kwargs)
 
 
 def _asyncio(runtime: Runtime, asyncio: Any) -> None:
@@ -222,6 +279,7 @@ _HOOKS = {
     "queue": _queues,
     "concurrent.futures._base": _futures,
     "select": _select,
+    "cffi.api": _cffi,
     "selectors": lambda runtime, selectors: _count(runtime, selectors.DefaultSelector, "select"),
     "asyncio": _asyncio,
     "multiprocessing.synchronize": lambda runtime, module: _count(runtime, module.Event, "wait"),
