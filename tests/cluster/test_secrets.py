@@ -227,15 +227,22 @@ def test_nor_can_a_script_or_its_packages_under_an_ordinary_user(scripts, tmp_pa
         assert "it has 0 bytes" in scripts.submit(cluster, script, env={"UV_NO_CACHE": "1"}).stderr
 
 
-@pytest.mark.xfail(strict=True, reason="a file that is replaced loses its cover in the namespaces that exist")
-def test_the_secret_stays_hidden_when_its_file_is_replaced(cluster, scripts):
+IN_USE = pytest.mark.xfail(strict=True, raises=AssertionError, reason="a file that is replaced loses its cover")
+
+
+@pytest.mark.parametrize(
+    "other", [pytest.param(None, marks=needs_namespaces), pytest.param("notes", marks=IN_USE)], ids=["alone", "shared"]
+)
+def test_the_secret_stays_hidden_when_its_file_is_replaced(scripts, tmp_path, other):
     script = scripts.write("import os, sys\nos.system(sys.argv[2])\n" + textwrap.dedent(LOOKING))
-    os.mkfifo(pipe := scripts.state.with_name("pipe"))
-    with ThreadPoolExecutor(1) as pool:
+    os.mkfifo(pipe := tmp_path / "pipe")
+    with running_cluster(tmp_path / "cluster", "--runners=1", "--gateways=1") as cluster, ThreadPoolExecutor(1) as pool:
+        if other:
+            (cluster.dir / other).touch()
         done = pool.submit(scripts.submit, cluster, script, cluster.dir, f"cat {pipe}")
         with open(pipe, "w"):
             layout.set_quotas(load(cluster.dir), {})
-    assert done.result().stdout == "False []\n"
+        assert done.result().stdout == "False []\n"
 
 
 def test_the_authority_that_browsers_get_vouches_only_for_the_gateways(tmp_path):

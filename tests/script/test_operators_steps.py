@@ -5,8 +5,9 @@ import json
 import shutil
 import signal
 import socket
+import sqlite3
 import threading
-from contextlib import suppress
+from contextlib import closing, suppress
 from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
 
 import psutil
@@ -15,6 +16,7 @@ from support.scripts import LOOKAHEAD
 from support.waiting import wait_until
 
 from lookahead.script.journal import spool, trail
+from lookahead.store.base import Kind
 
 PUBLISHES = """
 @tool
@@ -188,6 +190,29 @@ def test_a_run_that_has_lost_one_of_its_files_repeats_nothing(attempts, server, 
     whole.rename(folder)
     attempts.finish()
     assert (server.bodies, attempts.notes()) == ([b"1"], ["ran"])
+
+
+@pytest.mark.parametrize("damage", ["mark", "data", "key", "header", "end"])
+def test_a_damaged_record_parks_its_run(attempts, server, damage):
+    attempts.write(f'import urllib.request\nurllib.request.urlopen("http://{server.host}/pay", b"1")\ncrash()')
+    attempts.crash()
+    with ((path := attempts.scripts.state / "runs/r/record.db").with_name("lock")).open() as lock:
+        fcntl.flock(lock, fcntl.LOCK_EX)  # The sidecar has ended.
+    with closing(sqlite3.connect(path)) as db:
+        [(data,)] = db.execute("SELECT data FROM rows WHERE kind = ? AND number = 0", [Kind.OUTCOME])
+    stored = bytearray(whole := path.read_bytes())
+    if damage == "end":
+        del stored[-500:]
+    else:
+        start = whole.index(data)
+        stored[{"mark": start, "data": start + 20, "key": start - 1, "header": 0}[damage]] ^= 1
+    path.write_bytes(stored)
+    assert "has lost a part of its record.db" in attempts.park()
+    with path.with_name("lock").open() as lock:
+        fcntl.flock(lock, fcntl.LOCK_EX)
+    path.write_bytes(whole)
+    attempts.finish()
+    assert server.bodies == [b"1"]
 
 
 def test_a_record_that_has_lost_its_log_repeats_nothing(attempts, server):

@@ -16,11 +16,10 @@ from typing import Any
 
 import tomlkit
 
-from lookahead.core.config import FILE_NAME, PORTS, REPLICAS, VERSION, Config, Quota, load, parse
+from lookahead.core.config import FILE_NAME, KEPT_OUT_OF_GIT, PORTS, REPLICAS, VERSION, Config, Quota, load, parse
 from lookahead.core.errors import UsageError
 
 RUNNERS = GATEWAYS = 3
-_KEPT_OUT_OF_GIT = f"/.gitignore\n/{FILE_NAME}\n/data/\n/logs/\n/run/\n"
 _PORT_BLOCK = 32
 _PORT_BLOCKS = range(10240, 32768, _PORT_BLOCK)  # Below the ports that the kernel hands out while a node is down.
 
@@ -40,7 +39,7 @@ def create(
     try:
         if not path.parent.is_dir():
             path.parent.mkdir(mode=0o700, parents=True, exist_ok=True)
-            path.with_name(".gitignore").write_text(_KEPT_OUT_OF_GIT)
+            path.with_name(".gitignore").write_text(KEPT_OUT_OF_GIT)
     except OSError as error:
         raise UsageError(f"cannot make the folder {path.parent} ({error.strerror}): choose another --dir") from None
     document: Any = tomlkit.document()

@@ -9,15 +9,17 @@ from __future__ import annotations
 import ctypes
 import logging
 import os
-from contextlib import suppress
+from contextlib import ExitStack, suppress
 from pathlib import Path
 
-from lookahead.core.config import Config, Node
+from lookahead.core.config import FILE_NAME, KEPT_OUT_OF_GIT, Config, Node
 
 log = logging.getLogger(__name__)
 
 _NEW_MOUNTS, _NEW_USERS, _LAZILY = 0x20000, 0x10000000, 2
 _BIND, _RECURSIVE, _FOLLOW_HOST = 0x1000, 0x4000, 0x80000
+_AGAIN, _READ_ONLY = 0x20, 1
+_PARTS = "data", "logs", "run"
 _CAPABILITIES_VERSION = 0x20080522
 _SSH_SETTINGS = Path("/etc/ssh/ssh_config.d")
 _libc = ctypes.CDLL(None, use_errno=True)
@@ -66,8 +68,37 @@ def hide(paths: tuple[str, ...]) -> None:
             except FileNotFoundError:  # It was replaced at that very moment, or has gone.
                 with suppress(FileNotFoundError):
                     _mount(os.fsencode(os.devnull), path, None, _BIND)
+    if os.path.basename(paths[0]) == FILE_NAME:
+        _cover_folder(os.path.dirname(os.path.realpath(paths[0])))
     if os.geteuid():  # With the capabilities that made the mounts, the script could undo them.
         _check(_libc.capset((ctypes.c_uint32 * 2)(_CAPABILITIES_VERSION, 0), (ctypes.c_uint32 * 6)()))
+
+
+def _cover_folder(folder: str) -> None:
+    """A file loses its cover when it is replaced, and a folder does not. But nothing new would show in that folder.
+
+    So this is only for one that was made for the cluster, and has nothing else in it.
+    """
+    try:
+        names = set(os.listdir(folder))
+        if not names <= {".gitignore", FILE_NAME, *_PARTS} or Path(folder, ".gitignore").read_text() != KEPT_OUT_OF_GIT:
+            return
+        below = os.open(folder, os.O_PATH)
+    except (OSError, ValueError):
+        return
+    with suppress(OSError), ExitStack() as undo:  # The file itself is hidden already.
+        _mount(b"none", folder, b"tmpfs", 0)
+        undo.callback(_libc.umount2, os.fsencode(folder), _LAZILY)
+        Path(folder, FILE_NAME).touch()
+        for name in _PARTS:
+            if os.path.islink(source := f"/proc/self/fd/{below}/{name}"):
+                os.symlink(os.readlink(source), os.path.join(folder, name))
+            elif os.path.isdir(source):
+                os.mkdir(target := os.path.join(folder, name))
+                _mount(os.fsencode(source), target, None, _BIND | _RECURSIVE)
+        _mount(None, folder, None, _BIND | _AGAIN | _READ_ONLY)
+        undo.pop_all()
+    os.close(below)
 
 
 def _make_user_namespace() -> None:

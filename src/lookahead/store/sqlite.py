@@ -79,15 +79,34 @@ class SqliteStore:
         self._intents: set[tuple[str, int]] = set()
         self._unmoved = 0
         self._move: TimerHandle | None = None
-        version = _version(db, self._folder)
+        try:
+            version = _version(db, self._folder)
+        except sqlite3.OperationalError:
+            raise
+        except sqlite3.DatabaseError as error:
+            raise witness.Incomplete(self._folder, f"a part of its {_FILE} ({error})") from None
         if not version:
             db.execute("PRAGMA synchronous = OFF")  # There is nothing to lose yet, and the script is waiting.
         db.execute("PRAGMA journal_mode = WAL")
         _upgrade(db, version)
         db.execute("PRAGMA synchronous = NORMAL")
 
+    def _check(self) -> None:
+        """Raises `Incomplete` unless all of the record can be read. A session would wait for that for ever."""
+        try:
+            if self._db.execute("PRAGMA integrity_check(1)").fetchall() != [("ok",)]:
+                raise ValueError("its tables do not agree")
+            _run(self._db)
+            for kind in Kind:
+                Record(_rows(self._db, [kind]))
+        except (MemoryError, sqlite3.OperationalError):
+            raise
+        except Exception as error:
+            raise witness.Incomplete(self._folder, f"a part of its {_FILE} ({error})") from None
+
     def begin(self, script: str, args: Sequence[str]) -> int:
-        """Start an attempt, and return its epoch. Raises `Incomplete` if the record has lost intents."""
+        """Start an attempt, and return its epoch. Raises `Incomplete` if the record is damaged or has lost intents."""
+        self._check()
         self._intents = set(self._db.execute("SELECT key, number FROM rows WHERE kind = ?", (Kind.INTENT,)))
         if len(self._intents) < witness.count(self._folder):
             raise witness.Incomplete(self._folder, f"a part of its {_FILE}, or its {_FILE}-wal")
