@@ -77,11 +77,15 @@ def test_a_transaction_may_draw_the_time_again_and_nothing_else_may_differ(attem
 
 
 @pytest.mark.parametrize("clock", ["julianday()", "strftime('%Y-%m-%d %H:%M:%f', 'now')"])
-def test_a_transaction_that_is_run_again_stores_the_time_that_the_script_was_given(attempts, clock):
+@pytest.mark.parametrize(
+    "trust", ["on", pytest.param("off", marks=pytest.mark.xfail(reason="SQLite would refuse Python's clock"))]
+)
+def test_a_transaction_that_is_run_again_stores_the_time_that_the_script_was_given(attempts, clock, trust):
     change(attempts, f"create table log (n, drawn default ({clock}))")
     query = "db.execute('select * from log').fetchall()"
     insert = "db.execute('insert into log (n) values (1)')"
-    steps = f"{insert}\nrows = {query}\npause(), crash(), pause(), crash('again'), {insert}, db.commit()"
+    steps = f"db.execute('pragma trusted_schema = {trust}'), {insert}\nrows = {query}\n"
+    steps += f"pause(), crash(), pause(), crash('again'), {insert}, db.commit()"
     attempts.write(f"{HEAD}{steps}\nold, new = {query}\nprint(rows == [old], new > old)")
     attempts.crash(), attempts.crash("again")
     assert attempts.finish() == "True True\n"
