@@ -2,7 +2,9 @@
 
 import asyncio
 import os
+import re
 import signal
+from pathlib import Path
 from types import SimpleNamespace
 
 import psutil
@@ -132,6 +134,58 @@ async def test_a_signal_to_the_whole_group_is_not_the_scripts_result(gateway):
     end = await attempt.end()
     assert type(end) is Ended and not end.blame
     await all_gone(processes)
+
+
+CLEANS_UP = """
+    import os, signal, subprocess, sys, threading, time
+
+    def clean_up():
+        open(os.environ["MARK"], "w").close()
+
+    def command():
+        subprocess.run(["sh", "-c", f"echo {os.getppid()} {os.getpid()}; exec sleep 600"]), clean_up()
+
+    signal.signal(signal.SIGTERM, lambda *_: sys.exit(1))
+    signal.signal(signal.SIGHUP, lambda *_: None)
+    assert signal.getsignal(signal.SIGINT) is signal.default_int_handler
+    if sys.argv[1:]:
+        threading.Thread(target=command).start()
+        signal.pthread_sigmask(signal.SIG_BLOCK, [signal.SIGHUP])
+        time.sleep(600)
+    try:
+        print(os.getppid(), os.getpid())
+        time.sleep(600)
+    finally:
+        clean_up()
+"""
+
+
+def is_asked(keeper):
+    """Whether a script has woken its stopped keeper."""
+    [pending] = re.findall(r"ShdPnd:\s*(\w+)", Path(f"/proc/{keeper.pid}/status").read_text())
+    return int(pending, 16) >> (signal.SIGCHLD - 1) & 1
+
+
+@pytest.mark.parametrize(("name", "args"), [("SIGINT", ()), ("SIGTERM", ()), ("SIGHUP", ("in a thread",))])
+async def test_a_script_does_not_act_on_a_signal_to_the_whole_group(gateway, tmp_path, name, args):
+    attempt = gateway.start(CLEANS_UP, args=args, env={"MARK": str(mark := tmp_path / "mark")})
+    keeper, script = await family_of(attempt)
+    keeper.suspend()  # As on a busy machine, it is slow to kill the script.
+    try:
+        await until(lambda: states([keeper]) == {"stopped"})
+        for process in keeper, script, *script.children():
+            process.send_signal(getattr(signal, name))
+        await until(lambda: mark.exists() or is_asked(keeper))
+    finally:
+        keeper.resume()
+    assert type(await attempt.end()) is Ended and not mark.exists()
+
+
+@pytest.mark.parametrize("number", [signal.SIGINT, signal.SIGTERM])
+async def test_a_script_acts_on_a_signal_to_itself_alone(gateway, tmp_path, number):
+    attempt = gateway.start(CLEANS_UP, env={"MARK": str(mark := tmp_path / "mark")})
+    (await family_of(attempt))[1].send_signal(number)
+    assert type(await attempt.end()) is Exit and mark.exists() and "group_signals" not in attempt.text(2)
 
 
 async def test_a_draining_runner_finishes_its_scripts_and_takes_no_more(gateway, tmp_path):

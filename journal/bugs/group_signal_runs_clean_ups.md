@@ -1,0 +1,11 @@
+# Ctrl-C on a foreground runner ran its scripts' clean-ups, and parked their runs for good
+
+- **Found by:** A model that tested the cluster
+- **How it showed:** In 4 or 5 runs of 16, a `finally` clause printed or wrote before the script was killed. The resume did not, and
+  parked with nothing to settle. SIGTERM to the runner's process group did the same to scripts with a handler.
+- **Cause:** Scripts are in their runner's process group, so they got the signal too, and raced with their keepers' SIGKILL.
+- **Fix:** On a cluster, a handler of SIGINT, SIGTERM or SIGHUP runs only once the keeper has found that it had no such signal itself.
+  The same goes for a command's failure, which another thread may hear of. A group of its own for each script was not taken, since
+  stopping a runner's group has to stop its scripts.
+- **Test:** `tests/runner/test_node.py`: test_a_script_does_not_act_on_a_signal_to_the_whole_group.
+- **Cost:** Two rounds of the keeper's loop, about a millisecond, before such a handler and after each command that fails.
