@@ -151,6 +151,27 @@ def test_three_empty_disks_start_while_etcd_remembers_the_old_database(tmp_path)
             connection.execute("create table marks (number int primary key)")
 
 
+def test_after_a_restore_no_submit_is_taken_before_every_gateway_has_told_its_ids(replicas, scripts, tmp_path):
+    script, marks, file = scripts.write(MARKS), tmp_path / "marks", tmp_path / "store.backup"
+    flags = "--gateways=2", "--runners=1", "--postgres", replicas.conninfo(database := replicas.new_database())
+    with running_cluster(tmp_path / "cluster", *flags) as cluster:
+        client = Client(cluster.config)
+        cluster.command("stop", "gateway2")
+        cluster.command("backup", file)
+        client.run(script, [str(marks)], run_id="later")
+        cluster.command("stop", "gateway1")
+        replicas.sql("DROP SCHEMA lookahead CASCADE", database)
+        cluster.command("restore", file)
+        cluster.command("start", "gateway2")
+        with pytest.raises(UsageError, match="gateway1 may know"):
+            client.run(script, [str(marks)], run_id="later")
+        cluster.command("start", "gateway1")
+        cluster.command("stop", "gateway1")
+        assert client.run(script, [str(marks)], run_id="later").code == 75
+        assert client.run(script, [str(tmp_path / "other")], run_id="new").code == 0
+    assert marks.read_text() == "ran\n"
+
+
 @pytest.mark.xfail(strict=True, reason="only the store and the gateways' disks know which ids came after a backup")
 def test_an_id_that_ran_after_the_backup_parks_though_every_disk_was_lost(replicas, scripts, tmp_path):
     script, marks, file = scripts.write(MARKS), tmp_path / "marks", tmp_path / "store.backup"

@@ -204,3 +204,21 @@ def test_a_damaged_disk_is_replaced(replicas):
     replicas.start(damaged)
     replicas.wait_until_ready()
     assert replicas.acknowledged <= replicas.marks(damaged)
+
+
+def test_a_replica_that_lacks_the_log_to_become_consistent_holds_up_no_election(replicas):
+    """As one does whose primary dies just after it has been rewound."""
+    primary, waiting, third = replicas.roles()
+    with replicas.connect(primary) as store:
+        store.execute("checkpoint")
+        store.execute("select pg_switch_wal()")
+        assert replicas.commit()
+        [(last,)] = store.execute("select pg_walfile_name(pg_current_wal_lsn())")
+    wait_until(lambda: replicas.acknowledged <= replicas.marks(waiting))
+    control.stop(replicas.config, waiting)
+    for segment in (replicas.data(waiting) / "postgres/pg_wal").glob("?" * 24):
+        if segment.name >= last:
+            segment.unlink()
+    replicas.kill(primary, third)
+    replicas.start(*STORES)
+    assert not replicas.lost()

@@ -24,7 +24,7 @@ from psycopg.conninfo import conninfo_to_dict, make_conninfo
 from lookahead.cluster import programs
 from lookahead.core.config import Config, Node
 from lookahead.core.errors import UsageError
-from lookahead.store import rollback
+from lookahead.store import memory, rollback
 from lookahead.store.primary import Lane, Primary
 from lookahead.store.schema import HAS_VERSION, Schema
 
@@ -125,7 +125,8 @@ def restore(config: Config, path: Path, replace: bool) -> None:
     with FileIO(path) as file:
         has_trailer = _check_trailer(config, path, file)
         _check_tables(path, file)
-        after = f"SET search_path = lookahead; {'' if has_trailer else _NEEDS_TRAILER} {Schema().program}; {_AFTER}"
+        after = f"SET search_path = lookahead; {'' if has_trailer else _NEEDS_TRAILER} {Schema().program}; "
+        after += f"{memory.await_gateways([node.name for node in config.of_role('gateway')])}; {_AFTER}"
         login = _login(config, target_session_attrs="read-write")
         with _start("psql", *_PSQL, stdin=subprocess.PIPE, stdout=subprocess.DEVNULL, bufsize=0, **login) as sql:
             assert sql.stdin

@@ -43,6 +43,7 @@ class Postgres:
         self._promise = Path(node.data, "promised-timeline")
         self._server: asyncio.subprocess.Process | None = None
         self._connection: psycopg.AsyncConnection[Any] | None = None
+        self._written = self._pages = 0  # By the server's recovery.
         self._one_query = asyncio.Lock()
         self._password = str(conninfo_to_dict(config.conninfo(node))["password"])
         self._passfile = credentials.with_name("passfile")
@@ -196,13 +197,18 @@ class Postgres:
         except psycopg.Error as error:
             log.warning("cannot rebuild the indexes: %s", error)
 
-    def recovery_progress(self) -> tuple[str, float]:
-        """Changes for as long as a server that does not answer yet is getting through its log."""
+    def recovery_progress(self) -> tuple[object, ...]:
+        """Changes for as long as a server that does not answer yet is syncing its files or getting through its log.
+
+        One that waits for more log says so again and again, so only whole pages count among what it writes.
+        """
         with contextlib.suppress(psutil.Error):
             for child in psutil.Process(self._server.pid).children() if self._server else []:
                 if "startup" in (title := " ".join(child.cmdline())):
-                    return title, child.io_counters().write_chars
-        return "", 0
+                    before, self._written = self._written, child.io_counters().write_chars
+                    self._pages += (self._written - before) // scrub.PAGE
+                    return title, self._pages, {file.path for file in child.open_files()}
+        return ()
 
     def _processes(self) -> list[psutil.Process]:
         here = str(self.pgdata.resolve())

@@ -23,8 +23,8 @@ from lookahead.store.primary import DAMAGE_LOCK
 REPORTS = f"pg_locks WHERE locktype = 'advisory' AND classid = 0 AND objid = {DAMAGE_LOCK}"
 """The sessions of gateways that have met damage."""
 
-_PAGE = 8192
-_BLANK = bytes(_PAGE)
+PAGE = 8192
+_BLANK = bytes(PAGE)
 _TABLE_FILE = re.compile(r"\d+(\.\d+)?")  # Not the maps of free space and of visibility, which are made again.
 _COMMITS_A_FILE = 1 << 20
 _CHECKPOINT = """
@@ -141,8 +141,8 @@ def _blank_pages(pgdata: Path, tables: set[str]) -> list[tuple[str, int]]:
         if _TABLE_FILE.fullmatch(os.path.basename(path)):
             start = 0
             with suppress(FileNotFoundError), (pgdata / path).open("rb", buffering=1 << 20) as file:
-                while len(page := file.read(_PAGE)) == _PAGE:
+                while len(page := file.read(PAGE)) == PAGE:
                     blanks += [(path, start)] if page == _BLANK else []
-                    start += _PAGE
+                    start += PAGE
             blanks += [(path, start)] if start or path.partition(".")[0] in tables else []
     return blanks

@@ -3,6 +3,8 @@
 That happens when two replicas get old disks back, and at a restore. The replicas cannot tell. So a gateway leaves a
 mark in the store twice a second, keeps a copy, and compares them before it uses a primary. It also keeps the ids that
 it has accepted. If its own disk is lost or full, it goes on without.
+
+After a restore, any gateway may know of an id that the store has lost. So none takes a submit until all have been here.
 """
 
 from __future__ import annotations
@@ -10,9 +12,12 @@ from __future__ import annotations
 import asyncio
 import json
 import logging
+import time
+from collections.abc import Collection
 from contextlib import suppress
 from pathlib import Path
 
+from lookahead.core.api import Refused
 from lookahead.store import migrations, rollback
 from lookahead.store.postgres import PostgresStore
 from lookahead.store.primary import Execute, Lane
@@ -20,12 +25,13 @@ from lookahead.store.primary import Execute, Lane
 log = logging.getLogger(__name__)
 
 _MARK_SECONDS = 0.5
+_PATIENCE_SECONDS = 30.0  # For which a submit waits for the other gateways.
 _LONGEST_LIST = 32 << 20  # Bytes, for about 500,000 ids. The list before it is kept too.
 _WENT_BACK = "went back in time, as after a restore or the return of old disks"
 _MARK = """
     INSERT INTO marks VALUES (%(name)s, %(boot)s, greatest(extract(epoch FROM now()) * 1e6, %(last)s + 1))
     ON CONFLICT (gateway) DO UPDATE SET boot = excluded.boot, at = greatest(excluded.at, marks.at + 1)
-    RETURNING at
+    RETURNING at, ARRAY(SELECT gateway FROM marks WHERE boot = '' AND gateway <> %(name)s)
 """
 # Gateways of 0.2.0 leave no mark, and cannot read an encrypted record. Raising `version` keeps them out from then on.
 # Under a name that has a mark, another life that is still going has been stepped back to that release.
@@ -33,17 +39,24 @@ _BEGIN_SEALING = """
     WITH begun AS (
         UPDATE version SET sealed = true, version = greatest(version, %s) WHERE NOT sealed AND NOT EXISTS (
             SELECT FROM gateways WHERE state <> 'dead' AND boot NOT IN (SELECT boot FROM marks)
-                AND (state = 'live' OR split_part(boot, '/', 1) NOT IN (SELECT gateway FROM marks))
+                AND (state = 'live' OR split_part(boot, '/', 1) NOT IN (SELECT gateway FROM marks WHERE boot <> ''))
         ) RETURNING 1
     ) SELECT EXISTS (SELECT FROM version WHERE sealed) OR EXISTS (SELECT FROM begun)
 """
 
 
+def await_gateways(names: Collection[str]) -> str:
+    """A statement for a restore. A mark with no boot is that of a gateway which has not been here since."""
+    rows = ", ".join(f"(convert_from(decode('{name.encode().hex()}', 'hex'), 'UTF8'), '', 0)" for name in names)
+    return f"INSERT INTO marks VALUES {rows} ON CONFLICT (gateway) DO UPDATE SET boot = ''" if rows else ""
+
+
 class Memory:
-    def __init__(self, store: PostgresStore, folder: str, boot: str) -> None:
+    def __init__(self, store: PostgresStore, folder: str, boot: str, gateways: Collection[str] = ()) -> None:
         self._store, self._lane = store, Lane(store.primary)
         self._names = {"name": boot.partition("/")[0], "boot": boot}
         self._mark, self._ids, self._older_ids = (Path(folder, name) for name in ("mark", "runs", "runs.1"))
+        self._gateways, self._awaited = set(gateways), set[str]()
         self._last = 0
         with suppress(OSError, ValueError):
             self._last = int(self._mark.read_text())
@@ -59,6 +72,18 @@ class Memory:
             await asyncio.sleep(_MARK_SECONDS)
             await self._leave_mark()
 
+    async def await_others(self) -> None:
+        """Call before a submit."""
+        began = time.monotonic()
+        while self._awaited:
+            if time.monotonic() - began > _PATIENCE_SECONDS:
+                raise Refused(
+                    f"the store was restored, and {' and '.join(sorted(self._awaited))} may know that this id has run "
+                    "since the backup: start every gateway once, on an empty disk if its own is lost, and submit "
+                    "again. Or delete it from cluster.toml, and restart the other gateways"
+                )
+            await asyncio.sleep(_MARK_SECONDS / 5)
+
     def note(self, run: str, base: int) -> None:
         """The store has confirmed this run."""
         with suppress(OSError), self._ids.open("a") as ids:
@@ -67,7 +92,8 @@ class Memory:
                 self._ids.replace(self._older_ids)
 
     async def _leave_mark(self) -> None:
-        [(self._last,)] = await self._lane.run(_MARK, self._names | {"last": self._last})
+        [(self._last, awaited)] = await self._lane.run(_MARK, self._names | {"last": self._last})
+        self._awaited = self._gateways.intersection(awaited)
         with suppress(OSError):
             await asyncio.to_thread(self._save, self._last)
         if not self._store.cipher.is_on:

@@ -13,7 +13,7 @@ the client saw it, by its `base` or its `turn`, and changes nothing else.
 from __future__ import annotations
 
 import os
-from collections.abc import Callable, Mapping, Sequence
+from collections.abc import Awaitable, Callable, Mapping, Sequence
 from typing import Any, NamedTuple
 
 import psycopg
@@ -108,12 +108,15 @@ class Queue:
         self._lane, self._submits = Lane(primary, 2), Lane(primary, 4)  # A flood of submits holds up no takeover.
         self._boot, self._seal, self._cipher = boot, Seal(key), cipher
         self.waited = 0.0  # Seconds that the runs which this gateway has claimed had spent in the queue.
+        self.before_submit: Callable[[], Awaitable[None]] | None = None
         self.on_submitted: Callable[[str, int], None] = lambda run, base: None
 
     async def submit(
         self, run: str, job: Job, env: Mapping[str, str], take: bool, base: int | None = None
     ) -> tuple[bool, Claim | None]:
         """Whether the run is new, and with `take`, perhaps its first claim. Raises `Superseded` for a wrong `base`."""
+        if self.before_submit:
+            await self.before_submit()
         ticket, packed = os.urandom(16), self._cipher.pack(run, job)
         values = {"run": run, "ticket": ticket, "job": packed, "me": self._boot, "take": take, "bundle": job.bundle}
         values |= {
