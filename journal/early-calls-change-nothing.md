@@ -55,9 +55,13 @@ Three more were only reasoned about:
 Each has a test in `tests/early/test_still_open.py`.
 
 - A wait that C code makes, and that is over at once, has no event and no name to replace.
-- C code that reaches `connect` through cffi, or in a package that is taken only to compute, is not seen.
+- C code that reaches `connect` through a module that cffi has compiled, or in a package that is taken only to compute, is not seen.
 - A stream cannot be asked again once the script has its start, so a later echo of a tracing id stands.
-- The shadow does not learn that a command or a lock makes its lookups stale, so it goes on sending copies.
+- The shadow does not learn that a command or a lock makes its lookups stale, so it goes on sending copies. A loop of 8 commands
+  and lookups sent 24. None of the answers was stale, so the pacing was left as it is.
+- On Python 3.11 `None` hashes by its address, which the kernel draws for each process. A fork has the same, and a resume does not.
+  Two cures were weighed and not built. Fixed addresses would take a defence against exploits from every script. Changing the hash
+  on a resume would leave each table that already has such a key, C code's too, giving wrong answers in place of a park.
 - Seccomp cannot read a path, so C code can open a named pipe that it was not handed as an argument.
 - A sleep in a side effect is foreseen from its source, and some look like retries.
 - The runtime's stand-ins for SQLite connections and folder entries have types of their own.

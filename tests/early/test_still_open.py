@@ -1,6 +1,7 @@
 """Bugs of early calls that are still open."""
 
 import subprocess
+import sys
 
 import cffi
 import pytest
@@ -168,3 +169,10 @@ def test_a_lookup_behind_a_command_is_sent_once(world):
     world.awaits = lambda: world.sent("/page")
     world.run("ask('first')\ntool(writes='workspace')(os.system)('true')\nlook('/page')")
     assert len(world.sent("/page")) == 1
+
+
+@pytest.mark.skipif(sys.version_info >= (3, 12), reason="the hash of None is a constant")
+def test_a_set_of_tuples_that_hold_none_has_its_order_again(scripts):
+    script = scripts.write("from agent_tools import ask\nask(str({(letter, None) for letter in 'abcdefghij'}))")
+    first = scripts.ahead(script, options=["--run-id", "r"])
+    assert scripts.ahead(script, options=["--run-id", "r"], run=first.run, cwd=first.cwd).code == 0
