@@ -207,7 +207,9 @@ def test_a_lookup_sees_a_database_write_in_a_tool_that_names_other_writes(world,
     assert printed == "<first>\n"
 
 
-@pytest.mark.parametrize("poll", ["client.get('done')", "tool(prefetch=True)(client.get)('done')"])
+@pytest.mark.parametrize(
+    "poll", ["client.get('done')", "tool(prefetch=True)(client.get)('done')", "tool(writes='a')(client.get)('b')"]
+)
 def test_a_lookup_is_not_older_than_a_read_of_a_database_before_it(world, tmp_path, poll):
     with redis_server(tmp_path) as store:
         world.answer = lambda request: request.path == "/state" and world.state.get("first", "too early")

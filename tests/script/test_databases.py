@@ -6,8 +6,10 @@ import os
 import random
 import signal
 import socket
+import tempfile
 import textwrap
 import threading
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 import psycopg
@@ -1181,12 +1183,20 @@ def test_a_file_that_is_as_it_was_under_a_lost_lock_does_not_park(trial, lock):
     run.resumes()
 
 
-UNCHECKED = pytest.mark.xfail(strict=True, reason="Under a row's lock, that would park every worker of a job queue.")
+CLAIM = "select 1 from t for update skip locked"
+UNCHECKED = pytest.mark.xfail(strict=True, reason="That would park every worker of a job queue.")
+
+
+@pytest.mark.parametrize("lock, ending", [(CLAIM, ""), (LOCKS[1], "db.commit(), ")])
+def test_a_worker_that_ran_a_command_under_its_claim_or_an_ended_lock_resumes_unaided(trial, lock, ending):
+    run = trial("psycopg", GUARDED.format(lock=lock, read=READS[0]).replace("stop()", ending + "stop()"))
+    Path(run.attempts.how()["env"]["NOTES"]).write_text("1")
+    run.resumes()
 
 
 @pytest.mark.parametrize(
     "lock, read",
-    [*((LOCKS[0], read) for read in READS), (LOCKS[1], READS[1]), pytest.param(LOCKS[1], READS[0], marks=UNCHECKED)],
+    [*itertools.product(LOCKS, READS), (CLAIM, READS[1]), pytest.param(CLAIM, READS[0], marks=UNCHECKED)],
 )
 def test_what_a_lost_lock_guarded_elsewhere_is_not_taken_for_granted(trial, lock, read):
     run = trial("psycopg", GUARDED.format(lock=lock, read=read))
@@ -1286,18 +1296,81 @@ def test_a_script_with_a_temporary_table_resumes_unaided(trial):
     trial("psycopg", source).resumes()
 
 
-@pytest.mark.xfail(strict=True, reason="To park after any side effect would park most scripts that use MySQL.")
-def test_a_mysql_snapshot_does_not_show_what_changed_while_the_run_was_down(trial):
-    source = """
-    cursor = connect().cursor()
-    cursor.execute("select n from t where n = 0")
+def await_next_second(run):
+    """MySQL keeps the time of a table's last change in whole seconds."""
+    [(now,)] = run.sql("select unix_timestamp()")
+    wait_until(lambda: run.sql("select unix_timestamp()")[0][0] > now + 1)
+
+
+SNAPSHOT = """
+    cursor = (db := connect()).cursor()
+    cursor.execute("create table other (n int)"), cursor.execute("insert into t values (1, 1)"), db.commit()
+    cursor.execute("select n from t where n = 0"), cursor.execute("insert into t values (2, 2)")
     stop()
     print(cursor.execute("select n from t"))
-    """
-    run = trial("pymysql", source)
+"""
+
+
+@pytest.mark.parametrize("table", ["t", "other"])
+def test_a_mysql_snapshot_does_not_show_what_changed_while_the_run_was_down(trial, table):
+    run = trial("pymysql", SNAPSHOT)
     run.crash()
-    run.sql(f"insert into {run.env['NAME']}.t (n) values (5)")
-    assert run.attempts.run(env=run.env).stdout != "1\n"
+    await_next_second(run)
+    run.sql(f"insert into {run.env['NAME']}.{table} (n) values (5)")
+    if table == "t":
+        assert "snapshot was lost" in run.parks()
+    else:
+        assert run.attempts.finish(env=run.env) == "2\n"
+
+
+@pytest.mark.xfail(reason="The server keeps the time of a change in whole seconds.")
+def test_a_mysql_snapshot_does_not_show_what_changed_in_the_second_that_it_was_taken(trial):
+    change = """subprocess.run([sys.executable, "-c", CHANGE, str(PORT), NAME], check=True), stop()"""
+    code = (
+        "import pymysql, sys; pymysql.connect(host='127.0.0.1', port=int(sys.argv[1]), user='root', "
+        "database=sys.argv[2], autocommit=True).query('insert into t values (5, 5)')"
+    )
+    run = trial("pymysql", f"    import subprocess, sys\n    CHANGE = {code!r}" + SNAPSHOT.replace("stop()", change))
+    run.crash()
+    assert run.attempts.run(env=run.env).stdout != "3\n"
+
+
+@pytest.mark.parametrize("driver", ["psycopg", "psycopg2"])
+@pytest.mark.parametrize("name", ["batch", "batch{n}"])
+def test_a_transaction_is_not_made_again_from_a_file_that_has_changed(trial, driver, name):
+    source = f"""
+    cursor = (db := connect()).cursor()
+    for n in range(3):
+        with open(path := os.path.join(os.environ["SHARED"], f"{name}"), "w") as file:
+            file.write(f"{{n}}\\n"), os.chmod(path, 0o644)
+        cursor.execute(f"copy t (n) from '{{path}}'")
+        stop(n)
+    db.commit()
+    """
+    with tempfile.TemporaryDirectory() as shared:  # The server has another user.
+        os.chmod(shared, 0o755)
+        run = trial(driver, source)
+        run.env["SHARED"] = shared
+        run.crash(1)
+        if name == "batch":
+            assert "would read a file that has changed" in run.parks() and run.rows() == []
+        else:
+            run.attempts.finish(env=run.env)
+            assert run.rows() == [0, 1, 2]
+
+
+@pytest.mark.parametrize("driver", ["psycopg", "pymysql"])
+def test_savepoints_that_django_names_after_a_thread_are_replayed(trial, driver):
+    source = f"""
+    cursor = (db := connect()).cursor()
+    for n in range(3):
+        name = {"`{}`" if driver == "pymysql" else '"{}"'!r}.format(f"s{{os.getpid()}}_x{{n}}")
+        cursor.execute(f"SAVEPOINT {{name}}"), cursor.execute("insert into t values (%s, null)", [n])
+        stop(n)
+        cursor.execute(f"ROLLBACK TO SAVEPOINT {{name}}" if n == 1 else f"RELEASE SAVEPOINT {{name}}")
+    db.commit()
+    """
+    trial(driver, source).resumes(1, 2)
 
 
 def test_a_read_under_a_lock_is_not_made_again_if_it_may_have_an_effect(trial):
@@ -1318,7 +1391,7 @@ def test_a_read_under_a_lock_is_not_made_again_if_it_may_have_an_effect(trial):
 def test_a_file_that_the_script_changed_under_a_lock_does_not_park(trial, change, order):
     source = f"""
     from pathlib import Path
-    (db := connect()).execute("select 1 from t for update")
+    (db := connect()).execute({CLAIM if "system" in change else LOCKS[1]!r})
     n = int(Path("n").read_text())
     {order.format(change)}
     db.execute("insert into t values (%s)", [n]), db.commit()
@@ -1345,3 +1418,55 @@ def test_an_error_keeps_its_code_on_replay(trial, driver, mark):
     print(code)
     """
     trial(driver, source).resumes()
+
+
+CHECKS = {
+    "exists": "os.path.exists('sent/7')",
+    "listdir": "os.listdir('sent')",
+    "scandir": "list(os.scandir('sent'))",
+    "a tool": "tool(prefetch=True)(lambda: connect().execute('select n from t where n = 8').fetchall())()",
+}
+
+
+@pytest.mark.parametrize(
+    ("check", "is_overtaken"), [*((check, True) for check in CHECKS), ("exists", False), ("listdir", False)]
+)
+def test_a_check_that_work_is_not_done_yet_is_not_trusted_after_its_lock_was_lost(trial, check, is_overtaken):
+    source = f"""
+    (db := connect()).execute("select pg_advisory_lock(hashtext(%s))", [NAME])
+    if not {CHECKS[check]}:
+        stop("before"), open("sent/7", "w").close(), stop("after")
+        db.execute("insert into t values (7)"), db.commit()
+    """
+    run = trial("psycopg", source)
+    (sent := run.attempts.cwd / "sent").mkdir()
+    run.crash("before" if is_overtaken else "after")
+    if is_overtaken:
+        (sent / "7").touch()
+        assert "lock" in run.parks() and run.rows() == []
+    else:
+        run.attempts.finish(env=run.env)
+
+
+@pytest.mark.parametrize("lock", ["select pg_advisory_lock(77)", "select pg_advisory_xact_lock(77)"])
+@pytest.mark.parametrize("order", ["{}; stop()", "{}; stop(); pause(1)", "stop(); {}"])
+def test_a_resume_waits_for_the_next_holder_of_a_lock_before_it_uses_the_file_under_it(trial, postgres, lock, order):
+    source = f"""
+    from pathlib import Path
+    (db := connect()).execute({lock!r})
+    {order.format("n = int(Path('n').read_text())")}
+    Path("n").write_text(str(n + 1)), db.commit()
+    """
+    run = trial("psycopg", source)
+    (counter := run.attempts.cwd / "n").write_text("0")
+    run.crash()
+    postgres.execute("select pg_advisory_lock(77)")
+    with ThreadPoolExecutor() as pool:
+        try:
+            resume = pool.submit(run.attempts.run, env=run.env)
+            wait_until(lambda: resume.done() or run.sql("select 1 from pg_locks where not granted"))
+            assert counter.read_text() == "0"
+            counter.write_text("10")
+        finally:
+            postgres.execute("select pg_advisory_unlock(77)")
+    assert (resume.result().code, counter.read_text()) == ((0, "11") if order.startswith("stop") else (75, "10"))

@@ -8,7 +8,7 @@ from pathlib import Path
 
 import certifi
 import pytest
-from transport.odd_server import OddServer, closed_port, reply
+from transport.odd_server import CHUNKED, OddServer, chunk, closed_port, reply
 
 START = """
 import asyncio, os, signal, sys, time, urllib.request
@@ -441,3 +441,35 @@ def test_a_threads_equal_requests_for_two_accounts_do_not_change_places(scripts,
     script, options, env = scripts.write(START + source), ["--run-id", "r"], {"HOME_URL": server.url}
     first = scripts.ahead(script, server.url, options=options, env=env | {"FIRST": "1"})
     assert scripts.ahead(script, server.url, options=options, env=env, cwd=first.cwd).code == code
+
+
+@pytest.mark.parametrize("pieces", ["iter_any()", "iter_chunked(3)"])
+def test_a_loop_over_an_aiohttp_response_gets_its_chunks_one_by_one(resumed, server, pieces):
+    """The runtime cannot tell chunks that came together from those that a paced server sent before they were needed."""
+    server.answers["lines"] = lambda *_: CHUNKED + b"".join(map(chunk, [b"a", b"bcde", b"f", b""]))
+    source = f"""
+        import aiohttp
+        async def main():
+            async with aiohttp.request("GET", URL + "/lines") as response:
+                print(*[piece.decode() async for piece in response.content.{pieces}])
+        asyncio.run(main()), crash()
+    """
+    assert resumed(source)[0] == ("a bcde f\n" if pieces == "iter_any()" else "a bcd e f\n")
+
+
+@pytest.mark.parametrize(("again", "code"), [([b"ab", b"c"], 0), ([b"a", b"bd"], 75)])
+def test_an_aiohttp_upload_is_compared_by_its_content_and_not_by_its_chunks(scripts, server, again, code):
+    source = f"""
+        import aiohttp
+        async def pieces():
+            for piece in [b"a", b"bc"] if IS_FIRST else {again}:
+                yield piece
+        async def main():
+            async with aiohttp.request("POST", URL + "/plain", data=pieces()) as response:
+                await response.read()
+        asyncio.run(main()), crash()
+    """
+    script, options = scripts.write(START + textwrap.dedent(source)), ["--run-id", "r"]
+    first = scripts.ahead(script, server.url, options=options, env={"HOME_URL": server.url, "FIRST": "1"})
+    assert first.code == -9, first.stderr
+    assert scripts.ahead(script, server.url, options=options, env={"HOME_URL": server.url}, cwd=first.cwd).code == code

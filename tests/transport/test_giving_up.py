@@ -432,3 +432,54 @@ def test_a_side_effect_that_has_timed_out_is_not_sent_again(run, server):
         post("note")
     """)
     assert "note" not in server.events
+
+
+QUEUED = """
+    import aiohttp
+    async def main():
+        async with aiohttp.ClientSession(connector=aiohttp.TCPConnector(limit={limit})) as session:
+            async def get(path, total):
+                with contextlib.suppress(TimeoutError):
+                    async with session.get(URL + path, timeout=aiohttp.ClientTimeout(total)) as response:
+                        return await response.text()
+            holder = asyncio.create_task(get("/hold/a", {holds_for}))
+            await send("await/hold/a")
+            queued = asyncio.gather(*(get(f"/quick/{{n}}", 10) for n in range(3)))
+            {release}
+            print(await holder, *await queued)
+    asyncio.run(main()), post("note"), crash()
+"""
+
+
+@pytest.mark.parametrize("limit", [2, 100], ids=["behind the pool", "at the gateway"])
+def test_a_wait_for_a_slot_does_not_count_against_aiohttps_total_timeout(resumed, limit):
+    source = QUEUED.format(limit=limit, holds_for=None, release="await asyncio.sleep(11), holder.cancel()")
+    options = "--prefetch", "GET /* quota=box", "--quota", "box=1", "--cancellable", "box", "--sequential"
+    assert resumed(source.replace("await holder, ", ""), *options) == "answered answered answered\n"
+
+
+def test_a_request_that_had_its_slot_times_out_and_those_behind_it_do_not(resumed):
+    options = "--prefetch", "GET /* quota=box", "--quota", "box=1", "--cancellable", "box", "--sequential"
+    assert resumed(QUEUED.format(limit=2, holds_for=13, release=""), *options) == "None answered answered answered\n"
+
+
+def test_a_resume_does_not_wait_for_the_end_of_a_silent_feed(resumed):
+    source = """
+        line = next(feed := urllib.request.urlopen(URL + "/stream/feed"))
+        post("note"), crash(), print(line)
+    """
+    assert resumed(source) == "b'one\\n'\n"
+
+
+@pytest.mark.xfail(reason="Such a timer may cover any number of requests, of which one may be stuck and have the slot.")
+def test_a_wait_for_a_slot_does_not_count_against_a_timer_of_the_scripts_own(run):
+    source = """
+        async def main():
+            holder = asyncio.create_task(send("hold/a"))
+            await send("await/hold/a")
+            quick = asyncio.create_task(asyncio.wait_for(send("quick/b"), 3))
+            await asyncio.wait([quick], timeout=4), await send("release/a"), print(await quick)
+        asyncio.run(main())
+    """
+    routes = "--prefetch", "POST /hold/* quota=box", "--prefetch", "POST /quick/* quota=box"
+    assert run(source, *routes, "--quota", "box=1", "--sequential").code == 0

@@ -40,6 +40,7 @@ class Line:
 
     def __init__(self) -> None:
         self.is_given_up = False
+        self.key = ""  # Of its step, once it has one.
         self.on_give_up: Callable[[], None] | None = None  # Set by the exchange.
         self.is_read_ahead = False  # It is the library that waits for more, and not the script.
         self.deadline = 0.0  # By when the waiting task will hang up, if that is known.

@@ -17,6 +17,7 @@ UNREAD = ""
 """In place of the digest of an upload that had no connection to go on."""
 CLOSED = Failure("disconnected", "[Errno 9] Bad file descriptor", errno.EBADF)
 """What a reader gets once another thread or task has closed the response."""
+_UNFRAMED = "+"  # Before the digest of a chunked upload's content alone.
 FULL_READ = 16_000
 """After a read of this size, more of a body is on its way. After a smaller one, the server may be waiting for us."""
 
@@ -54,14 +55,19 @@ class Upload:
         self.size, self.has_ended = 0, False
         self.recorded: tuple[int, str, bool] | None = None
         self.park: Callable[[str], None] | None = None
-        self._hash = blake2b(digest_size=16)
+        self._hash, self._mark = blake2b(digest_size=16), ""
 
     def add(self, data: bytes) -> None:
         self.size += len(data)
         self._hash.update(data)
 
+    def add_chunked(self, framed: bytes, content: bytes) -> None:
+        """Where its chunks end may depend on timing, as in a piped download. Earlier releases compared that too."""
+        self._mark = _UNFRAMED * (not self.recorded or self.recorded[1].startswith(_UNFRAMED))
+        self.add(content if self._mark else framed)
+
     def note(self) -> tuple[int, str, bool]:
-        return self.size, self._hash.hexdigest(), self.has_ended
+        return self.size, self._mark + self._hash.hexdigest(), self.has_ended
 
     def check(self) -> None:
         """Call it once the script's iterator has been read."""

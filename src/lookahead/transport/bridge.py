@@ -40,6 +40,11 @@ class Errand:
         """The task awaits this whenever the thread has brought something."""
 
 
+def delay_of(age: float, pooled: float, keys: list[str]) -> float:
+    """The runtime replaces this, to tell how many seconds a request has waited for it."""
+    return 0.0
+
+
 class _Loop:
     """The running event loop, asyncio's or trio's, as another thread can use it."""
 
@@ -87,13 +92,13 @@ class AsyncAnswer:
         self.ready: deque[bytes] = deque()  # Pieces that have come, and have not been read.
         self.is_read_ahead = self._is_closed = self._is_whole = False
         self._deliver: Callable[[Any], None] | None = None  # To the task that is waiting.
-        self._line = transport.Line()
+        self.line = transport.Line()
         self._loop = loop = _Loop()
-        self._line.await_loop = loop.await_rounds
+        self.line.await_loop = loop.await_rounds
         self._errand = Errand()
         self._asks: SimpleQueue[_Ask | None] = SimpleQueue()
         arguments = self._asks, lambda: Answer(request, lambda: _blocking(loop, send()), upload, wait=False)
-        (context := contextvars.copy_context()).run(transport.line.set, self._line)
+        (context := contextvars.copy_context()).run(transport.line.set, self.line)
         _thread.start_new_thread(context.run, (_serve, self._errand.take_over, *arguments))
 
     async def is_direct(self) -> bool:
@@ -120,9 +125,9 @@ class AsyncAnswer:
         deliver, self._deliver, self._is_closed = self._deliver, None, True
         if deliver:  # The script has given up, so it must hang up.
             deliver(Failed(CLOSED))
-            self._line.is_read_ahead, self._line.is_given_up = self.is_read_ahead, True
-            if self._line.on_give_up:
-                self._line.on_give_up()
+            self.line.is_read_ahead, self.line.is_given_up = self.is_read_ahead, True
+            if self.line.on_give_up:
+                self.line.on_give_up()
             if running := self._loop.running:
                 with contextlib.suppress(RuntimeError):
                     running.cancel()
@@ -139,7 +144,7 @@ class AsyncAnswer:
             with contextlib.suppress(RuntimeError):  # The loop has ended.
                 loop.call_soon(ready.set)
 
-        self._line.deadline = transport.trios_deadline()
+        self.line.deadline = transport.trios_deadline()
         self._asks.put((step, deliver))
         try:
             self._deliver = deliver

@@ -11,7 +11,7 @@ from typing import Any
 
 from lookahead.core import marks
 from lookahead.core.messages import UNSENT, Failure, Headers, Request
-from lookahead.transport import bridge, clients, failures, framing, http1, stack
+from lookahead.transport import aiohttp_chunks, aiohttp_total, bridge, clients, failures, framing, http1, stack
 from lookahead.transport.answer import UNREAD, Failed, Upload, own_transport
 from lookahead.transport.tap import Tap
 from lookahead.transport.trust import trust_of
@@ -35,6 +35,8 @@ def hook(aiohttp: Any) -> None:
         return close(self, *args, **kwargs)
 
     aiohttp.BaseConnector._close = _close
+    aiohttp_chunks.hook(aiohttp)
+    aiohttp_total.hook(aiohttp)
     stack.watch("aiohttp", aiohttp.TCPConnector, names=_CONNECTING)
     stack.watch("aiohttp", aiohttp.ThreadedResolver, aiohttp.AsyncResolver, names=["resolve"])
     stack.watch("aiohttp", aiohttp.connector.aiohappyeyeballs, names=["start_connection"])
@@ -54,6 +56,7 @@ def _hook_connector(aiohttp: Any, kind: Any) -> None:
         if req.proxy and not req.is_ssl():
             _sign_in_to_proxy(aiohttp, req)
         protocol = self._factory()
+        setattr(protocol, aiohttp_chunks.MARK, True)
         connect = functools.partial(original, self, req, traces, timeout)
         protocol.connection_made(wire := _Wire(aiohttp, self, req, timeout, protocol, connect))
         protocol.force_close()  # It serves one request.
@@ -117,6 +120,9 @@ class _Wire(asyncio.Transport):
         self._closing = self._is_answered = False
         self._reading, self._wrote = asyncio.Event(), asyncio.Event()
         self._reading.set()
+        self._watch = aiohttp_total.watch_of(req)
+        if self._watch:
+            self._watch.connect(self)
 
     async def open(self) -> None:
         """Begin the exchange of a streamed upload. Returns once there is a connection, or a saved response."""
@@ -199,11 +205,12 @@ class _Wire(asyncio.Transport):
 
     def _note(self, data: Any) -> None:
         assert self._upload
-        self._upload.add(data)
         is_chunked = self._length is None
         if is_chunked:
             self._chunks.feed(bytes(data))
-            self._chunks.take()
+            self._upload.add_chunked(data, self._chunks.take().data)
+        else:
+            self._upload.add(data)
         self._upload.has_ended = self._chunks.ended if is_chunked else self._upload.size == self._length
         self._wrote.set()
 
@@ -235,6 +242,8 @@ class _Wire(asyncio.Transport):
     async def _answer(self, request: Request) -> None:
         answer, protocol = bridge.AsyncAnswer(request, self._send, self._upload), self._protocol
         self._reader = answer
+        if self._watch:
+            self._watch.lines.append(answer.line)
         try:
             if self._upload and not (stack.in_shadow() or await answer.is_direct()):
                 await self._read_upload(self._upload)

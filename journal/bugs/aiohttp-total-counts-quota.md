@@ -1,0 +1,11 @@
+# A wait for a slot counted against aiohttp's total timeout
+
+- **Found by:** A model that attacked the fixes, as a lead
+- **How it showed:** Requests that queued under a quota timed out, where Python sent them all at once.
+- **Cause:** aiohttp's timer starts before the request reaches the gateway. Other clients' timeouts start when it leaves.
+- **Fix:** When the timer runs out, it asks the gateway how long that request waited there, and runs for so much longer. A wait
+  for the connector's pool counts too if calls were queued meanwhile. Holding every timer while any call is queued would hang a
+  script whose own stuck request has the slot. The longest such delay is saved, so that a replayed answer can wait its turn. A
+  timer of the script's own, such as `wait_for`, may cover any number of requests, and is left alone.
+- **Test:** `tests/transport/test_giving_up.py`: a wait for a slot, and a request that had its slot.
+- **Cost:** One question for each timer that runs out.

@@ -1,0 +1,9 @@
+# Bugs of clients that stay open
+
+| Bug | What was considered | Why it was not done |
+|---|---|---|
+| A token from the clock has the time before the crash | Giving the script a new reading | The first may already be in a request, a file or the output, and replay has to repeat those. Nothing tells which values came from it. |
+| | Parking when the first new request gets a 401 | The next resume makes the same token, so the park has no way on. |
+| A gRPC upload's generator is drawn first | Sending as it is drawn | A kill during the generator's own slow calls would then cut a side effect short and park. Today nothing has been sent, and it resumes. |
+| | Drawing up to a bound, and leaving the rest to the fence | Large uploads that resume today would park, and a generator that waits for its server never reaches a bound. |
+| A tool cancels a POST and sends an equal one | Letting it go | A heartbeat looks just like a payment. `idempotent` says which it is. |

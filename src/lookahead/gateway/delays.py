@@ -1,0 +1,45 @@
+"""For how long a run's needed calls waited at the gateway before they left: for a slot, a pause or another try."""
+
+from __future__ import annotations
+
+import math
+import time
+from collections.abc import Mapping
+from typing import TYPE_CHECKING
+
+from lookahead.core.messages import LEAST_DELAY
+
+if TYPE_CHECKING:
+    from lookahead.gateway.occurrence import Occurrence
+
+_MOST_KEPT = 1024
+
+
+class Delays:
+    def __init__(self, calls: Mapping[str, Occurrence]) -> None:
+        self._calls = calls
+        self._ended: dict[str, float] = {}  # The latest calls that had one, by key.
+        self._ended_at = -math.inf
+
+    def ended(self, call: Occurrence) -> None:
+        if seconds := _of(call):
+            self._ended[call.key], self._ended_at = seconds, time.monotonic()
+            if len(self._ended) > _MOST_KEPT:
+                del self._ended[next(iter(self._ended))]
+
+    def answer(self, question: str) -> float:
+        """It has a request's age, its wait for a place in its client's pool, and the keys of its exchanges.
+
+        That wait counts if any call of the run was delayed meanwhile, since such calls hold the places.
+        """
+        age, pooled, *keys = question.split()
+        own = sum(_of(self._calls[key]) if key in self._calls else self._ended.get(key, 0.0) for key in keys)
+        is_crowded = time.monotonic() - self._ended_at < float(age) or any(map(_of, self._calls.values()))
+        return own + float(pooled) * is_crowded
+
+
+def _of(call: Occurrence) -> float:
+    if call.needed_at is None or (call.done and not call.flight):
+        return 0.0
+    seconds = ((call.flight and call.flight.started) or time.time()) - call.needed_at
+    return seconds if seconds > LEAST_DELAY else 0.0
