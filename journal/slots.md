@@ -49,7 +49,11 @@ Each has an expected-failure test in `tests/quota/test_slots.py`.
 - **A lost gateway's share, freed early.** A call that began after its last report may be long, however short the others
   were. The quota is kept at the cost of that wait. `longest_call_seconds` shortens most of it, but not the slots for stragglers.
 - **No harm from an undeclared limit.** A server with a limit and one without answer alike until the limit is met. After
-  that, a refused side effect could only be hidden by sending it twice, and a queue only left by waiting.
+  that, a refused side effect could only be hidden by sending it twice, and a queue only left by waiting. That is done for an idempotent
+  one. For any other, a 429 does not prove that nothing took effect, since a service may pass on one from a service behind it. To park
+  instead would stop every script whose SDK retries by itself. To hold it back until plain Python would send it does not help, since guesses
+  at later calls have been counted by then.
+- **A dead gateway's share of a rate, freed early.** It may have spent all of it after its last report, and the server counts that for a minute.
 
 ## Not done
 

@@ -261,6 +261,19 @@ async def test_a_refusal_holds_back_only_the_side_effects_that_it_concerns(key, 
     await fleet.close()
 
 
+@pytest.mark.parametrize("guesses", [True, False])
+@virtually
+async def test_an_idempotent_side_effect_sees_only_refusals_that_no_guess_can_have_caused(guesses):
+    fleet = Fleet(Provider(latency=(1, 1), window=("requests", 10, 8)))
+    script = fleet.script("script")
+    await script.session.open(fresh=True)
+    await script.ask("first", script.keys(9 * guesses))
+    await asyncio.gather(*map(script.ask, script.keys(9 * (not guesses))))
+    await script.ask("order", effect=True, may_repeat=True)
+    await fleet.close()
+    assert bool(script.errors) != guesses
+
+
 @virtually
 async def test_a_longer_pause_in_a_second_refusal_reaches_the_other_gateways():
     pauses = {"first 8": (0.2, 1), "first 9": (1.0, 40)}

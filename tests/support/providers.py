@@ -211,9 +211,9 @@ class Script:
     def guess(self, keys, odds=1.0):
         self.session.receive(Plan(tuple(Guess(key, CALL, self._request(key), odds) for key in keys), {}, ()))
 
-    async def ask(self, key, then_guess=(), odds=1.0, effect=False):
+    async def ask(self, key, then_guess=(), odds=1.0, effect=False, may_repeat=False):
         errors = len(self.errors)
-        self.session.receive(Need(key, CALL, self._request(key), effect))
+        self.session.receive(Need(key, CALL, self._request(key), effect, may_repeat=may_repeat))
         if then_guess:
             await asyncio.sleep(0.02)
             self.guess(then_guess, odds)
