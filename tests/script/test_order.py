@@ -34,6 +34,21 @@ async def one(client, n):
     seen.append(n)
 asyncio.run(with_client(lambda client: asyncio.gather(*(one(client, n) for n in range(20)))))
 """,
+    "tools that are cancelled as they wait to return, behind the winner": """
+@tool(prefetch=True)
+async def racer(n, go):
+    await go.wait()
+    return n
+async def main():
+    for _ in range(3):
+        go = asyncio.Event()
+        tasks = [asyncio.create_task(racer(n, go)) for n in range(3)]
+        await asyncio.sleep(0.01), go.set()
+        done, _ = await asyncio.wait(tasks, return_when=asyncio.FIRST_COMPLETED)
+        [task.cancel() for task in tasks]
+        seen.append([len(done), *map(repr, await asyncio.gather(*tasks, return_exceptions=True))])
+asyncio.run(main())
+""",
     "threads whose answers come together": """
 client = httpx.Client(timeout=None)
 list(ThreadPoolExecutor(12).map(lambda n: (client.get(f"{URL}/together/12/{n}"), seen.append(n)), range(12)))

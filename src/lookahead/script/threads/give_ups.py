@@ -1,4 +1,4 @@
-"""Waits that a task gave up on, and that leave no other trace: for a tool's slot, and trio's for a thread or a time.
+"""Waits that a task gave up on, and that leave no other trace: for a slot or a turn, and trio's for a thread or a time.
 
 Replay would end such a wait at once, or before its timeout, and the task would go on to what it never did. So it is
 held there until it gives up again.

@@ -21,6 +21,7 @@ if TYPE_CHECKING:
 
     from lookahead.script.journal.past import Past
     from lookahead.script.journal.writer import Journal
+    from lookahead.script.threads.give_ups import GiveUp
     from lookahead.script.threads.strands import Strand, Strands
 
 # Seconds for which the process may stand idle before a wait that does not come is given up: the first, and later ones.
@@ -36,8 +37,8 @@ _LIVE_HOLD, _REPLAYED_HOLD = 0.05, 0.25  # Seconds for which one that has woken 
 
 
 class Order:
-    def __init__(self, past: Past, journal: Journal, strands: Strands) -> None:
-        self._journal, self._strands = journal, strands
+    def __init__(self, past: Past, journal: Journal, strands: Strands, give_up_of: Callable[[str], GiveUp]) -> None:
+        self._journal, self._strands, self._give_up_of = journal, strands, give_up_of
         self.baton, self.consumers = Baton(), Consumers()
         self._due = {wait: strand for wait, (_, strand) in past.wakes.items()} if past.has_threads else {}
         self._queue = deque(self._due)
@@ -74,14 +75,26 @@ class Order:
         """Whether the script has other threads or tasks than this one. A library's threads do not count."""
         return bool(strand.name or (self._strands.are_the_scripts and origin.other_threads()))
 
-    def await_turn(self, step: int, is_replaying: bool) -> Iterator[Bell]:
-        """A step has ended, and has its `End`. A negative one has begun."""
+    def await_turn(self, step: int, is_replaying: bool) -> Iterator[Bell | None]:
+        """A step has ended, and has its `End`. A negative one has begun.
+
+        A task that is cancelled here never gets the outcome that is on record, so replay must not give it either.
+        """
         strand, is_recorded = self._strands.current(), step in self._due
-        if is_recorded or step > 0:
-            has_baton = self.baton.is_with(strand)
+        if not (is_recorded or step > 0):
+            return
+        has_baton, began = self.baton.is_with(strand), monotonic()
+        give_up = self._give_up_of(f"turn.{step}") if strand.is_task and step > 0 else None
+        try:
             is_live = yield from self._await_turn(step, is_replaying, strand, self.is_shared(strand))
-            if is_live:
-                self._note(None if has_baton else step, strand)
+        except GeneratorExit:
+            if give_up and not is_recorded:
+                give_up.note(began)
+            raise
+        if is_live:
+            self._note(None if has_baton else step, strand)
+        if give_up:
+            yield from give_up.hold(monotonic())
 
     def await_rest(self) -> Iterator[Bell]:
         """A new step comes after all that was recorded."""
