@@ -1345,3 +1345,20 @@ elsewhere(job), call(2), print(subprocess.getoutput("find work done -type f 2>/d
 def test_a_renamed_folder_does_not_bring_back_what_an_applied_snapshot_has_removed(scripts, cluster, tmp_path):
     outcome = submit(scripts, cluster, tmp_path, APPLIED_EARLY)
     assert outcome.stdout == "done/kept\n", outcome.stderr
+
+
+@pytest.mark.parametrize("move", ['os.rename("work", f"old{n}")', 'os.system(f"mv work old{n}")'])
+def test_a_folder_that_replay_has_made_only_to_enter_it_is_not_seen_afterwards(attempts, move):
+    source = f"""
+import contextlib, glob
+for n in range(2):
+    os.makedirs(f"work/{{n}}")
+    with contextlib.chdir(f"work/{{n}}"), open("result", "w") as file:
+        file.write(str(n))
+    tool(note)("made"), crash(n)
+    print([open(path).read() for path in glob.glob("work/*/result")]), {move}
+"""
+    attempts.write(source)
+    attempts.crash(1)
+    assert attempts.finish() == "['0']\n['1']\n"
+    assert os.listdir(attempts.cwd / "old1") == ["1"]
