@@ -13,7 +13,7 @@ from bisect import bisect_left
 from contextlib import suppress
 
 from lookahead.core.messages import MAX_RESULT
-from lookahead.script.files import notes, raw, trees
+from lookahead.script.files import notes, raw, room, trees
 from lookahead.script.files.contents import RECENT
 from lookahead.script.files.earlier import OPERATION
 
@@ -97,7 +97,8 @@ class Snapshots:
                     with suppress(NotADirectoryError):
                         raw.remove(path)
             for change in changes:
-                self._make(*change)
+                with room.needed(self._recorder):
+                    self._make(*change)
             for _, path, mode, time, _ in reversed(changes):
                 if stat.S_ISDIR(mode):
                     raw.make(path, mode, ())

@@ -1,0 +1,77 @@
+"""Replay writes to scratch files and to rebuilt folders, whose disk may be full though the run's never was.
+
+The script must not get that error, and a file that it has cut short must not pass for replay's version. So the run
+parks, before any real file is touched.
+"""
+
+from __future__ import annotations
+
+import errno
+import posix
+from _io import FileIO
+from _weakref import ref
+from contextlib import contextmanager, suppress
+
+from lookahead.script.files import raw
+
+TYPE_CHECKING = False
+if TYPE_CHECKING:
+    from collections.abc import Callable, Iterator
+    from typing import Any, NoReturn
+
+    from lookahead.script.files.handle import Handle
+    from lookahead.script.files.recorder import Recorder
+
+_FULL = errno.ENOSPC, errno.EDQUOT
+_LEAST = 64 << 10  # With fewer bytes free, a write that passed no hook may have failed.
+
+
+@contextmanager
+def needed(recorder: Recorder) -> Iterator[None]:
+    """Around what the runtime writes in the script's place."""
+    try:
+        yield
+    except OSError as error:
+        if error.errno in _FULL:
+            _park(recorder)
+        raise
+
+
+def check(recorder: Recorder, handle: Handle) -> None:
+    """Call before what the script has written through it is used."""
+    with suppress(OSError):
+        if _is_replayed(recorder, handle) and handle.fds:
+            disk = posix.fstatvfs(handle.fds[0])
+            if disk.f_blocks and (disk.f_bavail if posix.geteuid() else disk.f_bfree) * disk.f_frsize < _LEAST:
+                _park(recorder)
+
+
+def guard(recorder: Recorder, handle: Handle, file: Any, is_on: Callable[[], bool]) -> None:
+    """Put a hook behind each of a raw file's writes, which tells at once, and also of a quota."""
+    if type(file) is not FileIO or not _is_replayed(recorder, handle):
+        return
+    alive: Callable[[], Any] = ref(file)  # One that is not in a cycle yet must not be kept alive.
+    plain = vars(file).get("write") or (lambda data: FileIO.write(alive(), data))
+
+    def write(data: Any, /) -> Any:
+        try:
+            return plain(data)
+        except OSError as error:
+            if error.errno in _FULL and is_on() and _is_replayed(recorder, handle):
+                _park(recorder)
+            raise
+
+    vars(file)["write"] = write
+
+
+def _is_replayed(recorder: Recorder, handle: Handle) -> bool:
+    if not handle.writes or handle.scratch >= 0:
+        return handle.writes
+    earlier = recorder.earlier
+    is_earlier = handle.number >> 32 <= len(earlier.attempts)
+    return handle.is_rebuilt and is_earlier and (handle.number in earlier.closed or recorder.runtime.is_resuming)
+
+
+def _park(recorder: Recorder) -> NoReturn:
+    places = raw.scratch_folder() + " and in the run's folder" * recorder.is_fresh
+    recorder.runtime.ends.park(f"replay has no room for the files that the run wrote. Make room in {places}.", "")
