@@ -7,6 +7,7 @@
 - **Fix:** If the folder has such a file as the run starts, the runtime's modules of those names are kept aside, and change places with the
   script's during the runtime's own imports (`script/namesakes.py`). Importing everything in advance was the other way, but the
   runtime can come to need about sixty standard modules. A standard module that the runtime loaded first keeps the standard
-  namesake, so it may work where under Python it would have failed.
+  namesake, so it may work where under Python it would have failed. `resume`, `verify` and `python -m lookahead` also began with
+  the working folder on `sys.path`, and now take it off.
 - **Test:** `tests/script/test_like_python.py`.
 - **Cost:** One listing of the script's folder. With such a file, each import statement makes one more call.

@@ -104,4 +104,6 @@ def _parse(words: list[str], flags: dict[str, int]) -> tuple[str, list[str], dic
 
 
 if __name__ == "__main__":
+    if not sys.flags.safe_path and sys.path[0] != os.path.dirname(os.path.dirname(__file__)):
+        sys.path[0] = os.devnull  # `-m` has put the working folder there, whose files may hide standard modules.
     main()

@@ -196,6 +196,16 @@ def test_the_runtime_runs_no_file_beside_the_script_that_is_named_like_a_standar
     assert not (tmp_path / "ran").exists()
 
 
+def test_nor_does_a_resume_or_a_verify_in_the_scripts_folder(attempts):
+    attempts.write("print('before')\ncrash()\nprint('after')")
+    for name in "mmap", "select", "json", "sqlite3":
+        (attempts.cwd / f"{name}.py").write_text("raise SystemExit('a namesake has run')")
+    attempts.crash()
+    for command in ("resume", "r", "--wait"), ("verify", "r"):
+        outcome = attempts.cli(*command)
+        assert outcome.code == 0, outcome.stdout + outcome.stderr
+
+
 def test_a_namesake_puts_no_frame_under_the_scripts_imports(scripts):
     scripts.write("", "token.py"), scripts.write("import sys\nprint(sys._getframe(1).f_code.co_filename)", "helper.py")
     source = "try:\n    import helper, missing\nexcept ImportError as error:\n    print(error.__traceback__.tb_next)"

@@ -17,12 +17,12 @@ from contextlib import suppress
 
 from lookahead.core import vault
 from lookahead.core.settings import run_folder
-from lookahead.local.launch import launch
+from lookahead.local.launch import WITHOUT_FOLDER, launch
 from lookahead.script.inputs import stdin
 from lookahead.script.journal import logs
 from lookahead.store.sqlite import read_launch
 
-_SCRIPT = "from lookahead.local.again import become_script; become_script()"
+_SCRIPT = WITHOUT_FOLDER + "from lookahead.local.again import become_script; become_script()"
 _POLL_SECONDS = 0.02
 
 

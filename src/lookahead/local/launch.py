@@ -25,6 +25,8 @@ if TYPE_CHECKING:
     from typing import NoReturn
 
 _LAUNCH_VERSION = 1
+WITHOUT_FOLDER = "import os, sys\nif not sys.flags.safe_path: sys.path[0] = os.devnull\n"
+"""Begins a `python -c` that becomes a script, so that the runtime imports nothing from the working folder."""
 
 
 def launch(script: str, args: Sequence[str], settings: Settings, is_again: bool = False) -> NoReturn:
