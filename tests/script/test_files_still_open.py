@@ -71,7 +71,7 @@ def test_an_edit_just_after_a_burst_of_changes_is_not_taken_for_the_runs_own(tmp
 
 
 @pytest.mark.xfail(reason="destructors run after the record has ended")
-def test_what_a_globals_destructor_appends_is_not_appended_again(attempts):
+def test_what_a_globals_destructor_appends_as_the_script_fails_is_not_appended_again(attempts):
     source = """
 class Saver:
     def __del__(self, open=open):
@@ -79,7 +79,8 @@ class Saver:
             file.write("row")
 
 saver = Saver()
+assert "FAIL" not in os.environ
 """
     attempts.write(source)
-    attempts.run(), attempts.run()
+    attempts.run(env={"FAIL": ""}), attempts.run()
     assert (attempts.cwd / "out").read_text() == "row"

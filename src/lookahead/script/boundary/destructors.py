@@ -1,24 +1,61 @@
-"""Destructors run as the interpreter exits, after the record has ended. What they send, they must not send twice."""
+"""Destructors run as the interpreter exits, after the record has ended. They must not send or append twice."""
 
 from __future__ import annotations
 
+import gc
 import posix
 import sys
+from types import FunctionType, ModuleType
 
+from lookahead.core.copies import identity
 from lookahead.script.boundary.fence.fence import EVENTS
 from lookahead.script.boundary.fence.verbs import PROCESS, SOCKET
 from lookahead.script.journal.trail import Input
+from lookahead.script.origin import is_users
 
 TYPE_CHECKING = False
 if TYPE_CHECKING:
+    from typing import Any
+
     from lookahead.script.interfaces import Runtime
 
 _EXITED = "exited"
-_NOTICE = b"lookahead: the run has ended before, so what a destructor sends as the script exits is left out.\n"
+_NOTICE = b"lookahead: the run has ended before, so what a destructor sends or appends at exit is left out.\n"
+
+
+def are_defined() -> bool:
+    """Whether any class has a `__del__` that the user wrote."""
+    pending, seen = [object], {identity(object)}
+    while pending:
+        destructor = vars(kind := pending.pop()).get("__del__")
+        if type(destructor) is FunctionType and is_users(destructor.__code__.co_filename):
+            return True
+        new = [one for one in type.__subclasses__(kind) if identity(one) not in seen]
+        pending += new
+        seen.update(map(identity, new))
+    return False
+
+
+def run(runtime: Runtime) -> None:
+    """One may wait for a child. Python would run it only after freezing the threads that serve its pipes."""
+    runtime.let_go()
+    sys.last_traceback = None
+    errors = [getattr(sys, "last_value", None)]  # It has been shown, and its frames hold the script's globals.
+    while errors:
+        if (error := errors.pop()) is not None and error.__traceback__:
+            error.__traceback__ = None
+            errors += error.__context__, error.__cause__
+            errors += error.exceptions if isinstance(error, BaseExceptionGroup) else ()
+    names = [name for name in ("__main__", "__mp_main__") if name in sys.modules]  # The second is multiprocessing's.
+    sys.modules.update(dict.fromkeys(names, ModuleType("__main__")))
+    gc.collect()
 
 
 def guard(runtime: Runtime, code: int) -> None:
-    """Call as the record ends. If an earlier attempt ended just here, this one exits at a destructor's first send."""
+    """Call as the record ends. If an earlier attempt ended just here, this one exits at a destructor's first send.
+
+    So it does as one opens a file for appending, but not after a failure or on a cluster, where files may be made anew.
+    """
     earlier, place = runtime.root.earlier, (code, runtime.steps)
     has_exited = earlier and place in map(tuple, earlier.inputs.get((-1, _EXITED), ()))
     if not (has_exited or runtime.files.recorder.is_trial):
@@ -26,9 +63,10 @@ def guard(runtime: Runtime, code: int) -> None:
     # Modules are being cleared by then, so the hook has all that it needs in its closure.
     sends = {event for event, kind in EVENTS.items() if kind in (SOCKET, PROCESS)}
     streams, write, leave, notice = (sys.stdout, sys.stderr), posix.write, posix._exit, _NOTICE
+    appending = posix.O_APPEND if runtime.local and not (code or runtime.files.recorder.is_trial) else 0
 
-    def hear(event: str, args: object) -> None:
-        if event in sends:
+    def hear(event: str, args: Any) -> None:
+        if event in sends or (event == "open" and args[2] & appending):
             try:
                 write(2, notice)
                 for stream in streams:

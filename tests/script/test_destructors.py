@@ -1,0 +1,49 @@
+"""Destructors of the script's globals, which Python runs as it exits."""
+
+import pytest
+
+HELPER = """
+from subprocess import PIPE, Popen
+
+class Helper:
+    def __del__(self, write=os.write):
+        self.child.stdin.close(), write(1, self.child.stdout.read()), self.child.wait()
+
+def fail():
+    try:
+        {}[1]
+    except KeyError:
+        raise ValueError
+
+signal.signal(signal.SIGINT, signal.default_int_handler)
+helper = Helper()
+helper.child = Popen(["sh", "-c", "cat; echo bye"], stdin=PIPE, stdout=PIPE)
+"""
+SAVER = """
+class Saver:
+    def __del__(self, open=open):
+        with open("out", MODE) as file:
+            file.write("row")
+
+saver = Saver()
+"""
+
+
+@pytest.mark.parametrize("end, code", [("sys.exit(3)", 3), ("fail()", 1), ("signal.raise_signal(signal.SIGINT)", -2)])
+def test_one_may_wait_for_its_child_though_the_script_has_failed(attempts, end, code):
+    attempts.write(HELPER + end)
+    outcome = attempts.run()
+    assert (outcome.code, outcome.stdout) == (code, "bye\n")
+
+
+@pytest.mark.parametrize("mode", "aw")
+def test_a_finished_run_leaves_its_file_as_it_was(attempts, mode):
+    attempts.write(SAVER.replace("MODE", repr(mode)))
+    attempts.finish(), attempts.finish()
+    assert (attempts.cwd / "out").read_text() == "row"
+
+
+def test_a_failed_run_that_makes_its_file_anew_keeps_the_destructors_row(attempts):
+    attempts.write(SAVER.replace("MODE", "'a'") + "(f := open('out', 'w')).write('head '), f.flush()\nsys.exit(2)")
+    attempts.run(), attempts.run()
+    assert (attempts.cwd / "out").read_text() == "head row"
