@@ -3,6 +3,8 @@
 import fcntl
 import gzip
 import os
+import shutil
+import signal
 import subprocess
 from contextlib import closing, suppress
 from pathlib import Path
@@ -170,6 +172,42 @@ def test_after_a_restore_no_submit_is_taken_before_every_gateway_has_told_its_id
         assert client.run(script, [str(marks)], run_id="later").code == 75
         assert client.run(script, [str(tmp_path / "other")], run_id="new").code == 0
     assert marks.read_text() == "ran\n"
+
+
+def test_a_script_that_outlives_a_restore_leaves_no_side_effect_to_be_sent_again(replicas, scripts, tmp_path):
+    source = """
+        import os, sys, time
+        from urllib.request import Request, urlopen
+        def pause(word):
+            print(word, flush=True)
+            while not os.path.exists(f"{sys.argv[1]}/{word}"):
+                time.sleep(0.1)
+        pause("before")
+        urlopen(Request(sys.argv[2], b"{}", {"Authorization": "Bearer outlives", "Content-Type": "application/json"}))
+        pause("after")
+        pause("adopted")
+    """
+    flags = "--gateways=1", "--runners=1", "--postgres", replicas.conninfo(database := replicas.new_database())
+    with running_cluster(tmp_path / "cluster", *flags) as cluster:
+        client, file = Client(cluster.config), tmp_path / "store.backup"
+        client.submit(scripts.write(source), [str(tmp_path), f"{scripts.sim.url}/tools/notify"], run_id="r")
+        wait_until(lambda: b"before" in client.logs("r")[0])
+        cluster.command("backup", file)
+        (tmp_path / "before").touch()
+        wait_until(lambda: b"after" in client.logs("r")[0])
+        os.killpg(cluster.nodes("gateway")[0]["pid"], signal.SIGKILL)
+        cluster.command("stop", "gateway1")
+        replicas.sql("DROP SCHEMA lookahead CASCADE", database)
+        shutil.rmtree(cluster.dir / "data/gateway1")
+        cluster.command("restore", file)
+        replicas.sql("UPDATE runs SET state = 'queued', ending = NULL", database)  # A resume that beats the runner.
+        cluster.command("start", "gateway1")
+        (tmp_path / "after").touch()
+        wait_until(lambda: b"adopted" in client.logs("r")[0])
+        client.cancel("r")
+        (tmp_path / "adopted").touch()
+        assert client.wait(client.resume("r").id).code == 75
+    assert len(scripts.sim.log("outlives")) == 1
 
 
 @pytest.mark.xfail(strict=True, reason="only the store and the gateways' disks know which ids came after a backup")

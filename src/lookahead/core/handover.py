@@ -79,6 +79,7 @@ class Rejoined(NamedTuple):
     reading: tuple[str, ...]  # The script has read the start, and waits for the rest.
     restoring: tuple[str, ...]  # The rest comes in a `Restore`.
     left: tuple[str, ...]  # The script has hung up.
+    answered: tuple[str, ...] = ()  # Apart from those, its latest side effects. A store that has gone back lacks some.
 
 
 @record

@@ -8,6 +8,7 @@ from __future__ import annotations
 import asyncio
 import logging
 import time
+from collections.abc import Collection
 from hashlib import sha256
 from typing import Any, NamedTuple
 
@@ -51,6 +52,7 @@ class Attempt:
         self._runner: Runner | None = None
         self._adopting: asyncio.Future[Rejoined | NoScript] | None = None
         self._adopted: Place | None = None
+        self._begun: Collection[str] = ()  # While it adopts, the side effects that the record knows of.
         self._last_need: Need | None = None  # If the script has recorded nothing since.
         self._leaving_since: float | None = None
         self._alone = self._must_leave = False
@@ -113,6 +115,7 @@ class Attempt:
             return None
         run, epoch = self._claim[:2]
         self._adopted, self._adopting = record.places[born], asyncio.get_running_loop().create_future()
+        self._begun = {*record.intents, *record.parts}
         self._join(runner)
         written = len(record.output[1]), len(record.output[2])
         runner.channel.send(Adopt(run, epoch, born, len(record.trail), seal_of(record.trail), written, runner.local))
@@ -162,7 +165,11 @@ class Attempt:
         if adopting is None or adopting.done():
             return
         adopting.set_result(answer)
+        begun, self._begun = self._begun, ()
         if isinstance(answer, Rejoined):
+            for key in answer.answered:
+                if key not in begun:  # A restore has lost it. With an intent and no outcome, a later resume parks.
+                    self.session.recorder.intent(key, lambda: None)
             self.session.held_up_at = time.monotonic()
             self._settle_streams(answer)
         else:
