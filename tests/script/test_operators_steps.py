@@ -232,3 +232,24 @@ def test_a_record_that_has_lost_its_log_repeats_nothing(attempts, server):
     copy.rename(folder)
     outcome = attempts.run()
     assert outcome.code == 75 and "record.db-wal" in outcome.stderr and server.bodies == [b"1", b"2", b"3"]
+
+
+def test_a_job_that_replay_does_not_cancel_can_be_let_run(attempts):
+    """Up to 0.2.0, the cancels that Ctrl-C made were recorded like the script's own."""
+    attempts.write("""
+        import threading
+        from concurrent.futures import ThreadPoolExecutor
+        from lookahead.script.threads import races
+        races._PATIENCE = 0  # The cancel will never come.
+        with ThreadPoolExecutor(1) as pool:
+            pool.submit((gate := threading.Event()).wait)
+            job = pool.submit(tool(note), "job")
+            if os.environ.get("CRASH") is not None:
+                job.cancel()
+            tool(note)("main")
+            crash()
+            gate.set()
+    """)
+    attempts.crash()
+    assert "--not-done" in attempts.park()
+    assert (attempts.settle("--not-done").code, attempts.finish(), attempts.notes()) == (0, "", ["main", "job"])

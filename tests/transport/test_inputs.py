@@ -77,6 +77,20 @@ def test_monotonic_clocks_carry_on_after_a_crash(scripts, shift):
     assert scripts.ahead(path, options=AGAIN, env=_on_another_machine(scripts, 0, shift)).stdout == "True True\n"
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only wall clocks tell how long a run was down")
+def test_a_machine_whose_wall_clock_is_ahead_ends_no_monotonic_deadline(scripts):
+    path = scripts.write("""
+        import os, time
+        deadline = time.monotonic() + 3600
+        print("begun", flush=True)
+        if os.environ.get("CRASH"):
+            os.kill(os.getpid(), 9)
+        print(time.monotonic() < deadline)
+    """)
+    scripts.ahead(path, options=AGAIN, env={"CRASH": "1"})
+    assert scripts.ahead(path, options=AGAIN, env=_on_another_machine(scripts, 7200, 0)).stdout == "begun\nTrue\n"
+
+
 def test_stand_ins_pass_for_the_originals(scripts):
     scripts.same(
         scripts.write("""

@@ -25,6 +25,9 @@ NO_VALUE: Any = ...  # For a settlement.
 TOOL, HTTP, CROSSING, OUTSIDE = "tool", "http", "crossing", "outside"
 """The kinds of step."""
 
+CANCELLED = "cancelled"
+"""Begins the kind of an input that says whether a job was cancelled. Settled as not done, it drops those so far."""
+
 RERUN, SKIP, LOST = "rerun", "skip", "lost"
 """What replay does with a finished step: run it against the record, give its saved outcome, or neither."""
 
