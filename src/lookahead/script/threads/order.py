@@ -21,7 +21,6 @@ if TYPE_CHECKING:
 
     from lookahead.script.journal.past import Past
     from lookahead.script.journal.writer import Journal
-    from lookahead.script.threads.give_ups import GiveUp
     from lookahead.script.threads.strands import Strand, Strands
 
 # Seconds for which the process may stand idle before a wait that does not come is given up: the first, and later ones.
@@ -37,7 +36,8 @@ _LIVE_HOLD, _REPLAYED_HOLD = 0.05, 0.25  # Seconds for which one that has woken 
 
 
 class Order:
-    def __init__(self, past: Past, journal: Journal, strands: Strands, give_up_of: Callable[[str], GiveUp]) -> None:
+    def __init__(self, past: Past, journal: Journal, strands: Strands, give_up_of: Callable[[str], Any]) -> None:
+        """`give_up_of` makes a `give_ups.GiveUp` of the given name."""
         self._journal, self._strands, self._give_up_of = journal, strands, give_up_of
         self.baton, self.consumers = Baton(), Consumers()
         self._due = {wait: strand for wait, (_, strand) in past.wakes.items()} if past.has_threads else {}
