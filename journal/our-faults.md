@@ -31,4 +31,5 @@ still run out. Their retry is caught instead, in `script/boundary/retries.py`.
 | Park it only while the first has no answer, or was given up | Kept. It misses a retry with a new id, and parks equal requests that are meant to overlap. |
 
 The first version skipped the question if the script's waits had all been short, as they are on a thread while a snapshot is wanted.
-It missed 3 retries of 8.
+It missed 3 retries of 8. It also parked a pool of equal requests after any stall, as each worker began its next beside the others'.
+Now a request that has been in flight beside an equal one counts only once the script gives up on it.

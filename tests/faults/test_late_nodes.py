@@ -470,6 +470,9 @@ pool = ThreadPoolExecutor()
 def pay():
     return httpx.post(URL, json={{"text": "pay"}}, headers=HEADERS, timeout=600).status_code
 
+if "{timer}" == "timer":
+    pay = lambda: notify("pay")  # Each try has an id of its own.
+
 def await_stall():
     while posix.access(os.environ["TRACES"] + ".wait", os.F_OK):
         time.sleep(0.05)
@@ -529,6 +532,29 @@ def test_a_retry_parks_if_a_stall_has_run_out_a_timer_that_is_not_held(clustered
     assert "may be a retry" in clustered.stderr and len(clustered.calls()) == 1
     settled = clustered.cli("settle", settlement, "--wait")
     assert (settled.stdout, len(clustered.calls())) == ("200\n", sent), settled.stderr
+
+
+VOTES = """
+from concurrent.futures import ThreadPoolExecutor
+
+def vote(_):
+    return http.post("/tools/notify", json={"text": "vote"}).status_code
+
+with ThreadPoolExecutor(2) as pool:
+    print(sum(pool.map(vote, range(6))))
+"""
+
+
+def test_a_pool_of_equal_side_effects_goes_on_after_a_stall(clustered):
+    gateways = clustered.nodes.named("gateway")
+    clustered.steps("hold", "hold")
+    clustered.start(VOTES)
+    clustered.await_call("vote", 2)
+    clustered.nodes.signal(gateways, signal.SIGSTOP)
+    clustered.scripts.sim.release()
+    time.sleep(2)  # At least as long as counts for a stall.
+    clustered.nodes.signal(gateways, signal.SIGCONT)
+    assert (clustered.finish(), len(clustered.calls())) == ("1200\n", 6)
 
 
 UNNOTED = """

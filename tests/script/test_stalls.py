@@ -74,15 +74,22 @@ def test_a_wait_for_something_other_than_a_call_is_not_drawn_out():
     assert not stalls.outwait(SimpleNamespace(link=link, local=False, detached=False), 1e5, lambda more: True)
 
 
-@pytest.mark.parametrize("first", ["in flight", "given up", "answered", "timed out in a calm", "just sent"])
-def test_an_equal_request_is_taken_for_a_retry_only_if_a_stall_explains_it(runtime, monkeypatch, first):
-    clock, step = Mock(return_value=0.0), SimpleNamespace(asked="pay", key="effect.1.0")
-    monkeypatch.setattr(retries, "_unanswered", {})
-    monkeypatch.setattr(stalls, "_timed_out_at", 9.0 if first == "timed out in a calm" else float("-inf"))
+RETRIES = "in flight", "given up", "in an equal call", "given up in a pool"
+OTHERS = "answered", "timed out in a calm", "just sent", "in the same call", "in a pool"
+
+
+@pytest.mark.parametrize("case", [*RETRIES, *OTHERS])
+def test_an_equal_request_is_taken_for_a_retry_only_if_a_stall_explains_it(runtime, monkeypatch, case):
+    clock = Mock(return_value=1.0)
+    monkeypatch.setattr(retries, "_unanswered", set())
+    monkeypatch.setattr(stalls, "_timed_out_at", 9.0 if case == "timed out in a calm" else float("-inf"))
     for module in retries, stalls:
         monkeypatch.setattr(module, "monotonic", clock)
-    retries.began(step)
-    clock.return_value = 0.5 if first == "just sent" else 10.0
-    if first not in ("in flight", "just sent"):
-        retries.ended(step, is_answered=first == "answered")
-    assert retries.is_owed_to_stall(runtime, step) == (bool(runtime.owed) and first in ("in flight", "given up"))
+    (first := retries.Try("pay", (1, "tool"))).begin()
+    if "pool" in case:
+        retries.Try("pay", None).begin()
+    clock.return_value = 1.5 if case == "just sent" else 10.0
+    if case.startswith(("given up", "answered", "timed out")):
+        first.end(is_answered=case == "answered")
+    second = retries.Try("new id", (1 + ("equal" in case), "tool")) if "call" in case else retries.Try("pay", None)
+    assert second.is_owed_to_stall(runtime) == (bool(runtime.owed) and case in RETRIES)

@@ -121,6 +121,7 @@ class Response:
         self._is_first = True
         self._direct: Exchange | None = None
         self._fetch: Fetch | None = None
+        self._try: retries.Try | None = None
         self._inbox: deque[Any] = deque()
         self._kept = self._repeats = self._size = 0
         self._start: list[Part] | None = None  # Of an answer whose id a follow-up may name.
@@ -155,20 +156,25 @@ class Response:
             self._inbox.append(part)
         else:
             if step.write and not (runtime.local or self._may_repeat or self._request.method in _POLLS):
+                tool = next((body for body in runtime.bodies() if not body.tool.prefetch), None)
+                this = retries.Try(step.asked, (tool.scope.number, tool.asked) if tool else None)
                 if step is self._step:  # Otherwise an operator has asked for it.
-                    self._refuse_retry()
-                retries.began(self._step)
+                    self._refuse_retry(this)
+                with self._lock:
+                    if not self._is_given_up:
+                        self._try = this
+                        this.begin()
             self._ask(call, direct)
             while self._may_repeat and self._inbox and _is_our_fault(self._inbox[0]):
                 self._repeat(call, direct)
 
-    def _refuse_retry(self) -> None:
+    def _refuse_retry(self, this: retries.Try) -> None:
         runtime, kind = self._runtime, f"retry {self._step.key}"
         if self._is_replayed:
             is_retry = bool(runtime.root.earlier and runtime.root.earlier.inputs.get((-1, kind)))
         else:
             try:
-                is_retry = retries.is_owed_to_stall(runtime, self._step)
+                is_retry = this.is_owed_to_stall(runtime)
             except BaseException:
                 self._end_unsent()
                 raise
@@ -209,7 +215,8 @@ class Response:
             self._end()
             self._is_passing = framing.is_cut_for_size(part)
         if self._is_first:
-            retries.ended(self._step, is_answered=True)
+            if self._try:
+                self._try.end(is_answered=True)
             self._keep_the_time()
         self._size += len(part.data)
         if runtime.order.has_others or origin.other_threads():
@@ -260,7 +267,8 @@ class Response:
         if runtime.detached:
             return
         with self._lock:
-            retries.ended(self._step, is_answered=False)
+            if self._try:
+                self._try.end(is_answered=False)
             if self._is_needed:
                 runtime.link.send(Leave(key))
                 self._end()

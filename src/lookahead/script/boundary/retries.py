@@ -1,7 +1,8 @@
 """A side effect that a cluster's script may be sending again only because the cluster held its first try up.
 
 Most timers are held through a stall: see `stalls`. A deadline by the clock cannot be, nor a timer of a kind that is
-unknown here. What they lead to can be seen, though: an equal request, while the script has had no answer to the first.
+unknown here. What they lead to can be seen, though: an equal request, or one in an equal call of a tool, while the
+script has had no answer to the first.
 """
 
 from __future__ import annotations
@@ -17,39 +18,48 @@ if TYPE_CHECKING:
 _BACK_OFF = 120.0  # The longest between giving up on a request and a retry of it.
 _PATIENCE = 120.0
 
-# By the key of each request that has no answer: its digest, when it began, and when the script gave up on it.
-_unanswered: dict[str, tuple[str, float, float | None]] = {}
+_unanswered: set[Try] = set()
 
 
-def began(step: Any) -> None:
-    _unanswered[step.key] = step.asked, monotonic(), None
+class Try:
+    """One request."""
 
+    def __init__(self, asked: str, tool: tuple[int, str] | None) -> None:
+        """`tool` is the call of a side-effect tool that makes it: its number, and what it was asked."""
+        self._asked, self._tool = asked, tool
+        self._began = self._left = 0.0  # The second is when the script gave up on it.
+        self._has_company = False  # The script has it in flight beside an equal one, and no stall explains that.
 
-def ended(step: Any, is_answered: bool) -> None:
-    if known := _unanswered.get(step.key):
-        asked, start, left = known[0], known[1], known[2] or monotonic()
-        if is_answered or left - start < stalls.SHORTEST_STALL:
-            _unanswered.pop(step.key, None)
-        else:
-            _unanswered[step.key] = asked, start, left
+    def is_owed_to_stall(self, runtime: Any) -> bool:
+        """Whether the run was held up after an equal request began that has no answer. It waits out any stall.
 
+        If so, it also waits for the tries that are still wanted. One that has not left yet would go on the resume,
+        after an operator has looked for its effect.
+        """
+        now = monotonic()
+        _unanswered.difference_update([one for one in _unanswered.copy() if one._left and now - one._left > _BACK_OFF])
+        earlier = [one for one in self._equals() if one._left or not one._has_company]
+        seconds = now - min((one._began for one in earlier), default=now)
+        if seconds < stalls.SHORTEST_STALL or not stalls.was_held_up(runtime, seconds):
+            return False
+        runtime.link.wait(lambda: all(one._left or one not in _unanswered for one in earlier), monotonic() + _PATIENCE)
+        return True
 
-def is_owed_to_stall(runtime: Any, step: Any) -> bool:
-    """Whether the run was held up after an equal request began that has no answer. It waits out any stall.
+    def begin(self) -> None:
+        self._began = monotonic()
+        _unanswered.add(self)
+        for other in self._equals():
+            if not other._left:
+                self._has_company = other._has_company = True
 
-    If so, it also waits for the tries that are still wanted. One that has not left yet would go on the resume, after
-    an operator has looked for its effect.
-    """
-    now = monotonic()
-    for key, (_, _, left) in _unanswered.copy().items():
-        if left and now - left > _BACK_OFF:
-            _unanswered.pop(key, None)
-    oldest = min((start for start, _ in _tries(step)), default=now)
-    if now - oldest < stalls.SHORTEST_STALL or not stalls.was_held_up(runtime, now - oldest):
-        return False
-    runtime.link.wait(lambda: all(left for _, left in _tries(step)), monotonic() + _PATIENCE)
-    return True
+    def end(self, is_answered: bool) -> None:
+        self._left = self._left or monotonic()
+        if is_answered or self._left - self._began < stalls.SHORTEST_STALL:
+            _unanswered.discard(self)
 
+    def _equals(self) -> list[Try]:
+        return [other for other in _unanswered.copy() if other is not self and self._is_like(other)]
 
-def _tries(step: Any) -> list[tuple[float, float | None]]:
-    return [(start, left) for asked, start, left in _unanswered.copy().values() if asked == step.asked]
+    def _is_like(self, other: Try) -> bool:
+        ours, theirs = self._tool, other._tool
+        return self._asked == other._asked or bool(ours and theirs and ours[0] != theirs[0] and ours[1] == theirs[1])
