@@ -77,6 +77,20 @@ async def test_a_step_that_needs_a_stop_waits_for_older_gateways_and_shuts_them_
             pass
 
 
+@pytest.mark.parametrize("is_new", [True, False])
+async def test_a_publication_of_all_tables_stops_no_gateway(replicas, is_new):
+    database = replicas.new_database()
+    if not is_new:
+        async with joined(replicas.conninfo(database)):
+            pass
+    replicas.sql("CREATE PUBLICATION everything FOR ALL TABLES", database)
+    async with asyncio.timeout(120), joined(replicas.conninfo(database), "b") as store:
+        await store.queue.submit("run", JOB, {}, take=True)
+    keyless = "relreplident = 'd' AND NOT EXISTS (SELECT FROM pg_index WHERE indrelid = oid AND indisprimary)"
+    tables = "pg_class WHERE relnamespace = 'lookahead'::regnamespace AND relkind = 'r'"
+    assert not replicas.sql(f"SELECT relname FROM {tables} AND {keyless}", database)
+
+
 def test_an_older_local_record_is_read_unchanged_and_upgraded_by_its_next_attempt(tmp_path, monkeypatch):
     def version():
         with contextlib.closing(sqlite3.connect(Path(run_folder("run"), "record.db"))) as db:

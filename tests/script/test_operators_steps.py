@@ -253,3 +253,23 @@ def test_a_job_that_replay_does_not_cancel_can_be_let_run(attempts):
     attempts.crash()
     assert "--not-done" in attempts.park()
     assert (attempts.settle("--not-done").code, attempts.finish(), attempts.notes()) == (0, "", ["main", "job"])
+
+
+@pytest.mark.parametrize("room_returns", [True, False])
+def test_a_resume_loses_no_output_unsaid_to_a_full_disk(attempts, room_returns):
+    attempts.write(f"""
+        import resource, time
+        tool(note)("begun")
+        crash()
+        copier, unlimited = int(open("/proc/self/stat").read().split()[3]), resource.RLIM_INFINITY
+        resource.prlimit(copier, resource.RLIMIT_FSIZE, (20, unlimited))
+        os.write(1, b"first" * 20)
+        if {room_returns}:
+            time.sleep(1)
+            resource.prlimit(copier, resource.RLIMIT_FSIZE, (unlimited, unlimited))
+        os.write(1, b"last")
+    """)
+    attempts.crash()
+    outcome = attempts.cli("resume", "--wait", "r")
+    assert (outcome.code, outcome.stdout) == ((0, "first" * 20 + "last") if room_returns else (2, ""))
+    assert room_returns or "could not be kept" in outcome.stderr

@@ -7,6 +7,9 @@ import sys
 
 import pytest
 
+from lookahead.core import vault
+from lookahead.script.journal import trail
+
 AGAIN = ["--run-id", "again"]
 
 EVERY_INPUT = """
@@ -89,6 +92,14 @@ def test_a_machine_whose_wall_clock_is_ahead_ends_no_monotonic_deadline(scripts)
     """)
     scripts.ahead(path, options=AGAIN, env={"CRASH": "1"})
     assert scripts.ahead(path, options=AGAIN, env=_on_another_machine(scripts, 7200, 0)).stdout == "begun\nTrue\n"
+
+
+def test_clock_gettime_takes_no_reading_from_a_record_of_the_last_release(scripts):
+    path = scripts.write("import time\ntime.clock_gettime(time.CLOCK_MONOTONIC)\nprint(time.monotonic_ns())")
+    entries = trail.Start(2, bytes(32), "1", "/"), trail.Input(0, 0, "clock.monotonic", 7), trail.Observed()
+    (folder := scripts.state / "runs/again").mkdir(parents=True)
+    (folder / "trail").write_bytes(b"".join(vault.frame(trail.encode(entry)) for entry in entries))
+    assert scripts.ahead(path, options=AGAIN, cwd="/").stdout == "7\n"
 
 
 def test_stand_ins_pass_for_the_originals(scripts):

@@ -93,6 +93,11 @@ class Local:
             now = self.run(run)
             is_over = now.state not in ACTIVE and not _is_being_written(run)
             yield from _news(readers)
+            if is_over and _file(run, logs.CUT).exists() and _file(run, logs.WHOLE).exists():
+                raise Conflict(
+                    f"run {run} is {now.state}, but the end of its output could not be kept in {run_folder(run)}: "
+                    f"make room there, and see all of it with `lookahead run --run-id {run} SCRIPT`"
+                )
             if is_over:
                 yield now
                 return

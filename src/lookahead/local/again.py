@@ -14,8 +14,10 @@ import select
 import subprocess
 import sys
 from contextlib import suppress
+from pathlib import Path
 
 from lookahead.core import vault
+from lookahead.core.polling import holds_within
 from lookahead.core.settings import run_folder
 from lookahead.local.launch import WITHOUT_FOLDER, launch
 from lookahead.script.inputs import stdin
@@ -23,7 +25,7 @@ from lookahead.script.journal import logs
 from lookahead.store.sqlite import read_launch
 
 _SCRIPT = WITHOUT_FOLDER + "from lookahead.local.again import become_script; become_script()"
-_POLL_SECONDS = 0.02
+_POLL_SECONDS, _FULL_SECONDS = 0.02, 20.0
 
 
 def become_script() -> None:
@@ -41,22 +43,38 @@ def become_script() -> None:
     launch(script, args, settings, is_again=True)
 
 
+def _keep(log: int, data: bytes) -> bool:
+    """If the disk is full, the script's output waits for a while."""
+    end = os.lseek(log, 0, os.SEEK_CUR)
+
+    def is_written() -> bool:
+        with suppress(OSError):
+            os.lseek(log, end, os.SEEK_SET)
+            vault.append(log, vault.current(), data)  # It covers the part that an earlier try has left.
+            return True
+        return False
+
+    return holds_within(_FULL_SECONDS, is_written)
+
+
 def main(run: str) -> int:
     """The log stays locked until it has all that the script printed."""
     path = os.path.join(run_folder(run), logs.WHOLE)
     with open(os.open(f"{path}.new", os.O_WRONLY | os.O_CREAT | os.O_TRUNC, 0o600), "wb", buffering=0) as log:
         fcntl.flock(log, fcntl.LOCK_EX)
+        (cut := Path(path).with_name(logs.CUT)).unlink(missing_ok=True)
         os.replace(f"{path}.new", path)
         script = subprocess.Popen([sys.executable, "-c", _SCRIPT, run], stdout=subprocess.PIPE, bufsize=0)
         assert script.stdout
-        is_over = False
+        is_over, is_whole = False, True
         while not is_over:
             is_over = script.poll() is not None
             if select.select([script.stdout], [], [], 0 if is_over else _POLL_SECONDS)[0]:
                 if not (data := script.stdout.read(1 << 20)):  # One read empties a pipe.
                     break
-                with suppress(OSError):  # A full disk stops the run by itself.
-                    vault.append(log.fileno(), vault.current(), data)
+                if is_whole and not (is_whole := _keep(log.fileno(), data)):
+                    with suppress(OSError):
+                        cut.touch(0o600)
     while script.stdout.read(1 << 16):  # A process that the script left running must not die of a broken pipe.
         pass
     return script.wait()

@@ -25,6 +25,13 @@ _BEGIN = f"""
         SELECT coalesce((to_jsonb(v) ->> 'applied')::int, 1) INTO had FROM lookahead.version v;
     END IF;
 """
+# The table has no key, so a publication would refuse every update. This locks out its readers, so only then is it done.
+_PUBLISHABLE = """
+    IF EXISTS (SELECT FROM pg_publication_tables WHERE (schemaname, tablename) = ('lookahead', 'version'))
+        AND (SELECT relreplident FROM pg_class WHERE oid = 'lookahead.version'::regclass) = 'd' THEN
+        ALTER TABLE version REPLICA IDENTITY FULL;
+    END IF;
+"""
 # A gateway that has no session may only be cut off, so it is marked dead, which also queues its runs.
 _SHUT_OUT = f"""
     IF had > 0 THEN
@@ -86,7 +93,7 @@ def _program(steps: Sequence[str]) -> str:
         body = f"EXECUTE $step${step}\n$step$;"
         if step.startswith(migrations.NEEDS_A_STOP):
             body = f"{_SHUT_OUT} {body} UPDATE version SET version = {number};"
-        parts.append(f"IF had < {number} THEN {body} END IF;")
+        parts.append(f"IF had < {number} THEN {body} END IF; {_PUBLISHABLE * (number == 1)}")
     parts.append(f"UPDATE version SET applied = {len(steps)} WHERE applied < {len(steps)};")
     block = "\n".join(parts)
     return f"SET LOCAL statement_timeout = 0; DO $do$ DECLARE had int := 0; running text; BEGIN {block} END $do$"

@@ -13,6 +13,7 @@ if TYPE_CHECKING:
 
 NAMES = {1: "stdout.log", 2: "stderr.log"}
 WHOLE = "stdout.whole"  # Stands for the first, after `resume`: see `local.again`.
+CUT = "stdout.cut"  # An empty file, which says that the end of that one could not be written.
 _IN_CLEAR = {1: "stdout", 2: "stderr"}  # Of releases up to 0.2.0.
 FINISHED = "finished"  # A folder with the logs of the last attempt that came to its end.
 _PIECE = 1 << 20
