@@ -38,6 +38,12 @@ CASES = {
     "a merge by a rename": (PART, MERGE.replace("out", "new") + ', os.replace("new", "out")', 0),
     "a rename of an open file": ("held.write(n)", 'held.close(), os.replace("held", "out")', 75),
     "a rename": ("add(n)", 'os.replace("log", "out")', 75),
+    "a commit of earlier statements": (
+        'db.in_transaction or db.execute("begin"), db.execute("insert into parts values (?)", n)',
+        'db.commit(), Path("out").write_text("".join(n for (n,) in db.execute("select n from parts")))',
+        0,
+    ),
+    "a statement in a transaction": ("pass", 'db.execute("begin"), db.execute("delete from parts"), db.commit()', 75),
     "a commit": ('db.execute("insert into parts values (?)", n)', 'db.execute("delete from parts")', 75),
 }
 

@@ -315,6 +315,34 @@ print(*db.execute("select item from jobs where done is null"))
     assert attempts.finish() == "(0,) (1,) (2,) (3,)\n"
 
 
+@pytest.mark.parametrize(("between", "code"), [("pass", 0), ("other_writer()", 75)])
+def test_a_clean_up_on_several_connections_is_taken_back_unless_another_has_come_between(attempts, between, code):
+    source = f"""
+import threading
+
+def add(item):
+    with sqlite3.connect("jobs.db") as own:
+        own.execute("insert into jobs (item) values (?)", [item])
+
+def other_writer():
+    (thread := threading.Thread(target=lambda: _sqlite3.connect("jobs.db").executescript("delete from jobs"))).start()
+    thread.join()
+
+import _sqlite3
+signal.signal(signal.SIGINT, signal.default_int_handler)
+try:
+    pause(), "STOP" in os.environ and signal.raise_signal(signal.SIGINT), pause()
+finally:
+    add("one")
+    {between}
+    add("two")
+print(*db.execute("select item from jobs where done is null"))
+"""
+    attempts.write(HEAD + source)
+    assert "KeyboardInterrupt" in attempts.run(env={"STOP": ""}).stderr
+    assert attempts.run()[:2] == (code, "" if code else "('one',) ('two',)\n")
+
+
 def test_a_loop_over_groups_parks_rather_than_show_its_own_updates(attempts):
     attempts.write(HEAD + each('"select item, sum(done) from jobs group by item"', '"update jobs set done = done + 1"'))
     attempts.crash()

@@ -48,6 +48,7 @@ class CleanUp:
         self._error: tuple[int, type] | None = None  # The exception itself would keep the script's frames alive.
         self._after: dict[str, tuple[int, ...] | None] = {}  # How each path was left. None while it is being changed.
         self._databases: dict[str, object] = {}  # By path: what told of others' commits when it was copied.
+        self._committed: dict[str, bytes | None] = {}  # By path: its rows after the last commit.
         self.appended: dict[str, int] = {}  # By path: the size that it has if nobody else has added to it.
 
     def hear(self, has_raised: bool) -> None:
@@ -139,6 +140,8 @@ class CleanUp:
                 finally:
                     posix.close(other)
                     posix.close(fd)
+        elif others != self._databases[path] and (rows := _rows(path)) and rows == self._committed.get(path):
+            self._databases[path] = others  # This is another connection, and nobody has come between.
         self._recorder.add(notes.UNDO, COMMITTED, path, 0, transaction, name, 0, size)
         return self._recorder.add(notes.AFTER, path, None)
 
@@ -149,7 +152,7 @@ class CleanUp:
 
     def after_commit(self, path: str, others: Callable[[], object]) -> None:
         if path in self._databases:
-            rows = _rows(path)
+            rows = self._committed[path] = _rows(path)
             self._recorder.add(notes.AFTER, path, rows) if others() == self._databases[path] else self._give_up(path)
 
     def finish(self, code: int) -> None:
@@ -171,6 +174,7 @@ class CleanUp:
             self._after.clear()
             self.appended.clear()
             self._databases.clear()
+            self._committed.clear()
         self._recorder.add(notes.UNWINDING, why)
         self._why, self._recorder.is_cleaning_up = why, bool(why)
 

@@ -5,6 +5,8 @@ Its notes are not tied to its steps, so they would still match once it has made 
 
 from __future__ import annotations
 
+from zlib import crc32
+
 from lookahead.script.files import notes
 from lookahead.script.files.earlier import OPERATION, PATH
 
@@ -12,6 +14,8 @@ TYPE_CHECKING = False
 if TYPE_CHECKING:
     from lookahead.script.files.earlier import Answer, Key
     from lookahead.script.files.recorder import Recorder
+
+_COMMITS = crc32(b"commit"), crc32(b"COMMIT")
 
 
 class LastWords:
@@ -23,7 +27,7 @@ class LastWords:
     def go_on(self) -> None:
         """The caller begins a step or a change that the record lacks. From here on it looks at files anew.
 
-        What it writes to them is compared. What a commit did depends on the rows that were there, so that parks.
+        What it writes to them is compared. What a statement did depends on the rows that were there, so that parks.
         """
         recorder, earlier = self._recorder, self._earlier
         if not earlier.late or recorder.is_trial:
@@ -33,15 +37,16 @@ class LastWords:
         with recorder.lock, recorder.quiet:
             self._gone_on.add(strand)
             keys = earlier.late.pop(strand)
-            for key in [key for key in keys if key[OPERATION] == "sql"]:
-                if any(one.is_late and one.is_change and not one.errno for one in earlier.answers[key]):
-                    path = recorder.full(key[PATH])
-                    recorder.refuse(f"go on with more work than the run had done when it stopped and wrote to {path}")
+            left = [(key, one) for key in keys for one in earlier.answers[key] if one.is_late and not one.errno]
+            written = {key[PATH] for key, one in left if key[OPERATION] == "sql" and _is_write(key, one)}
+            written &= {key[PATH] for key, one in left if key[OPERATION] == "sql" and one.is_change}
+            for path in map(recorder.full, sorted(written)):
+                recorder.refuse(f"go on with more work than the run had done when it stopped and wrote to {path}")
             for key in keys:
-                answers = earlier.answers[key]
+                answers, is_redone = earlier.answers[key], key[OPERATION] == "sql" and key[PATH] in written
                 if key[OPERATION] == "open" and answers and all(one.value and not one.value[2] for one in answers):
                     self._whole.add(key[PATH])
-                while answers and answers[-1].is_late and (key[OPERATION] == "sql" or not answers[-1].is_change):
+                while answers and answers[-1].is_late and (is_redone or not answers[-1].is_change):
                     earlier.void(key)
                     recorder.add(notes.VOID, key)
 
@@ -54,3 +59,8 @@ class LastWords:
         self._recorder.refuse(f"{key[OPERATION]} {path} again, as the run did when it stopped")
         self._recorder.add(notes.VOID, key)
         return None
+
+
+def _is_write(key: Key, answer: Answer) -> bool:
+    """Of a statement. A commit of earlier ones is none. One in a transaction has the times between which it wrote."""
+    return key[-1] not in _COMMITS if answer.is_change else bool(answer.value[7:-1] and answer.value[7])
