@@ -535,9 +535,12 @@ def test_a_retry_parks_if_a_stall_has_run_out_a_timer_that_is_not_held(clustered
 
 
 VOTES = """
+import time
 from concurrent.futures import ThreadPoolExecutor
 
-def vote(_):
+def vote(number):
+    while number > 1 and not posix.access(os.environ["TRACES"] + ".go", os.F_OK):
+        time.sleep(0.05)
     return http.post("/tools/notify", json={"text": "vote"}).status_code
 
 with ThreadPoolExecutor(2) as pool:
@@ -547,13 +550,15 @@ with ThreadPoolExecutor(2) as pool:
 
 def test_a_pool_of_equal_side_effects_goes_on_after_a_stall(clustered):
     gateways = clustered.nodes.named("gateway")
-    clustered.steps("hold", "hold")
+    clustered.steps("hold")
     clustered.start(VOTES)
     clustered.await_call("vote", 2)
     clustered.nodes.signal(gateways, signal.SIGSTOP)
-    clustered.scripts.sim.release()
     time.sleep(2)  # At least as long as counts for a stall.
     clustered.nodes.signal(gateways, signal.SIGCONT)
+    clustered.traces.with_name("traces.txt.go").touch()
+    wait_until(lambda: len(clustered.calls()) > 2, 100)
+    clustered.scripts.sim.release()
     assert (clustered.finish(), len(clustered.calls())) == ("1200\n", 6)
 
 
