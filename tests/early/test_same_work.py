@@ -182,5 +182,6 @@ def test_the_key_of_a_tool_that_connects_covers_its_drivers_table_of_types(monke
 
 def test_a_file_in_memory_can_be_made_where_os_has_no_function_for_it():
     """As in conda's builds of Python."""
-    source = "import os; del os.memfd_create; import lookahead.core.memory_files as m; os.write(m.create('a'), b'b')"
+    source = "import os; vars(os).pop('memfd_create', 0); import lookahead.core.memory_files as m\n"
+    source += "os.write(m.create('a'), b'b')"
     subprocess.run([sys.executable, "-c", source], check=True)

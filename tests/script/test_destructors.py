@@ -1,5 +1,7 @@
 """Destructors of the script's globals, which Python runs as it exits."""
 
+import gzip
+
 import pytest
 
 HELPER = """
@@ -47,3 +49,26 @@ def test_a_failed_run_that_makes_its_file_anew_keeps_the_destructors_row(attempt
     attempts.write(SAVER.replace("MODE", "'a'") + "(f := open('out', 'w')).write('head '), f.flush()\nsys.exit(2)")
     attempts.run(), attempts.run()
     assert (attempts.cwd / "out").read_text() == "head row"
+
+
+IDLE = "import subprocess\nchild = subprocess.Popen(['cat'], stdin=-1, stdout=-3, stderr=-3)\n"
+
+
+@pytest.mark.parametrize("code", [0, 1])
+@pytest.mark.parametrize("opener", [open, gzip.open])
+def test_a_file_that_is_left_open_beside_a_child_is_written(attempts, opener, code):
+    head = "import gzip\nclass Thing:\n    def __del__(self): pass\n"
+    name = "open" if opener is open else "gzip.open"
+    attempts.write(f"{head}{IDLE}tool(int)()\nout = {name}('out', 'wt')\nout.write('row')\nsys.exit({code})")
+    assert attempts.run().code == code
+    with opener(attempts.cwd / "out", "rt") as file:
+        assert file.read() == "row"
+
+
+def test_one_that_ends_a_child_does_not_make_a_failure_final(attempts):
+    server = "class Server:\n    def __del__(self): self.child.kill(), self.child.wait()\n"
+    attempts.write(f"{server}{IDLE}(server := Server()).child = child\nopen('config').close()\nprint('done')")
+    assert attempts.run().code == 1
+    (attempts.cwd / "config").touch()
+    attempts.park()
+    assert attempts.settle("--not-done").stdout == "done\n"

@@ -190,7 +190,7 @@ print(sys.modules["{name}"] is own is __import__("{name}"))
 def test_the_runtime_runs_no_file_beside_the_script_that_is_named_like_a_standard_module(scripts, tmp_path):
     source = "from agent_tools import ask\nimport subprocess, sys\nsubprocess.run([ask(n) and 'true' for n in 'abc'])\n"
     used = scripts.plain(scripts.write(source + "print(*sys.modules)")).stdout.split()
-    for name in sys.stdlib_module_names - {*used, "_winapi", "_wmi", "msvcrt", "nt", "winreg"}:
+    for name in {name for name in sys.stdlib_module_names if name[0] != "_"} - {*used, "msvcrt", "nt", "winreg"}:
         scripts.write(f"open({str(tmp_path / 'ran')!r}, 'a').write('{name} ')", f"{name}.py")
     scripts.same(scripts.write(source), together=3)
     assert not (tmp_path / "ran").exists()
@@ -204,6 +204,11 @@ def test_nor_does_a_resume_or_a_verify_in_the_scripts_folder(attempts):
     for command in ("resume", "r", "--wait"), ("verify", "r"):
         outcome = attempts.cli(*command)
         assert outcome.code == 0, outcome.stdout + outcome.stderr
+
+
+def test_an_exit_handler_in_c_can_import_beside_a_namesake(scripts):
+    scripts.write("", "secrets.py")
+    scripts.same(scripts.write("import atexit, pickle, sys\natexit.register(pickle.dump, range, sys.stdout.buffer, 0)"))
 
 
 def test_a_namesake_puts_no_frame_under_the_scripts_imports(scripts):

@@ -65,7 +65,7 @@ class Imports:
         """It chooses before the call, so the script's imports have no frame of the runtime's under them."""
         if self._thread == get_ident():
             return self._plain
-        caller = sys._getframe(1).f_globals
+        caller = getattr(sys._getframe().f_back, "f_globals", {})  # An exit handler in C has no frame.
         name = str(caller.get("__name__"))
         if name.startswith("lookahead.") or getattr(self._aside.get(name), "__dict__", None) is caller:
             return self._for_runtime

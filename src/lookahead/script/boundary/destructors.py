@@ -46,6 +46,7 @@ def run(runtime: Runtime) -> None:
             error.__traceback__ = None
             errors += error.__context__, error.__cause__
             errors += error.exceptions if isinstance(error, BaseExceptionGroup) else ()
+    gc.collect()  # As Python does. It puts each open file before its buffer, which the next would else close first.
     names = [name for name in ("__main__", "__mp_main__") if name in sys.modules]  # The second is multiprocessing's.
     sys.modules.update(dict.fromkeys(names, ModuleType("__main__")))
     gc.collect()
