@@ -174,6 +174,26 @@ worker.start(), FIRST or gates[1].wait()
 seen.append(lock.acquire(timeout=0.01))
 gates[0].set(), worker.join()
 """,
+    **{
+        f"a writer's batches, from a {kind} by {look}": f"""
+items, (ready, written) = queue.{kind}(), [threading.Semaphore(0) for _ in range(2)]
+def write():
+    while sum(map(len, seen)) < 6:
+        ready.acquire() if FIRST else gates[0].wait()
+        batch = [items.get()]
+        with __import__("contextlib").suppress(queue.Empty):
+            while {more}:
+                batch.append(items.{look if look == "get_nowait" else "get"}())
+        seen.append(batch), FIRST and written.release()
+(writer := threading.Thread(target=write)).start()
+for batch in [0, 1], [2], [3, 4, 5]:
+    [items.put(n) for n in batch]
+    FIRST and (ready.release(), written.acquire())
+gates[0].set(), writer.join()
+"""
+        for kind in ("Queue", "SimpleQueue")
+        for look, more in {"get_nowait": "True", "empty": "not items.empty()", "qsize": "items.qsize()"}.items()
+    },
     "a simple queue whose wait ran out": """
 jobs = queue.SimpleQueue()
 worker = threading.Thread(target=lambda: (FIRST and gates[0].wait(), jobs.put("in time")))

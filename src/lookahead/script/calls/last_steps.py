@@ -64,10 +64,13 @@ class LastSteps:
         if is_workers and self._has_heard() and (is_starved or self._has_told) and not self._went_on:
             self._mark(runtime.strands.current().name, "")
 
+    def may_be_stopping(self) -> bool:
+        """Whether a signal has come, and the script has not gone on with its work since."""
+        return self._has_heard() and not self._went_on
+
     def is_stopping(self) -> bool:
         """Whether this is the main thread, and a signal is unwinding it."""
-        is_main = get_ident() == self._runtime.main_thread
-        return is_main and self._has_heard() and not self._went_on and self._is_unwinding()
+        return get_ident() == self._runtime.main_thread and self.may_be_stopping() and self._is_unwinding()
 
     def _has_heard(self) -> bool:
         signals = self._runtime.files.operations.endings.clean_up.signals

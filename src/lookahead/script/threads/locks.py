@@ -67,13 +67,13 @@ class _Maker(type):
         return isinstance(instance, _thread.LockType)
 
 
-def subclass_for_script(plain: Any) -> Any:
-    """A class in C cannot be changed. This is one whose `get` can, though libraries' instances keep the plain one."""
+def subclass_for_script(plain: Any, *methods: str) -> Any:
+    """A class in C cannot be changed. This is one whose `methods` can, though libraries' instances keep the plain."""
 
     def make(cls: Any, /, *args: Any, **kwargs: Any) -> Any:
         return plain.__new__(cls if cls is not kind or _is_wanted() else for_libraries, *args, **kwargs)
 
-    names = {"__module__": plain.__module__, "__slots__": (), "get": plain.get}
+    names = {"__module__": plain.__module__, "__slots__": (), **{name: getattr(plain, name) for name in methods}}
     kind = type(plain.__name__, (plain,), {**names, "__new__": make})
     for_libraries = type(plain.__name__, (kind,), names)
     return kind
