@@ -260,6 +260,12 @@ db.executemany("insert into jobs (kind, item) values (?, ?)", ((n, datetime.date
 db.execute("update jobs set done = ? where ? returning id", (datetime.date(2020, 1, 1), os.getpid())).fetchall()
 db.executemany("insert into jobs (item) values (?)", []), db.commit(), pause(), crash()
 """,
+    "values in arrays": """
+import numpy
+db.executemany("insert into jobs (kind, item) values (?, ?)", numpy.array([[1.5, 2], [3, 4]]))
+db.execute("insert into jobs (kind, item) values (?, ?)", numpy.array(["a", 1], dtype=object))
+print(db.execute("select ?, ?", numpy.array([1.5, 2])).fetchall()), pause(), crash()
+""",
     "a pragma that did nothing": """
 db.execute("delete from jobs"), db.execute("pragma foreign_keys = on"), db.commit(), pause(), crash()
 print(db.execute("pragma foreign_keys").fetchall())
@@ -341,6 +347,15 @@ print(*db.execute("select item from jobs where done is null"))
     attempts.write(HEAD + source)
     assert "KeyboardInterrupt" in attempts.run(env={"STOP": ""}).stderr
     assert attempts.run()[:2] == (code, "" if code else "('one',) ('two',)\n")
+
+
+def test_a_connection_does_not_go_on_with_another_file_to_which_its_link_now_leads(attempts):
+    steps = "db = sqlite3.connect('latest'); pause(), crash(), db.execute('delete from jobs'), db.commit()"
+    attempts.write(HEAD + steps)
+    (link := attempts.cwd / "latest").symlink_to("jobs.db")
+    attempts.crash()
+    link.unlink(), link.symlink_to(shutil.copy(attempts.cwd / "jobs.db", attempts.cwd / "other.db"))
+    assert "had led" in attempts.park()
 
 
 def test_a_loop_over_groups_parks_rather_than_show_its_own_updates(attempts):

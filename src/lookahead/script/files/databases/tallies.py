@@ -12,6 +12,7 @@ TYPE_CHECKING = False
 if TYPE_CHECKING:
     from typing import Any
 
+_ROWS, _BATCH = (tuple, list, dict), 1 << 16
 _PLAIN = frozenset({int, float, str, bytes, bool, type(None)})
 _SHOWN_WHOLE = "datetime", "decimal", "uuid"  # Their text has all that an adapter could use.
 
@@ -20,28 +21,41 @@ class Tally:
     """The script's adapters are not called for it, since they may count their calls."""
 
     def __init__(self) -> None:
-        self.rows, self._sum, pid = 0, 0, os.getpid()
-        self._has_pid, self._pids = False, (b"%d" % pid, marshal.dumps(pid, 2))
+        self._rows, self._data = 0, bytearray()
+        self._sum: int | None = 0  # None if they have the process id, which is new in each attempt.
 
     def add(self, row: Any) -> Any:
         """Returns the row."""
-        self.rows += 1
-        if type(row) is dict or type(row) in (list, sqlite3.Row) or isinstance(row, tuple):
-            with suppress(ValueError, RuntimeError):
-                cells = row.values() if type(row) is dict else row
-                data = marshal.dumps([one if type(one) in _PLAIN else _shown(one) for one in cells], 2)
-                self._has_pid |= self._pids[0] in data or self._pids[1] in data
-                self._sum = crc32(data, self._sum)
+        self._rows += 1
+        if self._sum is None:
+            return row
+        try:
+            self._data += marshal.dumps(row if type(row) in _ROWS else _cells(row), 2)
+        except ValueError:
+            with suppress(ValueError):
+                self._data += marshal.dumps(_cells(row), 2)
+        if len(self._data) > _BATCH:
+            self._fold()
         return row
 
     @property
     def digest(self) -> tuple[int, int]:
-        """The process id is new in each attempt, so values that have it are only counted."""
-        return self.rows, 0 if self._has_pid else self._sum
+        self._fold()
+        return self._rows, self._sum or 0
+
+    def _fold(self) -> None:
+        data, self._data, pid = self._data, bytearray(), os.getpid()
+        has_pid = b"%d" % pid in data or marshal.dumps(pid, 2) in data
+        self._sum = None if has_pid or self._sum is None else crc32(data, self._sum)
 
     def differs(self, digest: tuple[int, int]) -> bool:
         rows, checksum = self.digest
         return rows != digest[0] or bool(checksum and digest[1] and checksum != digest[1])
+
+
+def _cells(row: Any) -> list[Any]:
+    cells = row.values() if type(row) is dict else row if isinstance(row, list | tuple | sqlite3.Row) else ()
+    return [one if type(one) in _PLAIN else _shown(one) for one in cells]
 
 
 def _shown(value: Any) -> str:
