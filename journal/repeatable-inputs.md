@@ -77,3 +77,8 @@ earlier ones the real one, and the snapshot's fork went through gevent's `waitpi
 each greenlet's calls on a real thread, as asyncio's are, but a green socket cannot leave its hub. So greenlets count as threads: the
 runtime takes its primitives from one module that bound them first, and its three waits use the patched ones. Such a script gets no
 snapshot. It overlaps its own calls already.
+
+## Reads of descriptor 0
+
+A stand-in for `os.read` on resumes was tried, which first brought the real input to where `sys.stdin` had got. It was taken
+out again: it put a frame of the runtime's into every `os.read` of a resumed run, and so into tracebacks that replay compares.

@@ -84,3 +84,10 @@ assert "FAIL" not in os.environ
     attempts.write(source)
     attempts.run(env={"FAIL": ""}), attempts.run()
     assert (attempts.cwd / "out").read_text() == "row"
+
+
+@known("a read of descriptor 0 passes no hook")
+def test_the_descriptor_of_stdin_goes_on_after_what_the_stream_has_read(attempts):
+    attempts.write("sys.stdin.buffer.raw.read(4), tool(note)(1), crash(), print(os.read(0, 9))")
+    attempts.run(env={"CRASH": ""}, stdin="one two")
+    assert attempts.run(stdin="one two").stdout != "b'one two'\n"
