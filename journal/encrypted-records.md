@@ -18,3 +18,13 @@ equalled a setting such as `MAX_TOKENS`.
 - Seen: a query that was added meanwhile read rows without decrypting them, and every `cancel` failed until it did.
 - The cost to a local run is the import of `cryptography`, about 28 ms on a loaded machine with the standard modules that it needs,
   and 37 bytes for each write.
+
+## Copies that stay in clear
+
+These were weighed, and not built.
+
+| Copy | Why it is not encrypted |
+|---|---|
+| A file that a clean-up removes | It is kept as a hard link, so that it gets its inode back, by which an open handle is matched. An encrypted copy would be another file. |
+| A file over 1 MiB | Replay may open the copy in place of the file, so it would have to be decrypted into the same folder first. |
+| A file that C code overwrites on replay | It could be. It is there only while replay lasts, unless that crashes, so the gain was not worth a change to how files are put back. |

@@ -129,6 +129,13 @@ def test_standard_input_is_shipped_if_the_command_names_it(cluster, tmp_path, wo
     assert subprocess.check_output(command, cwd=script.parent, input=b"rows") == b"rows\n"
 
 
+def test_a_task_that_mentions_standard_input_leaves_it_to_the_shells_loop(cluster, tmp_path):
+    script = project(tmp_path / "app", "import sys; print(sys.argv[1])")
+    tasks = "read /dev/stdin\n/dev/stdin is empty\nlast\n"
+    command = ["sh", "-c", 'while read task; do "$@" "$task"; done', "sh", *LOOKAHEAD, "submit", "--wait"]
+    assert subprocess.check_output([*command, "--cluster", cluster.config, script], input=tasks, text=True) == tasks
+
+
 def test_a_folder_with_links_is_the_run_that_the_last_release_submitted(cluster, tmp_path):
     setup = "mkdir lib; echo 'print(1)' > lib/real.py; ln -s $PWD/lib/real.py helper.py; ln -s $PWD/lib pkg"
     setup += "; ln -s gone.py dangling.py; ln -s lib/real.py direct.py; ln -s direct.py chain.py"

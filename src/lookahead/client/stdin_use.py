@@ -16,8 +16,8 @@ _OF_A_CHILD = frozenset({"write", "writelines", "flush", "close", "drain", "writ
 
 
 def names_stdin(word: str) -> bool:
-    """Whether an argument or a variable holds a path to standard input."""
-    return bool(_PATH.search(word))
+    """Whether an argument or a variable is a path to standard input, as in `--in=/dev/stdin`, and not a text."""
+    return bool(re.fullmatch(rf"(-[\w-]+=?|[\w-]+=)?@?({_PATH.pattern})", word))
 
 
 def reads_stdin(source: bytes) -> bool:
