@@ -1,6 +1,7 @@
 """Destructors of the script's globals, which Python runs as it exits."""
 
 import gzip
+import os
 
 import pytest
 
@@ -63,6 +64,24 @@ def test_a_file_that_is_left_open_beside_a_child_is_written(attempts, opener, co
     assert attempts.run().code == code
     with opener(attempts.cwd / "out", "rt") as file:
         assert file.read() == "row"
+
+
+def test_a_finished_run_does_not_empty_such_a_file(attempts, tmp_path):
+    """The child lives through both attempts, until the gate is closed."""
+    os.mkfifo(gate := tmp_path / "gate")
+    attempts.write(f"""
+        import subprocess
+        from agent_tools import ask
+        child = subprocess.Popen(["timeout", "240", "cat", "{gate}"], stdin=-3, stdout=-3, stderr=-3)
+        out = open("out", "w")
+        for word in "abcd":
+            out.write(answer := ask(word)), tool(ask)(answer)
+    """)
+    with open(gate, "r+b", buffering=0):
+        attempts.finish()
+        written = (attempts.cwd / "out").read_text()
+        attempts.finish()
+    assert (attempts.cwd / "out").read_text() == written != ""
 
 
 def test_one_that_ends_a_child_does_not_make_a_failure_final(attempts):

@@ -39,6 +39,8 @@ def are_defined() -> bool:
 def run(runtime: Runtime) -> None:
     """One may wait for a child. Python would run it only after freezing the threads that serve its pipes."""
     runtime.let_go()
+    # A collection may close a file's descriptor before its buffer. So these outlive it, and then close in order.
+    kept = [handle.file() for handle in list(runtime.files.handles.writers.values())]
     sys.last_traceback = None
     errors = [getattr(sys, "last_value", None)]  # It has been shown, and its frames hold the script's globals.
     while errors:
@@ -46,10 +48,11 @@ def run(runtime: Runtime) -> None:
             error.__traceback__ = None
             errors += error.__context__, error.__cause__
             errors += error.exceptions if isinstance(error, BaseExceptionGroup) else ()
-    gc.collect()  # As Python does. It puts each open file before its buffer, which the next would else close first.
+    gc.collect()  # As Python does. It puts each wrapper, such as gzip's, before what it wraps.
     names = [name for name in ("__main__", "__mp_main__") if name in sys.modules]  # The second is multiprocessing's.
     sys.modules.update(dict.fromkeys(names, ModuleType("__main__")))
     gc.collect()
+    del kept
 
 
 def guard(runtime: Runtime, code: int) -> None:
