@@ -1,7 +1,10 @@
 """Scripts that use Redis, SMTP and gRPC are killed and resumed, and send nothing twice."""
 
+import tempfile
 import textwrap
+from concurrent.futures import ThreadPoolExecutor
 
+import grpc
 import pytest
 from support.servers import grpc_server, redis_server, sink, smtp_server
 
@@ -472,3 +475,58 @@ def test_a_grpc_upload_stops_drawing_once_its_call_has_ended(attempts):
     attempts.write(HEAD + textwrap.dedent(source))
     with grpc_server() as (port, _):
         assert attempts.finish(env={"PORT": str(port)}) == "True\n"
+
+
+def test_a_grpc_plugin_fetches_a_new_token_after_a_crash(attempts, cache):
+    source = """
+    import functools, grpc, redis
+    token = functools.cache(lambda: str(redis.Redis("127.0.0.1", PORT).incr("tokens")))
+    login = grpc.metadata_call_credentials(lambda _, give: give([("token", token())], None))
+    trust = grpc.local_channel_credentials(grpc.LocalConnectionType.UDS)
+    channel = grpc.secure_channel(os.environ["ADDRESS"], grpc.composite_channel_credentials(trust, login))
+    for n in range(2):
+        print(channel.unary_unary("/test/whose")(b"").decode()), stop(n)
+    """
+    whose = grpc.unary_unary_rpc_method_handler(lambda _, call: dict(call.invocation_metadata())["token"].encode())
+    server = grpc.server(ThreadPoolExecutor(1), [grpc.method_handlers_generic_handler("test", {"whose": whose})])
+    with tempfile.TemporaryDirectory() as folder:
+        env = {"PORT": str(cache.port), "ADDRESS": f"unix:{folder}/s"}
+        server.add_secure_port(env["ADDRESS"], grpc.local_server_credentials(grpc.LocalConnectionType.UDS))
+        server.start()
+        try:
+            attempts.write(HEAD + textwrap.dedent(source))
+            assert attempts.run(env=env | {"CRASH": "0"}).code == -9
+            assert attempts.finish(env=env) == "1\n2\n"
+        finally:
+            server.stop(0).wait()
+
+
+POLLED = pytest.mark.xfail(strict=True, reason="It looks like a lock that only keeps a second copy from starting.")
+
+
+@pytest.mark.parametrize(
+    ("mode", "ending", "code"),
+    [
+        ("fcntl.LOCK_EX", "pass", 75),
+        ("fcntl.LOCK_EX", "lock.close()", 0),
+        pytest.param("fcntl.LOCK_EX | fcntl.LOCK_NB", "pass", 75, marks=POLLED),
+    ],
+    ids=["it waits its turn", "it has let go", "it polls"],
+)
+def test_what_was_read_from_a_server_under_a_lost_file_lock_is_not_trusted(attempts, cache, mode, ending, code):
+    source = f"""
+    import fcntl, redis
+    fcntl.flock(lock := open("lock", "a"), {mode})
+    n = int((client := redis.Redis("127.0.0.1", PORT)).get("n"))
+    {ending}
+    stop()
+    client.set("n", n + 1)
+    """
+    attempts.write(HEAD + textwrap.dedent(source))
+    cache.set("n", 0)
+    env = {"PORT": str(cache.port)}
+    assert attempts.run(env=env | {"CRASH": ""}).code == -9
+    assert attempts.run(env=env).code == code
+    if code:
+        assert cache.get("n") == b"0" and attempts.settle("--not-done", env=env).code == 0
+    assert cache.get("n") == b"1"

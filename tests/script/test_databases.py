@@ -1470,3 +1470,29 @@ def test_a_resume_waits_for_the_next_holder_of_a_lock_before_it_uses_the_file_un
         finally:
             postgres.execute("select pg_advisory_unlock(77)")
     assert (resume.result().code, counter.read_text()) == ((0, "11") if order.startswith("stop") else (75, "10"))
+
+
+@pytest.mark.parametrize(("ending", "answer"), [("commit", "--done"), ("rollback", None)])
+def test_a_transaction_that_was_committed_as_ctrl_c_stopped_the_script_is_not_made_again(trial, ending, answer):
+    source = f"""
+    signal.signal(signal.SIGINT, signal.default_int_handler)
+    db = connect()
+    try:
+        for n in range(4):
+            db.execute("insert into t values (%s)", [n]), stop(n)
+            if n == 1 and os.environ.get("CRASH") == "ctrl-c":
+                signal.raise_signal(signal.SIGINT)
+    except KeyboardInterrupt:
+        db.{ending}()
+        raise
+    db.commit()
+    """
+    run = trial("psycopg", source)
+    assert run.attempts.run(env=run.env | {"CRASH": "ctrl-c"}).code != 0
+    if answer:
+        assert "as Ctrl-C stopped it" in run.parks()
+        asked = run.attempts.settle("--not-done", env=run.env).stderr
+        assert "may have committed it" in asked and "settle r --done" in asked
+        assert run.attempts.settle(answer, env=run.env | {"CRASH": "2"}).code == 130  # It is killed again.
+    run.attempts.finish(env=run.env)
+    assert run.rows() == [0, 1, 2, 3]

@@ -30,7 +30,7 @@ def remedy(run_id: str, park: Park, options: tuple[str, ...] = ()) -> str:
         return f"\n  {join(['lookahead', 'settle', *options, *words])}    # {comment}"
 
     not_done = command("--not-done", "Make it again.")
-    if not park.key.startswith(("effect.", "step.")):
+    if not park.key.startswith(("effect.", "step.", "committed.", "outlasts.")):
         return f"\nTo go on, run:{not_done}"
     done = command("--done", "Go on without it. Add --value JSON if the script uses its result.")
     return f"\nFind out whether it took effect, and run one of these:{done}{not_done}"
