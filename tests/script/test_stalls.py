@@ -76,20 +76,26 @@ def test_a_wait_for_something_other_than_a_call_is_not_drawn_out():
 
 RETRIES = "in flight", "given up", "in an equal call", "given up in a pool"
 OTHERS = "answered", "timed out in a calm", "just sent", "in the same call", "in a pool"
+OTHERS += "timed out before the stall", "given up and sent again"
 
 
 @pytest.mark.parametrize("case", [*RETRIES, *OTHERS])
 def test_an_equal_request_is_taken_for_a_retry_only_if_a_stall_explains_it(runtime, monkeypatch, case):
     clock = Mock(return_value=1.0)
     monkeypatch.setattr(retries, "_unanswered", set())
-    monkeypatch.setattr(stalls, "_timed_out_at", 9.0 if case == "timed out in a calm" else float("-inf"))
+    monkeypatch.setattr(stalls, "_timed_out_at", 9.5 if case.startswith("timed out") else float("-inf"))
     for module in retries, stalls:
         monkeypatch.setattr(module, "monotonic", clock)
     (first := retries.Try("pay", (1, "tool"))).begin()
     if "pool" in case:
         retries.Try("pay", None).begin()
     clock.return_value = 1.5 if case == "just sent" else 10.0
-    if case.startswith(("given up", "answered", "timed out")):
+    if case.startswith(("given up", "answered", "timed out before")):
         first.end(is_answered=case == "answered")
+    if "sent again" in case:
+        (again := retries.Try("pay", None)).begin()
+        again.end(is_answered=True)
+    if "before the stall" in case:
+        monkeypatch.setattr(stalls, "_ask", lambda runtime, seconds: seconds if runtime.owed else 0)
     second = retries.Try("new id", (1 + ("equal" in case), "tool")) if "call" in case else retries.Try("pay", None)
     assert second.is_owed_to_stall(runtime) == (bool(runtime.owed) and case in RETRIES)

@@ -49,12 +49,15 @@ class Try:
         self._began = monotonic()
         _unanswered.add(self)
         for other in self._equals():
-            if not other._left:
+            if other._left:
+                _unanswered.discard(other)  # This is its retry, if it has one.
+            else:
                 self._has_company = other._has_company = True
 
     def end(self, is_answered: bool) -> None:
+        is_explained = not self._left and stalls.has_just_timed_out()
         self._left = self._left or monotonic()
-        if is_answered or self._left - self._began < stalls.SHORTEST_STALL:
+        if is_answered or is_explained or self._left - self._began < stalls.SHORTEST_STALL:
             _unanswered.discard(self)
 
     def _equals(self) -> list[Try]:

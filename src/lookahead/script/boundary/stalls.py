@@ -102,6 +102,11 @@ def was_held_up(runtime: Any, seconds: float) -> bool:
     return bool(owed) and _timed_out_at < monotonic() - (seconds - owed)
 
 
+def has_just_timed_out() -> bool:
+    """Whether a timer that is held has just gone off, with no stall in its whole length."""
+    return monotonic() - _timed_out_at < 2 * _TRUSTED_SECONDS
+
+
 def go_off(runtime: Any, loop: Any, seconds: float, is_off: Callable[[], bool], act: Callable[[], object]) -> None:
     """For a timeout in an event loop. If the answer is slow, there is a stall, and the loop's other tasks go on."""
     if is_off():
