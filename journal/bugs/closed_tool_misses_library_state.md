@@ -8,5 +8,6 @@
   runs in order if one of them holds code of the script's or of another package. For a database client the key has its table of types. Work that
   is marked `pure=True` has the same for `json`, `csv`, `string` and `textwrap`.
 - **Test:** `tests/early/test_same_work.py`.
-- **Cost:** About 1 ms for each call of a closed tool that connects, and lost overlap for one whose library is patched. Keys differ from
+- **Cost:** A walk of six libraries takes 7 ms, which made 50 ms calls 20% slower than under Python. So it is kept, and each later call
+  checks in 0.4 ms that nothing has been replaced. There is also lost overlap for one whose library is patched. Keys differ from
   those of earlier releases, so an early result that such a run had saved and not yet used is worked out again.

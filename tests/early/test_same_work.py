@@ -15,7 +15,7 @@ from operator import setitem as put
 import pymysql
 import pytest
 
-from lookahead.core import chance, closed
+from lookahead.core import chance, closed, library_state
 from lookahead.core.marks import Tool
 from lookahead.core.purity.inputs import Inputs
 
@@ -171,6 +171,16 @@ def test_the_key_of_pure_work_covers_the_default_encoder(monkeypatch):
     assert dumps(1) and Inputs(dumps, ((1,),)).key == key
     monkeypatch.setattr(json.JSONEncoder, "item_separator", ";")
     assert Inputs(dumps, ((1,),)).key != key
+
+
+def test_libraries_are_walked_again_only_once_they_have_changed(monkeypatch):
+    tool, walks = tool_of(lambda text: json.dumps(re.sub("a", "b", text))), []
+    key, walk = closed.digest_of(tool, ("a",), {}), library_state._Walk
+    monkeypatch.setattr(library_state, "_Walk", lambda *args: walks.append(args) or walk(*args))
+    tool.function("a")
+    assert None is not key == closed.digest_of(tool, ("a",), {}) and not walks
+    monkeypatch.setattr(re.sub, "__defaults__", (1, 0))
+    assert closed.digest_of(tool, ("a",), {}) != key and len(walks) == 1
 
 
 def test_the_key_of_a_tool_that_connects_covers_its_drivers_table_of_types(monkeypatch):
