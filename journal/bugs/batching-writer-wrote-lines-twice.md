@@ -10,4 +10,4 @@
   left would then have applied to a later loop.
 - **Test:** `tests/script/test_order.py`, "a writer's batches". The tester's script was right in 12 of 12 resumes, where 10 of 12
   had been wrong.
-- **Cost:** One entry for each look, up to 200,000 in an attempt. Later looks, and those after a signal, are still not recorded.
+- **Cost:** One entry for each look, up to 200,000 in an attempt. Later looks, and those that may follow from a signal, are still not recorded.

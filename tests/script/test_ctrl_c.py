@@ -286,3 +286,55 @@ print(job.result())
 """
     interrupt(attempts, source)
     assert attempts.finish() == "saved\n"
+
+
+def test_a_writers_batches_after_the_ctrl_c_are_cut_in_the_same_places(attempts):
+    source = """
+items, ready, written = queue.Queue(), threading.Semaphore(0), threading.Semaphore(0)
+def write():
+    for _ in range(3):
+        "STOP" in os.environ and ready.acquire()
+        batch = [items.get()]
+        while not items.empty():
+            batch.append(items.get())
+        with open("out", "a") as file:
+            print(batch, file=file)
+        written.release()
+def produce():
+    for batch in [0], [1, 2], [3]:
+        [items.put(n) for n in batch]
+        "STOP" in os.environ and (ready.release(), written.acquire(), stopped.set(), heard.wait())
+    stopped.set()
+heard = threading.Event()
+(producer := threading.Thread(target=produce)).start()
+"STOP" in os.environ or producer.join()
+(writer := threading.Thread(target=write, daemon=True)).start()
+try:
+    stopped.wait(), stop()
+finally:
+    heard.set(), writer.join(30)
+print(open("out").read(), end="")
+"""
+    interrupt(attempts, source)
+    assert attempts.finish() == "[0]\n[1, 2]\n[3]\n"
+
+
+def test_workers_whose_queue_the_ctrl_c_had_cleared_go_on_with_it(attempts):
+    source = """
+jobs, begun = queue.Queue(), threading.Event()
+[jobs.put(n) for n in range(3)]
+def work():
+    while not jobs.empty():
+        post(jobs.get()), begun.set(), stopped.wait()
+(worker := threading.Thread(target=work)).start()
+try:
+    begun.wait(), stop()
+except KeyboardInterrupt:
+    jobs.queue.clear()
+    raise
+finally:
+    stopped.set(), worker.join()
+"""
+    interrupt(attempts, source)
+    attempts.finish()
+    assert attempts.notes() == ["0", "1", "2"]

@@ -68,6 +68,10 @@ class LastSteps:
         """Whether a signal has come, and the script has not gone on with its work since."""
         return self._has_heard() and not self._went_on
 
+    def is_diverted(self) -> bool:
+        """Whether what this thread does now may follow from the signal, as when it has taken a clean-up's item."""
+        return (self._runtime.strands.current().name, False) in self._marks
+
     def is_stopping(self) -> bool:
         """Whether this is the main thread, and a signal is unwinding it."""
         return get_ident() == self._runtime.main_thread and self.may_be_stopping() and self._is_unwinding()

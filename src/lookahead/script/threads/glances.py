@@ -26,6 +26,8 @@ class Glances:
     def __init__(self, runtime: Runtime) -> None:
         self._runtime, self._room = runtime, _MOST
         self._has_given_up = False
+        self._seen_empty: set[int] = set()  # The ids of queues.
+        self._is_off = Local()  # Once a look of this thread's is left out, later ones would take its place.
         self._last = Local()  # This thread's last look and its outcome, when that was, and how many were like it.
 
     def look(self, queue: object, name: str, read: Callable[[], int]) -> int:
@@ -67,13 +69,23 @@ class Glances:
             last, then, spins = self._last.get() or (None, 0.0, 0)
             spins = spins + 1 if seen == last and now < then + _SPIN_SECONDS and not has_changed else 0
             self._last.set((seen, now, spins))
-            if runtime.last_steps.may_be_stopping():  # A resume will not find a queue as a clean-up has left it.
-                self._room = 0
-            elif spins < _MOST_SPINS:
+            if runtime.last_steps.may_be_stopping():
+                self._is_off.set(self._is_off.get() or self._may_be_clean_ups(queue))
+            elif bool(value) == (name == "empty") and name != "full":
+                self._seen_empty.add(id(queue))
+            if spins < _MOST_SPINS and not self._is_off.get():
                 self._room -= 1
                 save(value)
 
         return keep if runtime.strands.are_the_scripts and self._room > 0 else lambda *_: None
+
+    def _may_be_clean_ups(self, queue: object) -> bool:
+        """Whether a resume, which hears no signal, may find this queue otherwise.
+
+        One that has never been empty may have been cleared, to make its workers end.
+        """
+        is_worker = get_ident() != self._runtime.main_thread
+        return not is_worker or self._runtime.last_steps.is_diverted() or id(queue) not in self._seen_empty
 
 
 def _has_come(read: Callable[[], int], if_empty: bool, seconds: float) -> bool:
