@@ -76,6 +76,23 @@ def test_each_attempt_sees_what_plain_python_does(attempts, name):
     assert plain.code == 0 and attempts.crash().stdout == plain.stdout == attempts.finish()
 
 
+def test_what_a_child_has_left_outlasts_a_crash_before_the_next_starts(attempts):
+    source = """
+import posix
+from subprocess import PIPE, Popen
+numbers = Popen(["seq", "9"], stdout=PIPE)
+for n in range(3):
+    child = Popen(["sh", "-c", "read line; echo $line"], stdin=numbers.stdout, stdout=PIPE)
+    print(int(child.stdout.read()))
+    posix.waitid(os.P_PID, vars(child)["pid"], os.WEXITED | os.WNOWAIT), os.system("true"), crash(n)
+"""
+    attempts.write(source)
+    attempts.crash(0)
+    outcome = attempts.run()
+    is_unnoted = outcome.code == 75 and "still running" in outcome.stderr  # A thread notes the exit, and may be late.
+    assert outcome[:2] == (0, "1\n2\n3\n") or is_unnoted, outcome.stderr
+
+
 def test_output_to_a_file_in_memory_is_not_taken_for_empty(attempts):
     attempts.write("import subprocess\nsubprocess.run(['echo'], stdout=os.memfd_create('out')), crash()")
     attempts.crash()

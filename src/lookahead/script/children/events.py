@@ -29,6 +29,7 @@ CANCELS = 8  # The size of the input so far, and the seconds since. The next inp
 REOPENED = 9  # Another process has taken up its session, so how it ended does not count.
 CLOSED = 10  # The script has ended its session, or has failed and cancelled its requests for that reason.
 TAKEN = 11  # How much of its input it had read, where the script has kept that pipe.
+TAKEN_AT_EXIT = 12  # The same, in case the crash comes before the rest is given back.
 
 Gate = tuple[int, int]
 
