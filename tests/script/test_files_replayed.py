@@ -52,3 +52,13 @@ for n in range(2):
     attempts.write(source)
     attempts.crash(0), attempts.crash(1), attempts.finish()
     assert sorted(path.parent.name for path in attempts.cwd.glob("*/result")) == ["done0", "done1"]
+
+
+def test_so_does_a_descriptor_of_it(attempts):
+    source = """
+os.mkdir("current"), (folder := os.open("current", os.O_RDONLY)), os.rename("current", "done"), tool(note)(1), crash()
+os.mkdir("result", dir_fd=folder)
+"""
+    attempts.write(source)
+    attempts.crash(), attempts.finish()
+    assert (attempts.cwd / "done/result").exists()
