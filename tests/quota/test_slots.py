@@ -2,6 +2,7 @@
 
 import asyncio
 import functools
+import itertools
 import json
 import time
 
@@ -272,6 +273,30 @@ async def test_an_idempotent_side_effect_sees_only_refusals_that_no_guess_can_ha
     await script.ask("order", effect=True, may_repeat=True)
     await fleet.close()
     assert bool(script.errors) != guesses
+
+
+@pytest.mark.parametrize("may_repeat", [True, False])
+@pytest.mark.parametrize("refused_after", [0.01, 1.5])
+@virtually
+async def test_side_effects_that_a_pause_holds_back_keep_their_order_and_their_spacing(refused_after, may_repeat):
+    async def answer(key):
+        arrivals.append((key, time.monotonic()))
+        is_first = len(arrivals) == 1
+        await asyncio.sleep(refused_after if is_first else 5)
+        yield Part(key, 0, b"", True, Head(429, "", (("Retry-After", "3"),)) if is_first else Head(200, "", ()))
+
+    arrivals, fleet = [], Fleet(Answers(lambda _, key: key.startswith("put") and answer(key)))
+    script = fleet.script("script")
+    await script.session.open(fresh=True)
+    await script.ask("first", script.keys(4))
+    for number in range(4):
+        script.session.receive(Need(f"put {number}", CALL, script._request("put"), True, may_repeat=may_repeat))
+        await asyncio.sleep(1)
+    await asyncio.sleep(20)
+    await fleet.close()
+    resent = ["put 0"] * (may_repeat and refused_after < 1)
+    assert [key for key, _ in arrivals] == [*resent, *(f"put {number}" for number in range(4))]
+    assert all(later - earlier > 0.9 for (_, earlier), (_, later) in itertools.pairwise(arrivals))
 
 
 @virtually
