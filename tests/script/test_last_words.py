@@ -56,3 +56,48 @@ def test_what_it_did_last_is_not_taken_for_done(attempts, name):
     outcome = attempts.run()
     assert outcome.code == code, outcome.stderr
     assert "when it stopped" in outcome.stderr if code else (attempts.cwd / "out").read_text() == "0123"
+
+
+WRITER = """
+import queue, threading
+signal.signal(signal.SIGINT, signal.default_int_handler)
+items, batch = queue.Queue(), []
+
+def write():
+    while True:
+        if (item := items.get()) is not None:
+            batch.append(item)
+        if len(batch) == 2 or item is None:
+            with open("out", "a") as file:
+                file.write("".join(batch)), batch.clear()
+        if item is None:
+            return
+
+(writer := threading.Thread(target=write)).start()
+try:
+    for n in "01234":
+        tool(note)(n), items.put(n)
+        if n == os.environ.get("STOP"):
+            signal.raise_signal(signal.SIGINT)
+finally:
+    items.put(None), writer.join()
+"""
+
+
+def test_a_batch_that_a_writer_flushed_at_the_clean_ups_sentinel_is_not_written_again_unasked(attempts):
+    attempts.write(WRITER)
+    assert attempts.run(env={"STOP": "2"}).code == -2
+    assert "as the run stopped" in attempts.park()
+    out = attempts.cwd / "out"
+    assert out.read_text() == "012"
+    with out.open("r+") as file:
+        file.truncate(2)
+    assert attempts.settle("--not-done").code == 0
+    assert (out.read_text(), attempts.notes()) == ("01234", list("01234"))
+
+
+def test_a_writer_that_had_nothing_left_at_the_clean_ups_sentinel_goes_on_unaided(attempts):
+    attempts.write(WRITER)
+    assert attempts.run(env={"STOP": "1"}).code == -2
+    attempts.finish()
+    assert ((attempts.cwd / "out").read_text(), attempts.notes()) == ("01234", list("01234"))

@@ -13,6 +13,7 @@ import sys
 
 from lookahead.core.threads import get_ident
 from lookahead.script.files.cleanups import chain
+from lookahead.script.files.last_words import LAST_ITEM
 from lookahead.script.journal import trail
 from lookahead.script.journal.past import DIED, UNWINDS
 
@@ -56,6 +57,7 @@ class LastSteps:
     def took(self, item: object) -> None:
         if any(item is one for one in self._items):
             self.wait_ended(is_starved=True)
+            self._runtime.journal.add(trail.Input(0, -1, LAST_ITEM, self._runtime.strands.current().name))
 
     def wait_ended(self, is_starved: bool) -> None:
         """Call before a timed wait's outcome is recorded. It `is_starved` if no real job came."""

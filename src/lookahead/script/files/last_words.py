@@ -15,6 +15,7 @@ if TYPE_CHECKING:
     from lookahead.script.files.earlier import Answer, Key
     from lookahead.script.files.recorder import Recorder
 
+LAST_ITEM = "last item"  # The kind of input that names the strand of an item which a clean-up has put on a queue.
 _COMMITS = crc32(b"commit"), crc32(b"COMMIT")
 
 
@@ -32,18 +33,36 @@ class LastWords:
         recorder, earlier = self._recorder, self._earlier
         if not earlier.late or recorder.is_trial:
             return
-        if (strand := recorder.runtime.strands.current().name) not in earlier.late:
+        root = recorder.runtime.root.earlier
+        for item in root.inputs.get((-1, LAST_ITEM), ()) if root else ():  # A real item will take its place.
+            self._forget(item, is_item=True)
+        self._forget(recorder.runtime.strands.current().name)
+
+    def _appended(self, key: Key, answer: Answer) -> int | None:
+        """How many bytes, if this opened a file to append to it."""
+        sums = self._earlier.checksums.get(answer.value[0], ()) if key[OPERATION] == "open" and answer.value else ()
+        return sums[1] if len(sums) == 2 and sums[0] in (notes.SOLE, notes.MINGLED) else None
+
+    def _forget(self, strand: object, is_item: bool = False) -> None:
+        """What a worker appended at a clean-up's item is its unfinished batch, which it is going to append again."""
+        recorder, earlier = self._recorder, self._earlier
+        if strand not in earlier.late:
             return
         with recorder.lock, recorder.quiet:
             self._gone_on.add(strand)
-            keys = earlier.late.pop(strand)
+            keys = earlier.late.pop(strand, set())
             left = [(key, one) for key in keys for one in earlier.answers[key] if one.is_late and not one.errno]
             written = {key[PATH] for key, one in left if key[OPERATION] == "sql" and _is_write(key, one)}
             written &= {key[PATH] for key, one in left if key[OPERATION] == "sql" and one.is_change}
             for path in map(recorder.full, sorted(written)):
                 recorder.refuse(f"go on with more work than the run had done when it stopped and wrote to {path}")
+            sizes = [(key, self._appended(key, one)) for key, one in left if is_item]
+            appended = {key for key, size in sizes if size is not None}
+            for path in sorted({recorder.full(key[PATH]) for key, size in sizes if size}):
+                recorder.refuse(f"append again to {path} the last lines, which a worker added as the run stopped")
             for key in keys:
-                answers, is_redone = earlier.answers[key], key[OPERATION] == "sql" and key[PATH] in written
+                answers = earlier.answers[key]
+                is_redone = key in appended or (key[OPERATION] == "sql" and key[PATH] in written)
                 if key[OPERATION] == "open" and answers and all(one.value and not one.value[2] for one in answers):
                     self._whole.add(key[PATH])
                 while answers and answers[-1].is_late and (is_redone or not answers[-1].is_change):
