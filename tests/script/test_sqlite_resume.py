@@ -358,6 +358,32 @@ def test_a_connection_does_not_go_on_with_another_file_to_which_its_link_now_lea
     assert "had led" in attempts.park()
 
 
+@pytest.mark.parametrize("commit", ["own.execute('commit')", "own.commit()"])
+def test_a_thread_that_has_committed_as_it_was_stopped_commits_its_later_rows_too(attempts, commit):
+    source = f"""
+import threading
+stop, heard = [], threading.Lock()
+heard.acquire(), signal.signal(signal.SIGTERM, lambda *_: (stop.append(1), heard.release()))
+
+def work():
+    own = sqlite3.connect("jobs.db")
+    for n in "012":
+        if not stop:
+            tool(note)(n), own.execute("insert into jobs (item) values (?)", n)
+        if os.environ.get("STOP") == n:
+            signal.pthread_kill(threading.main_thread().ident, signal.SIGTERM), heard.acquire()
+    {commit}, own.close()
+
+(thread := threading.Thread(target=work)).start()
+while thread.is_alive():
+    thread.join(0.01)
+sys.exit(1) if stop else print(*db.execute("select item from jobs where done is null"))
+"""
+    attempts.write(HEAD + source)
+    assert [attempts.run(env={"STOP": n}).code for n in "01"] == [1, 1]
+    assert attempts.finish() == "('0',) ('1',) ('2',)\n"
+
+
 def test_a_loop_over_groups_parks_rather_than_show_its_own_updates(attempts):
     attempts.write(HEAD + each('"select item, sum(done) from jobs group by item"', '"update jobs set done = done + 1"'))
     attempts.crash()
