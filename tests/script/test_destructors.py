@@ -1,6 +1,6 @@
 """Destructors of the script's globals, which Python runs as it exits."""
 
-import gzip
+import bz2
 import os
 
 import pytest
@@ -56,10 +56,10 @@ IDLE = "import subprocess\nchild = subprocess.Popen(['cat'], stdin=-1, stdout=-3
 
 
 @pytest.mark.parametrize("code", [0, 1])
-@pytest.mark.parametrize("opener", [open, gzip.open])
+@pytest.mark.parametrize("opener", [open, bz2.open])
 def test_a_file_that_is_left_open_beside_a_child_is_written(attempts, opener, code):
-    head = "import gzip\nclass Thing:\n    def __del__(self): pass\n"
-    name = "open" if opener is open else "gzip.open"
+    head = "import bz2\nclass Thing:\n    def __del__(self): pass\n"
+    name = "open" if opener is open else "bz2.open"
     attempts.write(f"{head}{IDLE}tool(int)()\nout = {name}('out', 'wt')\nout.write('row')\nsys.exit({code})")
     assert attempts.run().code == code
     with opener(attempts.cwd / "out", "rt") as file:
