@@ -35,11 +35,13 @@ def test_an_open_file_goes_on_though_the_link_that_led_to_it_now_leads_elsewhere
     source = f"""
 os.mkdir("ours"), os.mkdir("theirs"), os.symlink("ours", "latest")
 with open("latest/log", "{mode}") as file:
-    print(1, file=file, flush=True), os.system("ln -sfn theirs latest; echo other > latest/log"), crash()
+    print(1, file=file, flush=True), tool(note)(1), crash()
     print(2, file=file)
 """
     attempts.write(source)
-    attempts.crash(), attempts.finish()
+    attempts.crash()
+    (link := attempts.cwd / "latest").unlink(), link.symlink_to("theirs"), (link / "log").write_text("other\n")
+    attempts.finish()
     assert [(attempts.cwd / name / "log").read_text() for name in ("ours", "theirs")] == ["1\n2\n", "other\n"]
 
 
