@@ -194,6 +194,18 @@ gates[0].set(), writer.join()
         for kind in ("Queue", "SimpleQueue")
         for look, more in {"get_nowait": "True", "empty": "not items.empty()", "qsize": "items.qsize()"}.items()
     },
+    "a look at a queue that another thread takes from": """
+jobs, stop = queue.Queue(), []
+[jobs.put(n) for n in range(4)]
+def work():
+    FIRST or ctypes.CDLL(None).sleep(1)
+    while not stop and len(seen) < 4:
+        seen.append(jobs.get())
+(worker := threading.Thread(target=work)).start()
+while not jobs.empty():
+    pass
+stop.append(True), worker.join()
+""",
     "a simple queue whose wait ran out": """
 jobs = queue.SimpleQueue()
 worker = threading.Thread(target=lambda: (FIRST and gates[0].wait(), jobs.put("in time")))
@@ -496,6 +508,24 @@ gates[0].set(), worker.join()
         + END
     )
     assert crash(attempts, env) == attempts.finish(env=env)
+
+
+@pytest.mark.xfail(raises=AssertionError, reason="only the looks of a queue's one taker are recorded")
+def test_a_batch_from_a_queue_with_two_takers_ends_where_it_did(attempts, env):
+    attempts.write(
+        PRELUDE
+        + """
+(items := queue.Queue()).put(0), side_by_side(items.get)
+worker = threading.Thread(target=lambda: (FIRST and gates[0].wait(), items.put(2)))
+items.put(1), worker.start(), FIRST or worker.join()
+seen.append(items.get())
+while not items.empty():
+    seen.append(items.get())
+gates[0].set(), worker.join()
+"""
+        + END
+    )
+    assert crash(attempts, env) == attempts.run(env=env).stdout
 
 
 @pytest.mark.xfail(raises=AssertionError, reason="these come from the kernel, or by way of C code")

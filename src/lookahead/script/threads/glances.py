@@ -1,14 +1,16 @@
-"""The script's looks at a queue that do not wait: `get_nowait`, `empty`, `full` and `qsize`.
+"""The looks at a queue that do not wait, `get_nowait`, `empty` and `qsize`, of the only thread that takes from it.
 
-What one finds depends on how far other threads have got, and may decide where a batch ends. So it is recorded.
+What one finds depends on how far other threads have got, and may decide where a batch ends. So it is recorded. Replay
+waits until the queue holds as much, and hides the rest. Other threads' looks also tell how much has been taken, which
+replay could not promise, so they see the queue as it is.
 """
 
 from __future__ import annotations
 
-from functools import partial
+from _weakref import ref
 from time import monotonic, process_time
 
-from lookahead.core.threads import Local, get_ident, pause
+from lookahead.core.threads import get_ident, pause
 
 TYPE_CHECKING = False
 if TYPE_CHECKING:
@@ -16,82 +18,89 @@ if TYPE_CHECKING:
 
     from lookahead.script.interfaces import Runtime
 
-_KIND = "glance"
 _MOST = 200_000  # In one attempt. Later ones are not recorded.
 _SPIN_SECONDS, _MOST_SPINS = 0.001, 100  # Of equal looks that come so close together, replay makes only so many.
 _PATIENCE, _LONGEST_ORDER, _LONGEST_WORK = 5.0, 60.0, 600.0
 
 
+class _Queue:
+    def __init__(self, name: int, reference: object) -> None:
+        self.kind, self.reference = f"glance {name}", reference
+        self.takers: set[int] = set()
+        self.was_empty = False
+        self.is_off = False  # Once a look is left out, later ones would take its place.
+        self.last, self.looked_at, self.spins = (-1, -1), 0.0, 0
+
+
 class Glances:
     def __init__(self, runtime: Runtime) -> None:
         self._runtime, self._room = runtime, _MOST
-        self._has_given_up = False
-        self._seen_empty: set[int] = set()  # The ids of queues.
-        self._is_off = Local()  # Once a look of this thread's is left out, later ones would take its place.
-        self._last = Local()  # This thread's last look and its outcome, when that was, and how many were like it.
+        self._queues: dict[int, _Queue] = {}  # By id.
 
-    def look(self, queue: object, name: str, read: Callable[[], int]) -> int:
-        """A worker that is told of an item would wait for ever if another had it, so replay first sees it come."""
-        recorded = self._runtime.recall(f"{_KIND}.{name}")
-        if not isinstance(recorded, int):
-            self._keeper(queue, name)(value := read())
-            return value
-        has_items = not recorded if name == "empty" else name == "qsize" and recorded > 0
-        if has_items and get_ident() != self._runtime.main_thread:
-            return recorded if self._await_item(partial(_has_come, read, name == "empty")) else read()
-        return recorded
+    def follow(self, queue: object) -> None:
+        """It has just been made."""
+        queues, identity = self._queues, id(queue)
+        reference = ref(queue, lambda _: queues.pop(identity, None))
+        queues[identity] = _Queue(self._runtime.strands.name_glanced(), reference)
 
-    def has_taken(self, queue: object, take: Callable[[float], bool]) -> bool:
-        """Whether there was an item. If there once was, replay waits for it."""
-        if isinstance(recorded := self._runtime.recall(f"{_KIND}.get"), bool):
-            return recorded and self._await_item(take)
-        keep = self._keeper(queue, "get")  # First, since an item makes a worker another strand.
-        keep(is_taken := take(0), is_taken)
-        return is_taken
+    def is_asked(self, queue: object) -> None:
+        """This thread asks for an item."""
+        if known := self._queues.get(id(queue)):
+            known.takers.add(get_ident())
 
-    def _await_item(self, take: Callable[[float], bool]) -> bool:
-        """It gives up once the process has nothing left to replay or compute, as when another worker has had it."""
-        began, cpu = monotonic(), process_time()
-        while not take(0 if self._has_given_up else _PATIENCE):
-            is_busy, cpu = process_time() - cpu > _PATIENCE / 4, process_time()
-            longest = _LONGEST_WORK if is_busy else 0 if self._runtime.order.is_over else _LONGEST_ORDER
-            if self._has_given_up or monotonic() > began + longest:
-                self._has_given_up = True
-                return False
+    def look(self, queue: object, size: Callable[[], int]) -> int:
+        if not (known := self._own(queue)):
+            return size()
+        if isinstance(recorded := self._runtime.recall(known.kind), int):
+            return recorded if self._comes(lambda: size() >= recorded) else size()
+        return self._note(known, self._runtime.keeper(known.kind), size())
+
+    def has_taken(self, queue: object, size: Callable[[], int], take: Callable[[], bool]) -> bool:
+        if not (known := self._own(queue)):
+            return take()
+        if isinstance(recorded := self._runtime.recall(known.kind), int):
+            return bool(recorded) and self._comes(size) and take()
+        save = self._runtime.keeper(known.kind)  # First, since an item makes a worker another strand.
+        if is_taken := take():
+            known.spins = -1
+        return bool(self._note(known, save, is_taken))
+
+    def _own(self, queue: object) -> _Queue | None:
+        """If this thread takes from it, and is not the script's only one."""
+        known = self._queues.get(id(queue)) if self._runtime.strands.are_the_scripts else None
+        return known if known and get_ident() in known.takers else None
+
+    def _comes(self, has_come: Callable[[], object]) -> bool:
+        """It gives up once the process has nothing left to replay or compute."""
+        began = since = monotonic()
+        cpu, order = process_time(), self._runtime.order
+        while not has_come():
+            order.baton.rest()
+            pause(_SPIN_SECONDS)
+            if (now := monotonic()) > since + _PATIENCE:
+                is_busy, cpu, since = process_time() - cpu > _PATIENCE / 4, process_time(), now
+                if now > began + (_LONGEST_WORK if is_busy else 0 if order.is_over else _LONGEST_ORDER):
+                    return False
         return True
 
-    def _keeper(self, queue: object, name: str) -> Callable[..., None]:
-        runtime = self._runtime
-        save = runtime.keeper(f"{_KIND}.{name}")
+    def _note(self, known: _Queue, save: Callable[[object], None], size: int) -> int:
+        runtime, now = self._runtime, monotonic()
+        is_spin = known.last == (size, runtime.steps) and now < known.looked_at + _SPIN_SECONDS
+        known.last, known.looked_at, known.spins = (size, runtime.steps), now, (known.spins + 1) * is_spin
+        if runtime.last_steps.may_be_stopping():
+            known.is_off |= self._may_be_clean_ups(known)
+        else:
+            known.was_empty |= not size
+        known.is_off |= len(known.takers) > 1 or self._room <= 0
+        if known.spins < _MOST_SPINS and not known.is_off:
+            self._room -= 1
+            save(size)
+        return size
 
-        def keep(value: int, has_changed: bool = False) -> None:
-            seen, now = (id(queue), name, value, runtime.steps), monotonic()
-            last, then, spins = self._last.get() or (None, 0.0, 0)
-            spins = spins + 1 if seen == last and now < then + _SPIN_SECONDS and not has_changed else 0
-            self._last.set((seen, now, spins))
-            if runtime.last_steps.may_be_stopping():
-                self._is_off.set(self._is_off.get() or self._may_be_clean_ups(queue))
-            elif bool(value) == (name == "empty") and name != "full":
-                self._seen_empty.add(id(queue))
-            if spins < _MOST_SPINS and not self._is_off.get():
-                self._room -= 1
-                save(value)
-
-        return keep if runtime.strands.are_the_scripts and self._room > 0 else lambda *_: None
-
-    def _may_be_clean_ups(self, queue: object) -> bool:
+    def _may_be_clean_ups(self, known: _Queue) -> bool:
         """Whether a resume, which hears no signal, may find this queue otherwise.
 
-        One that has never been empty may have been cleared, to make its workers end.
+        One that has never been empty may have been cleared, to make its worker end.
         """
-        is_worker = get_ident() != self._runtime.main_thread
-        return not is_worker or self._runtime.last_steps.is_diverted() or id(queue) not in self._seen_empty
-
-
-def _has_come(read: Callable[[], int], if_empty: bool, seconds: float) -> bool:
-    deadline = monotonic() + seconds
-    while bool(read()) == if_empty:
-        if monotonic() > deadline:
-            return False
-        pause(_SPIN_SECONDS)
-    return True
+        runtime = self._runtime
+        return get_ident() == runtime.main_thread or runtime.last_steps.is_diverted() or not known.was_empty

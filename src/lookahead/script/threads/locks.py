@@ -67,11 +67,14 @@ class _Maker(type):
         return isinstance(instance, _thread.LockType)
 
 
-def subclass_for_script(plain: Any, *methods: str) -> Any:
+def subclass_for_script(plain: Any, on_made: Callable[[Any], None], *methods: str) -> Any:
     """A class in C cannot be changed. This is one whose `methods` can, though libraries' instances keep the plain."""
 
     def make(cls: Any, /, *args: Any, **kwargs: Any) -> Any:
-        return plain.__new__(cls if cls is not kind or _is_wanted() else for_libraries, *args, **kwargs)
+        if cls is kind and not _is_wanted():
+            return plain.__new__(for_libraries, *args, **kwargs)
+        on_made(made := plain.__new__(cls, *args, **kwargs))
+        return made
 
     names = {"__module__": plain.__module__, "__slots__": (), **{name: getattr(plain, name) for name in methods}}
     kind = type(plain.__name__, (plain,), {**names, "__new__": make})
