@@ -7,3 +7,5 @@
 | A gRPC upload's generator is drawn first | Sending as it is drawn | A kill during the generator's own slow calls would then cut a side effect short and park. Today nothing has been sent, and it resumes. |
 | | Drawing up to a bound, and leaving the rest to the fence | Large uploads that resume today would park, and a generator that waits for its server never reaches a bound. |
 | A tool cancels a POST and sends an equal one | Letting it go | A heartbeat looks just like a payment. `idempotent` says which it is. |
+| An aiohttp upload whose generator raised | Drawing the generator on replay, up to the size at which it had raised | It resumed such runs. But if the generator no longer raised, the settlement led to another park, whose cause was not found. |
+| A join under an advisory lock | Asking the catalog whether the other names are plain tables, and reading again | The read could wait on another session's lock in a run with no crash, to spare a park that can be settled. |

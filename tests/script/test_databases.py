@@ -1496,3 +1496,27 @@ def test_a_transaction_that_was_committed_as_ctrl_c_stopped_the_script_is_not_ma
         assert run.attempts.settle(answer, env=run.env | {"CRASH": "2"}).code == 130  # It is killed again.
     run.attempts.finish(env=run.env)
     assert run.rows() == [0, 1, 2, 3]
+
+
+@pytest.mark.parametrize(
+    ("text", "reads_file"),
+    [("copy t from '/a'", True), ('copy t (n, "from") from %s', True), ('copy t (n, "from") from stdin', False)],
+)
+def test_only_a_copy_from_a_path_reads_a_file(text, reads_file):
+    assert classify(text, POSTGRES).reads_file == reads_file
+
+
+@pytest.mark.parametrize("has_come", [False, True])
+def test_a_failed_open_under_a_lost_lock_is_checked(trial, has_come):
+    source = """
+    (db := connect()).execute("select pg_advisory_lock(hashtext(%s))", [NAME])
+    try:
+        open("sent").close()
+    except FileNotFoundError:
+        stop(), db.execute("insert into t values (7)"), db.commit(), open("sent", "w").close()
+    """
+    run = trial("psycopg", source)
+    run.crash()
+    if has_come:
+        (run.attempts.cwd / "sent").touch()
+    assert (run.attempts.run(env=run.env).code, run.rows()) == ((75, []) if has_come else (0, [7]))

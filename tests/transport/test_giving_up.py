@@ -483,3 +483,22 @@ def test_a_wait_for_a_slot_does_not_count_against_a_timer_of_the_scripts_own(run
     """
     routes = "--prefetch", "POST /hold/* quota=box", "--prefetch", "POST /quick/* quota=box"
     assert run(source, *routes, "--quota", "box=1", "--sequential").code == 0
+
+
+def test_a_wait_for_a_slot_elsewhere_does_not_hold_the_timeout_of_a_request_behind_its_pool(run, server):
+    source = """
+        import aiohttp
+        async def main():
+            async with aiohttp.ClientSession(connector=aiohttp.TCPConnector(limit=1)) as session:
+                holder = asyncio.create_task(session.get(URL + "/hold/pool"))
+                await send("await/hold/pool")
+                others = [asyncio.create_task(httpx.AsyncClient(timeout=None).get(URL + "/hold/a")) for _ in range(2)]
+                with contextlib.suppress(TimeoutError):
+                    await session.get(URL + "/quick/never", timeout=aiohttp.ClientTimeout(2))
+                print("timed out")
+        asyncio.run(main())
+    """
+    outcome = run(
+        source, "--prefetch", "GET /hold/a quota=box", "--quota", "box=1", "--cancellable", "box", "--sequential"
+    )
+    assert outcome.stdout == "timed out\n" and "quick/never" not in server.events

@@ -255,3 +255,16 @@ def test_every_odd_response_through_the_whole_product(scripts, server, tls_serve
     again = scripts.ahead(probe, *arguments, options=options)
     assert (again.code, server.seen) == (0, []), again.stderr
     assert again.stdout == first.stdout
+
+
+def test_aiohttp_requests_with_a_total_timeout_start_early(scripts):
+    rest = f"""import aiohttp, asyncio
+        {ASYNC["aiohttp"]}
+        async def main():
+            for n in range(6):
+                print(await ask(str(n)))
+        asyncio.run(main())
+    """
+    calls = scripts.calls(scripts.ahead(script_with(scripts, "urllib", rest), options=CHAT, together=3))
+    assert len(calls) == 6
+    assert overlap(calls) >= 3

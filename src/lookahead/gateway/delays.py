@@ -2,7 +2,6 @@
 
 from __future__ import annotations
 
-import math
 import time
 from collections.abc import Mapping
 from typing import TYPE_CHECKING
@@ -19,23 +18,23 @@ class Delays:
     def __init__(self, calls: Mapping[str, Occurrence]) -> None:
         self._calls = calls
         self._ended: dict[str, float] = {}  # The latest calls that had one, by key.
-        self._ended_at = -math.inf
 
     def ended(self, call: Occurrence) -> None:
         if seconds := _of(call):
-            self._ended[call.key], self._ended_at = seconds, time.monotonic()
+            self._ended[call.key] = seconds
             if len(self._ended) > _MOST_KEPT:
                 del self._ended[next(iter(self._ended))]
 
     def answer(self, question: str) -> float:
-        """It has a request's age, its wait for a place in its client's pool, and the keys of its exchanges.
+        """It has the keys of a request's exchanges, its wait for a place in its pool, and the keys that held those.
 
-        That wait counts if any call of the run was delayed meanwhile, since such calls hold the places.
+        That wait is ours only as far as they were delayed.
         """
-        age, pooled, *keys = question.split()
-        own = sum(_of(self._calls[key]) if key in self._calls else self._ended.get(key, 0.0) for key in keys)
-        is_crowded = time.monotonic() - self._ended_at < float(age) or any(map(_of, self._calls.values()))
-        return own + float(pooled) * is_crowded
+        own, pooled, ahead = question.split("|")
+        return self._sum(own) + min(float(pooled), self._sum(ahead))
+
+    def _sum(self, keys: str) -> float:
+        return sum(_of(self._calls[key]) if key in self._calls else self._ended.get(key, 0.0) for key in keys.split())
 
 
 def _of(call: Occurrence) -> float:

@@ -7,13 +7,37 @@ from __future__ import annotations
 
 import functools
 import math
+from collections import deque
+from collections.abc import Iterable
 from time import monotonic
 from typing import Any
-from weakref import ref
 
 from lookahead.core import marks
 from lookahead.core.messages import LEAST_DELAY
 from lookahead.transport import Line, bridge, stack
+
+_POOL = "_lookahead_places"
+_MOST_PLACES = 256
+
+
+class Place:
+    """One exchange's hold on a place in its connector's pool."""
+
+    def __init__(self, connector: Any) -> None:
+        self.line: Line | None = None
+        self.left_at, self._key = math.inf, ""
+        _places_of(connector).append(self)
+
+    @property
+    def key(self) -> str:
+        return self.line.key if self.line else self._key
+
+    def leave(self) -> None:
+        self.left_at, self._key, self.line = monotonic(), self.key, None
+
+
+def _places_of(connector: Any) -> deque[Place]:
+    return vars(connector).setdefault(_POOL, deque(maxlen=_MOST_PLACES))  # type: ignore[no-any-return]
 
 
 class Watch:
@@ -21,22 +45,29 @@ class Watch:
 
     def __init__(self) -> None:
         self.began = monotonic()
-        self.connected: float | None = None  # When it got a place in its connector's pool.
-        self.wire: Any = None
-        self.lines: list[Line] = []
+        self.connected: float | None = None  # When it first got a place in the pool.
+        self.own: list[Place] = []
+        self.pool: Iterable[Place] = ()
 
-    def connect(self, wire: Any) -> None:
-        self.wire, self.connected = ref(wire), self.connected or monotonic()
+    def connect(self) -> None:
+        if self.connected is None:
+            self.pool = self._ahead()
+            self.connected = monotonic()
 
     @property
     def is_reading(self) -> bool:
-        return bool(self.wire and (wire := self.wire()) and not wire.is_closing())
+        return bool(self.own) and self.own[-1].left_at == math.inf
 
     def delay(self) -> float:
-        now, keys = monotonic(), [line.key for line in self.lines if line.key]
-        pooled = (self.connected or now) - self.began
-        pooled *= pooled > LEAST_DELAY
-        return bridge.delay_of(now - self.began, pooled, keys) if keys or pooled else 0.0
+        pooled = (self.connected or monotonic()) - self.began
+        keys, ahead = ([one.key for one in places if one.key] for places in (self.own, self._ahead()))
+        return bridge.delay_of(keys, pooled, ahead) if keys or ahead else 0.0
+
+    def _ahead(self) -> list[Place]:
+        """Those that held the pool's places while it waited for one."""
+        if (self.connected or monotonic()) - self.began < LEAST_DELAY:
+            return []
+        return [place for place in self.pool if place.left_at > self.began]
 
 
 def watch_of(req: Any) -> Watch | None:
@@ -45,7 +76,7 @@ def watch_of(req: Any) -> Watch | None:
 
 def hook(aiohttp: Any) -> None:
     helpers = aiohttp.helpers
-    original = helpers.TimeoutHandle.timer
+    original, plain_connect = helpers.TimeoutHandle.timer, aiohttp.BaseConnector.connect
 
     class TimerContext(helpers.TimerContext):  # type: ignore[name-defined, misc]
         _credit = 0.0
@@ -69,4 +100,10 @@ def hook(aiohttp: Any) -> None:
         handle.register(context.timeout)
         return context
 
-    helpers.TimeoutHandle.timer = timer
+    @functools.wraps(plain_connect)
+    def connect(connector: Any, req: Any, *args: Any, **kwargs: Any) -> Any:
+        if (watch := watch_of(req)) and watch.connected is None:
+            watch.pool = _places_of(connector)
+        return plain_connect(connector, req, *args, **kwargs)
+
+    helpers.TimeoutHandle.timer, aiohttp.BaseConnector.connect = timer, connect

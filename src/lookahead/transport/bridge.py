@@ -40,7 +40,7 @@ class Errand:
         """The task awaits this whenever the thread has brought something."""
 
 
-def delay_of(age: float, pooled: float, keys: list[str]) -> float:
+def delay_of(keys: list[str], pooled: float, ahead: list[str]) -> float:
     """The runtime replaces this, to tell how many seconds a request has waited for it."""
     return 0.0
 

@@ -47,6 +47,8 @@ def _hook_connector(aiohttp: Any, kind: Any) -> None:
 
     @functools.wraps(original)
     async def _create_connection(self: Any, req: Any, traces: Any, timeout: Any) -> Any:
+        if watch := aiohttp_total.watch_of(req):
+            watch.connect()
         try:
             if marks.runtime is None or "Upgrade" in req.headers or req.method == "CONNECT":
                 return await original(self, req, traces, timeout)
@@ -120,9 +122,9 @@ class _Wire(asyncio.Transport):
         self._closing = self._is_answered = False
         self._reading, self._wrote = asyncio.Event(), asyncio.Event()
         self._reading.set()
-        self._watch = aiohttp_total.watch_of(req)
-        if self._watch:
-            self._watch.connect(self)
+        self._place = aiohttp_total.Place(connector)
+        if watch := aiohttp_total.watch_of(req):
+            watch.own.append(self._place)
 
     async def open(self) -> None:
         """Begin the exchange of a streamed upload. Returns once there is a connection, or a saved response."""
@@ -182,6 +184,7 @@ class _Wire(asyncio.Transport):
     def close(self, error: Exception | None = None) -> None:
         if not self._closing:
             self._closing = True
+            self._place.leave()
             if self._reader:  # A read of the script's that is cancelled or times out closes the connection.
                 self._reader.is_read_ahead = not isinstance(sys.exception(), asyncio.CancelledError | TimeoutError)
             if self._task:
@@ -242,8 +245,7 @@ class _Wire(asyncio.Transport):
     async def _answer(self, request: Request) -> None:
         answer, protocol = bridge.AsyncAnswer(request, self._send, self._upload), self._protocol
         self._reader = answer
-        if self._watch:
-            self._watch.lines.append(answer.line)
+        self._place.line = None if stack.in_shadow() else answer.line
         try:
             if self._upload and not (stack.in_shadow() or await answer.is_direct()):
                 await self._read_upload(self._upload)

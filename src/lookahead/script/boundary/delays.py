@@ -18,12 +18,12 @@ _numbers = count()
 _noted = 0.0
 
 
-def of(runtime: Runtime, age: float, pooled: float, keys: list[str]) -> float:
-    """For a request of this age, which waited `pooled` seconds for a connection and has made these exchanges."""
+def of(runtime: Runtime, keys: list[str], pooled: float, ahead: list[str]) -> float:
+    """For a request that has made these exchanges, and waited `pooled` seconds for a connection behind those."""
     global _noted
     if runtime.detached:
         return 0.0
-    seconds = _ask(runtime, " ".join([f"{age:f}", f"{pooled:f}", *keys]))
+    seconds = _ask(runtime, "|".join([" ".join(keys), f"{pooled:f}", " ".join(ahead)]))
     if seconds > _noted:
         _noted = seconds * _MARGIN
         runtime.journal.add(Input(0, -1, _KIND, _noted))
