@@ -4,6 +4,7 @@ import asyncio
 import os
 import re
 import signal
+from contextlib import suppress
 from pathlib import Path
 from types import SimpleNamespace
 
@@ -143,7 +144,13 @@ CLEANS_UP = """
         open(os.environ["MARK"], "w").close()
 
     def command():
-        subprocess.run(["sh", "-c", f"echo {os.getppid()} {os.getpid()}; exec sleep 600"]), clean_up()
+        line = f"echo {os.getppid()} {os.getpid()}; exec sleep 600"
+        if sys.argv[1] == "reads":
+            output = subprocess.Popen(["sh", "-c", line], stdout=subprocess.PIPE, text=True).stdout
+            print(output.readline(), end=""), output.read()
+        else:
+            subprocess.run(["sh", "-c", line if sys.argv[1] == "fails" else f"trap 'exit 0' HUP; ({line}) & wait"])
+        clean_up()
 
     signal.signal(signal.SIGTERM, lambda *_: sys.exit(1))
     signal.signal(signal.SIGHUP, lambda *_: None)
@@ -166,16 +173,20 @@ def is_asked(keeper):
     return int(pending, 16) >> (signal.SIGCHLD - 1) & 1
 
 
-@pytest.mark.parametrize(("name", "args"), [("SIGINT", ()), ("SIGTERM", ()), ("SIGHUP", ("in a thread",))])
+@pytest.mark.parametrize(
+    ("name", "args"), [("SIGINT", ()), ("SIGTERM", ()), *(("SIGHUP", (how,)) for how in ("fails", "traps", "reads"))]
+)
 async def test_a_script_does_not_act_on_a_signal_to_the_whole_group(gateway, tmp_path, name, args):
     attempt = gateway.start(CLEANS_UP, args=args, env={"MARK": str(mark := tmp_path / "mark")})
     keeper, script = await family_of(attempt)
     keeper.suspend()  # As on a busy machine, it is slow to kill the script.
     try:
         await until(lambda: states([keeper]) == {"stopped"})
-        for process in keeper, script, *script.children():
-            process.send_signal(getattr(signal, name))
+        for process in keeper, script, *script.children(recursive=True):
+            with suppress(psutil.NoSuchProcess):  # The runtime has brief helpers.
+                process.send_signal(getattr(signal, name))
         await until(lambda: mark.exists() or is_asked(keeper))
+        await asyncio.sleep(2)  # An orphan's end, or another thread, may be what woke the keeper.
     finally:
         keeper.resume()
     assert type(await attempt.end()) is Ended and not mark.exists()

@@ -1,7 +1,8 @@
 """A signal to a runner's whole process group, as from Ctrl-C in its terminal, is not meant for its scripts.
 
 Their keepers kill them for it, and their runs resume. Until then a script must not act on the signal, since a replay
-would not. So its handlers, and a command's failure, first wait for the keeper to find that it has had no such signal.
+would not. So its handlers, and the end of a command or of its output, first wait until the keeper has found no such
+signal.
 """
 
 from __future__ import annotations
