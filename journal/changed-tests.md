@@ -83,3 +83,18 @@ been rewritten or removed. No fault test's seed changed, and none has a lighter 
 |---|---|
 | `script/test_mcp.py`, `test_commands.py` | An idempotent tool now parks unless its server's calls only read. Both sides are tested. |
 | `transport/test_as_the_client_would.py` | A changed key that cannot be told from data now parks. Real rotations have their own test. |
+
+# Third review: the tests that changed after 6a158b6
+
+A model that wrote none of the changes read every edit and every new test. It ran the old forms of the rewritten tests, and ran the
+new ones with twelve workers on four cores and with SIGINT and SIGHUP ignored. No fault test's seed, workload or limits changed.
+
+| Test | Verdict |
+|---|---|
+| `script/test_format2.py` | It was wrong: it passed only under the boot id in its stored runs. It now sets that id, and checks a reboot too. |
+| `session/test_guesses.py` | Stricter. No needed call may wait, and a wait for a seat is judged by the quota's steps, not by the clock. |
+| `script/test_databases.py`, a command under a row's lock | Outdated by a right fix that costs a park. The park is tested, and so is a claim with `skip locked`, which goes on. |
+| `script/test_clients.py`, watched keys | A large key no longer parks, since it has a digest. Keys with none have their own test. |
+| `cluster/test_upgrade.py` | Old rows are now encrypted, so it compares them once opened. Its wait looked for `.py` in ciphertext, which chance could have put there, and now looks for the mark. |
+| `protocol/test_gateways.py`, `cluster/test_secrets.py`, `early/test_still_open.py`, `script/test_pipes.py`, `test_files_still_open.py`, `test_sqlite_resume.py` | Expected failures were narrowed to what still fails. The old forms that were run all pass. |
+| `tests/support`, `protocol/records.json` | Only additions. |

@@ -118,3 +118,10 @@ def test_a_broken_disk_is_passed_over_only_beside_a_usable_one():
     assert rules.holds_everything(me, [usable, broken])
     assert not rules.holds_everything(me, [Replica("b", disk="empty"), broken])
     assert not rules.holds_everything(me, [Replica("b", position=Position(2, 1), settled=False), broken])
+
+
+def test_a_full_primary_makes_way_only_for_two_standbys_with_room():
+    me, standby = Replica("a", primary=True, full=True), Replica("b", ready=True)
+    assert rules.should_make_way(me, [standby, Replica("c", ready=True)])
+    for third in [], [Replica("c")], [Replica("c", ready=True, full=True)]:
+        assert not rules.should_make_way(me, [standby, *third])

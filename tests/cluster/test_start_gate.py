@@ -222,3 +222,22 @@ def test_a_replica_that_lacks_the_log_to_become_consistent_holds_up_no_election(
     replicas.kill(primary, third)
     replicas.start(*STORES)
     assert not replicas.lost()
+
+
+SEEMS_FULL = """
+import os, shutil
+usage = shutil.disk_usage
+shutil.disk_usage = lambda path: usage(path)._replace(free=0) if os.path.exists(f"{path}/../full") else usage(path)
+"""
+
+
+def test_a_primary_whose_disk_is_full_makes_way(tmp_path, monkeypatch):
+    """The disk only seems full, since a small one would take a mount."""
+    (tmp_path / "sitecustomize.py").write_text(SEEMS_FULL)
+    monkeypatch.setenv("PYTHONPATH", str(tmp_path), prepend=os.pathsep)
+    with StoreNodes(tmp_path / "cluster") as replicas:
+        assert replicas.commit()
+        (replicas.data(full := replicas.primary()) / "full").touch()
+        wait_until(lambda: replicas.primary() != full, 120)
+        assert not replicas.lost()
+        replicas.wait_until_ready()

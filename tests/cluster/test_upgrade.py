@@ -86,7 +86,7 @@ def test_a_released_store_opens_whole_and_its_unfinished_runs_go_on(tmp_path, du
                 result = client.wait(run)
                 assert (result.code, result.stdout) == (0, before[run].splitlines()[0] + b"\ntold\nended\n")
             assert client.wait("queued").stdout == b"sealed\nended\n"
-            wait_until(lambda: not replicas.sql("SELECT id FROM runs WHERE position('.py' IN title) > 0"))
+            wait_until(lambda: not any(Cipher().is_clear(title) for (title,) in replicas.sql("SELECT title FROM runs")))
             cipher, now = Cipher(client.config.key("records")), set(replicas.sql(rows))
             assert stored <= {(run, *cipher.open_row(run, Row(*row))) for run, *row in now}
             assert not any(row[-1] for row in stored & now)

@@ -44,6 +44,7 @@ class Replica(msgspec.Struct, frozen=True):
     promoting: bool = False
     sees_primary: bool = False
     damaged: bool = False  # Its tables have a page that is changed or lost.
+    full: bool = False  # Its disk has no room for them to grow.
 
 
 def newest_timeline(replicas: Sequence[Replica]) -> int:
@@ -95,6 +96,11 @@ def can_be_spared(me: Replica, others: Sequence[Replica]) -> bool:
     if primary is not None:
         return not primary.damaged
     return all(other.disk == "used" and not other.damaged for other in others)
+
+
+def should_make_way(me: Replica, others: Sequence[Replica]) -> bool:
+    """A primary outlives a full disk while it has old log files to write into, but takes no new rows."""
+    return me.primary and me.full and len(others) == 2 and all(other.ready and not other.full for other in others)
 
 
 def should_create(me: Replica, others: Sequence[Replica]) -> bool:

@@ -4,8 +4,10 @@ from __future__ import annotations
 
 import asyncio
 import json
+import shutil
 import sys
 import time
+from contextlib import suppress
 
 import psycopg
 from aiohttp import web
@@ -19,6 +21,7 @@ from lookahead.cluster.rules import NOTHING, Position, Replica
 from lookahead.core.config import Config, Node
 
 _STUCK_TICKS = round(15 / TICK)  # Counted in ticks, so that time spent frozen does not count.
+_FULL_BYTES, _FULL_STEPS = 1 << 20, 4  # Replicas that share a disk have all said that it is full by then.
 _ELECTION_SECONDS = 5.0
 _CLEAN_STOP_SECONDS = 10.0
 _RETRY_COPY_SECONDS = 2.0
@@ -40,7 +43,7 @@ class StoreNode(Supervisor[Replica]):
         self._starts = 0  # Since the server last answered.
         self._goal: Position | None = None  # Where the primary was when this node began to follow it.
         self._progress: object = None
-        self._still_ticks = 0
+        self._still_ticks = self._full_steps = 0
         self._promoting_until = 0.0
         self._next_claim = 0.0
         self._damaged = False
@@ -67,7 +70,7 @@ class StoreNode(Supervisor[Replica]):
             promoting=time.monotonic() < self._promoting_until,
         )
         self._damaged |= me.damaged and is_believed
-        me = replace(me, damaged=self._damaged)
+        me = replace(me, damaged=self._damaged, full=self._is_full())
         if self._damaged and not (empty or self._patroni) and rules.can_be_spared(me, self.others()):
             return replace(me, disk="broken", position=None, settled=False)
         primary = rules.current_primary([me, *self.others()])
@@ -80,10 +83,16 @@ class StoreNode(Supervisor[Replica]):
             sees_primary=primary is not None,
         )
 
+    def _is_full(self) -> bool:
+        with suppress(OSError):
+            return shutil.disk_usage(self._postgres.pgdata).free < _FULL_BYTES
+        return False
+
     async def step(self) -> bool:
         me, others = await self.status(), self.others()
         primary = rules.current_primary([me, *others])
         self._note_progress(me, primary)
+        self._full_steps = self._full_steps + 1 if rules.should_make_way(me, others) else 0
         if programs.is_running(self._patroni):
             await self._serve(me, others, primary)
         elif self._patroni is not None:
@@ -245,6 +254,9 @@ class StoreNode(Supervisor[Replica]):
         elif me.damaged and rules.can_be_spared(me, others):
             self._trusted = False
             await self._return_to_gate("its disk is damaged")
+        elif self._full_steps > _FULL_STEPS:
+            await self._return_to_gate("its disk is full")
+            await asyncio.sleep(_ELECTION_SECONDS)  # Or it could win again.
         elif primary is not None:
             if self._doubts_indexes and me.primary and not (self._rebuilding and not self._rebuilding.done()):
                 self._rebuilding = asyncio.create_task(self._rebuild_indexes())
