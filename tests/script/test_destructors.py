@@ -91,3 +91,19 @@ def test_one_that_ends_a_child_does_not_make_a_failure_final(attempts):
     (attempts.cwd / "config").touch()
     attempts.park()
     assert attempts.settle("--not-done").stdout == "done\n"
+
+
+OWN_ERROR = "class Refused(Exception):\n    def __str__(self): return 'refused'\n"
+
+
+def test_one_may_wait_for_its_child_after_an_error_of_the_scripts_own_class(attempts):
+    attempts.write(f"{HELPER}{OWN_ERROR}raise Refused")
+    outcome = attempts.run()
+    assert (outcome.code, outcome.stdout) == (1, "bye\n")
+
+
+def test_they_run_though_the_script_has_written_a_file_as_it_handled_such_an_error(attempts):
+    handling = "try:\n    raise Refused\nexcept Refused:\n    open('log', 'w').close()"
+    attempts.write(SAVER.replace("MODE", "'w'") + OWN_ERROR + handling)
+    attempts.finish()
+    assert (attempts.cwd / "out").read_text() == "row"

@@ -215,3 +215,13 @@ def test_a_namesake_puts_no_frame_under_the_scripts_imports(scripts):
     scripts.write("", "token.py"), scripts.write("import sys\nprint(sys._getframe(1).f_code.co_filename)", "helper.py")
     source = "try:\n    import helper, missing\nexcept ImportError as error:\n    print(error.__traceback__.tb_next)"
     scripts.same(scripts.write(source))
+
+
+def test_import_has_its_attributes_beside_a_namesake(scripts):
+    scripts.write("", "secrets.py")
+    scripts.same(scripts.write("print(__import__.__name__, __import__.__qualname__)"))
+
+
+def test_an_error_that_is_false_is_shown_as_under_python(scripts):
+    script = scripts.write("class Problems(Exception):\n    def __len__(self): return 0\nraise Problems")
+    assert scripts.ahead(script).stderr == scripts.plain(script).stderr

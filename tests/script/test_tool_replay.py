@@ -144,3 +144,25 @@ def test_a_command_is_not_left_out_if_a_variable_that_its_program_reads_has_chan
     attempts.write("os.system('printenv TARGET >> $NOTES')\ncrash()")
     assert attempts.run(env={"CRASH": "", "TARGET": "staging"}).code == -9
     assert attempts.run(env={"TARGET": "production"}).code == 75
+
+
+@pytest.mark.parametrize("kind, call", [("def", "check()"), ("async def", "asyncio.run(check())")])
+def test_a_tool_may_raise_a_frozen_dataclass(attempts, kind, call):
+    attempts.write(f"""
+        import asyncio, dataclasses
+
+        @dataclasses.dataclass(frozen=True)
+        class Refused(Exception):
+            status: int
+
+        @tool
+        {kind} check():
+            raise Refused(403) from KeyError("token")
+
+        try:
+            {call}
+        except Refused as error:
+            print(repr(error), repr(error.__cause__), flush=True)
+        tool(os.getpid)(), crash()
+    """)
+    assert attempts.crash().stdout == attempts.finish() == "Refused(status=403) KeyError('token')\n"

@@ -102,7 +102,7 @@ def _wrap(marked: Tool) -> Callable[..., Any]:
             active = _runtime_for(marked.quota)
             return active.call(marked, args, kwargs) if active else marked.function(*args, **kwargs)
         except BaseException as error:
-            error.__traceback__ = without_runtime_frames(error.__traceback__)
+            hide_runtime_frames(error)
             raise
 
     @functools.wraps(marked.function)
@@ -110,7 +110,7 @@ def _wrap(marked: Tool) -> Callable[..., Any]:
         try:
             return await wrapper(*args, **kwargs)
         except BaseException as error:
-            error.__traceback__ = without_runtime_frames(error.__traceback__)
+            hide_runtime_frames(error)
             raise
 
     for name, member in vars(type(marked.function)).items():  # Such as `cache_clear`.
@@ -119,6 +119,16 @@ def _wrap(marked: Tool) -> Callable[..., Any]:
     is_async = getattr(getattr(marked.function, "__code__", None), "co_flags", 0) & _COROUTINE  # Frameworks check.
     wrapper.__lookahead_tool__ = marked  # type: ignore[attr-defined]
     return awaiting if is_async else wrapper
+
+
+def set_fields(error: BaseException, **fields: object) -> None:
+    """Set them as the interpreter does, past any `__setattr__`. The script's class may be a frozen dataclass."""
+    for name, value in fields.items():
+        vars(BaseException)[name].__set__(error, value)
+
+
+def hide_runtime_frames(error: BaseException) -> None:
+    set_fields(error, __traceback__=without_runtime_frames(error.__traceback__))
 
 
 def without_runtime_frames(traceback: Any) -> Any:

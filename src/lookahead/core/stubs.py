@@ -21,7 +21,7 @@ def outer({cells}):
         try:
             return __import__("{module}").core.stubs.enter("code", lambda: [{cells}], {arguments})
         except BaseException as _lookahead_error:
-            _lookahead_error.__traceback__ = __import__("{module}").core.stubs.hide(_lookahead_error.__traceback__)
+            __import__("{module}").core.stubs.hide(_lookahead_error)
             raise
 """
 
@@ -68,11 +68,11 @@ def enter(code: CodeType, shared: FunctionType, /, *args: Any, **kwargs: Any) ->
     return handler(function, args, kwargs) if handler else function(*args, **kwargs)
 
 
-def hide(traceback: Any) -> Any:
-    """The traceback without the stub's frame, or ours."""
-    from lookahead.core.marks import without_runtime_frames
+def hide(error: Any) -> None:
+    """Take the stub's frame, and ours, out of its traceback."""
+    from lookahead.core.marks import set_fields, without_runtime_frames
 
-    return without_runtime_frames(traceback.tb_next)
+    set_fields(error, __traceback__=without_runtime_frames(error.__traceback__.tb_next))
 
 
 def _inner(code: CodeType) -> CodeType:

@@ -71,6 +71,9 @@ class Imports:
             return self._for_runtime
         return self._plain if self._thread is None else self._in_turn
 
+    def __getattr__(self, name: str) -> Any:
+        return getattr(object.__getattribute__(self, "_plain"), name)
+
     def find_spec(self, name: str, path: Any = None, target: Any = None) -> Any:
         if self._thread != get_ident() or name not in self._names:
             return None

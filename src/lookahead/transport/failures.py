@@ -20,7 +20,7 @@ from collections.abc import Iterator
 from types import SimpleNamespace
 from typing import Any
 
-from lookahead.core.marks import without_runtime_frames
+from lookahead.core.marks import hide_runtime_frames
 from lookahead.core.messages import UNSENT, Failure
 
 _WRAPPERS = ("urllib3", "httpcore", "httpcore2", "aiohttp", "anyio", "trio")
@@ -121,7 +121,7 @@ def hide_our_frames(error: BaseException | None) -> None:
     seen = set()
     while error and id(error) not in seen:
         seen.add(id(error))
-        error.__traceback__ = without_runtime_frames(error.__traceback__)
+        hide_runtime_frames(error)
         error = error.__cause__ or error.__context__
 
 

@@ -38,7 +38,7 @@ def hook(socket: Any, routes: Routes) -> None:
 
             return StandIn(routes, address, timeout, connect)
         except BaseException as error:
-            error.__traceback__ = marks.without_runtime_frames(error.__traceback__)
+            marks.hide_runtime_frames(error)
             raise
 
     socket.create_connection = create_connection
@@ -54,7 +54,7 @@ def hook_tls(ssl: Any) -> None:
                 return sock.secured(self, lambda real: original(self, real, *args, **kwargs), args, kwargs)
             return original(self, sock, *args, **kwargs)
         except BaseException as error:
-            error.__traceback__ = marks.without_runtime_frames(error.__traceback__)
+            marks.hide_runtime_frames(error)
             raise
 
     ssl.SSLContext.wrap_socket = wrap_socket

@@ -17,7 +17,7 @@ import weakref
 from collections.abc import Callable
 from typing import Any
 
-from lookahead.core.marks import without_runtime_frames
+from lookahead.core.marks import hide_runtime_frames
 from lookahead.core.messages import Trust
 from lookahead.transport import stack
 
@@ -76,7 +76,7 @@ def _take_notes(method: str, describe: Callable[..., list[Source]], store: Any =
             else:
                 original(context, *args, **kwargs)
         except BaseException as error:
-            error.__traceback__ = without_runtime_frames(error.__traceback__)
+            hide_runtime_frames(error)
             raise
         vars(context).setdefault(_NOTES, []).extend(describe(*args, **kwargs))
 
@@ -112,7 +112,7 @@ def _put_off(context: ssl.SSLContext, paths: tuple[str | None, str | None]) -> N
         try:
             return getattr(reference(), name)(*args, **kwargs)
         except BaseException as error:
-            error.__traceback__ = without_runtime_frames(error.__traceback__)
+            hide_runtime_frames(error)
             raise
 
     with _loading:

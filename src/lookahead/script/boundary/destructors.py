@@ -27,7 +27,7 @@ def are_defined() -> bool:
     """Whether any class has a `__del__` that the user wrote."""
     pending, seen = [object], {identity(object)}
     while pending:
-        destructor = vars(kind := pending.pop()).get("__del__")
+        destructor = type.__getattribute__(kind := pending.pop(), "__dict__").get("__del__")
         if type(destructor) is FunctionType and is_users(destructor.__code__.co_filename):
             return True
         new = [one for one in type.__subclasses__(kind) if identity(one) not in seen]
@@ -41,13 +41,8 @@ def run(runtime: Runtime) -> None:
     runtime.let_go()
     # A collection may close a file's descriptor before its buffer. So these outlive it, and then close in order.
     kept = [handle.file() for handle in list(runtime.files.handles.writers.values())]
-    sys.last_traceback = None
-    errors = [getattr(sys, "last_value", None)]  # It has been shown, and its frames hold the script's globals.
-    while errors:
-        if (error := errors.pop()) is not None and error.__traceback__:
-            error.__traceback__ = None
-            errors += error.__context__, error.__cause__
-            errors += error.exceptions if isinstance(error, BaseExceptionGroup) else ()
+    for name in "last_exc", "last_traceback", "last_type", "last_value":  # The error may hold the script's globals.
+        setattr(sys, name, None)
     gc.collect()  # As Python does. It puts each wrapper, such as gzip's, before what it wraps.
     names = [name for name in ("__main__", "__mp_main__") if name in sys.modules]  # The second is multiprocessing's.
     sys.modules.update(dict.fromkeys(names, ModuleType("__main__")))

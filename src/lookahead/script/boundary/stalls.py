@@ -13,7 +13,7 @@ from contextlib import suppress
 from itertools import count
 from time import monotonic
 
-from lookahead.core.marks import without_runtime_frames
+from lookahead.core.marks import hide_runtime_frames
 from lookahead.core.messages import CALM, Call, Leave, Need, Part
 from lookahead.core.threads import Local, allocate_lock, are_green, get_ident
 from lookahead.script.origin import is_users
@@ -224,7 +224,7 @@ class _Handler:
             if alarm.rings(self._runtime, frame):
                 self.own(number, frame)
         except BaseException as error:
-            error.__traceback__ = without_runtime_frames(error.__traceback__)
+            hide_runtime_frames(error)
             raise
 
 

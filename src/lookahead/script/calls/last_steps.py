@@ -104,7 +104,7 @@ class LastSteps:
         error = sys.exception() or getattr(sys, "last_value", None)  # The second, for exit handlers.
         if error and self._runtime.files.operations.endings.clean_up.is_interrupted:
             return True
-        kinds = {kind.__name__ for _, kind in filter(None, chain(error))}
+        kinds = {kind for _, kind in filter(None, chain(error))}
         return bool(kinds & {"KeyboardInterrupt", "CancelledError"})
 
     def finish(self) -> None:

@@ -6,7 +6,7 @@ import sys
 from time import monotonic
 from types import CoroutineType, GeneratorType
 
-from lookahead.core.marks import without_runtime_frames
+from lookahead.core.marks import hide_runtime_frames, set_fields
 from lookahead.core.threads import pause
 from lookahead.script.calls.body import Body
 from lookahead.script.calls.scope import Diverged
@@ -33,8 +33,8 @@ class _Guard:
     def __exit__(self, kind: object, error: BaseException | None, traceback: object) -> None:
         if isinstance(error, Diverged):
             self._on_diverged(error)
-        if error:
-            error.__traceback__ = without_runtime_frames(error.__traceback__)
+        if error is not None:
+            hide_runtime_frames(error)
 
 
 def sit_out(ticks: Iterator[Any]) -> None:
@@ -108,7 +108,7 @@ def _deliver(body: Body, how: int, value: Any) -> tuple[int, Any]:
     try:
         raise value
     finally:
-        value.__context__ = context
+        set_fields(value, __context__=context)
         del value, context  # No cycle through this frame: the script's objects are freed when they would have been.
 
 

@@ -45,7 +45,7 @@ class CleanUp:
         self.opened_before = 0  # No handle that was open as the last came has a higher number.
         self._is_signal_noted = False
         self._why = 0  # As last noted.
-        self._error: tuple[int, type] | None = None  # The exception itself would keep the script's frames alive.
+        self._error: tuple[int, str] | None = None  # The exception or its class would keep the script's globals alive.
         self._after: dict[str, tuple[int, ...] | None] = {}  # How each path was left. None while it is being changed.
         self._databases: dict[str, object] = {}  # By path: what told of others' commits when it was copied.
         self._committed: dict[str, bytes | None] = {}  # By path: its rows after the last commit.
@@ -257,12 +257,12 @@ def _rows(path: str) -> bytes | None:
     return None
 
 
-def chain(error: BaseException | None) -> Iterator[tuple[int, type] | None]:
+def chain(error: BaseException | None) -> Iterator[tuple[int, str] | None]:
     """It, and those that were being handled when it was raised."""
     seen = set()
     while error and id(error) not in seen:
         seen.add(id(error))
-        yield id(error), type(error)
+        yield id(error), type(error).__name__
         error = error.__context__
 
 

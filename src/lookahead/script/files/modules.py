@@ -10,7 +10,7 @@ import os
 import sys
 from functools import wraps
 
-from lookahead.core.marks import without_runtime_frames
+from lookahead.core.marks import hide_runtime_frames
 from lookahead.script import origin
 from lookahead.script.files import notes, raw
 from lookahead.script.files.earlier import OPERATION, PATH
@@ -44,7 +44,7 @@ def install(stand_ins: StandIns) -> None:
             )
             return plain(self, name) if source is None else self.source_to_code(source, self.path)
         except BaseException as error:
-            error.__traceback__ = without_runtime_frames(error.__traceback__)
+            hide_runtime_frames(error)
             raise
 
     loader.get_code = get_code

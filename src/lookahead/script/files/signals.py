@@ -13,7 +13,7 @@ import stat
 import sys
 from contextlib import suppress
 
-from lookahead.core.marks import without_runtime_frames
+from lookahead.core.marks import hide_runtime_frames
 from lookahead.script import origin
 from lookahead.script.files import raw
 from lookahead.script.patches import wrap
@@ -53,7 +53,7 @@ class _Handler:
         except BaseException as error:
             if is_stop:
                 self._tell(isinstance(error, KeyboardInterrupt | SystemExit))
-            error.__traceback__ = without_runtime_frames(error.__traceback__)
+            hide_runtime_frames(error)
             raise
         if not is_stop:
             heard[number] = heard.get(number, 0) + 1

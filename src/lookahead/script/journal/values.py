@@ -15,7 +15,7 @@ import msgpack
 from msgpack import ExtType
 
 from lookahead.core.errors import Unsaveable
-from lookahead.core.marks import without_runtime_frames
+from lookahead.core.marks import set_fields, without_runtime_frames
 from lookahead.core.messages import MAX_RESULT
 from lookahead.script.journal import private
 from lookahead.script.origin import is_users
@@ -252,15 +252,16 @@ def make_exception(kind: Any, base: Any, built_from: Any, args: Any, frames: Seq
     except TypeError:  # Its class is written in C, and has a constructor of its own.
         error = kind.__new__(kind, *built_from)
     base.__init__(error, *built_from)
-    error.args = args
+    set_fields(error, args=args)
     for frame in reversed(frames):
-        error.__traceback__ = _traceback(frame, error.__traceback__)
+        set_fields(error, __traceback__=_traceback(frame, error.__traceback__))
     return error
 
 
 def fill_exception(error: BaseException, fields: tuple[dict[str, Any], Any]) -> None:
     error.__dict__.update(fields[0])
-    error.__cause__, error.__context__, error.__suppress_context__ = fields[1]
+    cause, context, is_suppressed = fields[1]
+    set_fields(error, __cause__=cause, __context__=context, __suppress_context__=is_suppressed)
 
 
 def _frames(traceback: TracebackType | None) -> list[Frame]:

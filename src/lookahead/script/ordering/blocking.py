@@ -7,7 +7,7 @@ from functools import partial, wraps
 
 from lookahead.core import locks
 from lookahead.core.copies import identity
-from lookahead.core.marks import without_runtime_frames
+from lookahead.core.marks import hide_runtime_frames
 from lookahead.core.threads import get_ident
 from lookahead.script import origin
 from lookahead.script.ordering.native_clients import SENDING
@@ -172,7 +172,7 @@ def _select(runtime: Runtime, select: Any) -> None:
         try:
             return plain(*args)
         except BaseException as error:
-            error.__traceback__ = without_runtime_frames(error.__traceback__)
+            hide_runtime_frames(error)
             raise
 
     replace(select, "select", wait)
@@ -262,7 +262,7 @@ def _asyncio(runtime: Runtime, asyncio: Any) -> None:
             try:
                 return await plain(*args, **kwargs)
             except BaseException as error:
-                error.__traceback__ = without_runtime_frames(error.__traceback__)
+                hide_runtime_frames(error)
                 raise
             finally:
                 if is_wait:

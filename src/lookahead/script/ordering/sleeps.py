@@ -72,5 +72,5 @@ class Sleep:
         try:
             marks.runtime.sleep(seconds) if marks.runtime else sleep(seconds)
         except BaseException as error:
-            error.__traceback__ = marks.without_runtime_frames(error.__traceback__)
+            marks.hide_runtime_frames(error)
             raise

@@ -10,7 +10,7 @@ import sys
 from functools import wraps
 from time import monotonic
 
-from lookahead.core.marks import without_runtime_frames
+from lookahead.core.marks import hide_runtime_frames
 from lookahead.script.journal.trail import Input
 from lookahead.script.origin import is_users
 from lookahead.transport import trios_deadline
@@ -74,7 +74,7 @@ def install(runtime: Runtime, await_out: Callable[[Iterator[None]], Awaitable[No
                     if give_up:
                         await await_out(give_up.hold(began))
             except BaseException as error:
-                error.__traceback__ = without_runtime_frames(error.__traceback__)
+                hide_runtime_frames(error)
                 raise
 
         setattr(owner, name, followed)

@@ -11,6 +11,7 @@ from collections.abc import Callable
 from typing import Any
 
 from lookahead.core import locks
+from lookahead.core.marks import set_fields
 from lookahead.shadow import tracebacks
 from lookahead.shadow.calls import call_at
 from lookahead.shadow.heap import get_attribute
@@ -193,7 +194,7 @@ def _handle(f: Frame, error: BaseException, handlers: list[Handler]) -> None:
             try:
                 raise error
             except SCRIPT_ERRORS:  # So that `raise` and `traceback.format_exc` find it.
-                error.__traceback__ = tracebacks.restore(error)
+                set_fields(error, __traceback__=tracebacks.restore(error))
                 if store:
                     store(f, error)
                 return body(f)
