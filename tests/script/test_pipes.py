@@ -65,6 +65,12 @@ for at, wait in (2, os.wait), (1, lambda: os.waitpid(-1, 0)), (0, lambda: os.wai
 child = Popen(["sh", "-c", "echo ready; seq 200000 >&2; echo done"], stdout=PIPE, stderr=PIPE, bufsize=0)
 print(child.stdout.readline(), list(map(len, child.communicate())))
 """,
+    "a child may have a preexec_fn": """
+run(["echo", "inherited"], preexec_fn=os.setsid), tool(lambda: run(["echo", "tool"], preexec_fn=os.setsid).returncode)()
+print(Popen(["cat"], stdin=PIPE, stdout=PIPE, preexec_fn=os.setsid).communicate(b"piped"))
+child = Popen(["sh", "-c", "echo ready; exec sleep 240"], stdout=PIPE, preexec_fn=os.setsid)
+print(child.stdout.readline()), os.killpg(os.getpgid(child.pid), signal.SIGTERM), print(child.wait())
+""",
 }
 END = "sys.stdout.flush(), os.system('true'), crash()"
 

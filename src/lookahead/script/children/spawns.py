@@ -4,6 +4,7 @@ from __future__ import annotations
 
 import os
 import posix
+import sys
 from functools import wraps
 
 from lookahead.core.threads import RLock, get_ident
@@ -21,9 +22,12 @@ def install(stand_ins: Callable[[], dict[int, int]], in_child: Callable[[], None
     lock = RLock()
 
     def before_fork() -> None:
-        forking[get_ident()] = stand_ins()
+        if not _is_for_command():
+            forking[get_ident()] = stand_ins()
 
     def after_fork() -> None:
+        if _is_for_command():  # It has yet to put its streams in place. The rest close as its program starts.
+            return
         for target, fd in forking.pop(get_ident(), {}).items():
             posix.dup2(fd, target)
         in_child()
@@ -49,3 +53,9 @@ def install(stand_ins: Callable[[], dict[int, int]], in_child: Callable[[], None
 
     os.register_at_fork(before=before_fork, after_in_child=after_fork)
     when_imported("multiprocessing.util", hook_multiprocessing)
+
+
+def _is_for_command() -> bool:
+    """Call from a fork handler. `subprocess` runs those too, if it has a `preexec_fn`."""
+    forker = sys._getframe(1).f_back
+    return forker is not None and forker.f_globals.get("__name__") == "subprocess"
