@@ -317,6 +317,18 @@ def test_a_run_can_be_cancelled_before_its_helper_has_started(scripts):
     assert scripts.cli("cancel", "r").code == 0 and process.wait() == -signal.SIGKILL
 
 
+def test_cancel_kills_no_process_for_a_run_in_another_container(scripts):
+    process = scripts.start("run", "--run-id", "r", scripts.write("print('up', flush=True)\ninput()"))
+    assert process.stdout.readline() == "up\n"
+    lock = scripts.state / "runs/r/lock"
+    lock.write_text(lock.read_text().replace("pid:[", "pid:[9"))  # The id now stands for a bystander.
+    outcome = scripts.cli("cancel", "r")
+    assert outcome.code == 2 and "container" in outcome.stderr
+    assert json.loads(scripts.cli("show", "r", "--json").stdout)["state"] == "running"
+    process.communicate("\n")
+    assert process.returncode == 0
+
+
 def test_a_damaged_record_is_named_with_the_remedy(scripts):
     scripts.ahead(scripts.write("pass"), options=["--run-id", "r"])
     assert scripts.cli("logs", "-f", "r").code == 0

@@ -18,7 +18,7 @@ from support.waiting import wait_until
 from lookahead import Client
 from lookahead.cluster import backup, control, layout, scrub
 from lookahead.store.files import Files
-from lookahead.store.memory import Memory
+from lookahead.store.memory import Memory, new_boot
 from lookahead.store.postgres import PostgresStore
 from lookahead.store.primary import Lane
 
@@ -274,3 +274,15 @@ async def test_a_commit_outlasts_a_failover_to_a_standby_that_has_gone_back():
         replicas.start("standby")
         replicas.promote()
         assert replicas.sql("SELECT id FROM runs", server="standby") == [("confirmed",)]
+
+
+async def test_nothing_is_encrypted_while_an_older_gateway_that_has_left_may_still_serve_its_clients(tmp_path):
+    with closing(Replicas()) as replicas:
+        conninfo, boot = replicas.conninfo("postgres", "primary"), new_boot("gateway1")
+        async with joined(conninfo, boot) as store:
+            with psycopg.connect(conninfo, application_name="gateway2/0123456789abcdef"):
+                await Memory(store, str(tmp_path), boot).begin()
+                assert not store.cipher.is_on
+            wait_until(lambda: not replicas.sql("SELECT 1 FROM pg_stat_activity WHERE application_name ~ '^gateway2'"))
+            await Memory(store, str(tmp_path), boot).begin()
+            assert store.cipher.is_on

@@ -105,9 +105,12 @@ class Local:
 
     def cancel(self, run: str) -> None:
         now = self.run(run)
+        pid = sqlite.script_pid(run_folder(run))
+        if now.state == "running" and not pid:
+            raise Conflict(f"run {run} has no process here: cancel it in the container or on the machine that runs it")
         with open(os.open(_file(run, "cancelled"), os.O_WRONLY | os.O_CREAT | os.O_TRUNC, 0o600), "w") as mark:
             mark.write(str(now.epoch))
-        if now.state == "running" and (pid := sqlite.script_pid(run_folder(run))):
+        if now.state == "running" and pid:
             from lookahead.client.strays import kill_family
 
             kill_family(pid)  # As on a cluster. A handler could make the run count as finished.

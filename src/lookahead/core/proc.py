@@ -3,7 +3,7 @@
 from __future__ import annotations
 
 import _socket
-from os import O_RDONLY, close, getuid, listdir, read, sysconf
+from os import O_RDONLY, close, getuid, listdir, read, readlink, sysconf
 from os import open as open_fd  # Bound now, as a script may replace these.
 from time import clock_gettime as clock_gettime  # The same goes for this, which a shadow reads.
 
@@ -17,6 +17,14 @@ Task = int | str
 
 def pids() -> list[int]:
     return [int(name) for name in listdir("/proc") if name.isdigit()]
+
+
+def table() -> bytes:
+    """Equal in processes that mean the same by a process id, and not in another container or on another machine."""
+    try:
+        return _read("sys", "kernel/random/boot_id").strip() + readlink(b"/proc/self/ns/pid")
+    except OSError:
+        return b""
 
 
 def status(task: Task) -> list[bytes]:

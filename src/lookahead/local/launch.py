@@ -10,7 +10,7 @@ import sys
 import time
 from contextlib import suppress
 
-from lookahead.core import descriptors, hashing, unrecorded, vault, wire
+from lookahead.core import descriptors, hashing, proc, unrecorded, vault, wire
 from lookahead.core.errors import UsageError, say
 from lookahead.core.messages import Exit
 from lookahead.core.settings import MODULE, Settings, run_folder, state_folder
@@ -165,7 +165,7 @@ def _restore_hashing(seed: str | None) -> None:
 
 
 def lock_run(folder: str, run_id: str) -> int:
-    """Held until both the script and its sidecar have ended. The file has the script's process id."""
+    """Held until both the script and its sidecar have ended. The file has the script's process id, and its table."""
     lock = os.open(os.path.join(folder, "lock"), os.O_RDWR | os.O_CREAT, 0o600)
     for tries in range(sys.maxsize):
         try:
@@ -176,7 +176,7 @@ def lock_run(folder: str, run_id: str) -> int:
                 say(f"waiting for run {run_id} to end in another process")
             time.sleep(0.01)
     os.ftruncate(lock, 0)
-    os.write(lock, b"%d\n" % os.getpid())
+    os.write(lock, b"%d %s\n" % (os.getpid(), proc.table()))
     return lock
 
 

@@ -12,6 +12,7 @@ from __future__ import annotations
 import asyncio
 import json
 import logging
+import secrets
 import time
 from collections.abc import Collection
 from contextlib import suppress
@@ -35,14 +36,22 @@ _MARK = """
 """
 # Gateways of 0.2.0 leave no mark, and cannot read an encrypted record. Raising `version` keeps them out from then on.
 # Under a name that has a mark, another life that is still going has been stepped back to that release.
+# One that has left, or is frozen, would still pass records to its clients as it finds them. So its sessions count too.
 _BEGIN_SEALING = """
     WITH begun AS (
         UPDATE version SET sealed = true, version = greatest(version, %s) WHERE NOT sealed AND NOT EXISTS (
             SELECT FROM gateways WHERE state <> 'dead' AND boot NOT IN (SELECT boot FROM marks)
                 AND (state = 'live' OR split_part(boot, '/', 1) NOT IN (SELECT gateway FROM marks WHERE boot <> ''))
+        ) AND NOT EXISTS (
+            SELECT FROM pg_stat_activity WHERE datname = current_database() AND application_name ~ '/[0-9a-f]{16}$'
         ) RETURNING 1
     ) SELECT EXISTS (SELECT FROM version WHERE sealed) OR EXISTS (SELECT FROM begun)
 """
+
+
+def new_boot(gateway: str) -> str:
+    """A name for one life of a gateway, and for its sessions. Those of 0.2.0 ended in 16 hex digits."""
+    return f"{gateway}/s{secrets.token_hex(8)[1:]}"
 
 
 def await_gateways(names: Collection[str]) -> str:

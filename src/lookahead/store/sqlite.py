@@ -10,7 +10,7 @@ import time
 from collections.abc import Callable, Collection, Iterator, Sequence
 from typing import TYPE_CHECKING
 
-from lookahead.core import unrecorded, vault
+from lookahead.core import proc, unrecorded, vault
 from lookahead.core.errors import UsageError
 from lookahead.core.messages import Exit, Made
 from lookahead.core.settings import Settings, absolute, run_folder, state_folder
@@ -250,10 +250,11 @@ def _unless_running(folder: str) -> Iterator[bool]:
 
 
 def script_pid(folder: str) -> int | None:
-    """The process that took the run's lock last."""
+    """The process that took the run's lock last, unless that is out of this one's sight."""
     try:
-        with open(os.path.join(folder, "lock")) as lock:
-            return int(lock.read())
+        with open(os.path.join(folder, "lock"), "rb") as lock:
+            pid, *table = lock.read().split()
+        return int(pid) if table in ([], [proc.table()]) else None
     except (OSError, ValueError):
         return None
 
