@@ -307,7 +307,7 @@ def produce():
     stopped.set()
 heard = threading.Event()
 (producer := threading.Thread(target=produce)).start()
-"STOP" in os.environ or producer.join()
+"STOP" in os.environ or __import__("ctypes").CDLL(None).sleep(1)
 (writer := threading.Thread(target=write, daemon=True)).start()
 try:
     stopped.wait(), stop()
@@ -317,6 +317,30 @@ print(open("out").read(), end="")
 """
     interrupt(attempts, source)
     assert attempts.finish() == "[0]\n[1, 2]\n[3]\n"
+
+
+@pytest.mark.parametrize("act", ["note(n)", "post(n)", "print(n, file=log, flush=True)"])
+def test_a_daemon_thread_does_nothing_once_the_record_has_ended(attempts, act):
+    source = f"""
+import ctypes, sys
+from lookahead.core import marks
+log, let_go, acted = open(os.environ["NOTES"], "a"), marks.runtime.let_go, []
+def work():
+    for n in range(2):
+        {act}
+        acted.append(n)
+        while "STOP" in os.environ and len(acted) == 1:
+            pass
+# The process takes a moment to exit, as it does on a terminal.
+marks.runtime.let_go = lambda: (acted.append(None), ctypes.CDLL(None).sleep(1), let_go())
+(worker := threading.Thread(target=work, daemon=True)).start()
+while not acted:
+    pass
+stop(), worker.join()
+"""
+    interrupt(attempts, source)
+    attempts.finish()
+    assert attempts.notes() == ["0", "1"]
 
 
 def test_workers_whose_queue_the_ctrl_c_had_cleared_go_on_with_it(attempts):

@@ -179,7 +179,7 @@ gates[0].set(), worker.join()
 items, (ready, written) = queue.{kind}(), [threading.Semaphore(0) for _ in range(2)]
 def write():
     while sum(map(len, seen)) < 6:
-        ready.acquire() if FIRST else gates[0].wait()
+        ready.acquire() if FIRST else ctypes.CDLL(None).usleep(300_000)
         batch = [items.get()]
         with __import__("contextlib").suppress(queue.Empty):
             while {more}:
@@ -189,10 +189,29 @@ def write():
 for batch in [0, 1], [2], [3, 4, 5]:
     [items.put(n) for n in batch]
     FIRST and (ready.release(), written.acquire())
-gates[0].set(), writer.join()
+writer.join()
 """
         for kind in ("Queue", "SimpleQueue")
         for look, more in {"get_nowait": "True", "empty": "not items.empty()", "qsize": "items.qsize()"}.items()
+    },
+    **{
+        f"a slow reader of a {kind} that ends at a flag": f"""
+items, looks = queue.{kind}(), []
+def produce():
+    for n in range(3):
+        while FIRST and len(looks) < n:
+            pass
+        items.put(tool(abs)(n))
+    gates[0].set()
+(producer := threading.Thread(target=produce)).start()
+while len(seen) < 3:
+    seen.append(items.get()), FIRST or ctypes.CDLL(None).sleep(1)
+    if gates[0].is_set() & items.empty():
+        break
+    looks.append(None)
+producer.join()
+"""
+        for kind in ("Queue", "SimpleQueue")
     },
     "a look at a queue that another thread takes from": """
 jobs, stop = queue.Queue(), []

@@ -1,35 +1,51 @@
 """The looks at a queue that do not wait, `get_nowait`, `empty` and `qsize`, of the only thread that takes from it.
 
-What one finds depends on how far other threads have got, and may decide where a batch ends. So it is recorded. Replay
-waits until the queue holds as much, and hides the rest. Other threads' looks also tell how much has been taken, which
-replay could not promise, so they see the queue as it is.
+What one finds depends on how far other threads have got, and may decide where a batch ends. So the record says how many
+items had arrived by then. On replay the look waits for those, and later puts wait for the look. Its answer is always
+the queue's own: a script may compare it with a flag, of which the record knows nothing.
 """
 
 from __future__ import annotations
 
 from _weakref import ref
+from collections import deque
+from contextlib import contextmanager, nullcontext
 from time import monotonic, process_time
 
 from lookahead.core.threads import get_ident, pause
+from lookahead.script.journal.trail import Input
 
 TYPE_CHECKING = False
 if TYPE_CHECKING:
-    from collections.abc import Callable
+    from collections.abc import Callable, Iterator
+    from contextlib import AbstractContextManager
+    from typing import Any
 
     from lookahead.script.interfaces import Runtime
 
 _MOST = 200_000  # In one attempt. Later ones are not recorded.
 _SPIN_SECONDS, _MOST_SPINS = 0.001, 100  # Of equal looks that come so close together, replay makes only so many.
 _PATIENCE, _LONGEST_ORDER, _LONGEST_WORK = 5.0, 60.0, 600.0
+_AT_ONCE = nullcontext()
 
 
 class _Queue:
-    def __init__(self, name: int, reference: object) -> None:
-        self.kind, self.reference = f"glance {name}", reference
+    def __init__(self, kind: str, due: deque[Any], reference: object) -> None:
+        self.kind, self.reference = kind, reference
+        self.due = due  # For each look that replay has yet to make, how many items had arrived.
+        self.line: deque[object] = deque()  # The puts that replay is holding, in their order.
+        self.admitted = self.taken = 0
         self.takers: set[int] = set()
         self.was_empty = False
         self.is_off = False  # Once a look is left out, later ones would take its place.
-        self.last, self.looked_at, self.spins = (-1, -1), 0.0, 0
+        self.last, self.looked_at, self.spins = (-1, -1, -1), 0.0, 0
+
+    def let_go(self) -> None:
+        self.is_off, self.due = True, deque()
+
+    def admits(self, put: object) -> bool:
+        next_look = _first(self.due)
+        return self.line[0] is put and (next_look is None or self.admitted < next_look)
 
 
 class Glances:
@@ -38,63 +54,81 @@ class Glances:
         self._queues: dict[int, _Queue] = {}  # By id.
 
     def follow(self, queue: object) -> None:
-        """It has just been made."""
-        queues, identity = self._queues, id(queue)
-        reference = ref(queue, lambda _: queues.pop(identity, None))
-        queues[identity] = _Queue(self._runtime.strands.name_glanced(), reference)
+        """It has just been made. One of a tool's own is not followed, since replay skips the tool."""
+        runtime, queues, identity = self._runtime, self._queues, id(queue)
+        if runtime.detached or runtime.scope.get() is not runtime.root:
+            return
+        kind, earlier = f"glance {runtime.strands.name_glanced()}", runtime.root.earlier
+        due = earlier.inputs.get((-1, kind)) if earlier else None
+        queues[identity] = _Queue(kind, deque(due or ()), ref(queue, lambda _: queues.pop(identity, None)))
+
+    def turn_to_put(self, queue: object) -> AbstractContextManager[None]:
+        known = self._queues.get(id(queue))
+        is_held = known and (known.due or known.line) and not self._runtime.detached
+        return self._in_line(known) if known and is_held else _AT_ONCE
+
+    @contextmanager
+    def _in_line(self, known: _Queue) -> Iterator[None]:
+        known.line.append(this := object())
+        try:
+            if get_ident() not in known.takers:
+                self._await(known, lambda: known.admits(this))
+            yield
+            known.admitted += 1
+        finally:
+            known.line.remove(this)
 
     def is_asked(self, queue: object) -> None:
         """This thread asks for an item."""
         if known := self._queues.get(id(queue)):
             known.takers.add(get_ident())
+            if len(known.takers) > 1 or self._runtime.scope.get() is not self._runtime.root:
+                known.let_go()
 
-    def look(self, queue: object, size: Callable[[], int]) -> int:
-        if not (known := self._own(queue)):
-            return size()
-        if isinstance(recorded := self._runtime.recall(known.kind), int):
-            return recorded if self._comes(lambda: size() >= recorded) else size()
-        return self._note(known, self._runtime.keeper(known.kind), size())
+    def count(self, queue: object, item: Any) -> Any:
+        """It has just been taken."""
+        if known := self._queues.get(id(queue)):
+            known.taken += 1
+        return item
 
-    def has_taken(self, queue: object, size: Callable[[], int], take: Callable[[], bool]) -> bool:
-        if not (known := self._own(queue)):
-            return take()
-        if isinstance(recorded := self._runtime.recall(known.kind), int):
-            return bool(recorded) and self._comes(size) and take()
-        save = self._runtime.keeper(known.kind)  # First, since an item makes a worker another strand.
-        if is_taken := take():
-            known.spins = -1
-        return bool(self._note(known, save, is_taken))
-
-    def _own(self, queue: object) -> _Queue | None:
-        """If this thread takes from it, and is not the script's only one."""
+    def look(self, queue: object, size: Callable[[], int]) -> int | None:
+        """How many items it holds, or None if this look is not one to record."""
         known = self._queues.get(id(queue)) if self._runtime.strands.are_the_scripts else None
-        return known if known and get_ident() in known.takers else None
+        if not known or known.is_off or get_ident() not in known.takers or self._runtime.detached:
+            return None
+        if (arrived := _first(due := known.due)) is None:
+            return self._note(known, size())
+        self._await(known, lambda: known.taken + size() >= arrived)
+        found = size()
+        known.was_empty |= not found
+        due.popleft()
+        return found
 
-    def _comes(self, has_come: Callable[[], object]) -> bool:
-        """It gives up once the process has nothing left to replay or compute."""
+    def _await(self, known: _Queue, is_ready: Callable[[], bool]) -> None:
+        """It gives the queue up once the process has nothing left to replay or compute."""
         began = since = monotonic()
         cpu, order = process_time(), self._runtime.order
-        while not has_come():
+        while not (is_ready() or known.is_off):
             order.baton.rest()
-            pause(_SPIN_SECONDS)
+            pause(min(_SPIN_SECONDS, (monotonic() - began) / 4))
             if (now := monotonic()) > since + _PATIENCE:
                 is_busy, cpu, since = process_time() - cpu > _PATIENCE / 4, process_time(), now
                 if now > began + (_LONGEST_WORK if is_busy else 0 if order.is_over else _LONGEST_ORDER):
-                    return False
-        return True
+                    known.let_go()
 
-    def _note(self, known: _Queue, save: Callable[[object], None], size: int) -> int:
+    def _note(self, known: _Queue, size: int) -> int:
         runtime, now = self._runtime, monotonic()
-        is_spin = known.last == (size, runtime.steps) and now < known.looked_at + _SPIN_SECONDS
-        known.last, known.looked_at, known.spins = (size, runtime.steps), now, (known.spins + 1) * is_spin
+        seen = size, known.taken, runtime.steps
+        is_spin = known.last == seen and now < known.looked_at + _SPIN_SECONDS
+        known.last, known.looked_at, known.spins = seen, now, (known.spins + 1) * is_spin
         if runtime.last_steps.may_be_stopping():
             known.is_off |= self._may_be_clean_ups(known)
         else:
             known.was_empty |= not size
-        known.is_off |= len(known.takers) > 1 or self._room <= 0
+        known.is_off |= self._room <= 0 or runtime.scope.get() is not runtime.root
         if known.spins < _MOST_SPINS and not known.is_off:
             self._room -= 1
-            save(size)
+            runtime.journal.add(Input(0, -1, known.kind, known.taken + size))
         return size
 
     def _may_be_clean_ups(self, known: _Queue) -> bool:
@@ -104,3 +138,10 @@ class Glances:
         """
         runtime = self._runtime
         return get_ident() == runtime.main_thread or runtime.last_steps.is_diverted() or not known.was_empty
+
+
+def _first(looks: deque[Any]) -> Any:
+    try:
+        return looks[0]
+    except IndexError:  # Another thread may have just made the last.
+        return None
