@@ -8,6 +8,8 @@ import time
 import pytest
 from support.servers import redis_server
 
+from lookahead.chaos import database
+
 HEAD = """
 import fcntl, mmap, queue, select, socket, subprocess
 from concurrent.futures import ThreadPoolExecutor, wait
@@ -205,6 +207,28 @@ def test_a_lookup_sees_a_database_write_in_a_tool_that_names_other_writes(world,
             print(look("/state"))
         """)
     assert printed == "<first>\n"
+
+
+FENCED_WRITES = {
+    "a pipeline": "db = psycopg.connect(DSN)\nask('first')\nwith db.pipeline(): db.execute('select 1')",
+    "a cursor that passes no hook": """
+class Cursor(psycopg2.extensions.cursor):
+    def execute(self, text):
+        psycopg2.extensions.cursor.execute(self, text)
+
+cursor = psycopg2.connect(DSN).cursor(cursor_factory=Cursor)
+ask("first")
+cursor.execute("select 1")
+""",
+}
+
+
+@pytest.mark.parametrize("case", FENCED_WRITES)
+def test_a_lookup_is_not_older_than_a_drivers_unrecorded_call(world, case):
+    world.answer = lambda request: request.path == "/state" and world.state.get("first", "too early")
+    with database.serving("127.0.0.1") as conninfo:
+        head = f"import psycopg, psycopg2\nDSN = {conninfo!r}\n"
+        assert world.run(f"{head}{FENCED_WRITES[case]}\nprint(look('/state'))") == "answered\n"
 
 
 @pytest.mark.parametrize(

@@ -1520,3 +1520,114 @@ def test_a_failed_open_under_a_lost_lock_is_checked(trial, has_come):
     if has_come:
         (run.attempts.cwd / "sent").touch()
     assert (run.attempts.run(env=run.env).code, run.rows()) == ((75, []) if has_come else (0, [7]))
+
+
+def test_threads_on_one_connection_each_record_the_state_that_their_own_statement_left(trial):
+    source = """
+    import threading
+    (db := connect()).autocommit = True
+    waits = "select pg_advisory_xact_lock(hashtext(%s))"
+    (other := connect()).cursor().execute(waits, [NAME])
+    waiter = threading.Thread(target=lambda: db.cursor().execute(waits, [NAME]))
+
+    def read(text, cursor):  # It runs once the driver has let go of the connection.
+        if os.environ.get("CRASH"):
+            waiter.start(), waiter.join(1)
+        return int(text)
+
+    driver.extensions.register_type(driver.extensions.new_type((20,), "big", read), cursor := db.cursor())
+    cursor.execute("insert into t values (1) returning n::bigint")
+    stop(), other.rollback(), db.cursor().execute("insert into t values (2)")
+    """
+    run = trial("psycopg2", source)
+    run.crash()
+    run.attempts.finish(env=run.env)
+    assert run.rows() == [1, 2]
+
+
+def test_threads_share_a_connection_with_its_notices_and_copies(trial):
+    source = """
+    from concurrent.futures import ThreadPoolExecutor
+    (db := connect()).autocommit = True
+    db.add_notice_handler(lambda notice: notices.append(notice.message_primary))
+    notices = []
+
+    def work(n):
+        db.execute(f"do $$ begin perform pg_sleep(0.01); raise notice '{n}'; end $$")
+        with db.cursor().copy("copy t (n) from stdin") as copy:
+            copy.write_row([n])
+
+    with ThreadPoolExecutor(4) as pool:
+        list(pool.map(work, range(20)))
+    stop(), work(20), print(sorted(notices))
+    """
+    trial("psycopg", source).resumes()
+
+
+@pytest.mark.parametrize("driver", CONNECT)
+def test_a_connection_that_has_read_under_a_lock_is_freed_as_it_is_dropped(trial, driver):
+    lock = "get_lock(%s, 0)" if driver == "pymysql" else "pg_try_advisory_lock(hashtext(%s))"
+    source = f"""
+    import gc, weakref
+    gc.disable()
+
+    def job():
+        cursor = (db := connect()).cursor()
+        cursor.execute("select {lock}", [NAME]), cursor.execute("select count(*) from t")
+        cursor.execute("insert into t (n) values (1)"), db.commit()
+        return weakref.ref(db)
+
+    print(job()() is None)
+    """
+    run = trial(driver, source)
+    plain = run.attempts.scripts.plain(run.attempts.path, **run.attempts.how(run._new()))
+    assert run.attempts.finish(env=run.env) == plain.stdout
+
+
+@pytest.mark.parametrize("driver", CONNECT)
+def test_an_error_has_pythons_traceback_also_on_replay(trial, driver):
+    source = """
+    import traceback
+    db = connect()
+    for value in 1, "\\ud800":
+        try:
+            try:
+                {}[value]
+            except KeyError:
+                db.cursor().execute("select nope, %s", [value])
+        except Exception:
+            print(ascii(traceback.format_exc().replace(__file__, "")))
+            db.rollback()
+    stop()
+    """
+    trial(driver, source).resumes()
+
+
+def test_a_buffer_that_is_filled_again_is_redone_as_it_was(trial):
+    source = """
+    cursor, buffer = (db := connect()).cursor(), bytearray(1)
+    for buffer[0] in 1, 2, 3:
+        cursor.execute("insert into t values (get_byte(%s, 0))", [driver.Binary(buffer)])
+    stop(), db.commit()
+    """
+    trial("psycopg2", source).resumes()
+
+
+def test_a_session_that_was_reset_resumes(trial):
+    source = """
+    (db := connect()).autocommit = True
+    db.execute("discard all")
+    db.autocommit = False
+    stop(), db.execute("insert into t values (1)"), db.rollback(), db.execute("insert into t values (2)"), db.commit()
+    """
+    trial("psycopg", source).resumes()
+
+
+@pytest.mark.parametrize("place", ["before", "after"])
+def test_a_rollback_that_the_driver_leaves_out_loses_no_rows(trial, place):
+    source = """
+    (db := connect()).autocommit = True
+    (cursor := db.cursor()).execute("begin")
+    cursor.execute("insert into t values (1)"), stop("before"), db.rollback(), stop("after"), cursor.execute("commit")
+    """
+    trial("psycopg2", source).resumes(place)

@@ -31,6 +31,11 @@ class _Session(sql.Database):
     def rows_in(self, value: Any) -> Any:
         return value[0]
 
+    def read_aside(self, *arguments: Any) -> Any:
+        statement, args, kwargs = arguments
+        execute = self.connection.execute_unnamed if args or kwargs else self.connection.execute_simple
+        return execute(statement, *args, **kwargs).rows
+
     @contextmanager
     def listening(self, news: list[Any]) -> Iterator[None]:
         queues = {name: getattr(self.connection, name) for name in ("notices", "notifications")}

@@ -41,7 +41,7 @@ class Rereads:
     def add_read(self, call: Call, words: str, read: Callable[[], Any]) -> None:
         """`read` gives the call's rows, and leaves the script's cursor alone."""
         if len(self._reads) < _MOST_READS and not _LISTS_TABLES.search(words):
-            again = call._replace(act=lambda: values.digest(read()), look=bool)
+            again = Call(call.shown, None, lambda: values.digest(read()), False, bool)
             self._reads[values.digest(call.asked)] = again, set(_READ.findall(words))
 
     def add_write(self, words: str) -> None:

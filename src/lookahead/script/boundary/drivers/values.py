@@ -7,7 +7,7 @@ import io
 import pickle
 import re
 import sys
-from collections import namedtuple
+from collections import OrderedDict, namedtuple
 from collections.abc import Callable, Iterable, Iterator
 from contextlib import suppress
 from copy import deepcopy
@@ -17,6 +17,7 @@ from types import FunctionType
 from typing import Any
 
 from lookahead.script.journal import private
+from lookahead.script.journal.values import decode, encode
 
 _ADDRESS = re.compile(r" at 0x[0-9a-f]+")
 _PROTOCOL = 5
@@ -29,6 +30,8 @@ class _Results(pickle.Pickler):
             return methodcaller("cast", thing.format), (_Call(memoryview, thing.tobytes()),)
         if kind is _Call:
             return thing.function, thing.args
+        if kind in (UnicodeEncodeError, UnicodeDecodeError):  # Their text comes from what their constructor is given.
+            return NotImplemented
         if isinstance(thing, BaseException) and kind.__reduce__ is BaseException.__reduce__:
             # Pickle's own way calls the class, which fails for most that have an `__init__`.
             return copyreg.__newobj__, (kind,), {**vars(thing), "args": thing.args}  # type: ignore[attr-defined]
@@ -80,6 +83,23 @@ def dumps(value: Any) -> bytes:
 loads = pickle.loads
 
 
+def history_of(error: BaseException) -> bytes:
+    """Its frames and causes, which a pickle lacks. `raise` will add the exception that the script is handling."""
+    _copy_history(error, bearer := Exception())
+    if bearer.__context__ is sys.exception():
+        bearer.__context__ = None
+    return encode(bearer)
+
+
+def add_history(error: BaseException, history: bytes) -> None:
+    _copy_history(decode(history), error)
+
+
+def _copy_history(source: BaseException, target: BaseException) -> None:
+    for name in "__traceback__", "__cause__", "__context__", "__suppress_context__":
+        setattr(target, name, getattr(source, name))
+
+
 def as_loaded(value: Any) -> Any:
     """A saved set comes back in another order, so a live one is given that too. It may be one of a pipeline's."""
     if type(value) is list and any(type(one) is set for one in value):
@@ -129,6 +149,10 @@ def frozen(value: Any) -> Any:
         return deepcopy(value)
     if type(value) in (list, tuple):
         return type(value)(map(frozen, value))
-    if type(value) is dict:
-        return {key: frozen(item) for key, item in value.items()}
+    if isinstance(value, tuple) and hasattr(value, "_make"):
+        return value._make(map(frozen, value))
+    if type(value) in (dict, OrderedDict):
+        return type(value)((key, frozen(item)) for key, item in value.items())
+    if type(value).__module__ == "psycopg2.extensions" and type(value).__name__ == "Binary":
+        return type(value)(frozen(value.adapted))
     return memoryview(value.tobytes()) if type(value) is memoryview else value
