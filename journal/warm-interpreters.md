@@ -55,9 +55,8 @@ in a last exit handler cut a fork's CPU time from 49 to 35 ms with httpx, and fr
 
 ## A keeper for each script
 
-Stopping a runner's process group has to freeze its scripts, so a script cannot have a group of its own to kill. A
-parent-death signal reaches the script and not its children. A keeper process, which adopts orphans, covers both for
-1.3 MiB. It also enforces the limits without the runner's event loop, and lets an interpreter exit before its scripts.
+A script's children may leave its process group, so killing that is not enough. A parent-death signal reaches the script
+and not its children. A keeper process, which adopts orphans, covers both for 1.3 MiB. It also enforces the limits without the runner's event loop, and lets an interpreter exit before its scripts.
 
 ## One path for a run
 

@@ -88,6 +88,25 @@ def test_an_idempotent_tool_that_was_cut_short_on_a_socket_of_its_own_goes_again
     assert clustered.finish() == "None\n"
 
 
+FAMILY = """
+import subprocess
+child = subprocess.Popen(["sleep", "600"])
+seen("started")
+child.wait()
+"""
+
+
+def test_stopping_a_runners_group_freezes_its_scripts(clustered):
+    clustered.start(FAMILY)
+    wait_until(clustered.seen)
+    script, runners = psutil.Process(int(clustered.traces.read_text().split()[1])), clustered.nodes.named("runner")
+    [child] = [one for one in script.children() if one.name() == "sleep"]
+    clustered.nodes.signal(runners, signal.SIGSTOP)
+    wait_until(lambda: script.status() == child.status() == psutil.STATUS_STOPPED)
+    clustered.nodes.signal(runners, signal.SIGCONT)
+    assert clustered.cli("cancel").code == 0
+
+
 LEDGER = """
 import time
 with open("{folder}/ledger", "{mode}", {buffering}) as ledger:
@@ -571,10 +590,10 @@ if attempt == 1:
     posix.kill(os.getpid(), signal.SIGKILL)
 for number in range(300):
     if number == 280 and not attempt:
-        posix.kill(posix.getpgid(0), signal.SIGSTOP)  # Its runner passes on no more notes.
+        posix.kill(runner := posix.getpgid(posix.getppid()), signal.SIGSTOP)  # It passes on no more notes.
     os.rename(f"{folder}/in{{number}}", f"{folder}/out{{number}}")
     if number == 285 and not attempt:
-        posix.killpg(0, signal.SIGKILL)
+        posix.killpg(runner, signal.SIGKILL), posix.killpg(0, signal.SIGKILL)
 """
 
 

@@ -112,13 +112,26 @@ async def test_what_a_script_leaves_running_ends_with_it(gateway):
     await until(lambda: not psutil.pid_exists(int(output)))
 
 
-async def test_stopping_the_group_freezes_the_scripts(gateway):
-    script, child, _ = await family_of(gateway.start(FAMILY))
-    os.killpg(gateway.runner.pid, signal.SIGSTOP)
-    try:
-        await until(lambda: states([script, child]) == {"stopped"})
-    finally:
-        os.killpg(gateway.runner.pid, signal.SIGCONT)
+@pytest.mark.parametrize("send", ["os.killpg(0, 15)", "os.killpg(os.getpgid(helper.pid), 15)", "os.system('kill 0')"])
+async def test_a_signal_that_a_script_sends_to_its_group_reaches_only_its_own_processes(gateway, tmp_path, send):
+    bystander = gateway.start(WAITS_FOR_FILE, env={"GO": str(tmp_path / "go")})
+    await bystander.line()
+    source = f"""
+        import os, signal, subprocess
+        helper = subprocess.Popen(["sleep", "600"])
+        signal.signal(signal.SIGTERM, signal.SIG_IGN)
+        {send}
+        print(helper.wait())
+    """
+    assert await gateway.start(source).output() == "-15\n"
+    (tmp_path / "go").touch()
+    assert await bystander.output() == "started\ndone\n"
+    assert await gateway.start("print('next')").output() == "next\n"
+
+
+async def test_a_script_that_kills_its_group_is_blamed_and_its_runner_goes_on(gateway):
+    assert (await gateway.start("import os; os.killpg(0, 9)").first(Ended)).blame
+    assert await gateway.start("print('next')").output() == "next\n"
 
 
 async def test_a_script_killed_from_outside_is_tried_again_and_other_signals_are_its_result(gateway):

@@ -3,6 +3,7 @@
 from __future__ import annotations
 
 import ctypes
+import fcntl
 import os
 import signal
 import time
@@ -29,6 +30,17 @@ def fork() -> int:
     if os.getppid() != parent:
         os._exit(1)
     return 0
+
+
+def take_group_along(leader: int) -> None:
+    """Have the kernel kill this process group when the caller dies, even of SIGKILL.
+
+    The ends of a pipe are closed one by one, and the first to go sends the signal that is set on the other.
+    """
+    for end in os.pipe():
+        fcntl.fcntl(end, fcntl.F_SETOWN, -leader)
+        fcntl.fcntl(end, fcntl.F_SETSIG, signal.SIGKILL)
+        fcntl.fcntl(end, fcntl.F_SETFL, os.O_ASYNC)
 
 
 class Family:

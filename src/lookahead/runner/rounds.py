@@ -25,7 +25,7 @@ class Rounds:
 
     def await_whole_one(self) -> None:
         """In the script's process."""
-        _setpgid(0, _getpgid(0))  # It changes nothing, but Linux first lets a signal to a group reach every member.
+        _setpgid(0, _getpgid(0))  # It changes nothing, but Linux first lets a signal to all processes reach each.
         enough = self._count[0] + 2
         while self._count[0] < enough and _kill(self._keeper, int(signal.SIGCHLD)) == 0:
             _usleep(_PAUSE_MICROSECONDS)

@@ -3,7 +3,7 @@
     runner ── zygote ── keeper ── script ── its children
                            └───── its shadows, and children that lost their parent
 
-All are in the runner's process group. The zygote never sees a run's arguments, trail or secrets: the keeper reads
+Each script leads a process group. The zygote never sees a run's arguments, trail or secrets: the keeper reads
 them after the fork. It exits when the runner closes its socket, and the scripts forked from it go on.
 """
 

@@ -1,4 +1,4 @@
-"""A signal to a runner's whole process group, as from Ctrl-C in its terminal, is not meant for its scripts.
+"""A signal to all of a runner's processes, as from a service manager or a shutdown, is not meant for its scripts.
 
 Their keepers kill them for it, and their runs resume. Until then a script must not act on the signal, since a replay
 would not. So its handlers, and the end of a command or of its output, first wait until the keeper has found no such
@@ -20,7 +20,7 @@ if TYPE_CHECKING:
 
 NUMBERS = _signal.SIGTERM, _signal.SIGINT, _signal.SIGHUP
 rule_out: Callable[[], object] = bool
-"""Returns only if the group has had no signal so far. A local run has no keeper to ask."""
+"""Returns only if the keeper has had no signal so far. A local run has no keeper to ask."""
 
 
 class _Handler:
