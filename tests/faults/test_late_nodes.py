@@ -590,7 +590,7 @@ if attempt == 1:
     posix.kill(os.getpid(), signal.SIGKILL)
 for number in range(300):
     if number == 280 and not attempt:
-        posix.kill(runner := posix.getpgid(posix.getppid()), signal.SIGSTOP)  # It passes on no more notes.
+        posix.kill(runner := posix.getsid(0), signal.SIGSTOP)  # It passes on no more notes.
     os.rename(f"{folder}/in{{number}}", f"{folder}/out{{number}}")
     if number == 285 and not attempt:
         posix.killpg(runner, signal.SIGKILL), posix.killpg(0, signal.SIGKILL)

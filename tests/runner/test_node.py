@@ -4,6 +4,7 @@ import asyncio
 import os
 import re
 import signal
+import uuid
 from contextlib import suppress
 from pathlib import Path
 from types import SimpleNamespace
@@ -84,7 +85,9 @@ async def test_an_idle_runner_is_one_process(gateway):
     assert psutil.Process(gateway.runner.pid).children() == []
 
 
-@pytest.mark.parametrize("how", ["runner killed", "group killed", "revoked", "reassigned", "connection lost"])
+@pytest.mark.parametrize(
+    "how", ["runner killed", "group killed", "keeper killed", "revoked", "reassigned", "connection lost"]
+)
 async def test_no_process_outlives_its_attempt(gateway, how):
     attempt = gateway.start(FAMILY)
     processes = await family_of(attempt)
@@ -93,7 +96,9 @@ async def test_no_process_outlives_its_attempt(gateway, how):
         gateway.runner.kill()
     elif how == "group killed":
         os.killpg(gateway.runner.pid, signal.SIGKILL)
-        processes.pop().kill()  # It left the group, and its keeper died with the group.
+    elif how == "keeper killed":
+        orphan = processes.pop()  # It has left the script's group.
+        processes[0].parent().kill(), orphan.kill()
     elif how == "revoked":
         gateway.channel.send(Revoke(attempt.assign.run, 1))
     elif how == "reassigned":
@@ -144,7 +149,9 @@ async def test_a_script_killed_from_outside_is_tried_again_and_other_signals_are
 async def test_a_signal_to_the_whole_group_is_not_the_scripts_result(gateway):
     attempt = gateway.start(FAMILY)
     processes = await family_of(attempt)
-    os.killpg(gateway.runner.pid, signal.SIGTERM)
+    for process in gateway.runner, processes[0].parent(), *processes:  # As a service manager may.
+        with suppress(psutil.NoSuchProcess):
+            process.terminate()
     end = await attempt.end()
     assert type(end) is Ended and not end.blame
     await all_gone(processes)
@@ -212,10 +219,11 @@ async def test_a_script_acts_on_a_signal_to_itself_alone(gateway, tmp_path, numb
     assert type(await attempt.end()) is Exit and mark.exists() and "group_signals" not in attempt.text(2)
 
 
-async def test_a_draining_runner_finishes_its_scripts_and_takes_no_more(gateway, tmp_path):
+@pytest.mark.parametrize(("kill", "number"), [(os.kill, signal.SIGTERM), (os.killpg, signal.SIGINT)])
+async def test_a_draining_runner_finishes_its_scripts_and_takes_no_more(gateway, tmp_path, kill, number):
     attempt = gateway.start(WAITS_FOR_FILE, env={"GO": str(tmp_path / "go")})
     await attempt.line()
-    gateway.runner.terminate()
+    kill(gateway.runner.pid, number)
     await gateway.until(lambda: gateway.messages[Beat][-1].draining)
     assert not (await gateway.start("pass").first(Ended)).blame
     (tmp_path / "go").touch()
@@ -225,12 +233,15 @@ async def test_a_draining_runner_finishes_its_scripts_and_takes_no_more(gateway,
 
 async def test_a_run_has_the_same_path_on_another_runner_unless_that_could_be_written_to(gateway, tmp_path):
     source = "import os, time; print(__file__, os.listdir()); open('mess', 'w').close(); time.sleep(600)"
-    first = await gateway.start(source, run="one").line()
+    run = uuid.uuid4().hex  # Another suite on this machine would take the folder of a fixed id.
+    first = await gateway.start(source, run=run).line()
     async with StandInGateway(tmp_path, "runner2") as other:
         os.killpg(gateway.runner.pid, signal.SIGSTOP)
-        assert await other.start(source, run="one", epoch=2).line() != first
+        assert await other.start(source, run=run, epoch=2).line() != first
+        processes = psutil.Process(gateway.runner.pid).children(recursive=True)
         os.killpg(gateway.runner.pid, signal.SIGKILL)
-        assert await other.start(source, run="one", epoch=3).line() == first
+        await all_gone(processes)
+        assert await other.start(source, run=run, epoch=3).line() == first
 
 
 async def test_a_full_runner_turns_runs_away(tmp_path):

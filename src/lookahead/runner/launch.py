@@ -59,7 +59,7 @@ class Imported(NamedTuple):
 @record
 class Finished(NamedTuple):
     code: int  # Negative for a signal.
-    cause: str  # exit, memory, or stopped: by the runner, or by a signal to its whole process group.
+    cause: str  # exit, memory, or stopped: by the runner, or by a signal to the keeper.
     cores: float | None = None  # The CPU time of the script and its children, over its running time.
 
 
