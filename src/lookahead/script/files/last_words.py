@@ -16,7 +16,12 @@ if TYPE_CHECKING:
     from lookahead.script.files.recorder import Recorder
 
 LAST_ITEM = "last item"  # The kind of input that names the strand of an item which a clean-up has put on a queue.
-_COMMITS = crc32(b"commit"), crc32(b"COMMIT")
+_COMMITS = {
+    crc32(case(verb + ending))
+    for verb in (b"commit", b"end")
+    for ending in (b"", b";", b" transaction", b" transaction;")
+    for case in (bytes.lower, bytes.upper)
+}
 
 
 class LastWords:
@@ -43,6 +48,14 @@ class LastWords:
         sums = self._earlier.checksums.get(answer.value[0], ()) if key[OPERATION] == "open" and answer.value else ()
         return sums[1] if len(sums) == 2 and sums[0] in (notes.SOLE, notes.MINGLED) else None
 
+    def _has_lasted(self, statement: Answer) -> bool:
+        """Whether its transaction was committed, on whichever thread."""
+        return bool(statement.value and self._earlier.ended.get(statement.value[4]))
+
+    def _is_harmless(self, key: Key, answer: Answer) -> bool:
+        """A commit stands without its note, since the end of its transaction has another."""
+        return not answer.is_change or (key[OPERATION] == "sql" and key[-1] in _COMMITS and self._has_lasted(answer))
+
     def _forget(self, strand: object, is_item: bool = False) -> None:
         """What a worker appended at a clean-up's item is its unfinished batch, which it is going to append again."""
         recorder, earlier = self._recorder, self._earlier
@@ -52,8 +65,9 @@ class LastWords:
             self._gone_on.add(strand)
             keys = earlier.late.pop(strand, set())
             left = [(key, one) for key in keys for one in earlier.answers[key] if one.is_late and not one.errno]
-            written = {key[PATH] for key, one in left if key[OPERATION] == "sql" and _is_write(key, one)}
-            written &= {key[PATH] for key, one in left if key[OPERATION] == "sql" and one.is_change}
+            statements = [(key, one) for key, one in left if key[OPERATION] == "sql"]
+            written = {key[PATH] for key, one in statements if _is_write(key, one)}
+            written &= {key[PATH] for key, one in statements if one.is_change or self._has_lasted(one)}
             for path in map(recorder.full, sorted(written)):
                 recorder.refuse(f"go on with more work than the run had done when it stopped and wrote to {path}")
             sizes = [(key, self._appended(key, one)) for key, one in left if is_item]
@@ -65,7 +79,7 @@ class LastWords:
                 is_redone = key in appended or (key[OPERATION] == "sql" and key[PATH] in written)
                 if key[OPERATION] == "open" and answers and all(one.value and not one.value[2] for one in answers):
                     self._whole.add(key[PATH])
-                while answers and answers[-1].is_late and (is_redone or not answers[-1].is_change):
+                while answers and answers[-1].is_late and (is_redone or self._is_harmless(key, answers[-1])):
                     earlier.void(key)
                     recorder.add(notes.VOID, key)
 
