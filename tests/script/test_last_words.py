@@ -101,3 +101,51 @@ def test_a_writer_that_had_nothing_left_at_the_clean_ups_sentinel_goes_on_unaide
     assert attempts.run(env={"STOP": "1"}).code == -2
     attempts.finish()
     assert ((attempts.cwd / "out").read_text(), attempts.notes()) == ("01234", list("01234"))
+
+
+def test_a_statement_that_another_thread_has_committed_is_not_made_again_unasked(attempts):
+    source = SOURCE.format(each="pass", last='shared.execute("insert into sums values (?)", n)')
+    opens = 'shared = sqlite3.connect("sums.db", check_same_thread=False)\nshared.execute("create table sums (n)")\n'
+    attempts.write(source.replace("(thread :=", opens + "(thread :=").replace("sys.exit", "shared.commit(), sys.exit"))
+    assert attempts.run(env={"STOP": ""}).code == 1
+    assert "when it stopped" in attempts.park()
+
+
+@pytest.mark.parametrize(("lines", "code"), [('"0123"[: int(n) + bool(not stop)]', 0), ("n + str(len(stop))", 75)])
+def test_its_last_lines_are_not_left_out_of_a_file_that_has_grown_since(attempts, lines, code):
+    attempts.write(SOURCE.format(each="pass", last=f'add("".join(one + "\\n" for one in {lines}))'))
+    assert attempts.run(env={"STOP": ""}).code == 1
+    with (log := attempts.cwd / "log").open("a") as file:
+        file.write("other\n")
+    assert attempts.run().code == code
+    assert code or sorted(log.read_text().split()) == [*"0123", "other"]
+
+
+DATABASE_WRITER = """
+import queue, sqlite3, threading
+signal.signal(signal.SIGINT, signal.default_int_handler)
+items = queue.Queue()
+
+def write():
+    db = sqlite3.connect("rows.db", isolation_level=None)
+    db.execute("create table parts (n)"), db.execute("BEGIN")
+    for n in iter(items.get, None):
+        db.execute("insert into parts values (?)", n)
+    db.execute("COMMIT;")
+
+(writer := threading.Thread(target=write)).start()
+try:
+    for n in "01234":
+        tool(note)(n), items.put(n)
+        if n == os.environ.get("STOP"):
+            signal.raise_signal(signal.SIGINT)
+finally:
+    items.put(None), writer.join()
+print(*(n for (n,) in sqlite3.connect("rows.db").execute("select n from parts")))
+"""
+
+
+def test_a_writer_that_only_committed_at_the_clean_ups_sentinel_goes_on_unaided(attempts):
+    attempts.write(DATABASE_WRITER)
+    assert attempts.run(env={"STOP": "1"}).code == -2
+    assert attempts.finish() == "0 1 2 3 4\n"

@@ -523,3 +523,55 @@ def test_a_database_in_memory_draws_the_same_again(attempts, drawing):
     memory = 'memory, TWO = sqlite3.connect(":memory:"), "values (1), (2)"'
     attempts.write(f"{HEAD}{memory}\nprint({drawing}, flush=True), os.system('true'), crash()")
     assert attempts.crash().stdout == attempts.finish()
+
+
+STOPPED = """
+signal.signal(signal.SIGINT, signal.default_int_handler)
+db.isolation_level = None
+try:
+    db.execute("begin")
+    for n in "012":
+        db.execute("insert into jobs (item) values (?)", n), pause(), crash(n)
+        if os.environ.get("STOP") == n:
+            signal.raise_signal(signal.SIGINT)
+finally:
+    db.execute("commit")
+print(*db.execute("select item from jobs where done is null"))
+"""
+
+
+@pytest.mark.parametrize("crashes", ["", "1"])
+def test_a_transaction_that_ctrl_c_committed_is_open_again_on_a_resume(attempts, crashes):
+    attempts.write(HEAD + STOPPED)
+    assert attempts.run(env={"STOP": "0"}).code == -2
+    for place in crashes:
+        attempts.crash(place)
+    assert attempts.finish() == "('0',) ('1',) ('2',)\n"
+
+
+def test_ctrl_c_during_replay_does_not_commit_a_part_of_an_open_transaction(attempts):
+    attempts.write(HEAD + STOPPED)
+    attempts.crash("2")
+    assert "a part of a transaction" in attempts.run(env={"STOP": "0"}).stderr
+    assert attempts.finish() == "('0',) ('1',) ('2',)\n"
+
+
+@pytest.mark.parametrize("other", ["db.execute('select 1').fetchall()", "add('a'), db.commit()"])
+def test_an_open_transaction_outlasts_an_earlier_statement_that_replay_comes_to_late(attempts, other):
+    source = f"""
+import threading
+db, done = sqlite3.connect("jobs.db", check_same_thread=False), []
+def add(item):
+    db.execute("insert into jobs (item) values (?)", item)
+def in_turn(number, act):
+    while len(done) != (number if "CRASH" in os.environ else 1 - number):
+        pass
+    act(), done.append(1)
+acts = lambda: ({other}), lambda: add("b")
+threads = [threading.Thread(target=in_turn, args=pair) for pair in enumerate(acts)]
+[one.start() for one in threads], [one.join() for one in threads], pause(), crash(), db.commit()
+print(*sqlite3.connect("jobs.db").execute("select count(*) from jobs where item = 'b'"))
+"""
+    attempts.write(HEAD + source)
+    attempts.crash()
+    assert attempts.finish() == "(1,)\n"

@@ -502,3 +502,30 @@ def test_a_wait_for_a_slot_elsewhere_does_not_hold_the_timeout_of_a_request_behi
         source, "--prefetch", "GET /hold/a quota=box", "--quota", "box=1", "--cancellable", "box", "--sequential"
     )
     assert outcome.stdout == "timed out\n" and "quick/never" not in server.events
+
+
+@pytest.mark.parametrize(("route", "options"), [("hold", ["--prefetch", "POST */hold/*"]), ("stream", [])])
+def test_a_request_that_ctrl_c_cancelled_is_not_held_until_the_scripts_timeout(run, server, route, options):
+    """A side effect whose answer was cut off parks."""
+    source = f"""
+    import trio
+    async def interrupt(client):
+        await client.get(f"{{URL}}/await/{route}/a")
+        IS_FIRST and signal.raise_signal(signal.SIGINT)
+    async def main():
+        async with httpx.AsyncClient(timeout=None) as client, trio.open_nursery() as tasks:
+            "{route}" == "hold" and tasks.start_soon(interrupt, client)
+            with trio.move_on_after(40) as timeout:
+                async with client.stream("POST", f"{{URL}}/{route}/a") as response:
+                    "{route}" == "stream" and tasks.start_soon(interrupt, client)
+                    await response.aread()
+            print("timed out" if timeout.cancelled_caught else "answered")
+    signal.signal(signal.SIGINT, signal.default_int_handler), trio.run(main)
+    """
+    options = [*options, "--prefetch", "GET */await/*"]
+    first = run(source, *options, env={"FIRST": "1"})
+    assert "KeyboardInterrupt" in first.stderr
+    server.holds = False
+    for _ in range(2):
+        outcome = run(source, *options, cwd=first.cwd)
+        assert outcome[:2] == ((0, "answered\n") if route == "hold" else (PARKED, "")), outcome.stderr

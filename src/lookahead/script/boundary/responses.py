@@ -39,7 +39,7 @@ from lookahead.script.calls.slot_line import lines
 from lookahead.script.ends import describe
 from lookahead.script.journal.trail import Input, Settled
 from lookahead.script.threads import tasks
-from lookahead.script.threads.give_ups import GRACE, patience
+from lookahead.script.threads.give_ups import held_until, patience
 from lookahead.transport import clients, follow_ups, framing
 from lookahead.transport.answer import CLOSED
 
@@ -58,7 +58,7 @@ _POLLS = ("GET", "HEAD", "OPTIONS")  # A tool may give up on one of these, and a
 _UNKNOWN = ("disconnected", "read_timeout")
 _AGAIN = 10**9  # Added to the end of a key, it gives one that no other call has, under which to send it anew.
 _MOST_REPEATS = 3  # In one attempt, of an idempotent request that a fault of ours has cut short.
-_HANGS_UP_AT_LAST = 10.0  # Seconds that a replay allows the script to hang up, if the record has no time for it.
+_HANGS_UP_AT_LAST = 8.0  # Seconds that the script is taken to have waited, if the record has no time for that.
 _LOOK_SECONDS = 0.05
 _LONGEST_BATCH = 0.6  # Seconds for which the gateway may hold data that has come.
 _RETRY = (
@@ -286,7 +286,7 @@ class Response:
             is_awaited = not self._taken or (self._reader and not (self._line and self._line.is_read_ahead))
             if self._effect and is_awaited and self._request.method not in _POLLS:
                 _in_doubt[self._effect, self._step.asked] = self._step, "the script gave up on it"
-            if not self._hang_up_on_record():
+            if not self._hang_up_on_record() or self._was_stopped():
                 seconds = patience(runtime, self._began)
                 runtime.journal.add(Input(0, -1, f"hung up {self._step.key}", (self._taken, seconds)))
             if not self._is_needed:
@@ -299,20 +299,23 @@ class Response:
         saved = earlier and earlier.inputs.get((-1, f"hung up {self._step.key}"))
         return saved[-1] if saved else None
 
+    def _was_stopped(self) -> bool:
+        """Whether the hang-up on record came after a signal."""
+        return bool((saved := self._hang_up_on_record()) and not saved[1])
+
     def _hold_as_recorded(self) -> None:
         if (saved := self._hang_up_on_record()) and saved[0] == self._taken:
-            self._await_hang_up(saved[1] + GRACE)
-            kind, earlier = f"hung up {self._step.key}", self._runtime.root.earlier  # It was a signal's doing.
+            self._await_hang_up(saved[1])
+            kind, earlier = f"hung up {self._step.key}", self._runtime.root.earlier  # It will not come again.
             assert earlier
-            earlier.inputs[-1, kind].append(None)
-            self._runtime.journal.add(Input(0, -1, kind, None))
+            earlier.inputs[-1, kind].append(rest := None if saved[1] else (-1, 0.0))
+            self._runtime.journal.add(Input(0, -1, kind, rest))
         if self._is_given_up:
             raise _GivenUp
 
     def _await_hang_up(self, seconds: float) -> None:
         """Returns only if the script does not. The timer that makes it may be among the waits yet to be replayed."""
-        runtime, deadline = self._runtime, monotonic() + seconds
-        deadline = max(deadline, self._line.deadline + GRACE) if self._line else deadline
+        runtime, deadline = self._runtime, held_until(monotonic(), seconds, self._line.deadline if self._line else 0)
         while not self._is_given_up and (monotonic() < deadline or runtime.order.awaits_timer()):
             runtime.link.wait(lambda: self._is_given_up, monotonic() + _LOOK_SECONDS)
         if self._line and not self._is_given_up:
@@ -407,7 +410,7 @@ class Response:
         self._hold_as_recorded()
         part = self._pass_on() if self._is_passing else self._next_saved()
         if part.failure and part.failure.message == HUNG_UP:  # The script met no error here.
-            self._await_hang_up(_HANGS_UP_AT_LAST)
+            self._await_hang_up(0 if self._was_stopped() else _HANGS_UP_AT_LAST)
             self._runtime.ends.park_unknown(self._step, self._scope, "has no more answer: the script had hung up here")
         if self._is_given_up:
             raise _GivenUp

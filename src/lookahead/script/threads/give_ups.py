@@ -25,10 +25,21 @@ if TYPE_CHECKING:
 GRACE = 2.0
 """Seconds that a replay allows the script to give up where it did, beyond the time that it took."""
 
+_SOON = 0.1
+
 
 def patience(runtime: Runtime, began: float) -> float:
-    """For how long a replay has to wait for the script to give up again. What Ctrl-C ended will not end so again."""
-    return 0.0 if runtime.files.operations.endings.clean_up.heard_at > began else monotonic() - began
+    """For how long a replay has to wait for the script to give up again, or 0 if a stop may have been the cause."""
+    return 0.0 if runtime.files.operations.endings.clean_up.signals else monotonic() - began
+
+
+def held_until(began: float, seconds: float, deadline: float = 0.0) -> float:
+    """For a wait with that `patience`, and a timeout at `deadline`.
+
+    A stop does not come again, and to wait for it would run out a timeout that the run never met. A timeout that it did
+    meet is among the recorded timers, for which the caller waits too.
+    """
+    return max(began + seconds, deadline) + GRACE if seconds else began + _SOON
 
 
 class GiveUp:
@@ -44,7 +55,7 @@ class GiveUp:
     def hold(self, began: float) -> Iterator[None]:
         """Ends only if the script does not give up again, as when Ctrl-C had made it."""
         if self._seconds is not None:
-            deadline = max(began + self._seconds, trios_deadline()) + GRACE
+            deadline = held_until(began, self._seconds, trios_deadline())
             while monotonic() < deadline or self._runtime.order.awaits_timer():
                 yield None
             self._seconds = None
