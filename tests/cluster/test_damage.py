@@ -286,3 +286,16 @@ async def test_nothing_is_encrypted_while_an_older_gateway_that_has_left_may_sti
             wait_until(lambda: not replicas.sql("SELECT 1 FROM pg_stat_activity WHERE application_name ~ '^gateway2'"))
             await Memory(store, str(tmp_path), boot).begin()
             assert store.cipher.is_on
+
+
+async def test_a_gateway_puts_its_ids_and_its_mark_on_its_disk(tmp_path, monkeypatch):
+    synced = set()
+    with closing(Replicas()) as replicas:
+        async with joined(replicas.conninfo("postgres")) as store:
+            await (memory := Memory(store, str(tmp_path), "a")).begin()
+            monkeypatch.setattr(os, "fsync", lambda fd: synced.add(os.fstat(fd).st_ino))
+            memory.note("run", 0)
+            keeping = asyncio.create_task(memory.keep())
+            wanted = {(tmp_path / name).stat().st_ino for name in ("", "mark", "runs")}
+            await asyncio.to_thread(wait_until, lambda: wanted <= synced)
+            keeping.cancel()

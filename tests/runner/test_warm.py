@@ -10,6 +10,8 @@ import trustme
 from support.wheels import greeting
 
 from lookahead.core.nodes import Ended
+from lookahead.runner.dependencies import Installer
+from lookahead.runner.warm import Interpreters
 
 
 async def test_scripts_share_an_interpreter_that_has_their_libraries(gateway):
@@ -129,3 +131,24 @@ async def test_a_rehearsed_sdk_leaves_no_trace_and_no_run_shares_its_key(gateway
         env = {"OPENAI_API_KEY": key, "OPENAI_BASE_URL": "http://127.0.0.1:1", "OPENAI_ORG_ID": key}
         assert await gateway.start(source, env=env).output() == f"True 0\n{key} http://127.0.0.1:1 {key}\n"
     assert len(psutil.Process(gateway.runner.pid).children()) == 1
+
+
+async def test_an_install_on_a_live_runner_gets_the_next_script_a_new_interpreter(tmp_path, monkeypatch):
+    (packages := tmp_path / "site-packages").mkdir()
+    os.utime(packages, (0, 0))
+    monkeypatch.syspath_prepend(packages)
+    interpreters = Interpreters(env := dict(os.environ))
+    first, again = [await interpreters.pick((), env, ()) for _ in range(2)]
+    (packages / "library-2.dist-info").mkdir()
+    later = await interpreters.pick((), env, ())
+    for interpreter in first, later:
+        interpreter.close()
+        await interpreter._process.wait()
+    assert first is again is not later
+
+
+async def test_installed_packages_are_on_the_disk_before_they_count_as_installed(tmp_path, monkeypatch):
+    synced, packages = set(), tmp_path / "packages"
+    monkeypatch.setattr(os, "fsync", lambda fd: any(packages.glob("partial-*")) and synced.add(os.fstat(fd).st_ino))
+    installed = await Installer(packages, dict(os.environ)).install(["greeting"], greeting(tmp_path)[1])
+    assert {path.stat().st_ino for path in installed.rglob("*")} < synced

@@ -22,6 +22,7 @@ from typing import Any
 from psycopg.conninfo import conninfo_to_dict, make_conninfo
 
 from lookahead.cluster import programs
+from lookahead.core import disk
 from lookahead.core.config import Config, Node
 from lookahead.core.errors import UsageError
 from lookahead.store import memory, rollback
@@ -165,11 +166,7 @@ def _replacing(path: Path) -> Iterator[FileIO]:
         except BaseException:
             partial.unlink(missing_ok=True)
             raise
-    folder = os.open(path.parent, os.O_RDONLY)
-    try:
-        os.fsync(folder)
-    finally:
-        os.close(folder)
+    disk.sync(path.parent)
 
 
 async def _complete_servers(config: Config) -> list[dict[str, str]]:

@@ -18,6 +18,7 @@ from lookahead.cluster import programs, scrub, settings
 from lookahead.cluster.leader_key import SCOPE
 from lookahead.cluster.peers import SILENCE, log, write_if_changed
 from lookahead.cluster.rules import Position, Replica
+from lookahead.core import disk
 from lookahead.core.config import Config, Node
 
 _SKIPPED = "# This timeline was promised in an election that did not finish.\n"
@@ -300,14 +301,6 @@ def _is_alive(process: psutil.Process) -> bool:
 
 def _put_in_place(source: Path, target: Path) -> None:
     """Rename, so that it survives a power loss."""
-    _sync(source)
+    disk.sync(source)
     source.replace(target)
-    _sync(target.parent)
-
-
-def _sync(path: Path) -> None:
-    descriptor = os.open(path, os.O_RDONLY)
-    try:
-        os.fsync(descriptor)
-    finally:
-        os.close(descriptor)
+    disk.sync(target.parent)

@@ -17,6 +17,7 @@ from collections.abc import Callable
 from contextlib import suppress
 from pathlib import Path
 
+from lookahead.core import disk
 from lookahead.runner.launch import search_path
 
 INSTALL_SECONDS = 600.0
@@ -83,6 +84,7 @@ class Installer:
                 try:
                     libraries = os.path.join(partial, _LIBRARIES)
                     await _run_uv(requirements, libraries, self._base_env | settings, self._confine)
+                    await asyncio.to_thread(disk.sync_tree, Path(partial))  # Or a power cut could leave empty files.
                     os.rename(partial, target)
                 except OSError:
                     if not target.exists():  # Or another process has installed the same meanwhile.

@@ -8,6 +8,7 @@ import socket
 import sys
 import time
 from collections.abc import Iterable
+from contextlib import suppress
 from typing import NamedTuple
 
 from lookahead.core import wire
@@ -40,6 +41,17 @@ class CannotStart(Exception):
 class _Recipe(NamedTuple):
     modules: tuple[str, ...]
     env: tuple[tuple[str, str], ...]
+    installed: tuple[int, ...]
+
+
+def _installed() -> tuple[int, ...]:
+    """Changes when a package of this Python is installed or removed."""
+    times = []
+    for folder in sys.path:
+        if folder.endswith(("site-packages", "dist-packages")):
+            with suppress(OSError):
+                times.append(os.stat(folder).st_mtime_ns)
+    return tuple(times)
 
 
 class Interpreter:
@@ -127,7 +139,7 @@ class Interpreters:
         early = {name: env[name] for name in env if name.startswith(_READ_AT_START) or name in self._variables}
         if "PYTHONPATH" in early:  # Relative entries mean the run's folder, and are added after the fork.
             early["PYTHONPATH"] = os.pathsep.join(filter(os.path.isabs, search_path(early)))
-        return _Recipe(modules, tuple(sorted((self._base_env | early).items())))
+        return _Recipe(modules, tuple(sorted((self._base_env | early).items())), _installed())
 
     async def _get(self, recipe: _Recipe) -> Interpreter:
         task = self._started.get(recipe)

@@ -18,6 +18,7 @@ from collections.abc import Collection
 from contextlib import suppress
 from pathlib import Path
 
+from lookahead.core import disk
 from lookahead.core.api import Refused
 from lookahead.store import migrations, rollback
 from lookahead.store.postgres import PostgresStore
@@ -77,9 +78,12 @@ class Memory:
         await self._leave_mark()
 
     async def keep(self) -> None:
+        syncing = None
         while True:
             await asyncio.sleep(_MARK_SECONDS)
             await self._leave_mark()
+            if not syncing or syncing.done():  # A slow disk holds up no mark.
+                syncing = asyncio.get_running_loop().run_in_executor(None, self._sync)
 
     async def await_others(self) -> None:
         """Call before a submit."""
@@ -114,6 +118,11 @@ class Memory:
         self._mark.touch(0o600)
         with self._mark.open("r+") as file:  # In place, so that no crash leaves it empty.
             file.write(f"{mark:20}")
+
+    def _sync(self) -> None:
+        for path in self._older_ids, self._ids, self._mark, self._mark.parent:
+            with suppress(OSError):
+                disk.sync(path)
 
     async def _compare(self, execute: Execute) -> None:
         last = self._last
