@@ -55,3 +55,39 @@ print(gc.isenabled(), gc.collect() and "collected")
 
 def test_a_snapshot_does_not_finalize_the_scripts_garbage(scripts):
     assert scripts.plain(scripts.write(GARBAGE)).stdout == "sent\nTrue collected\n"
+
+
+STUCK = """
+import os, signal, sys, threading, types
+from lookahead.shadow.processes import fork, forking, snapshot
+
+(lock := threading.Lock()).acquire()
+signal.signal(signal.SIGALRM, print)
+forking._PATIENCE, snapshot.serve = 0.5, lambda *_: lock.acquire()
+fork._cut_descriptors = dict  # So a fork holds the output open for as long as it lives.
+fork.snapshot("nowhere 1e9", types.SimpleNamespace(detach=lock.acquire if sys.argv[1] == "first" else int))
+"""
+
+
+@pytest.mark.parametrize("which", ["first", "second"])
+def test_a_fork_that_is_stuck_on_a_lock_ends(scripts, which):
+    assert scripts.plain(scripts.write(STUCK), which).code == 0
+
+
+LEARNS = """
+import sys, threading
+from lookahead.shadow.processes import snapshot
+from lookahead.shadow.processes.protocol import Facts, Renew
+
+has_begun, may_end = threading.Event(), threading.Event()
+(importer := threading.Thread(target=__import__, args=["slow"])).start(), has_begun.wait()
+for _ in range(2):
+    snapshot._learn(Renew(Facts.none(), (), ("outer",)))
+    print("outer" in sys.modules), may_end.set(), importer.join()
+"""
+
+
+def test_a_snapshot_does_not_wait_for_an_import_that_another_thread_had_begun(scripts):
+    scripts.write("from __main__ import has_begun, may_end\nhas_begun.set(), may_end.wait()", "slow.py")
+    scripts.write("import slow", "outer.py")
+    assert scripts.plain(scripts.write(LEARNS)).stdout == "False\nTrue\n"

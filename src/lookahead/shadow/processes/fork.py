@@ -126,10 +126,12 @@ def connect(address: str, first: object) -> int:
 def _become_snapshot(address: str, scene: Scene, megabytes: float) -> None:
     try:
         os.setpgid(0, 0)  # Out of reach of Ctrl-C. A session would get a CPU share of its own, whatever its priority.
+        forking.end_if_stuck()
         scene.detach()
         reading = _cut_descriptors()  # The real thread is still waiting, so the offsets are those of this moment.
         sys.addaudithook(_no_threads)
         if not forking.fork():
+            forking.end_if_stuck()
             folder = sys.path.pop(0)  # The script's own files may have the names of standard modules.
             from lookahead.shadow.processes import snapshot
 
