@@ -319,6 +319,30 @@ print(open("out").read(), end="")
     assert attempts.finish() == "[0]\n[1, 2]\n[3]\n"
 
 
+def test_a_writers_first_batch_after_the_ctrl_c_is_cut_in_the_same_place(attempts):
+    source = """
+items = queue.Queue()
+def write():
+    batch = [items.get()]
+    "STOP" in os.environ and stopped.wait()
+    while not items.empty():
+        batch.append(items.get())
+    note(batch)
+(writer := threading.Thread(target=write)).start()
+while not items.not_empty._waiters:
+    pass
+items.put(0), "STOP" in os.environ or __import__("ctypes").CDLL(None).sleep(1), items.put(1)
+try:
+    stop()
+finally:
+    stopped.set()
+writer.join()
+"""
+    interrupt(attempts, source)
+    attempts.finish()
+    assert attempts.notes() == ["[0, 1]"]
+
+
 @pytest.mark.parametrize("act", ["note(n)", "post(n)", "print(n, file=log, flush=True)"])
 def test_a_daemon_thread_does_nothing_once_the_record_has_ended(attempts, act):
     source = f"""

@@ -78,9 +78,10 @@ class Glances:
         finally:
             known.line.remove(this)
 
-    def is_asked(self, queue: object) -> None:
+    def is_asked(self, queue: object, size: Callable[[object], int]) -> None:
         """This thread asks for an item."""
         if known := self._queues.get(id(queue)):
+            known.was_empty = known.was_empty or not (self._runtime.last_steps.may_be_stopping() or size(queue))
             known.takers.add(get_ident())
             if len(known.takers) > 1 or self._runtime.scope.get() is not self._runtime.root:
                 known.let_go()
