@@ -15,6 +15,7 @@ import pytest
 from support.scripts import LOOKAHEAD
 from support.waiting import wait_until
 
+from lookahead.core import vault
 from lookahead.script.journal import spool, trail
 from lookahead.store.base import Kind
 
@@ -273,3 +274,18 @@ def test_a_resume_loses_no_output_unsaid_to_a_full_disk(attempts, room_returns):
     outcome = attempts.cli("resume", "--wait", "r")
     assert (outcome.code, outcome.stdout) == ((0, "first" * 20 + "last") if room_returns else (2, ""))
     assert room_returns or "could not be kept" in outcome.stderr
+
+
+def test_a_record_of_the_last_release_has_its_log_requests_left_out(attempts, server):
+    attempts.write(f"""
+        import logging.handlers
+        logging.getLogger().addHandler(logging.handlers.HTTPHandler("{server.host}", "/log", "POST"))
+        logging.error("before"), tool(note)("step"), crash(), tool(note)("next"), logging.error("after")
+    """)
+    attempts.crash()
+    with (path := attempts.scripts.state / "runs/r/trail").with_name("lock").open() as lock:
+        fcntl.flock(lock, fcntl.LOCK_EX)  # The sidecar has ended.
+    start, *entries = (entry for entry in spool.read(str(path)) if b"log request" not in entry)
+    path.write_bytes(b"".join(map(vault.frame, [trail.encode(trail.decode(start)._replace(version=2)), *entries])))
+    attempts.finish()
+    assert [b"msg=before" in body for body in server.bodies] == [True, False]

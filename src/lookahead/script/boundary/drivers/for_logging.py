@@ -34,6 +34,6 @@ def adapt(port: Port, handlers: Any) -> None:
             sent[moments[moment]] -= 1
         elif port.is_trial or (sent[source] > 0 and (port.is_resuming or port.is_replaying)):
             sent[source] -= 1
-        else:
+        elif not (port.is_old and port.is_replaying):  # Earlier releases sent these, and left no word.
             port.leave_word(_SENT, (source, moment), at_once=True)
             real(handler, record)
