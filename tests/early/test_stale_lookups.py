@@ -48,6 +48,10 @@ save()
 print(status())
 """,
     ),
+    "a send on a connection that a tool has left open": (
+        "sock = tool(lambda: socket.create_connection(('127.0.0.1', int(URL.rpartition(':')[2]))))()",
+        "sock.sendall(b'\\r\\n'); print(status())",
+    ),
     "a command in a tool that names its writes": ("", "tool(writes='other')(os.system)('true'); print(status())"),
     "a write to another name of this machine": (
         "",
@@ -232,7 +236,13 @@ def test_a_lookup_is_not_older_than_a_drivers_unrecorded_call(world, case):
 
 
 @pytest.mark.parametrize(
-    "poll", ["client.get('done')", "tool(prefetch=True)(client.get)('done')", "tool(writes='a')(client.get)('b')"]
+    "poll",
+    [
+        "client.connection_pool.get_connection().send_command('ping')",
+        "client.get('done')",
+        "tool(prefetch=True)(client.get)('done')",
+        "tool(writes='a')(client.get)('b')",
+    ],
 )
 def test_a_lookup_is_not_older_than_a_read_of_a_database_before_it(world, tmp_path, poll):
     with redis_server(tmp_path) as store:

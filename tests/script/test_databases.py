@@ -1631,3 +1631,50 @@ def test_a_rollback_that_the_driver_leaves_out_loses_no_rows(trial, place):
     cursor.execute("insert into t values (1)"), stop("before"), db.rollback(), stop("after"), cursor.execute("commit")
     """
     trial("psycopg2", source).resumes(place)
+
+
+@pytest.mark.parametrize("driver", ["psycopg", "psycopg2", "pg8000"])
+def test_a_statement_that_still_waits_is_ended_before_the_run_parks(trial, postgres, driver):
+    run = trial(driver, "(db := connect()).autocommit = True\ndb.cursor().execute('insert into t values (1)')")
+    name = run.env["NAME"]
+    waiting = f"select from pg_locks where relation = '{name}.t'::regclass and not granted"
+    with postgres.transaction():
+        run.sql(f"lock table {name}.t")
+        process = run.attempts.scripts.start("run", "--run-id", "r", run.attempts.path, **run.attempts.how(run.env))
+        wait_until(lambda: postgres.execute(waiting).rowcount)
+        process.kill(), process.communicate()
+        run.parks()
+        wait_until(lambda: not postgres.execute(waiting).rowcount)
+    run.attempts.settle("--not-done", env=run.env)
+    run.attempts.finish(env=run.env)
+    assert run.rows() == [1]
+
+
+def test_workers_that_skip_locked_rows_get_the_same_ones_again(trial):
+    source = """
+    import threading
+    (db := connect()).execute("insert into t select generate_series(1, 6)"), db.commit()
+    claimed, go = threading.Semaphore(0), threading.Event()
+
+    def work():
+        with connect() as db:
+            [n] = db.execute("select n from t where n < 10 order by n limit 1 for update skip locked").fetchone()
+            claimed.release(), go.wait()
+            db.execute("update t set n = n + 10 where n = %s", [n])
+
+    for _ in range(6):
+        threading.Thread(target=work).start(), claimed.acquire()
+    stop(), go.set()
+    """
+    trial("psycopg", source).resumes()
+
+
+def test_a_copy_from_a_file_whose_header_was_skipped_is_recorded(trial):
+    source = """
+    with open("rows.csv", "w") as file:
+        file.write("n\\n1\\n2\\n")
+    with open("rows.csv") as file:
+        next(file), (db := connect()).cursor().copy_from(file, "t", columns=["n"])
+    db.commit(), stop()
+    """
+    trial("psycopg2", source).resumes()

@@ -6,7 +6,7 @@ from pathlib import Path
 
 import pytest
 from support.scripts import overlap
-from transport.odd_server import reply
+from transport.odd_server import CLOSED, KEPT_OPEN, reply
 
 CHAT = ["--prefetch", "POST */chat/completions", "--prefetch", "POST /v1/messages"]
 
@@ -249,12 +249,31 @@ def test_a_clients_connection_limit_holds_for_tasks_and_threads(scripts):
 def test_every_odd_response_through_the_whole_product(scripts, server, tls_server, library):
     probe = Path(__file__).with_name("probe.py")
     arguments = library, server.url, tls_server.url.replace("https", "gopher"), tls_server.url, str(tls_server.ca_file)
-    options = ["--prefetch", "* *", "--run-id", "r"]
+    # If a slow start has brought on guesses, a marked call's refusal is rightly hidden for a minute.
+    paths = [*KEPT_OPEN.keys() - {"limited"}, *CLOSED, "echo", "sum", "reset", "endless", "silent", "stall"]
+    options = [*(f"--prefetch=* */{path}" for path in sorted(paths)), "--run-id", "r"]
     first = scripts.same(probe, *arguments, options=options)
     server.seen.clear()
     again = scripts.ahead(probe, *arguments, options=options)
     assert (again.code, server.seen) == (0, []), again.stderr
     assert again.stdout == first.stdout
+
+
+def test_a_refusal_of_a_marked_call_reaches_the_clients_own_retries_if_nothing_was_guessed(scripts, server):
+    path = scripts.write("""
+        import requests, sys, urllib3
+        (session := requests.Session()).trust_env = False
+        print((response := session.get(sys.argv[1])).status_code, response.headers, response.text)
+        session.mount("http://", requests.adapters.HTTPAdapter(max_retries=urllib3.Retry(2, status_forcelist=[429])))
+        try:
+            session.get(sys.argv[1])
+        except requests.RequestException as error:
+            print(type(error), error)
+    """)
+    options = ["--prefetch", "* *", "--sequential", "--run-id", "r"]
+    first = scripts.same(path, server.url + "/limited", options=options)
+    assert scripts.ahead(path, server.url + "/limited", options=options).stdout == first.stdout
+    assert len(server.seen) == 8
 
 
 def test_aiohttp_requests_with_a_total_timeout_start_early(scripts):

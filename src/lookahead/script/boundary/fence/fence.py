@@ -70,7 +70,7 @@ class Fence:
         self._guard: Guard | None = None
         self._sockets = Sockets()
         self.know = self._sockets.know
-        self._kept = Kept(lambda: runtime.crossings.stray("a socket"), lambda: runtime.scope.get().body)
+        self._kept = Kept(self._sending_on_kept, lambda: runtime.scope.get().body)
         self._collectors: list[object] = []
         self._noted: set[str] = set()
         self._looked = monotonic()
@@ -173,6 +173,13 @@ class Fence:
         elif not body and sock.type != _socket.SOCK_DGRAM and not hasattr(type(sock), "tells"):
             self._kept.opening_outside(sock)
 
+    def _sending_on_kept(self) -> None:
+        """Outside a tool that is a write, which lasts as if the script had opened the socket there."""
+        runtime = self._runtime
+        runtime.crossings.stray("a socket")
+        if not (runtime.crossings.is_inside() or runtime.scope.get().body):
+            runtime.writes.outside(self._kept.is_any_left)
+
     def leaving(self, body: ToolCall) -> None:
         """A tool call that has sent something unrecorded is ending."""
         if self._kept.left_by(body) and body.write:
@@ -198,7 +205,9 @@ class Fence:
             import gc
 
             gc.collect()  # A connection that the script has dropped must not get its transaction back.
-        for session in () if self._runtime.files.recorder.is_trial else list(self.behind):  # A verify redoes nothing.
+        # Workers that skip locked rows get the same ones again only in the same order.
+        behind = sorted(self.behind, key=lambda session: getattr(session, "locking_step", 0))
+        for session in () if self._runtime.files.recorder.is_trial else behind:  # A verify redoes nothing.
             session.on_caught_up()
         if prepare := self.waiting.get(get_ident()):
             prepare()

@@ -24,6 +24,7 @@ class Kept:
         self._on_send, self._is_in_tool = on_send, is_in_tool
         self._outside: dict[int, Callable[[], Any]] = {}  # By descriptor: the sockets that no tool has opened.
         self._opened: dict[int, tuple[object, Callable[[], Any]]] = {}  # By descriptor: the tool call, and the socket.
+        self._left: dict[int, Callable[[], Any]] = {}  # By descriptor: the sockets that have outlived their tools.
         self._telling = cache(self._make_telling)
 
     def opening(self, call: object, sock: Any) -> bool:
@@ -57,8 +58,12 @@ class Kept:
         mine = [self._opened.pop(fd)[1]() for fd, (owner, _) in list(self._opened.items()) if owner is call]
         left = [sock for sock in mine if sock is not None and sock.fileno() >= 0]
         for sock in left:
+            self._left[sock.fileno()] = ref(sock)
             sock.__class__ = self._telling(sock.__class__, self._on_send)
         return bool(left)
+
+    def is_any_left(self) -> bool:
+        return any((sock := left()) is not None and sock.fileno() >= 0 for left in list(self._left.values()))
 
     def _make_telling(self, kind: type, on_send: Callable[[], None]) -> type:
         def telling(real: Callable[..., Any]) -> Callable[..., Any]:
