@@ -98,3 +98,5 @@ new ones with twelve workers on four cores and with SIGINT and SIGHUP ignored. N
 | `cluster/test_upgrade.py` | Old rows are now encrypted, so it compares them once opened. Its wait looked for `.py` in ciphertext, which chance could have put there, and now looks for the mark. |
 | `protocol/test_gateways.py`, `cluster/test_secrets.py`, `early/test_still_open.py`, `script/test_pipes.py`, `test_files_still_open.py`, `test_sqlite_resume.py` | Expected failures were narrowed to what still fails. The old forms that were run all pass. |
 | `tests/support`, `protocol/records.json` | Only additions. |
+| `runner/test_node.py`, signals to a group | Scripts now lead groups of their own. Each old case has a successor that checks as much, and the freeze is tested on a real cluster. That test listed the script's children, of which a brief helper could vanish meanwhile. It now has the child's id. |
+| `script/test_order.py`, `test_ctrl_c.py`, a writer's batches | Replay now holds a put until the looks before it, so the writer cannot wait for the producer's end. It starts late instead, which still fails without the record of looks. |

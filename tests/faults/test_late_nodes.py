@@ -91,7 +91,7 @@ def test_an_idempotent_tool_that_was_cut_short_on_a_socket_of_its_own_goes_again
 FAMILY = """
 import subprocess
 child = subprocess.Popen(["sleep", "600"])
-seen("started")
+seen(child.pid)
 child.wait()
 """
 
@@ -99,8 +99,8 @@ child.wait()
 def test_stopping_a_runners_group_freezes_its_scripts(clustered):
     clustered.start(FAMILY)
     wait_until(clustered.seen)
-    script, runners = psutil.Process(int(clustered.traces.read_text().split()[1])), clustered.nodes.named("runner")
-    [child] = [one for one in script.children() if one.name() == "sleep"]
+    child, script = (psutil.Process(int(pid)) for pid in clustered.traces.read_text().split())
+    runners = clustered.nodes.named("runner")
     clustered.nodes.signal(runners, signal.SIGSTOP)
     wait_until(lambda: script.status() == child.status() == psutil.STATUS_STOPPED)
     clustered.nodes.signal(runners, signal.SIGCONT)
