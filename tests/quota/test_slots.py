@@ -312,6 +312,21 @@ async def test_a_longer_pause_in_a_second_refusal_reaches_the_other_gateways():
     await fleet.close()
 
 
+@pytest.mark.parametrize("gateways", [1, 2])
+@virtually
+async def test_a_call_that_fails_by_itself_is_not_blamed_on_guesses_that_have_ended(gateways):
+    async def broken(key):
+        tries.append(key)
+        yield Part(key, 0, b"", True, Head(503, "", ()))
+
+    tries = []
+    fleet = Fleet(Answers(lambda _, key: key == "second 0" and broken(key)), gateways)
+    await fleet.script("first").batch(10)
+    assert await (second := fleet.script("second")).chain(1) < 10
+    assert second.errors == [503] and len(tries) <= 5
+    await fleet.close()
+
+
 def test_a_lost_gateways_guesses_are_blamed_for_a_minute_only():
     report = Report("lost", Process.current(), {}, signals=(("model", tuple(Signal(guessed=True))),))
     member, watch = Member("lost/1", "deposed", 7, 0, {}, report), Watch({}, 30)

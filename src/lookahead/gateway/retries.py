@@ -54,7 +54,8 @@ class Retries:
         if verdict is Verdict.TIMED_OUT:
             return crowded or host.blame_ghosts() if host else self._blames_guesses_for_timeout(flight)
         # This is more often the call's own failure, so it gets few more tries unless the provider shows strain.
-        lately = congestion.has_guessed(flight.gate.now(), within=now - flight.sent_at + _LATELY)
+        was_test = self._resends >= _TRIES_AFTER_503
+        lately = congestion.has_guessed(flight.gate.now(), now - flight.sent_at + _LATELY, are_stopped=was_test)
         return lately and (
             self._resends < (_TRIES_AFTER_503 if flight.status == 503 else 1) or congestion.phase is not Phase.CALM
         )

@@ -70,6 +70,7 @@ class Signal(NamedTuple):
     wants: bool = False  # It has guesses waiting.
     seats: int = 0
     refused: tuple[tuple[int, int, float], ...] = ()  # Each `Scope` that has been refused, and its pause.
+    quiet: float = 0.0  # If it has `guessed`: the seconds for which it has had no guess in flight.
 
 
 _UNKNOWN = Scope()
@@ -261,10 +262,14 @@ class Congestion:
         """Whether a call that was sent then may be in the provider's queue: none that came after it is answered."""
         return self._overtaken <= since
 
-    def has_guessed(self, now: float, within: float = math.inf) -> bool:
-        """Whether any gateway's guesses may still count against the provider's limits."""
+    def has_guessed(self, now: float, within: float = math.inf, are_stopped: bool = False) -> bool:
+        """Whether any gateway's guesses may still count against the provider's limits.
+
+        Another gateway may have guessed since its last signal, so `within` holds for it only if guesses `are_stopped`.
+        """
         is_recent = self._early > 0 or now - self._guessed_at < within
-        return (is_recent and self._has_own_guesses(now)) or any(signal.guessed for signal in self._others.values())
+        by_others = any(it.guessed and not (are_stopped and it.quiet >= within) for it in self._others.values())
+        return (is_recent and self._has_own_guesses(now)) or by_others
 
     def wake_at(self, now: float) -> float:
         """When the passing of time alone may next admit a guess."""
@@ -280,8 +285,8 @@ class Congestion:
         self._advance(now)
         pause, guessed = max(0.0, self._until - now), self._has_own_guesses(now)
         refused = tuple((*scope, until - now) for scope, (until, _) in self._refused.items() if until > now)
-        exposed = len(self._exposed)
-        return Signal(self._alarms, pause, not self._ceiling, guessed, exposed, wants, self._seats(), refused)
+        exposed, quiet = len(self._exposed), now - self._guessed_at if guessed and not self._early else 0.0
+        return Signal(self._alarms, pause, not self._ceiling, guessed, exposed, wants, self._seats(), refused, quiet)
 
     @property
     def early(self) -> int:
