@@ -239,6 +239,45 @@ def test_what_is_left_of_such_a_command_is_ended_first(run):
     assert run(source, "local", "1")[0] == run(source)[0]
 
 
+BESIDE = """
+import posix, subprocess, threading
+from pathlib import Path
+command = "echo begun >> log; [ -z ${{CRASH+1}} ] || {{ echo $$ >> $NOTES; exec sleep 600 2>&-; }}"
+build = tool(idempotent=True)(lambda: subprocess.{start})
+(thread := threading.Thread(target=build)).start()
+while "CRASH" in os.environ and not posix.stat(os.environ["NOTES"]).st_size:
+    time.sleep(0.01)
+tool(lambda: None)(), tool(lambda: None)(), crash(), thread.join()
+print(Path("log").read_text().split())
+"""
+
+
+@pytest.mark.parametrize(
+    "start", ["run(command, shell=True, stdout=-3)", "Popen(command, shell=True, stdout=-1).communicate()"]
+)
+def test_such_a_command_on_a_thread_is_taken_back_though_the_main_thread_made_calls_beside_it(attempts, start):
+    attempts.write(BESIDE.format(start=start))
+    attempts.crash()
+    assert attempts.finish() == "['begun']\n"
+    wait_until(lambda: not os.path.exists(f"/proc/{attempts.notes()[0]}/fd/0"))
+
+
+@pytest.mark.parametrize(
+    "log", ["ended", pytest.param("taken back", marks=pytest.mark.xfail(reason="it may be a server", strict=True))]
+)
+def test_a_process_that_has_outlasted_its_idempotent_tool_is_ended_before_it_starts_again(attempts, log):
+    source = """
+import subprocess
+command = "echo begun >> log; echo $$ >> $NOTES; echo; [ -z ${CRASH+1} ] || exec sleep 600"
+build = tool(idempotent=True)(lambda: subprocess.Popen(command, shell=True, stdout=-1, stderr=-3))()
+build.stdout.readline(), tool(lambda: None)(), crash(), build.wait()
+"""
+    attempts.write(source)
+    attempts.crash(), attempts.finish()
+    wait_until(lambda: not os.path.exists(f"/proc/{attempts.notes()[0]}/fd/0"))
+    assert log == "ended" or (attempts.cwd / "log").read_text() == "begun\n"
+
+
 @pytest.mark.parametrize(
     "start", ["run({}, shell=True, capture_output=True).returncode", "Popen({}, shell=True).wait()"]
 )

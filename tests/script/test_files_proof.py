@@ -5,6 +5,7 @@ import os
 import sqlite3
 import subprocess
 import sys
+import uuid
 from contextlib import closing
 from pathlib import Path
 
@@ -1176,10 +1177,10 @@ SHARED = {
 AT_THE_CRASH = ["head\n0\n1\n", "0\n1\n", "head\n0\n1\n", "x\n1\n"]
 
 
-def submit(scripts, cluster, tmp_path, source, then=""):
+def submit(scripts, cluster, tmp_path, source, then="", options=()):
     (away := tmp_path / "away").mkdir()
     path = scripts.write("import os, signal, time\nfrom lookahead import tool\n" + PRELUDE + ON_CLUSTER + source)
-    return scripts.submit(cluster, path, env={"AWAY": str(away), "THEN": then or "true"})
+    return scripts.submit(cluster, path, options=options, env={"AWAY": str(away), "THEN": then or "true"})
 
 
 @pytest.mark.parametrize(("name", "content"), list(zip(SHARED, AT_THE_CRASH, strict=True)))
@@ -1205,8 +1206,7 @@ def test_a_library_that_a_runner_imports_in_advance_has_its_files_recorded(scrip
     assert (outcome.code, (tmp_path / "away/out").read_text()) == (0, "7\n0\n1\n4\n9\n"), outcome.stderr
 
 
-def test_what_a_background_process_left_after_the_last_call_is_there_on_a_resume(scripts, cluster, tmp_path):
-    source = """
+BACKGROUND = """
 from lookahead.core import marks
 os.system("(until test -e $AWAY/go; do sleep 0.01; done; echo built > result) >/dev/null 2>&1 &")
 posix.access(AWAY + "/go", 0) or posix.mkdir(AWAY + "/go")
@@ -1214,10 +1214,20 @@ while marks.runtime.files.operations.commands:  # Until the runtime has seen it 
     time.sleep(0.01)
 with marks.runtime.files.recorder.lock:
     marks.runtime.files.recorder.save()
-crash(2), print(Path("result").read_text())
+crash(2)
 """
-    outcome = submit(scripts, cluster, tmp_path, source)
+
+
+def test_what_a_background_process_left_after_the_last_call_is_there_on_a_resume(scripts, cluster, tmp_path):
+    outcome = submit(scripts, cluster, tmp_path, BACKGROUND + 'print(Path("result").read_text())')
     assert outcome.stdout == "built\n\n", outcome.stderr
+
+
+def test_it_is_kept_also_by_a_resume_that_has_nothing_new_to_do(scripts, cluster, tmp_path):
+    name = uuid.uuid4().hex
+    assert submit(scripts, cluster, tmp_path, BACKGROUND, options=["--run-id", name]).code == 0
+    scripts.cli("files", "--cluster", cluster.config, "--into", tmp_path / "kept", name)
+    assert (tmp_path / "kept/result").read_text() == "built\n"
 
 
 def test_files_beside_a_cluster_runs_folder_are_made_again(scripts, cluster, tmp_path):

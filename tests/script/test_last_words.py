@@ -1,5 +1,7 @@
 """A thread that a signal has cut short makes up for its work on a resume, and then sums up all of it or parks."""
 
+import os
+
 import pytest
 
 SOURCE = """
@@ -149,3 +151,77 @@ def test_a_writer_that_only_committed_at_the_clean_ups_sentinel_goes_on_unaided(
     attempts.write(DATABASE_WRITER)
     assert attempts.run(env={"STOP": "1"}).code == -2
     assert attempts.finish() == "0 1 2 3 4\n"
+
+
+def test_a_thread_does_not_go_on_without_a_file_that_it_put_back_as_it_stopped(attempts):
+    attempts.write(SOURCE.format(each="add(n)", last='stop and os.replace("log", "inbox")'))
+    assert attempts.run(env={"STOP": ""}).code == 1
+    assert "moved away" in attempts.park() and attempts.notes() == ["0", "1"]
+
+
+def test_what_a_thread_wrote_only_as_it_stopped_does_not_stay_unnoticed_after_a_command(attempts):
+    attempts.write(SOURCE.format(each='os.system("true")', last='stop and Path("failed").write_text(n)'))
+    assert attempts.run(env={"STOP": ""}).code == 1
+    assert "failed" in attempts.park()
+
+
+def test_a_thread_does_not_meet_again_an_error_that_the_clean_up_had_caused(attempts):
+    source = """
+import tempfile, threading
+from pathlib import Path
+signal.signal(signal.SIGINT, signal.default_int_handler)
+has_written = []
+
+def work():
+    for n in "012":
+        tool(note)(n)
+        if os.environ.get("STOP") == n:
+            has_written.append(True)
+            while len(has_written) < 2:
+                pass
+        Path(folder, n).write_text(n)
+
+try:
+    with tempfile.TemporaryDirectory(dir=".") as folder:
+        (thread := threading.Thread(target=work)).start()
+        while "STOP" in os.environ:
+            has_written and signal.raise_signal(signal.SIGINT)
+        thread.join(), print(sorted(os.listdir(folder)))
+finally:
+    has_written.append(True)
+"""
+    attempts.write(source)
+    assert "FileNotFoundError" in attempts.run(env={"STOP": "1"}).stderr
+    assert (attempts.finish(), os.listdir(attempts.cwd)) == ("['0', '1', '2']\n", [])
+
+
+def test_lines_that_ctrl_c_flushed_are_there_once_if_the_resume_renames_their_open_file(attempts):
+    source = """
+signal.signal(signal.SIGINT, signal.default_int_handler)
+with open("part", "a") as file:
+    for n in "012":
+        tool(note)(n), os.environ.get("STOP") == n and signal.raise_signal(signal.SIGINT)
+        print(n, file=file)
+    os.rename("part", "out")
+"""
+    attempts.write(source)
+    assert attempts.run(env={"STOP": "2"}).code == -2
+    attempts.finish()
+    assert (attempts.cwd / "out").read_text() == "0\n1\n2\n"
+
+
+def test_the_scripts_own_exception_from_a_stops_handler_is_not_raised_again(attempts):
+    source = """
+def stop(*_):
+    raise RuntimeError("stopped")
+
+@tool(idempotent=True)
+def wait():
+    if "STOP" in os.environ:
+        signal.raise_signal(signal.SIGTERM)
+
+signal.signal(signal.SIGTERM, stop), wait(), print("done")
+"""
+    attempts.write(source)
+    assert "stopped" in attempts.run(env={"STOP": ""}).stderr
+    assert attempts.finish() == "done\n"

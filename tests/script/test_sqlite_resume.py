@@ -575,3 +575,20 @@ print(*sqlite3.connect("jobs.db").execute("select count(*) from jobs where item 
     attempts.write(HEAD + source)
     attempts.crash()
     assert attempts.finish() == "(1,)\n"
+
+
+def test_a_new_commit_does_not_pass_for_that_of_rows_that_a_thread_has_yet_to_replay(attempts):
+    source = """
+import threading
+db = sqlite3.connect("jobs.db", check_same_thread=False)
+add = lambda item: db.execute("insert into jobs (item) values (?)", item)
+add("a"), "CRASH" in os.environ or db.commit()
+(thread := threading.Thread(target=add, args="b")).start(), thread.join()
+if "CRASH" in os.environ:
+    open("mark", "w").close(), crash()
+open("mark", "w").close(), db.commit()
+print(*sqlite3.connect("jobs.db").execute("select item from jobs where done is null"))
+"""
+    attempts.write(HEAD + source)
+    attempts.crash()
+    assert attempts.finish() == "('a',) ('b',)\n"

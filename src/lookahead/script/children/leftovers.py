@@ -114,6 +114,13 @@ class Leftovers:
                 with suppress(OSError):
                     posix.kill(pid, _SIGKILL)
 
+    def kill_old_copy(self, old: int, born: int) -> None:
+        """End one process that has outlived a crash, with its descendants, before it is started again."""
+        pids = self._orphans(proc.pids()) if birth(old) == born else []
+        for pid in [pid for pid in pids if old in (pid, *proc.ancestors(pid))]:
+            with suppress(OSError):
+                posix.kill(pid, _SIGKILL)
+
     def _orphans(self, pids: object) -> list[int]:
         if sys.platform != "linux":
             return []

@@ -42,7 +42,9 @@ class Accounts:
                 self._steps.add(earlier.step.number)
                 waiting += earlier.left()
         # The threads of a skipped tool do not come, and their changes cannot be told from those of other threads.
-        self._lacks_threads = any(past.steps[number].strayed or past.steps[number].step.write for number in never_run)
+        skipped = [one for one in map(past.steps.__getitem__, never_run) if one.strayed or one.step.write]
+        self._lacks_threads = bool(skipped)
+        self._lacks_late_threads = any(one.step.name != "subprocess" for one in skipped)  # A command has none.
 
     def check(self, has_threads: bool) -> None:
         """While the script `has_threads`, only the main thread is known to have caught up."""
@@ -50,7 +52,7 @@ class Accounts:
             return
         recorder, earlier = self._recorder, self._earlier
         self.is_open, self._is_main_done = has_threads, True
-        left = [(key, answer) for key, answer in earlier.passed_by() if self._is_expected(key, has_threads)]
+        left = [(key, answer) for key, answer in earlier.passed_by() if self._is_expected(key, answer, has_threads)]
         unmade = {key[PATH] for key, _ in left if key[OPERATION] == "open"}
         for short in sorted(unmade & earlier.left.keys()):
             self._drop_twin(short)
@@ -105,8 +107,9 @@ class Accounts:
         left = (one for other, all in self._earlier.answers.items() if other[OPERATION] == "sql" for one in all)
         return not any(one.value and one.value[4] == transaction and not one.is_change for one in left)
 
-    def _is_expected(self, key: Key, has_threads: bool) -> bool:
+    def _is_expected(self, key: Key, answer: Answer, has_threads: bool) -> bool:
         if key[0] not in self._steps or key[OPERATION] in _HARMLESS or key in self._earlier.chores:
             return False
         is_mains = key[1] >= 0 and not key[2]
-        return is_mains or not (has_threads or (key[1] < 0 and self._lacks_threads))
+        may_lack = self._lacks_late_threads if answer.is_late else self._lacks_threads
+        return is_mains or not (has_threads or (key[1] < 0 and may_lack))

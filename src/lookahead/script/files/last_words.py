@@ -76,9 +76,13 @@ class LastWords:
                 recorder.refuse(f"append again to {path} the last lines, which a worker added as the run stopped")
             for key in keys:
                 answers = earlier.answers[key]
-                is_redone = key in appended or (key[OPERATION] == "sql" and key[PATH] in written)
                 if key[OPERATION] == "open" and answers and all(one.value and not one.value[2] for one in answers):
                     self._whole.add(key[PATH])
+            for path in sorted({key[PATH] for key, _ in left if key[OPERATION] == "rename"} - self._whole):
+                recorder.refuse(f"go on without {recorder.full(path)}, which the run moved away when it stopped")
+            for key in keys:
+                answers = earlier.answers[key]
+                is_redone = key in appended or (key[OPERATION] == "sql" and key[PATH] in written)
                 while answers and answers[-1].is_late and (is_redone or self._is_harmless(key, answers[-1])):
                     earlier.void(key)
                     recorder.add(notes.VOID, key)

@@ -32,6 +32,12 @@ _UNSAFE_ENDS = "_close_raw", "__enter__", "__exit__"
 _UNCOUNTED = _signal.SIGHUP, _signal.SIGCHLD, _signal.SIGURG, _signal.SIGWINCH, _signal.SIGPROF, _signal.SIGVTALRM
 heard: dict[int, int] = {}
 """By signal: how often a handler of the script's has taken it and returned."""
+_raised: set[tuple[int, type]] = set()  # By a stop's handler. The exception itself would keep frames alive.
+
+
+def is_stop(error: object) -> bool:
+    """Whether this exception is one that ends a script, or has come from the handler of a signal that stops it."""
+    return isinstance(error, KeyboardInterrupt | SystemExit) or (id(error), type(error)) in _raised
 
 
 class _Handler:
@@ -52,7 +58,8 @@ class _Handler:
             self.func(number, frame)
         except BaseException as error:
             if is_stop:
-                self._tell(isinstance(error, KeyboardInterrupt | SystemExit))
+                _raised.add((id(error), type(error)))
+                self._tell(True)
             hide_runtime_frames(error)
             raise
         if not is_stop:
@@ -88,7 +95,7 @@ def _awaits_child(frame: FrameType) -> bool:
 
 
 def install(tell: Callable[[bool], None]) -> None:
-    """`tell` hears of each signal, and again with True if the handler raises an exception that ends a script."""
+    """`tell` hears of each signal, and again with True if the handler raises an exception."""
 
     @wrap(_signal, "signal")
     def _(plain: Any, number: Any, handler: Any, /) -> Any:
