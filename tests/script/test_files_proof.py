@@ -1214,18 +1214,18 @@ while marks.runtime.files.operations.commands:  # Until the runtime has seen it 
     time.sleep(0.01)
 with marks.runtime.files.recorder.lock:
     marks.runtime.files.recorder.save()
-crash(2)
 """
 
 
 def test_what_a_background_process_left_after_the_last_call_is_there_on_a_resume(scripts, cluster, tmp_path):
-    outcome = submit(scripts, cluster, tmp_path, BACKGROUND + 'print(Path("result").read_text())')
+    outcome = submit(scripts, cluster, tmp_path, BACKGROUND + 'crash(2), print(Path("result").read_text())')
     assert outcome.stdout == "built\n\n", outcome.stderr
 
 
 def test_it_is_kept_also_by_a_resume_that_has_nothing_new_to_do(scripts, cluster, tmp_path):
     name = uuid.uuid4().hex
-    assert submit(scripts, cluster, tmp_path, BACKGROUND, options=["--run-id", name]).code == 0
+    dies = 'posix.access(AWAY + "/died", 0) or (posix.mkdir(AWAY + "/died"), libc.kill(os.getpid(), 9))'
+    assert submit(scripts, cluster, tmp_path, BACKGROUND + dies, options=["--run-id", name]).code == 0
     scripts.cli("files", "--cluster", cluster.config, "--into", tmp_path / "kept", name)
     assert (tmp_path / "kept/result").read_text() == "built\n"
 
