@@ -1678,3 +1678,58 @@ def test_a_copy_from_a_file_whose_header_was_skipped_is_recorded(trial):
     db.commit(), stop()
     """
     trial("psycopg2", source).resumes()
+
+
+@pytest.mark.parametrize("driver", ["psycopg", "psycopg2"])
+def test_rows_that_an_iterable_gives_are_drawn_on_the_record(trial, driver):
+    source = """
+    class Progress:
+        def __len__(self):
+            raise TypeError
+
+        def __iter__(self):
+            for n in range(3):
+                drawn.append(n), stop(n)
+                yield [n]
+
+    drawn, db = [], connect()
+    db.cursor().executemany("insert into t values (%s)", Progress())
+    stop("open"), db.commit(), stop("committed"), print(drawn)
+    """
+    trial(driver, source).resumes(1, "open", "committed")
+
+
+@pytest.mark.parametrize("driver", ["psycopg", "psycopg2"])
+def test_a_dicts_view_is_redone_as_it_was(trial, driver):
+    source = """
+    db, scores = connect(), {}
+    for n in 1, 2, 3:
+        scores.clear(), scores.update({n: None, 9: None})
+        db.cursor().executemany("insert into t values (%s, %s)", scores.items())
+    stop(), db.commit()
+    """
+    trial(driver, source).resumes()
+
+
+@pytest.mark.parametrize("last", [1, 2])
+def test_an_argument_that_cannot_be_copied_is_redone_only_if_it_is_unchanged(trial, last):
+    source = f"""
+    db, buffer = connect(), bytearray([1])
+    db.execute("insert into t values (get_byte(%s, 0))", [driver.Binary(memoryview(buffer))])
+    buffer[0] = {last}
+    stop(), db.commit()
+    """
+    (run := trial("psycopg", source)).crash()
+    assert (run.attempts.run(env=run.env).code, run.rows()) == ((0, [1]) if last == 1 else (75, []))
+
+
+def test_a_transaction_that_began_in_the_middle_of_a_statement_parks(trial):
+    source = """
+    options = {"autocommit": True, "client_flag": driver.constants.CLIENT.MULTI_STATEMENTS}
+    cursor = (db := driver.connect(host="127.0.0.1", port=PORT, user="root", database=NAME, **options)).cursor()
+    cursor.execute("insert into t (n) values (1); start transaction; insert into t (n) values (2)")
+    cursor.execute("insert into t (n) values (3)")
+    stop(), db.commit()
+    """
+    (run := trial("pymysql", source)).crash()
+    assert "later parts" in run.parks() and run.rows() == [1]

@@ -8,9 +8,10 @@ import pickle
 import re
 import sys
 from collections import OrderedDict, namedtuple
-from collections.abc import Callable, Iterable, Iterator
+from collections.abc import Callable, Iterable, Iterator, MappingView
 from contextlib import suppress
 from copy import deepcopy
+from functools import partial
 from hashlib import blake2b
 from operator import methodcaller
 from types import FunctionType
@@ -143,16 +144,23 @@ def failing(items: Iterable[Any], failure: Exception | None) -> Iterator[Any]:
         raise failure
 
 
-def frozen(value: Any) -> Any:
-    """A copy that the script's later changes do not reach, as far as it can be copied."""
+def frozen(value: Any, uncopied: list[Any] | None = None) -> Any:
+    """A copy that the script's later changes do not reach. The parts that they can reach are added to `uncopied`."""
     with suppress(Exception):
         return deepcopy(value)
+    part = partial(frozen, uncopied=uncopied)
     if type(value) in (list, tuple):
-        return type(value)(map(frozen, value))
+        return type(value)(map(part, value))
     if isinstance(value, tuple) and hasattr(value, "_make"):
-        return value._make(map(frozen, value))
+        return value._make(map(part, value))
     if type(value) in (dict, OrderedDict):
-        return type(value)((key, frozen(item)) for key, item in value.items())
+        return type(value)((key, part(item)) for key, item in value.items())
+    if isinstance(value, MappingView):
+        return list(map(part, value))  # type: ignore[call-overload]
     if type(value).__module__ == "psycopg2.extensions" and type(value).__name__ == "Binary":
-        return type(value)(frozen(value.adapted))
-    return memoryview(value.tobytes()) if type(value) is memoryview else value
+        return type(value)(part(value.adapted))
+    if type(value) is memoryview:
+        return memoryview(value.tobytes())
+    if uncopied is not None:
+        uncopied.append(value)
+    return value
