@@ -8,4 +8,4 @@
   do not outlive that either. A hook on `os.killpg` would have missed a shell's `kill 0`.
 - **Test:** `tests/runner/test_node.py`: test_a_signal_that_a_script_sends_to_its_group_reaches_only_its_own_processes.
 - **Cost:** Stopping the group of a runner that was started by `cluster node` no longer stops its scripts, which then fare as if it were cut off.
-  Under `cluster up` it still does. `os.setsid()` fails in a script's own process, as it does when a terminal starts Python.
+  Under `cluster up` it still does. `os.setsid()` fails in a script that has children running, as it does when a terminal starts Python.

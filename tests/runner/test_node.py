@@ -134,6 +134,16 @@ async def test_a_signal_that_a_script_sends_to_its_group_reaches_only_its_own_pr
     assert await gateway.start("print('next')").output() == "next\n"
 
 
+async def test_a_script_and_its_child_can_start_sessions(gateway):
+    source = """
+        import os, pickle, subprocess
+        pickle.loads(pickle.dumps(os.setsid))()
+        child = subprocess.Popen(["sleep", "600"], preexec_fn=os.setsid)
+        print(os.getsid(0) == os.getpgrp() == os.getpid(), os.getsid(child.pid) == child.pid)
+    """
+    assert await gateway.start(source).output() == "True True\n"
+
+
 async def test_a_script_that_kills_its_group_is_blamed_and_its_runner_goes_on(gateway):
     assert (await gateway.start("import os; os.killpg(0, 9)").first(Ended)).blame
     assert await gateway.start("print('next')").output() == "next\n"

@@ -5,6 +5,7 @@ from __future__ import annotations
 import ctypes
 import fcntl
 import os
+import posix
 import signal
 import time
 from collections import defaultdict
@@ -12,6 +13,7 @@ from collections.abc import Callable
 from contextlib import suppress
 
 from lookahead.core import proc
+from lookahead.script.patches import replace
 
 _PR_SET_PDEATHSIG, _PR_SET_CHILD_SUBREAPER = 1, 36
 _MEMORY_CHECK_SECONDS = 0.1
@@ -30,6 +32,24 @@ def fork() -> int:
     if os.getppid() != parent:
         os._exit(1)
     return 0
+
+
+def lead_group() -> None:
+    """In a script. A leader cannot start a session, so for `os.setsid` it first steps back into its keeper's group."""
+    script, keeper = os.getpid(), os.getppid()
+    os.setpgid(0, 0)
+
+    def setsid() -> None:
+        if os.getpid() != script or posix.getsid(0) == script:
+            return posix.setsid()
+        os.setpgid(0, keeper)
+        try:
+            return posix.setsid()
+        except OSError:  # Its children are still in its group.
+            os.setpgid(0, 0)
+            raise
+
+    replace(os, "setsid", setsid)
 
 
 def take_group_along(leader: int) -> None:
