@@ -1230,6 +1230,27 @@ def test_it_is_kept_also_by_a_resume_that_has_nothing_new_to_do(scripts, cluster
     assert (tmp_path / "kept/result").read_text() == "built\n"
 
 
+@pytest.mark.parametrize("makes", ['Path("job").write_text("1")', 'Path("new").touch(), os.rename("new", "job")'])
+def test_a_file_that_was_consumed_stays_gone_if_replay_comes_to_its_removal_first(scripts, cluster, tmp_path, makes):
+    source = f"""
+is_resumed, done = posix.access(AWAY + "/../crashed", 0), []
+def make():
+    while is_resumed and not done:
+        pass
+    {makes}, done.append(1)
+(thread := threading.Thread(target=make)).start()
+while not (is_resumed or done):
+    pass
+os.remove("job"), done.append(1), thread.join()
+if not is_resumed:
+    from lookahead.core import marks
+    marks.runtime.files.recorder.save(), posix.mkdir(AWAY + "/../crashed"), libc.kill(os.getpid(), 9)
+print(posix.access("job", 0))
+"""
+    outcome = submit(scripts, cluster, tmp_path, source)
+    assert outcome.stdout == "False\n", outcome.stderr
+
+
 def test_files_beside_a_cluster_runs_folder_are_made_again(scripts, cluster, tmp_path):
     source = """
 os.mkdir("../outputs"), os.system("echo command > ../outputs/other")

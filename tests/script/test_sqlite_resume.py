@@ -592,3 +592,30 @@ print(*sqlite3.connect("jobs.db").execute("select item from jobs where done is n
     attempts.write(HEAD + source)
     attempts.crash()
     assert attempts.finish() == "('a',) ('b',)\n"
+
+
+@pytest.mark.parametrize(
+    ("late", "code"), [("add('b')", 0), ("db.execute('select 1')", 0), ("add('b'), db.commit()", 75)]
+)
+def test_a_rollback_at_ctrl_c_is_not_final_because_a_worker_used_the_connection_later(attempts, late, code):
+    source = f"""
+import threading
+signal.signal(signal.SIGINT, signal.default_int_handler)
+db, go = sqlite3.connect("jobs.db", check_same_thread=False), []
+add = lambda item: db.execute("insert into jobs (item) values (?)", item)
+def work():
+    while not go:
+        pass
+    {late}, open("mark", "w").close()
+(thread := threading.Thread(target=work)).start()
+try:
+    with db:
+        add("a"), pause(), "STOP" in os.environ and signal.raise_signal(signal.SIGINT)
+        go.append(1), thread.join()
+finally:
+    go.append(1)
+print(*sqlite3.connect("jobs.db").execute("select item from jobs where done is null"))
+"""
+    attempts.write(HEAD + source)
+    assert attempts.run(env={"STOP": ""}).code == -2
+    assert attempts.run()[:2] == (code, "" if code else "('a',) ('b',)\n" if "add" in late else "('a',)\n")
