@@ -213,6 +213,19 @@ producer.join()
 """
         for kind in ("Queue", "SimpleQueue")
     },
+    **{
+        f"a loop that ticks very often during each call, by {name}": f"""
+async def main():
+    for gate in gates[:2]:
+        call, ticks = asyncio.create_task(asyncio.to_thread(tool(lambda: FIRST and gate.wait()))), 0
+        while not call.done():
+            await {tick}
+            (ticks := ticks + 1) == 450 and gate.set()
+        seen.append(ticks)
+asyncio.run(main())
+"""
+        for name, tick in {"sleeps": "asyncio.sleep(0.001)", "timeouts": "asyncio.wait([call], timeout=0.001)"}.items()
+    },
     "a look at a queue that another thread takes from": """
 jobs, stop = queue.Queue(), []
 [jobs.put(n) for n in range(4)]

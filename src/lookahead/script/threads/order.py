@@ -13,6 +13,7 @@ from lookahead.script import origin
 from lookahead.script.journal.past import START
 from lookahead.script.journal.trail import Woke
 from lookahead.script.threads.baton import LATER, SELDOM, Baton, Bell, Consumers
+from lookahead.script.threads.ticks import Ticks
 
 TYPE_CHECKING = False
 if TYPE_CHECKING:
@@ -28,7 +29,6 @@ if TYPE_CHECKING:
 _PATIENCE, _LESS_PATIENCE = 3.0, 0.3
 _LONGEST_WORK = 600.0  # The same, while the process computes.
 _CPU_OF_A_TICK = 0.0005  # At most. More is the work of another task.
-_MOST_IDLE_WAKES = 200  # Of one strand, between two steps of any. The rest of a heartbeat is not recorded.
 _LONGEST_LOCK = 60.0  # The patience with a thread that has its turn, and is waiting for the lock itself.
 _FIRST_RETURN = 0.25  # Live calls take time, in which the script starts its other threads. Replayed ones need some too.
 _STARTING_HOLD = 0.01  # Less, since jobs that only compute would otherwise run one at a time.
@@ -56,7 +56,13 @@ class Order:
         self._set_until: dict[object, float] = {}  # When each recorded timer that has been set will run out.
         self._timeouts: dict[object, int] = {}  # Those among them that are timeouts, and their strands.
         self._spent_waiting = 0.0  # CPU seconds.
-        self.idle_wakes: dict[int, int] = {}  # By strand. Each new step clears it.
+        self._ticks = Ticks(past, journal)
+        self._ticks_at: dict[int | None, float] = {}  # By strand: when a timer that `Ticks` left out will run out.
+        self.idle_jobs: dict[int, int] = {}  # Counts for `workers`. Each new step clears them.
+
+    def begin_step(self) -> None:
+        self._ticks.settle(is_news=True)
+        self.idle_jobs.clear()
 
     @property
     def is_over(self) -> bool:
@@ -119,6 +125,8 @@ class Order:
             self._set_until[wait] = monotonic() + seconds
             if is_timeout and seconds:
                 self._timeouts[wait] = strand.name
+        elif self._queue and self._ticks.had_ended(wait):
+            self._ticks_at[strand.name], is_timeout = monotonic() + seconds, False
         is_held = is_timeout and self._queue and wait not in self._due and not (is_new and self._lacks_new_waits)
 
         def ticks() -> Generator[Bell, None, None]:
@@ -174,10 +182,9 @@ class Order:
         self, wait: tuple[object, ...], is_replaying: bool, strand: Strand, is_shared: bool, is_new: bool, is_idle: bool
     ) -> Iterator[Bell]:
         is_replaying = is_replaying or (is_new and self._lacks_new_waits and bool(self._queue))
-        if (yield from self._await_turn(wait, is_replaying, strand, is_shared)):
-            self.idle_wakes[strand.name] = count = self.idle_wakes.get(strand.name, 0) + is_idle
-            if count <= _MOST_IDLE_WAKES or not is_idle:
-                self._note(wait, strand)
+        is_live = yield from self._await_turn(wait, is_replaying, strand, is_shared)
+        if is_live and not (is_idle and self._ticks.holds_back(wait, strand.name)):
+            self._note(wait, strand, is_news=not is_idle)
 
     def _await_turn(
         self, wait: object, is_replaying: bool, strand: Strand, is_shared: bool
@@ -217,9 +224,10 @@ class Order:
                 if bell.blocks:  # The timer cannot run out while its loop is held up.
                     return
 
-    def _note(self, wait: object, strand: Strand) -> None:
+    def _note(self, wait: object, strand: Strand, is_news: bool = True) -> None:
         """What the script does next may reach a file at once, so the order has to be on its way to being saved."""
         self.has_others = self.has_others or bool(strand.name)
+        self._ticks.settle(is_news)
         if wait:
             self._journal.add(Woke(wait, strand.name))
         self._journal.flush()
@@ -235,7 +243,8 @@ class Order:
         try:
             while (head := self._head()) is not None and head != wait and (wait is None or wait in self._due):
                 now, cpu = monotonic(), process_time() - self._spent_waiting
-                is_asleep = self._due.get(head) in self._strands.asleep or now < self._set_until.get(head, 0)
+                wakes_at = self._set_until.get(head) or self._ticks_at.get(self._due.get(head), 0)
+                is_asleep = self._due.get(head) in self._strands.asleep or now < wakes_at
                 diverted = self._suspects and self._suspect_at(head)
                 if head is not last or (is_asleep and not diverted):
                     last, since, idle_since, worked = head, now, now, cpu

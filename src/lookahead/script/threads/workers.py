@@ -49,7 +49,7 @@ class Takers:
     def note(self, job: int | None, worker: int) -> None:
         runtime = self._runtime
         if job is not None and not runtime.detached and self.of(job) != worker:
-            counts = runtime.order.idle_wakes
+            counts = runtime.order.idle_jobs
             counts[id(self)] = count = counts.get(id(self), 0) + 1
             if count <= _MOST_IDLE_JOBS:
                 runtime.journal.add(Input(0, -1, f"taker.{job}", worker))
@@ -62,7 +62,7 @@ class Takers:
         runtime = self._runtime
         if runtime.detached or runtime.scope.get() is not runtime.root:
             return
-        counts, earlier = runtime.order.idle_wakes, runtime.root.earlier
+        counts, earlier = runtime.order.idle_jobs, runtime.root.earlier
         counts[_STARTS] = count = counts.get(_STARTS, 0) + 1
         if count <= _MOST_IDLE_STARTS or not runtime.order.is_over:
             has_gaps = bool(earlier and (-1, _GAPS) in earlier.inputs)
