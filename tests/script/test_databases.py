@@ -1733,3 +1733,40 @@ def test_a_transaction_that_began_in_the_middle_of_a_statement_parks(trial):
     """
     (run := trial("pymysql", source)).crash()
     assert "later parts" in run.parks() and run.rows() == [1]
+
+
+def test_sqlites_logs_in_a_folder_that_was_listed_under_a_lock_park_nothing(trial):
+    source = """
+    import sqlite3
+    (db := connect()).execute("select pg_advisory_lock(hashtext(%s))", [NAME])
+    os.listdir()
+    (cache := sqlite3.connect("cache.db")).execute("pragma journal_mode = wal")
+    cache.execute("create table if not exists seen (n)")
+    stop(), db.execute("insert into t values (1)"), db.commit()
+    """
+    (run := trial("psycopg", source)).crash()
+    run.attempts.finish(env=run.env)
+    assert run.rows() == [1]
+
+
+@pytest.mark.xfail(strict=True, reason="The driver calls it inside the statement, which replay leaves out.")
+def test_a_function_that_converts_an_argument_keeps_its_state(trial):
+    source = """
+    import itertools
+    from psycopg.types.json import Json
+    db, numbers = connect(), itertools.count()
+    for place in range(3):
+        db.execute("insert into t values (%s::text::int)", [Json(0, dumps=lambda _: str(next(numbers)))])
+        db.commit(), stop(place)
+    """
+    trial("psycopg", source).resumes(1)
+
+
+@pytest.mark.xfail(strict=True, reason="A pipeline's results come apart from its statements, and are not recorded.")
+def test_a_pipeline_is_replayed(trial):
+    source = """
+    with (db := connect()).pipeline():
+        db.execute("insert into t values (1)")
+    db.commit(), stop()
+    """
+    trial("psycopg", source).resumes()

@@ -23,8 +23,8 @@ class _Handler(BaseHTTPRequestHandler):
             self.wfile.write(reply(b"yes" if server.awaits(name) else b"never"))
         elif route == "hold" and server.holds:
             self.await_event(f"release/{name}", name)
-        elif route == "stream":
-            self.wfile.write(CHUNKED + chunk(b"one\n"))
+        elif route in ("stream", "ping"):
+            self.wfile.write(CHUNKED + chunk(b"one\n" if route == "stream" else b": ping\r\n\r\n"))
             if not server.holds or self.await_event(f"release/{name}", name):
                 self.wfile.write(chunk(b"two\n") + chunk(b""))
         else:

@@ -366,6 +366,20 @@ def test_a_resume_does_not_wait_for_the_stream_of_an_mcp_servers_notices(resumed
     assert resumed(source) == "done\n"
 
 
+def test_an_mcp_servers_ping_does_not_park_a_resume(resumed):
+    source = """
+        def listen():
+            headers = {"Accept": "text/event-stream", "Mcp-Session-Id": "1"}
+            with httpx.stream("GET", URL + "/ping/mcp", headers=headers, timeout=None) as response:
+                for _ in response.iter_lines():
+                    pinged.set()
+        pinged = threading.Event()
+        (listener := threading.Thread(target=listen)).start()
+        pinged.wait(), post("note"), crash(), listener.join(), print("done")
+    """
+    assert resumed(source) == "done\n"
+
+
 LEFT_OPEN = {
     "sync": """
         response = (client := httpx.Client(timeout=None)).send(client.build_request("GET", URL + "/stream/a"), stream=True)

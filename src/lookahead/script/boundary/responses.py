@@ -81,6 +81,20 @@ def is_idempotent(runtime: Runtime, request: Request) -> bool:
     return runtime.routes.is_idempotent(request) or any(body.tool.idempotent for body in runtime.bodies())
 
 
+def only_listens(request: Request) -> bool:
+    """MCP keeps such a stream open for its server's notices. It changes nothing, and has no outcome to wait for."""
+    headers = request.headers
+    is_stream = request.method == "GET" and "text/event-stream" in framing.header(headers, "accept")
+    return is_stream and bool(
+        framing.header(headers, "mcp-session-id") or framing.header(headers, "mcp-protocol-version")
+    )
+
+
+def _is_ping(request: Request, data: bytes) -> bool:
+    """Whether it has only comments, with which an MCP server keeps that stream alive, and which its client drops."""
+    return data.startswith(b":") and only_listens(request) and all(line[:1] in b":" for line in data.splitlines())
+
+
 def _is_our_fault(message: Any) -> bool:
     return type(message) is Part and message.failure is not None and message.failure.kind == "ours"
 
@@ -207,7 +221,7 @@ class Response:
             self._reader = None
             runtime.waits.left_call()  # The time spent on this was no wait of the script's own.
         self._taken += 1
-        if part.data:
+        if part.data and not _is_ping(self._request, part.data):
             runtime.unread.discard(self._step.number)
         self._check(part)
         if part.last:

@@ -13,6 +13,8 @@ if TYPE_CHECKING:
 
     Look = tuple[str, str, Answer]  # The function's name, its path and what it gave.
 
+_LOGS = "-wal", "-shm", "-journal"
+
 
 def differences(look: Look) -> Iterator[str]:
     """The paths that have come or gone since."""
@@ -26,4 +28,5 @@ def differences(look: Look) -> Iterator[str]:
             now = set(os.listdir(path))
         except OSError:
             now = set()
-        yield from (os.path.join(path, one) for one in sorted(listed ^ now))
+        logs = {one + end for one in now for end in _LOGS}  # SQLite makes and removes these unseen, even as it reads.
+        yield from (os.path.join(path, one) for one in sorted((listed ^ now) - logs))
