@@ -386,3 +386,23 @@ finally:
     interrupt(attempts, source)
     attempts.finish()
     assert attempts.notes() == ["0", "1", "2"]
+
+
+@pytest.mark.xfail(reason="A job's calls are taken for its ordinary work, so the park has no key.")
+def test_the_closing_call_of_a_job_that_it_told_to_stop_can_be_settled(attempts):
+    source = """
+def job():
+    "STOP" in os.environ and stopped.wait()
+    post("closed" if stopped.is_set() else "work")
+
+with ThreadPoolExecutor(1) as pool:
+    future = pool.submit(job)
+    try:
+        ask(), future.result()
+    finally:
+        stopped.set()
+"""
+    interrupt(attempts, source)
+    attempts.park()
+    assert attempts.cli("settle", "r", "--not-done").code == 0
+    attempts.finish()
