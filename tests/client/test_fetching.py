@@ -147,3 +147,11 @@ def test_a_folder_with_links_is_the_run_that_the_last_release_submitted(cluster,
     (script.parent / "lib/real.py").write_text("print(2)")
     with pytest.raises(Conflict, match="other code"):
         client.submit(script, run_id=first.run.id)
+
+
+@pytest.mark.parametrize(("here", "mode"), [(0o755, 0o750), (0o700, 0o700)])
+def test_a_folder_that_the_run_has_closed_to_others_comes_back_so(cluster, tmp_path, here, mode):
+    source = "os.makedirs('out', exist_ok=True); os.chmod('out', 0o750); open('out/a', 'w')"
+    script = project(tmp_path / "app", source, f"mkdir -m {here:o} out")
+    run_and_fetch(cluster, script)
+    assert script.with_name("out").stat().st_mode & 0o777 == mode

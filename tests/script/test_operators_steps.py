@@ -289,3 +289,17 @@ def test_a_record_of_the_last_release_has_its_log_requests_left_out(attempts, se
     path.write_bytes(b"".join(map(vault.frame, [trail.encode(trail.decode(start)._replace(version=2)), *entries])))
     attempts.finish()
     assert [b"msg=before" in body for body in server.bodies] == [True, False]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only what `sys.stdin` reads is in the record")
+def test_a_run_that_opened_its_input_by_path_is_verified(attempts):
+    attempts.write("print(open('/dev/stdin').read())")
+    attempts.run(stdin="rows")
+    assert attempts.cli("verify", "r").code == 0
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="such an exit may stand for a crash")
+def test_a_local_run_that_ends_by_os_exit_has_its_code(attempts):
+    attempts.write("tool(note)(1), os._exit(3)")
+    attempts.run()
+    assert json.loads(attempts.cli("show", "r", "--json").stdout)["exit_code"] == 3

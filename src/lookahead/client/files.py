@@ -121,8 +121,8 @@ def _check_place(into: str, path: str) -> str:
 def _write(target: str, file: File, content: _Content) -> None:
     os.makedirs(os.path.dirname(target), exist_ok=True)
     if file.path.endswith("/"):
-        if not file.mode & 0o077:
-            os.chmod(target, stat.S_IRWXU)
+        if file.is_private:
+            os.chmod(target, stat.S_IMODE(os.stat(target).st_mode) & ~(0o077 & ~file.mode) | stat.S_IRWXU)
         return
     partial = os.path.join(os.path.dirname(target), f".lookahead-{os.urandom(6).hex()}")
     try:

@@ -35,6 +35,11 @@ class File(NamedTuple):
     shipped: tuple[int, int] | None = None  # The size and time of the shipped file that it replaces or deletes.
     reason: str = ""  # Why it was left out.
 
+    @property
+    def is_private(self) -> bool:
+        """Of a folder: whether its group or others may not look into it."""
+        return self.mode & 0o055 != 0o055
+
 
 class Tally(NamedTuple):
     """What a run's ending says about its files."""

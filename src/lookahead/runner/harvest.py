@@ -90,7 +90,7 @@ def changes(root: Path, before: Inventory, above: bool = False) -> list[File]:
                 found.append(file._replace(link=_link(root, path)) if stat.S_ISLNK(status.st_mode) else file)
     closed = {file.path for file in found if file.fate == LEFT_OUT}
     # A folder is named only if it is private, or if nothing in it is named.
-    unnamed = closed | {file.path for file in found if file.path in parents and file.mode & 0o077}
+    unnamed = closed | {file.path for file in found if file.path in parents and not file.is_private}
     found = [file for file in found if file.fate != KEPT or file.path not in unnamed]
     found.sort(key=lambda file: (file.path.rstrip("/").count("/"), file.size, file.path))
     gone = [File(path, DELETED, shipped=(was[0], was[1])) for path, was in sorted(unseen.items())]
