@@ -1526,18 +1526,17 @@ def test_threads_on_one_connection_each_record_the_state_that_their_own_statemen
     source = """
     import threading
     (db := connect()).autocommit = True
-    waits = "select pg_advisory_xact_lock(hashtext(%s))"
-    (other := connect()).cursor().execute(waits, [NAME])
-    waiter = threading.Thread(target=lambda: db.cursor().execute(waits, [NAME]))
+    (other := connect()).cursor().execute("create table busy (n int)"), other.commit()
+    other.cursor().execute("lock table busy")
+    go = threading.Event()
+    (waiter := threading.Thread(target=lambda: (go.wait(), db.cursor().execute("select n from busy")))).start()
 
     def read(text, cursor):  # It runs once the driver has let go of the connection.
-        if os.environ.get("CRASH"):
-            waiter.start(), waiter.join(1)
-        return int(text)
+        go.set(), time.sleep(1)
 
     driver.extensions.register_type(driver.extensions.new_type((20,), "big", read), cursor := db.cursor())
     cursor.execute("insert into t values (1) returning n::bigint")
-    stop(), other.rollback(), db.cursor().execute("insert into t values (2)")
+    go.set(), stop(), other.rollback(), waiter.join(), db.cursor().execute("insert into t values (2)")
     """
     run = trial("psycopg2", source)
     run.crash()
@@ -1770,3 +1769,16 @@ def test_a_pipeline_is_replayed(trial):
     db.commit(), stop()
     """
     trial("psycopg", source).resumes()
+
+
+def test_the_call_after_a_mysql_servers_last_words_finds_the_connection_lost(trial):
+    source = """
+    cursor = connect().cursor()
+    for text in "kill connection_id()", "select 1", "select 2":
+        try:
+            cursor.execute(text)
+        except driver.Error as error:
+            print(type(error))
+    stop()
+    """
+    trial("pymysql", source).resumes()
