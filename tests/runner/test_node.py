@@ -144,6 +144,15 @@ async def test_a_script_and_its_child_can_start_sessions(gateway):
     assert await gateway.start(source).output() == "True True\n"
 
 
+async def test_a_command_that_sets_the_terminal_does_not_stop_its_script(tmp_path):
+    source = "import os; os.system('stty -echo </dev/tty'); print('done')"
+    ours, theirs = os.openpty()
+    with open(ours), open(theirs):
+        async with StandInGateway(tmp_path, terminal=theirs) as gateway:
+            assert psutil.Process(gateway.runner.pid).terminal()
+            assert await gateway.start(source).output() == "done\n"
+
+
 async def test_a_script_that_kills_its_group_is_blamed_and_its_runner_goes_on(gateway):
     assert (await gateway.start("import os; os.killpg(0, 9)").first(Ended)).blame
     assert await gateway.start("print('next')").output() == "next\n"

@@ -1,13 +1,16 @@
 """A real runner process, and a gateway whose every message the test decides."""
 
 import asyncio
+import fcntl
 import hashlib
 import os
 import socket
 import sys
+import termios
 import textwrap
 import uuid
 from collections import defaultdict
+from functools import partial
 
 from lookahead.client.folder import pack
 from lookahead.core import channel
@@ -70,12 +73,12 @@ class Attempt:
 
 
 class StandInGateway:
-    def __init__(self, root, name="runner1", capacity=8, env=None):
+    def __init__(self, root, name="runner1", capacity=8, env=None, terminal=None):
         self.root, self.data, self._capacity, self._env = root, root / "data" / name, capacity, env or {}
         self.data.mkdir(parents=True)
         self.messages, self._attempts, self._bundles = defaultdict(list), {}, {}
         self._news = asyncio.Event()
-        self.keeps_files = True
+        self.keeps_files, self._terminal = True, terminal
 
     async def __aenter__(self):
         self._server = await channel.listen("127.0.0.1", 0, SECRET, self._accept)
@@ -85,6 +88,7 @@ class StandInGateway:
             stdin=asyncio.subprocess.PIPE,
             env=os.environ | self._env,
             start_new_session=True,
+            preexec_fn=self._terminal and partial(fcntl.ioctl, self._terminal, termios.TIOCSCTTY, 0),
         )
         self.runner.stdin.write(SECRET.encode())
         self.runner.stdin.close()

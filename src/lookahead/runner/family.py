@@ -7,6 +7,7 @@ import fcntl
 import os
 import posix
 import signal
+import termios
 import time
 from collections import defaultdict
 from collections.abc import Callable
@@ -32,6 +33,16 @@ def fork() -> int:
     if os.getppid() != parent:
         os._exit(1)
     return 0
+
+
+def leave_runners_group() -> None:
+    """In a keeper. It also gives up the runner's terminal, which would stop any other group that touched it.
+
+    A session of its own would do both, but would get a share of the CPU that no priority could lower.
+    """
+    os.setpgid(0, 0)
+    with suppress(OSError), open(os.open("/dev/tty", os.O_RDONLY | os.O_NONBLOCK), "rb", buffering=0) as terminal:
+        fcntl.ioctl(terminal, termios.TIOCNOTTY)
 
 
 def lead_group() -> None:
