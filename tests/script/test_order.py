@@ -226,6 +226,37 @@ asyncio.run(main())
 """
         for name, tick in {"sleeps": "asyncio.sleep(0.001)", "timeouts": "asyncio.wait([call], timeout=0.001)"}.items()
     },
+    **{
+        f"a queue that is polled very often, with {name}": f"""
+items = queue.Queue()
+producer = threading.Thread(target=lambda: [items.put(tool(lambda: FIRST and gate.wait())()) for gate in gates[:2]])
+producer.start()
+for gate in gates[:2]:
+    for polls in range(10**9):
+        with __import__("contextlib").suppress(queue.Empty):
+            seen.append((items.get_nowait(), polls))
+            break
+        {pause}
+        polls == 450 and gate.set()
+producer.join()
+"""
+        for name, pause in {"sleeps": "time.sleep(0)", "no pause": "pass"}.items()
+    },
+    "a queue that drops repeats": """
+class Distinct(queue.Queue):
+    def _put(self, item):
+        item in known or (known.add(item), super()._put(item))
+items, known = Distinct(), set()
+(producer := threading.Thread(target=lambda: [items.put(tool(abs)(n)) for n in (0, 0, 0, 1, 1, 2)])).start()
+while len(seen) < 3:
+    with __import__("contextlib").suppress(queue.Empty):
+        seen.append(items.get_nowait())
+producer.join()
+""",
+    "a thread in a script that bars ctypes": """
+sys.modules["ctypes"] = None
+side_by_side(lambda: seen.append(tool(abs)(1)))
+""",
     "a look at a queue that another thread takes from": """
 jobs, stop = queue.Queue(), []
 [jobs.put(n) for n in range(4)]

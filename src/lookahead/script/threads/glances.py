@@ -24,7 +24,7 @@ if TYPE_CHECKING:
     from lookahead.script.interfaces import Runtime
 
 _MOST = 200_000  # In one attempt. Later ones are not recorded.
-_SPIN_SECONDS, _MOST_SPINS = 0.001, 100  # Of equal looks that come so close together, replay makes only so many.
+_SPIN_SECONDS = 0.001  # Equal looks that come so close together are only counted. The count is saved as a negative.
 _PATIENCE, _LONGEST_ORDER, _LONGEST_WORK = 5.0, 60.0, 600.0
 _AT_ONCE = nullcontext()
 
@@ -32,7 +32,7 @@ _AT_ONCE = nullcontext()
 class _Queue:
     def __init__(self, kind: str, due: deque[Any], reference: object) -> None:
         self.kind, self.reference = kind, reference
-        self.due = due  # For each look that replay has yet to make, how many items had arrived.
+        self.due = due  # The looks that replay has yet to make: how many items had arrived, and how many saw that.
         self.line: deque[object] = deque()  # The puts that replay is holding, in their order.
         self.admitted = self.taken = 0
         self.takers: set[int] = set()
@@ -44,8 +44,8 @@ class _Queue:
         self.is_off, self.due = True, deque()
 
     def admits(self, put: object) -> bool:
-        next_look = _first(self.due)
-        return self.line[0] is put and (next_look is None or self.admitted < next_look)
+        looks = _first(self.due)
+        return self.line[0] is put and (looks is None or self.admitted < looks[0])
 
 
 class Glances:
@@ -59,24 +59,28 @@ class Glances:
         if runtime.detached or runtime.scope.get() is not runtime.root:
             return
         kind, earlier = f"glance {runtime.strands.name_glanced()}", runtime.root.earlier
-        due = earlier.inputs.get((-1, kind)) if earlier else None
-        queues[identity] = _Queue(kind, deque(due or ()), ref(queue, lambda _: queues.pop(identity, None)))
+        due: deque[list[int]] = deque()
+        for value in earlier.inputs.get((-1, kind), ()) if earlier else ():
+            due.append([value, 1] if value >= 0 else [due[-1][0], -value])
+        queues[identity] = _Queue(kind, due, ref(queue, lambda _: queues.pop(identity, None)))
 
     def turn_to_put(self, queue: object) -> AbstractContextManager[None]:
         known = self._queues.get(id(queue))
-        is_held = known and (known.due or known.line) and not self._runtime.detached
-        return self._in_line(known) if known and is_held else _AT_ONCE
+        return self._in_line(known) if known and not (known.is_off or self._runtime.detached) else _AT_ONCE
 
     @contextmanager
     def _in_line(self, known: _Queue) -> Iterator[None]:
-        known.line.append(this := object())
+        this = object()
+        if is_held := bool(known.due or known.line):
+            known.line.append(this)
         try:
-            if get_ident() not in known.takers:
+            if is_held and get_ident() not in known.takers:
                 self._await(known, lambda: known.admits(this))
             yield
             known.admitted += 1
         finally:
-            known.line.remove(this)
+            if is_held:
+                known.line.remove(this)
 
     def is_asked(self, queue: object, size: Callable[[object], int]) -> None:
         """This thread asks for an item."""
@@ -97,12 +101,15 @@ class Glances:
         known = self._queues.get(id(queue)) if self._runtime.strands.are_the_scripts else None
         if not known or known.is_off or get_ident() not in known.takers or self._runtime.detached:
             return None
-        if (arrived := _first(due := known.due)) is None:
-            return self._note(known, size())
-        self._await(known, lambda: known.taken + size() >= arrived)
-        found = size()
+        if (looks := _first(due := known.due)) is None:
+            return self._note(known, known.admitted, size())
+        if (found := size()) + known.taken < looks[0]:
+            self._await(known, lambda: size() + known.taken >= looks[0])
+            found = size()
         known.was_empty |= not found
-        due.popleft()
+        looks[1] -= 1
+        if not looks[1]:
+            due.popleft()
         return found
 
     def _await(self, known: _Queue, is_ready: Callable[[], bool]) -> None:
@@ -117,19 +124,24 @@ class Glances:
                 if now > began + (_LONGEST_WORK if is_busy else 0 if order.is_over else _LONGEST_ORDER):
                     known.let_go()
 
-    def _note(self, known: _Queue, size: int) -> int:
+    def _note(self, known: _Queue, admitted: int, size: int) -> int:
+        """A queue that has lost items, as by dropping repeats, cannot be followed by counting."""
         runtime, now = self._runtime, monotonic()
         seen = size, known.taken, runtime.steps
         is_spin = known.last == seen and now < known.looked_at + _SPIN_SECONDS
-        known.last, known.looked_at, known.spins = seen, now, (known.spins + 1) * is_spin
+        known.last, known.looked_at = seen, now
         if runtime.last_steps.may_be_stopping():
             known.is_off |= self._may_be_clean_ups(known)
         else:
             known.was_empty |= not size
-        known.is_off |= self._room <= 0 or runtime.scope.get() is not runtime.root
-        if known.spins < _MOST_SPINS and not known.is_off:
-            self._room -= 1
+        known.is_off |= self._room <= 0 or admitted > known.taken + size or runtime.scope.get() is not runtime.root
+        if is_spin:
+            known.spins += 1
+        elif not known.is_off:
+            if known.spins:
+                runtime.journal.add(Input(0, -1, known.kind, -known.spins))
             runtime.journal.add(Input(0, -1, known.kind, known.taken + size))
+            self._room, known.spins = self._room - 1, 0
         return size
 
     def _may_be_clean_ups(self, known: _Queue) -> bool:

@@ -8,6 +8,7 @@ from __future__ import annotations
 
 import os
 import sys
+from contextlib import suppress
 
 from lookahead.core.threads import are_green, get_ident, pause
 from lookahead.script import origin
@@ -37,7 +38,7 @@ def follow(runtime: Runtime, threading: Any) -> None:
         set_ident(thread)
         _states.pop(get_ident(), None)
         if not (runtime.detached or are_green() or isinstance(thread, threading._DummyThread)):
-            with runtime.audit:
+            with runtime.audit, suppress(Exception):  # The script may have barred it.
                 import ctypes
 
                 _states[get_ident()] = ctypes.PYFUNCTYPE(ctypes.c_void_p)(("PyThreadState_Get", ctypes.pythonapi))()
@@ -52,7 +53,7 @@ def stop(runtime: Runtime) -> None:
             own = sys.getprofile()
             threading.setprofile_all_threads(_hold)
             return sys.setprofile(own)
-        with threading._active_limbo_lock:  # No thread can end meanwhile.
+        with threading._active_limbo_lock, suppress(Exception):  # No thread can end meanwhile.
             for ident in threading._active.keys() & _states.keys():
                 _profile(_states[ident])
 
