@@ -2,6 +2,8 @@
 
 from types import SimpleNamespace
 
+import pytest
+
 from lookahead.agent import policy
 from lookahead.agent.budget import STARVED_REST, Budget
 from lookahead.agent.guesses import Guesses
@@ -117,3 +119,16 @@ def test_nothing_is_forked_or_tried_while_the_cores_are_full():
     assert budget.megabytes() == 0 and not budget.allows_trial()
     machine.is_crowded = False
     assert budget.megabytes() > 100 and budget.allows_trial()
+
+
+@pytest.mark.parametrize("is_behind", [False, True])
+def test_no_copy_of_a_read_is_sent_once_the_script_has_made_it(is_behind):
+    read, copy, call = "page.1l.0.0", "page.0.0.early", SEARCH
+    guesses = Guesses(lambda plan: None)
+    guesses.recipes["page"] = b"recipe"
+    if is_behind:
+        guesses.needed(read, call)
+    guesses.sure(copy, call)
+    nothing = Findings(*[()] * len(Findings._fields))
+    guesses.follow(nothing._replace(wanted={copy: (call, 1.0)}, reached=(read,), foreseen=0))
+    assert list(guesses.started) == ([] if is_behind else [copy])

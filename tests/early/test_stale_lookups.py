@@ -116,6 +116,7 @@ async def take():
 """,
         "print(asyncio.run(take()))",
     ),
+    "a wait for a signal": ("import signal", "signal.sigtimedwait([signal.SIGUSR1], 0.001); print(status())"),
     "a poll object": ("poller = select.poll()", "poller.poll(1); print(status())"),
     "an epoll object": (
         "",

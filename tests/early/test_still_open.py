@@ -15,6 +15,9 @@ libc = ctypes.CDLL(None)
 
 def read():
     return libc.read(libc.open(b"pipe", 2048), ctypes.create_string_buffer(99), 99)
+
+def wait():
+    libc.usleep(1000)
 """
 REFUSED = """
 import httpx, traceback
@@ -30,10 +33,10 @@ def package(scripts):
     return f"sys.path.append({str(scripts.write(C_CODE, 'site-packages/c_code.py').parent)!r})\nimport c_code\n"
 
 
-def test_a_lookup_waits_for_a_wait_in_c_that_is_over_at_once(world):
+def test_a_lookup_waits_for_a_wait_in_c_that_is_over_at_once(world, package):
     world.answer = lambda request: request.path == "/state" and world.state.get("first", "too early")
     world.awaits = lambda: world.sent("/state")
-    world.same("import signal\nask('first')\nsignal.sigtimedwait([signal.SIGUSR1], 0.001)\nprint(look('/state'))")
+    world.same(package + "ask('first')\nc_code.wait()\nprint(look('/state'))")
 
 
 def test_the_shadow_leaves_a_named_pipe_that_a_package_finds_by_itself(world, package):

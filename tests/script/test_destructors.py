@@ -107,3 +107,17 @@ def test_they_run_though_the_script_has_written_a_file_as_it_handled_such_an_err
     attempts.write(SAVER.replace("MODE", "'w'") + OWN_ERROR + handling)
     attempts.finish()
     assert (attempts.cwd / "out").read_text() == "row"
+
+
+@pytest.mark.xfail(
+    raises=AssertionError, reason="the runtime keeps standard modules, and their caches, to the very end"
+)
+def test_one_runs_though_typing_has_the_scripts_class_in_its_cache(scripts):
+    script = scripts.write("""
+        import io, typing
+        class Saver:
+            def __del__(self, write=io.FileIO(1, "w", closefd=False).write):
+                write(b"saved")
+        saver: typing.Optional[Saver] = Saver()
+    """)
+    assert scripts.ahead(script).stdout == scripts.plain(script).stdout

@@ -133,3 +133,26 @@ tool(time.time)()
 """
     attempts.write(source)
     assert attempts.finish() == "bye\n"
+
+
+def test_a_child_has_its_pipes_though_the_script_has_closed_its_own_streams(scripts):
+    script = scripts.write("""
+        import os
+        from subprocess import PIPE, Popen
+        output = os.dup(1)
+        os.close(0), os.close(1)
+        os.write(output, Popen(["echo", "text"], stdin=output, stdout=PIPE, stderr=PIPE).communicate()[0])
+    """)
+    assert scripts.ahead(script).stdout == scripts.plain(script).stdout
+
+
+@pytest.mark.xfail(raises=AssertionError, reason="the pipes that follow a child take the lowest free numbers")
+def test_a_closed_standard_streams_number_stays_free_while_a_child_runs(scripts):
+    script = scripts.write("""
+        import os, subprocess
+        os.close(0)
+        child = subprocess.Popen(["sleep", "240"])
+        print(os.path.exists("/proc/self/fd/0"))
+        child.kill(), child.wait()
+    """)
+    assert scripts.ahead(script)[:2] == scripts.plain(script)[:2]

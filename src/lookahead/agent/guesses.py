@@ -3,7 +3,7 @@
 from __future__ import annotations
 
 import time
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Iterable, Sequence
 
 from lookahead.agent.knowledge import size_of
 from lookahead.agent.pace import Pace, Started
@@ -26,6 +26,11 @@ _NOTABLE = 0.25
 def _pace(asked: str, write: int) -> str:
     """Reads that follow a write count their rounds together. Any other call counts its own."""
     return "" if write else asked
+
+
+def _is_copy(key: str) -> bool:
+    """Whether this is a read's copy that only the shadow uses, until the read itself has its answer."""
+    return key.endswith("early")
 
 
 class Guesses:
@@ -137,7 +142,7 @@ class Guesses:
         return len(self._flying)
 
     def sure(self, key: str, call: Call) -> None:
-        if not may_go_stale(key) and (guess := self._start(key, call, 1.0)):
+        if not (may_go_stale(key) or _is_copy(key)) and (guess := self._start(key, call, 1.0)):
             self._to_gateway(Plan((guess,), {}, ()))
 
     def follow(self, report: Findings) -> int:
@@ -155,7 +160,7 @@ class Guesses:
                 # A newer snapshot may see less than an older one did, which says nothing against a sure call.
                 is_unseen = guess.odds >= SURE or (key not in wanted and has_unnamed)
                 drop += [key] * (guess.snapshot == self.snapshot or not is_unseen)
-        retracted = sum(self.started[key].odds == 1 and not key.endswith("early") for key in drop)
+        retracted = sum(self.started[key].odds == 1 and not _is_copy(key) for key in drop)
         self._send(wanted, chosen, odds, drop)
         return retracted
 
@@ -182,6 +187,8 @@ class Guesses:
 
     def _choose(self, report: Findings) -> tuple[dict[str, tuple[Call, float]], dict[str, float]]:
         wanted = {key: entry for key, entry in report.wanted.items() if key not in self._taken and self._may_start(key)}
+        for key in self._late_copies(wanted, report.reached):
+            del wanted[key]
         done = sum(self.started[key].odds * self.policy.is_costly(self.started[key].call) for key in self._took)
         chosen = self.policy.choose(wanted, report.foreseen + done, self.started, time.monotonic(), self._size_of)
         self.pace.is_holding, self.pace.due = False, None
@@ -196,6 +203,14 @@ class Guesses:
             if key in chosen:
                 wanted[scout], chosen[scout] = wanted[key], chosen[key]
         return wanted, {key: odds for key, odds in chosen.items() if key not in waiting}
+
+    def _late_copies(self, wanted: Iterable[str], reached: Sequence[str]) -> list[str]:
+        """A pass that lags behind the script may want copies of reads that the script has made by now."""
+        if not (copies := [key for key in wanted if _is_copy(key) and key not in self.started]):
+            return []
+        made = {key.partition(".")[0] for key in reached if key in self._taken}
+        made -= {key.partition(".")[0] for key in reached if key not in self._taken}
+        return [key for key in copies if key.partition(".")[0] in made]
 
     def _send(
         self, wanted: dict[str, tuple[Call, float]], chosen: dict[str, float], odds: dict[str, float], drop: list[str]

@@ -9,7 +9,7 @@ from __future__ import annotations
 
 import _signal
 
-from lookahead.core.marks import without_runtime_frames
+from lookahead.core.marks import hide_runtime_frames
 from lookahead.script.patches import wrap
 
 TYPE_CHECKING = False
@@ -34,7 +34,7 @@ class _Handler:
             rule_out()
             self.own(number, frame)
         except BaseException as error:
-            error.__traceback__ = without_runtime_frames(error.__traceback__)
+            hide_runtime_frames(error)
             raise
 
 

@@ -229,6 +229,16 @@ class _Epoll(_Poll):
         self._plain.close()
 
 
+def _signals(runtime: Runtime, signal: Any) -> None:
+    def wait(plain: Any, /, *args: Any, **kwargs: Any) -> Any:
+        if _is_scripts():
+            runtime.waits.happens()
+        return plain(*args, **kwargs)
+
+    for name in vars(signal).keys() & {"sigtimedwait", "sigwait", "sigwaitinfo"}:
+        wrap(signal, name)(wait)
+
+
 def _cffi(runtime: Runtime, api: Any) -> None:
     """This is no wait, but holds lookups back too. Unlike ctypes, cffi raises no event as it finds a function."""
 
@@ -279,6 +289,7 @@ _HOOKS = {
     "queue": _queues,
     "concurrent.futures._base": _futures,
     "select": _select,
+    "signal": _signals,
     "cffi.api": _cffi,
     "selectors": lambda runtime, selectors: _count(runtime, selectors.DefaultSelector, "select"),
     "asyncio": _asyncio,
