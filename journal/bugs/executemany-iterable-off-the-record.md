@@ -6,4 +6,5 @@
 - **Cause:** Only iterators were drawn before the call.
 - **Fix:** Any iterable but a plain list or tuple is.
 - **Test:** `tests/script/test_databases.py`: rows that an iterable gives.
-- **Cost:** Such rows are copied once.
+- **Cost:** Such rows are copied once. For psycopg2 each row of a lazy iterable, such as `tqdm(rows)`, is a step, as for a generator:
+  20,000 took 11.4 s, not 1.2 s, on a busy machine. Drawing them first would change what a generator reads between rows.

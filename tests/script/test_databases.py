@@ -1782,3 +1782,76 @@ def test_the_call_after_a_mysql_servers_last_words_finds_the_connection_lost(tri
     stop()
     """
     trial("pymysql", source).resumes()
+
+
+def test_a_procedure_that_still_runs_is_ended_only_before_its_repeat(trial, postgres):
+    run = trial(
+        "psycopg", "(db := connect()).autocommit = True\ndb.execute('do $$ begin insert into t values (1); end $$')"
+    )
+    name, command = run.env["NAME"], ("run", "--run-id", "r", run.attempts.path)
+    waiting = lambda: run.sql(f"select pid from pg_locks where relation = '{name}.t'::regclass and not granted")  # noqa: E731
+    with postgres.transaction():
+        run.sql(f"lock table {name}.t")
+        process = run.attempts.scripts.start(*command, **run.attempts.how(run.env))
+        wait_until(waiting)
+        process.kill(), process.communicate()
+        first = waiting()
+        assert run.parks() and waiting() == first
+        process = run.attempts.scripts.start("settle", "r", "--wait", "--not-done", **run.attempts.how(run.env))
+        wait_until(lambda: (now := waiting()) and first[0] not in now)
+    assert (process.wait(120), run.rows()) == (0, [1])
+
+
+def test_a_replayed_error_keeps_no_locals(trial):
+    source = """
+    import gc, weakref
+    gc.disable()
+
+    def job():
+        local = set()
+        try:
+            db.cursor().execute("select nope")
+        except driver.Error:
+            stop()
+        return weakref.ref(local)
+
+    db = connect()
+    print(job()())
+    """
+    trial("pymysql", source).resumes()
+
+
+def test_a_copy_from_a_file_with_a_bad_byte_raises_the_drivers_error(trial):
+    source = """
+    with open("rows.csv", "wb") as file:
+        file.write(b"1\\n\\xe9\\n")
+    with open("rows.csv", encoding="utf-8") as file:
+        try:
+            (db := connect()).cursor().copy_from(file, "t", columns=["n"])
+        except driver.Error as error:
+            print(type(error)), stop(), db.rollback()
+    """
+    trial("psycopg2", source).resumes()
+
+
+def test_a_later_patch_of_a_cursors_class_counts(trial):
+    source = """
+    class Cursor(driver.extensions.cursor):
+        def execute(self, text):
+            super().execute(text)
+
+    (cursor := (db := connect()).cursor(cursor_factory=Cursor)).execute("insert into t values (1)")
+    Cursor.execute = lambda self, text: print(text)
+    cursor.execute("delete from t"), db.commit(), stop()
+    """
+    trial("psycopg2", source).resumes()
+
+
+def test_one_thread_ends_the_copy_that_another_began(trial):
+    source = """
+    import threading
+    block, begun = (db := connect()).cursor().copy("copy t (n) from stdin"), []
+    (thread := threading.Thread(target=lambda: begun.append(block.__enter__()))).start(), thread.join()
+    begun[0].write_row([1]), block.__exit__(None, None, None), stop(), db.commit()
+    """
+    trial("psycopg", source).resumes()

@@ -276,15 +276,20 @@ def _frames(traceback: TracebackType | None) -> list[Frame]:
 
 
 def _traceback(frame: Frame, inner: TracebackType | None) -> TracebackType:
-    """An entry that prints as the recorded one did: it comes from failing at that very place in that file."""
+    """An entry that prints as the recorded one did: its code has a name at that very place in that file.
+
+    Its frame is that of a generator which never runs. Any other would keep its callers' frames and their locals alive.
+    """
     import ast
 
     filename, name, (line, end_line, column, end_column) = frame
     place = {"lineno": line or 1, "end_lineno": end_line or line or 1}
     place |= {"col_offset": column or 0, "end_col_offset": end_column or 0}
-    failing = ast.Expression(ast.Name("undefined", ast.Load(), **place))
-    try:
-        eval(compile(failing, filename, "eval").replace(co_name=name), {})
-    except NameError as error:
-        made: Any = error.__traceback__.tb_next  # type: ignore[union-attr]
-    return TracebackType(inner, made.tb_frame, made.tb_lasti, made.tb_lineno)
+    tree = ast.parse("lambda: (yield undefined)", mode="eval")
+    for node in ast.walk(tree):
+        vars(node).update(place if hasattr(node, "lineno") else {})
+    code = eval(compile(tree, filename, "eval"), {}).__code__.replace(co_name=name)
+    wanted = place["lineno"], place["end_lineno"], place["col_offset"], place["end_col_offset"]
+    at = next((2 * at for at, found in enumerate(code.co_positions()) if found == wanted), 0)
+    generator = FunctionType(code, {})()
+    return TracebackType(inner, generator.gi_frame, at, place["lineno"])
