@@ -60,6 +60,15 @@ async def test_a_run_has_not_finished_until_its_files_are_saved(gateway):
     assert (await attempt.end()).notes["files"] == (1, 1, 1, 0, 0)
 
 
+def test_private_folders_take_no_files_place(tmp_path, monkeypatch):
+    monkeypatch.setattr(harvest, "MAX_KEPT_FILES", 2)
+    for name in "ab":
+        (tmp_path / name).mkdir(0o750)
+        (tmp_path / name / "result").touch()
+    fates = {file.path: file.reason for file in harvest.changes(tmp_path, {})}
+    assert fates == dict.fromkeys(["a/", "b/", "a/result", "b/result"], "")
+
+
 def test_shallow_and_small_files_come_first_and_the_rest_are_named(tmp_path, monkeypatch):
     monkeypatch.setattr(harvest, "MAX_KEPT_BYTES", 100)
     monkeypatch.setattr(harvest, "MAX_KEPT_FILES", 3)

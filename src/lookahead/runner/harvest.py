@@ -101,8 +101,11 @@ def changes(root: Path, before: Inventory, above: bool = False) -> list[File]:
         for path in sorted(filter(None, logged))
         if (was := before.get(path)) and stat.S_ISREG(was[-1])
     ]
+    # Folders that are named only for their modes are counted apart, so that they take no file's place.
+    private = [file for file in found if file.fate == KEPT and file.path in parents]
+    found = [file for file in found if file.fate != KEPT or file.path not in parents]
     fitted = [file for file in _within_limits(found + databases) if file.fate == KEPT or file.path not in logged]
-    return [*fitted, *(file for file in gone if not file.path.startswith(tuple(closed)))]
+    return [*_within_limits(private), *fitted, *(file for file in gone if not file.path.startswith(tuple(closed)))]
 
 
 def _link(root: Path, path: str) -> str:
