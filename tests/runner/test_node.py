@@ -136,8 +136,9 @@ async def test_a_signal_that_a_script_sends_to_its_group_reaches_only_its_own_pr
 
 async def test_a_script_and_its_child_can_start_sessions(gateway):
     source = """
-        import os, pickle, subprocess
-        pickle.loads(pickle.dumps(os.setsid))()
+        import os, subprocess
+        earlier = subprocess.Popen(["sleep", "600"])
+        os.setsid()
         child = subprocess.Popen(["sleep", "600"], preexec_fn=os.setsid)
         print(os.getsid(0) == os.getpgrp() == os.getpid(), os.getsid(child.pid) == child.pid)
     """

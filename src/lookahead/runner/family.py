@@ -5,7 +5,6 @@ from __future__ import annotations
 import ctypes
 import fcntl
 import os
-import posix
 import signal
 import termios
 import time
@@ -14,7 +13,6 @@ from collections.abc import Callable
 from contextlib import suppress
 
 from lookahead.core import proc
-from lookahead.script.patches import replace
 
 _PR_SET_PDEATHSIG, _PR_SET_CHILD_SUBREAPER = 1, 36
 _MEMORY_CHECK_SECONDS = 0.1
@@ -45,33 +43,26 @@ def leave_runners_group() -> None:
         fcntl.ioctl(terminal, termios.TIOCNOTTY)
 
 
-def lead_group() -> None:
-    """In a script. A leader cannot start a session, so for `os.setsid` it first steps back into its keeper's group."""
-    script, keeper = os.getpid(), os.getppid()
-    os.setpgid(0, 0)
+def found_group(lifeline: tuple[int, int]) -> None:
+    """In a script: enter a new process group, which the kernel kills when the keeper dies, even of SIGKILL.
 
-    def setsid() -> None:
-        if os.getpid() != script or posix.getsid(0) == script:
-            return posix.setsid()
-        os.setpgid(0, keeper)
-        try:
-            return posix.setsid()
-        except OSError:  # Its children are still in its group.
-            os.setpgid(0, 0)
-            raise
-
-    replace(os, "setsid", setsid)
-
-
-def take_group_along(leader: int) -> None:
-    """Have the kernel kill this process group when the caller dies, even of SIGKILL.
-
-    The ends of a pipe are closed one by one, and the first to go sends the signal that is set on the other.
+    A child that ends at once gives the group its id. With the script's own, `os.setsid` would fail.
+    `lifeline` is a pipe that the keeper holds. Its ends close one by one, and the first sends the other's signal.
     """
-    for end in os.pipe():
-        fcntl.fcntl(end, fcntl.F_SETOWN, -leader)
+    with suppress(OSError):
+        if (founder := os.fork()) == 0:
+            os._exit(0)
+        os.setpgid(founder, founder)
+        os.setpgid(0, founder)
+        while not os.waitpid(founder, os.WNOHANG)[0]:  # The keeper would take a wait for the end of the script's start.
+            os.sched_yield()
+    if os.getpgrp() == os.getppid():  # There was no room for another process.
+        os.setpgid(0, 0)
+    for end in lifeline:
+        fcntl.fcntl(end, fcntl.F_SETOWN, -os.getpgrp())
         fcntl.fcntl(end, fcntl.F_SETSIG, signal.SIGKILL)
         fcntl.fcntl(end, fcntl.F_SETFL, os.O_ASYNC)
+        os.close(end)
 
 
 class Family:

@@ -3,8 +3,8 @@
     runner ── zygote ── keeper ── script ── its children
                            └───── its shadows, and children that lost their parent
 
-Each keeper and each script leads a process group. The zygote never sees a run's arguments, trail or secrets: the keeper
-reads them after the fork. It exits when the runner closes its socket, and the scripts forked from it go on.
+Each keeper and each script has its own process group. The zygote never sees a run's arguments, trail or secrets: the
+keeper reads them after the fork. It exits when the runner closes its socket, and the scripts forked from it go on.
 """
 
 from __future__ import annotations
