@@ -225,3 +225,29 @@ signal.signal(signal.SIGTERM, stop), wait(), print("done")
     attempts.write(source)
     assert "stopped" in attempts.run(env={"STOP": ""}).stderr
     assert attempts.finish() == "done\n"
+
+
+def test_a_tasks_clean_up_lists_its_folder_anew(attempts):
+    source = """
+import asyncio, tempfile
+from pathlib import Path
+signal.signal(signal.SIGINT, signal.default_int_handler)
+
+async def fill(folder):
+    for n in "012":
+        tool(note)(n), Path(folder, n).touch(), os.environ.get("STOP") == n and signal.raise_signal(signal.SIGINT)
+        await asyncio.sleep(0)
+
+async def main():
+    with tempfile.TemporaryDirectory(dir=".") as folder:
+        await asyncio.create_task(fill(folder))
+
+try:
+    asyncio.run(main())
+finally:
+    Path("mark").touch()
+"""
+    attempts.write(source)
+    assert attempts.run(env={"STOP": "1"}).code == -2
+    attempts.finish()
+    assert os.listdir(attempts.cwd) == ["mark"]

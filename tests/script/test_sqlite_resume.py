@@ -541,8 +541,9 @@ print(*db.execute("select item from jobs where done is null"))
 
 
 @pytest.mark.parametrize("crashes", ["", "1"])
-def test_a_transaction_that_ctrl_c_committed_is_open_again_on_a_resume(attempts, crashes):
-    attempts.write(HEAD + STOPPED)
+@pytest.mark.parametrize(("begin", "end"), [("begin", "commit"), ("savepoint one", "release one")])
+def test_a_transaction_that_ctrl_c_committed_is_open_again_on_a_resume(attempts, crashes, begin, end):
+    attempts.write(HEAD + STOPPED.replace("begin", begin).replace("commit", end))
     assert attempts.run(env={"STOP": "0"}).code == -2
     for place in crashes:
         attempts.crash(place)
@@ -556,7 +557,7 @@ def test_ctrl_c_during_replay_does_not_commit_a_part_of_an_open_transaction(atte
     assert attempts.finish() == "('0',) ('1',) ('2',)\n"
 
 
-@pytest.mark.parametrize("other", ["db.execute('select 1').fetchall()", "add('a'), db.commit()"])
+@pytest.mark.parametrize("other", ["db.execute('select 1').fetchall()", "add('a'), db.commit()", "add('a')"])
 def test_an_open_transaction_outlasts_an_earlier_statement_that_replay_comes_to_late(attempts, other):
     source = f"""
 import threading
@@ -619,3 +620,23 @@ print(*sqlite3.connect("jobs.db").execute("select item from jobs where done is n
     attempts.write(HEAD + source)
     assert attempts.run(env={"STOP": ""}).code == -2
     assert attempts.run()[:2] == (code, "" if code else "('a',) ('b',)\n" if "add" in late else "('a',)\n")
+
+
+def test_a_threads_insert_just_after_anothers_commit_is_not_taken_for_committed(attempts):
+    """The main thread is held up between its commit and the note of that."""
+    source = """
+import _thread, select, threading
+db = sqlite3.connect("jobs.db", check_same_thread=False)
+add = lambda item: db.execute("insert into jobs (item) values (?)", item)
+thread, may_add = threading.Thread(target=lambda: [may_add.acquire(), add("b")]), _thread.RLock()
+def hold_up(frame, event, _):
+    if event == "call" and frame.f_code.co_name == "_end" and "is_committed" in frame.f_locals:
+        sys.setprofile(None), may_add.release(), select.select([], [], [], 0.05)
+may_add.acquire(), thread.start(), add("a")
+"CRASH" in os.environ and sys.setprofile(hold_up)
+db.commit(), "CRASH" in os.environ or may_add.release(), thread.join(), pause(), crash(), db.commit()
+print(*sqlite3.connect("jobs.db").execute("select item from jobs where done is null"))
+"""
+    attempts.write(HEAD + source)
+    attempts.crash()
+    assert attempts.finish() == "('a',) ('b',)\n"
