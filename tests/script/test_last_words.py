@@ -229,13 +229,14 @@ signal.signal(signal.SIGTERM, stop), wait(), print("done")
 
 def test_a_tasks_clean_up_lists_its_folder_anew(attempts):
     source = """
-import asyncio, tempfile
+import asyncio, tempfile, threading
 from pathlib import Path
 signal.signal(signal.SIGINT, signal.default_int_handler)
 
 async def fill(folder):
     for n in "012":
-        tool(note)(n), Path(folder, n).touch(), os.environ.get("STOP") == n and signal.raise_signal(signal.SIGINT)
+        await asyncio.to_thread(lambda: (tool(note)(n), Path(folder, n).touch()))
+        os.environ.get("STOP") == n and signal.raise_signal(signal.SIGINT)
         await asyncio.sleep(0)
 
 async def main():
@@ -244,10 +245,10 @@ async def main():
 
 try:
     asyncio.run(main())
-finally:
-    Path("mark").touch()
+finally:  # Something that lasts follows the clean-up.
+    (thread := threading.Thread(target=Path(os.environ["NOTES"]).touch)).start(), thread.join()
 """
     attempts.write(source)
     assert attempts.run(env={"STOP": "1"}).code == -2
     attempts.finish()
-    assert os.listdir(attempts.cwd) == ["mark"]
+    assert not os.listdir(attempts.cwd)

@@ -6,6 +6,9 @@ from contextlib import closing
 
 import pytest
 
+from lookahead.script.files import signals
+from lookahead.script.files.databases import listeners
+
 from .test_files_proof import await_end
 
 HEAD = """
@@ -622,12 +625,13 @@ print(*sqlite3.connect("jobs.db").execute("select item from jobs where done is n
     assert attempts.run()[:2] == (code, "" if code else "('a',) ('b',)\n" if "add" in late else "('a',)\n")
 
 
-def test_a_threads_insert_just_after_anothers_commit_is_not_taken_for_committed(attempts):
+@pytest.mark.parametrize("rows", ["list", pytest.param("iter", marks=pytest.mark.xfail(reason="it takes no turn"))])
+def test_a_threads_insert_just_after_anothers_commit_is_not_taken_for_committed(attempts, rows):
     """The main thread is held up between its commit and the note of that."""
-    source = """
+    source = f"""
 import _thread, select, threading
 db = sqlite3.connect("jobs.db", check_same_thread=False)
-add = lambda item: db.execute("insert into jobs (item) values (?)", item)
+add = lambda item: db.executemany("insert into jobs (item) values (?)", {rows}(item))
 thread, may_add = threading.Thread(target=lambda: [may_add.acquire(), add("b")]), _thread.RLock()
 def hold_up(frame, event, _):
     if event == "call" and frame.f_code.co_name == "_end" and "is_committed" in frame.f_locals:
@@ -640,3 +644,25 @@ print(*sqlite3.connect("jobs.db").execute("select item from jobs where done is n
     attempts.write(HEAD + source)
     attempts.crash()
     assert attempts.finish() == "('a',) ('b',)\n"
+
+
+def test_a_commit_is_not_left_out_for_the_note_of_one_that_replay_has_passed_by(attempts):
+    source = """
+import threading
+db = sqlite3.connect("jobs.db", check_same_thread=False)
+def add(item):
+    insert = "insert into jobs (item) values (?)"
+    (thread := threading.Thread(target=db.execute, args=(insert, item))).start(), thread.join()
+add("a"), "CRASH" in os.environ and db.commit()  # As if it had found nothing to commit yet.
+add("b"), open("mark", "w").close(), crash(), db.commit(), db.close()
+"""
+    attempts.write(HEAD + source)
+    attempts.crash(), attempts.finish()
+    with closing(sqlite3.connect(attempts.cwd / "jobs.db")) as db:
+        assert db.execute("select item from jobs where done is null").fetchall() == [("a",), ("b",)]
+
+
+def test_ctrl_c_during_a_query_of_the_runtimes_own_waits_for_its_end():
+    with pytest.raises(TypeError) as caught:
+        listeners.ask(None, "select 1")
+    assert signals._is_busy(caught.tb.tb_next.tb_frame)

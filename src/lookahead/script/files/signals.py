@@ -91,7 +91,7 @@ def _awaits_child(frame: FrameType) -> bool:
     """The stand-ins for `os.wait` and the like pass through this package, and so does `Popen.wait` with a timeout."""
     if frame.f_code.co_name == "call":
         return getattr(frame.f_locals.get("plain"), "__name__", "") in _WAITS
-    return frame.f_code.co_name == "ask" and frame.f_locals["name"] in _ASKED_BY_WAITS
+    return frame.f_code.co_name == "ask" and frame.f_locals.get("name") in _ASKED_BY_WAITS
 
 
 def install(tell: Callable[[bool], None]) -> None:
