@@ -272,15 +272,16 @@ finally:
     assert attempts.notes() == ["queued", *["last"] * closes, "answer", *["last"] * closes]
 
 
-def test_a_job_that_was_both_submitted_and_cancelled_by_the_ctrl_c_is_done_by_the_resume(attempts):
-    source = """
+@pytest.mark.parametrize("cancel", ["job.cancel()", "ThreadPoolExecutor().submit(job.cancel).result()"])
+def test_a_job_that_was_both_submitted_and_cancelled_by_the_ctrl_c_is_done_by_the_resume(attempts, cancel):
+    source = f"""
 with ThreadPoolExecutor(1) as pool:
     pool.submit(stopped.wait)
     try:
         ask()
     finally:
         job = pool.submit(str, "saved")
-        "STOP" in os.environ and job.cancel()
+        "STOP" in os.environ and {cancel}
         stopped.set()
 print(job.result())
 """
