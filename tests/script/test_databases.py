@@ -1855,3 +1855,45 @@ def test_one_thread_ends_the_copy_that_another_began(trial):
     begun[0].write_row([1]), block.__exit__(None, None, None), stop(), db.commit()
     """
     trial("psycopg", source).resumes()
+
+
+def test_a_handler_that_comes_in_a_call_can_wait_for_another_threads_call(trial):
+    source = """
+    import threading
+    (db := connect()).autocommit = True
+    go = threading.Event()
+    (worker := threading.Thread(target=lambda: (go.wait(), db.cursor().execute("insert into t values (1)")))).start()
+    signal.signal(signal.SIGTERM, lambda *_: (go.set(), worker.join()))
+    kind = driver.extensions.new_type((20,), "big", lambda *_: signal.raise_signal(signal.SIGTERM))
+    driver.extensions.register_type(kind, cursor := db.cursor())
+    cursor.execute("select 1::bigint"), cursor.fetchall()
+    """
+    (run := trial("psycopg2", source)).attempts.finish(env=run.env)
+    assert run.rows() == [1]
+
+
+def test_a_parameter_that_the_statement_does_not_name_may_change(trial):
+    source = """
+    import threading
+    with (lock := threading.Lock()):
+        (db := connect()).cursor().execute("insert into t values (%(n)s)", {"n": 1, "lock": lock})
+    stop(), db.commit()
+    """
+    trial("psycopg2", source).resumes()
+
+
+def test_a_copy_from_a_packed_file_of_unknown_size_is_read_in_pieces(trial):
+    source = """
+    import gzip, io
+
+    class File(io.TextIOWrapper):
+        def read(self, size):
+            return super().read(size)
+
+    with open("rows.gz", "wb") as file:
+        file.write(gzip.compress(b"n\\n1\\n"))
+    next(file := File(gzip.open("rows.gz")))
+    (db := connect()).cursor().copy_from(file, "t", columns=["n"]), db.commit()
+    """
+    (run := trial("psycopg2", source)).attempts.finish(env=run.env)
+    assert run.rows() == [1]

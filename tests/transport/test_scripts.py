@@ -287,3 +287,20 @@ def test_aiohttp_requests_with_a_total_timeout_start_early(scripts):
     calls = scripts.calls(scripts.ahead(script_with(scripts, "urllib", rest), options=CHAT, together=3))
     assert len(calls) == 6
     assert overlap(calls) >= 3
+
+
+@pytest.mark.xfail(reason="A wait for aiohttp's pool is excused only by the delays of the last 256 requests in it.")
+def test_a_quota_times_out_no_request_of_a_large_aiohttp_batch(scripts, start_sim):
+    scripts.sim = start_sim(latency={"ask": 0.06})
+    rest = """import aiohttp, asyncio
+        async def ask(session, n):
+            async with session.post(URL, json={"messages": [user(str(n))]}, headers=KEY) as response:
+                await response.read()
+        async def main():
+            options = {"connector": aiohttp.TCPConnector(limit=3), "timeout": aiohttp.ClientTimeout(26)}
+            async with aiohttp.ClientSession(**options) as session:
+                await asyncio.gather(*(ask(session, n) for n in range(1100)))
+        asyncio.run(main())
+    """
+    path = script_with(scripts, "urllib", rest)
+    assert scripts.ahead(path, options=[*CHAT, "--quota", "model=1", "--sequential"]).code == 0

@@ -144,17 +144,21 @@ def failing(items: Iterable[Any], failure: Exception | None) -> Iterator[Any]:
         raise failure
 
 
-def frozen(value: Any, uncopied: list[Any] | None = None) -> Any:
-    """A copy that the script's later changes do not reach. The parts that they can reach are added to `uncopied`."""
+def frozen(value: Any, uncopied: list[Any] | None = None, text: str = "") -> Any:
+    """A copy that the script's later changes do not reach. The parts that they can reach are added to `uncopied`.
+
+    That leaves out the parameters which a statement's `text` does not name, as when it is given `vars(self)`.
+    """
     with suppress(Exception):
         return deepcopy(value)
-    part = partial(frozen, uncopied=uncopied)
+    part = partial(frozen, uncopied=uncopied, text=text)
     if type(value) in (list, tuple):
         return type(value)(map(part, value))
     if isinstance(value, tuple) and hasattr(value, "_make"):
         return value._make(map(part, value))
     if type(value) in (dict, OrderedDict):
-        return type(value)((key, part(item)) for key, item in value.items())
+        named = {key for key in value if f"%({key})" in text} or value
+        return type(value)((key, part(item) if key in named else frozen(item)) for key, item in value.items())
     if isinstance(value, MappingView):
         return list(map(part, value))  # type: ignore[call-overload]
     if type(value).__module__ == "psycopg2.extensions" and type(value).__name__ == "Binary":
