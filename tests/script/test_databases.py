@@ -1634,7 +1634,8 @@ def test_a_rollback_that_the_driver_leaves_out_loses_no_rows(trial, place):
 
 @pytest.mark.parametrize("driver", ["psycopg", "psycopg2", "pg8000"])
 def test_a_statement_that_still_waits_is_ended_before_the_run_parks(trial, postgres, driver):
-    run = trial(driver, "(db := connect()).autocommit = True\ndb.cursor().execute('insert into t values (1)')")
+    text = "/* a job */ with commits as (select 1) insert into t select * from commits on conflict do nothing"
+    run = trial(driver, f"(db := connect()).autocommit = True\ndb.cursor().execute({text!r})")
     name = run.env["NAME"]
     waiting = f"select from pg_locks where relation = '{name}.t'::regclass and not granted"
     with postgres.transaction():
@@ -1897,3 +1898,50 @@ def test_a_copy_from_a_packed_file_of_unknown_size_is_read_in_pieces(trial):
     """
     (run := trial("psycopg2", source)).attempts.finish(env=run.env)
     assert run.rows() == [1]
+
+
+def test_rows_in_a_container_are_not_copied(trial):
+    source = """
+    class Space:
+        def __del__(self):
+            print("removed")
+
+    jobs = {1: {"n": 1, "space": Space()}}
+    connect().cursor().executemany("insert into t values (%(n)s)", jobs.values())
+    print("inserted", flush=True)
+    """
+    run = trial("psycopg", source)
+    assert run.attempts.finish(env=run.env).startswith("inserted")
+
+
+@pytest.mark.xfail(strict=True, reason="The rows are part of the call's identity, and one pipeline sends them all.")
+def test_no_row_is_drawn_after_one_that_psycopg_refuses(trial):
+    source = """
+    rows = iter([[1], [object()], [3]])
+    try:
+        connect().cursor().executemany("insert into t values (%s)", rows)
+    except driver.Error:
+        print(list(rows))
+    """
+    run = trial("psycopg", source)
+    assert run.attempts.finish(env=run.env) == "[[3]]\n"
+
+
+@pytest.mark.xfail(reason="The first try has to be ended, or the two could deadlock.")
+def test_an_index_that_was_being_built_at_the_crash_is_not_left_invalid(trial, postgres):
+    source = """
+    @tool(idempotent=True)
+    def migrate():
+        with driver.connect(DSN, autocommit=True) as db:
+            db.execute("create index concurrently if not exists by_n on t (n)")
+
+    migrate()
+    """
+    run = trial("psycopg", source)
+    name = run.env["NAME"]
+    with postgres.transaction():
+        run.sql(f"insert into {name}.t values (1)")
+        process = run.attempts.scripts.start("run", "--run-id", "r", run.attempts.path, **run.attempts.how(run.env))
+        wait_until(lambda: run.sql("select 1 from pg_locks where locktype = 'virtualxid' and not granted"))
+        process.kill(), process.communicate()
+        assert run.attempts.run(env=run.env).code == 75

@@ -8,7 +8,7 @@ import pickle
 import re
 import sys
 from collections import OrderedDict, namedtuple
-from collections.abc import Callable, Iterable, Iterator, MappingView
+from collections.abc import Callable, Iterable, Iterator, MappingView, Sequence
 from contextlib import suppress
 from copy import deepcopy
 from functools import partial
@@ -124,6 +124,12 @@ def _pickled(value: Any, kind: type[_Arguments]) -> bytes:
     except Exception:  # It holds a cycle, or an object that refuses.
         file = io.BytesIO(_ADDRESS.sub("", repr(value)).encode(errors="replace"))
     return file.getvalue()
+
+
+def is_lazy(items: Any) -> bool:
+    """Whether code of the script's may make each item as it is asked for."""
+    is_coded = isinstance(getattr(type(items), "__iter__", None), FunctionType)
+    return isinstance(items, Iterator) or (is_coded and not isinstance(items, Sequence | MappingView))
 
 
 def drawn(items: Iterable[Any], failures: list[Exception]) -> list[Any]:
