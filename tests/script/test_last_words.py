@@ -252,3 +252,30 @@ finally:  # Something that lasts follows the clean-up.
     assert attempts.run(env={"STOP": "1"}).code == -2
     attempts.finish()
     assert not os.listdir(attempts.cwd)
+
+
+def test_threads_that_each_had_a_file_open_at_the_signal_append_their_lines_once(attempts):
+    source = """
+import threading
+stop, ready = [], []
+signal.signal(signal.SIGTERM, lambda *_: stop.append(1))
+
+def work(name):
+    with open("log", "a") as file:
+        for n in "01":
+            if not stop:
+                tool(note)(n), print(name + n, file=file)
+            ready.append(name)
+            while not stop if "STOP" in os.environ else len(ready) < 3 * (int(n) + 1):
+                pass
+
+threads = [threading.Thread(target=work, args=name) for name in "abc"]
+[one.start() for one in threads]
+while "STOP" in os.environ and not stop:
+    len(ready) == 3 and signal.raise_signal(signal.SIGTERM)
+[one.join() for one in threads], sys.exit(len(stop))
+"""
+    attempts.write(source)
+    assert attempts.run(env={"STOP": ""}).code == 1
+    attempts.finish()
+    assert sorted((attempts.cwd / "log").read_text().split()) == ["a0", "a1", "b0", "b1", "c0", "c1"]

@@ -666,3 +666,12 @@ def test_ctrl_c_during_a_query_of_the_runtimes_own_waits_for_its_end():
     with pytest.raises(TypeError) as caught:
         listeners.ask(None, "select 1")
     assert signals._is_busy(caught.tb.tb_next.tb_frame)
+
+
+@pytest.mark.parametrize(
+    "undo", ["db.rollback()", pytest.param("db.close()", marks=pytest.mark.xfail(reason="no statement", strict=True))]
+)
+def test_a_resume_parks_at_the_rollback_of_a_transaction_that_ctrl_c_has_partly_committed(attempts, undo):
+    attempts.write(HEAD + STOPPED.replace("finally:", f"    {undo}, os._exit(0)\nfinally:"))
+    assert attempts.run(env={"STOP": "0"}).code == -2
+    assert "had committed as it stopped" in attempts.park()
