@@ -329,6 +329,19 @@ def test_cancel_kills_no_process_for_a_run_in_another_container(scripts):
     assert process.returncode == 0
 
 
+def test_a_run_in_another_container_does_not_spare_the_others(scripts):
+    script, processes = scripts.write("print('up', flush=True)\ninput()"), {}
+    for run in "abc":
+        processes[run] = scripts.start("run", "--run-id", run, script)
+        assert processes[run].stdout.readline() == "up\n"
+    lock = scripts.state / "runs/b/lock"
+    lock.write_text(lock.read_text().replace("pid:[", "pid:[9"))
+    outcome = scripts.cli("cancel", "--state", "running")
+    assert outcome.code == 2 and "run b" in outcome.stderr
+    assert [processes[run].wait(60) for run in "ac"] == [-signal.SIGKILL] * 2
+    processes["b"].communicate("\n")
+
+
 def test_a_damaged_record_is_named_with_the_remedy(scripts):
     scripts.ahead(scripts.write("pass"), options=["--run-id", "r"])
     assert scripts.cli("logs", "-f", "r").code == 0

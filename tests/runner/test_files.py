@@ -64,9 +64,10 @@ def test_private_folders_take_no_files_place(tmp_path, monkeypatch):
     monkeypatch.setattr(harvest, "MAX_KEPT_FILES", 2)
     for name in "ab":
         (tmp_path / name).mkdir(0o750)
-        (tmp_path / name / "result").touch()
+        (tmp_path / name / "inner").mkdir(0o750)
+        (tmp_path / name / "inner/result").touch()
     fates = {file.path: file.reason for file in harvest.changes(tmp_path, {})}
-    assert fates == dict.fromkeys(["a/", "b/", "a/result", "b/result"], "")
+    assert fates == dict.fromkeys(["a/", "b/", "a/inner/result", "b/inner/result"], "")
 
 
 def test_shallow_and_small_files_come_first_and_the_rest_are_named(tmp_path, monkeypatch):

@@ -154,6 +154,13 @@ async def test_a_command_that_sets_the_terminal_does_not_stop_its_script(tmp_pat
             assert await gateway.start(source).output() == "done\n"
 
 
+@pytest.mark.xfail(reason="a thread of the script's process passes a command's output on, and dies with it")
+async def test_a_commands_last_output_outlives_the_script_that_it_kills(gateway):
+    attempt = gateway.start("import os; os.system('kill -STOP $PPID; echo result; kill -9 0')")
+    await attempt.end()
+    assert attempt.text() == "result\n"
+
+
 async def test_a_script_that_kills_its_group_is_blamed_and_its_runner_goes_on(gateway):
     assert (await gateway.start("import os; os.killpg(0, 9)").first(Ended)).blame
     assert await gateway.start("print('next')").output() == "next\n"

@@ -120,8 +120,14 @@ class Local:
         _refuse_submitter(submitter)
         runs = [run for each in STOPPABLE if state in (None, each) for run in self.runs(sys.maxsize, each)]
         chosen = [run.id for run in runs if script in (None, os.path.basename(run.script))]
+        refusals = []
         for run in chosen:
-            self.cancel(run)
+            try:
+                self.cancel(run)
+            except Conflict as error:
+                refusals.append(str(error))
+        if refusals:
+            raise Conflict("\n".join(refusals))
         return chosen
 
     def delete(self, run: str) -> None:

@@ -105,7 +105,7 @@ def changes(root: Path, before: Inventory, above: bool = False) -> list[File]:
     private = [file for file in found if file.fate == KEPT and file.path in parents]
     found = [file for file in found if file.fate != KEPT or file.path not in parents]
     fitted = [file for file in _within_limits(found + databases) if file.fate == KEPT or file.path not in logged]
-    return [*_within_limits(private), *fitted, *(file for file in gone if not file.path.startswith(tuple(closed)))]
+    return [*private[:MAX_KEPT_FILES], *fitted, *(file for file in gone if not file.path.startswith(tuple(closed)))]
 
 
 def _link(root: Path, path: str) -> str:
