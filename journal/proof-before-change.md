@@ -69,3 +69,7 @@ One run of all 200 on a heavily loaded machine gave 152 right, 45 parked, 1 wron
 were run again: the wrong one, whose own 1.5 s timeouts had run out, those two, and three that had not parked earlier that
 day. Five were then right. That makes 157 right and 43 parked, where 43 parked before. `arrow_lists_folder` was wrong and
 now parks. `pg_copy_advisory` parks on a cluster, for a database lock that the crash let go.
+
+At `3830fed`, also under heavy load, one run gave 154 right, 41 parked and none wrong. The harness never killed four on the
+cluster, and `pytest_loop` counted as a bad test. Run again, three of those five were right and two parked, as they had in an
+earlier run. So the count is still 157 right and 43 parked.
