@@ -121,3 +121,10 @@ def test_one_runs_though_typing_has_the_scripts_class_in_its_cache(scripts):
         saver: typing.Optional[Saver] = Saver()
     """)
     assert scripts.ahead(script).stdout == scripts.plain(script).stdout
+
+
+def test_they_run_though_the_script_has_a_class_of_its_own_for_sqlite(attempts):
+    own = "import sqlite3\nclass Own(sqlite3.Connection):\n    def save(self): pass\n"
+    last = "class Last:\n    def __del__(self): print('bye')\nlast = Last()\n"
+    attempts.write(own + last + "sqlite3.connect('a.db', factory=Own).close()")
+    assert attempts.finish() == "bye\n"
