@@ -234,7 +234,7 @@ producer.start()
 for gate in gates[:2]:
     for polls in range(10**9):
         with __import__("contextlib").suppress(queue.Empty):
-            seen.append((items.get_nowait(), polls))
+            seen.append(items.get_nowait())
             break
         {pause}
         polls == 450 and gate.set()
@@ -242,6 +242,24 @@ producer.join()
 """
         for name, pause in {"sleeps": "time.sleep(0)", "no pause": "pass"}.items()
     },
+    "polls that replay does not make": """
+for n in range(40):
+    items, flag = queue.Queue(), []
+    def produce():
+        while FIRST and not flag:
+            pass
+        items.put(n)
+    (producer := threading.Thread(target=produce)).start()
+    for _ in range(3 * FIRST):
+        with __import__("contextlib").suppress(queue.Empty):
+            items.get_nowait()
+    flag.append(True), producer.join(), seen.append(tool(abs)(items.get()))
+""",
+    "a thread that computes as replay ends": """
+sys.setswitchinterval(0.03)
+threading.Thread(target=lambda: any(False for _ in iter(int, 1)), daemon=True).start()
+seen.append(tool(abs)(1))
+""",
     "a queue that drops repeats": """
 class Distinct(queue.Queue):
     def _put(self, item):

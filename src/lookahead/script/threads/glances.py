@@ -1,8 +1,9 @@
 """The looks at a queue that do not wait, `get_nowait`, `empty` and `qsize`, of the only thread that takes from it.
 
 What one finds depends on how far other threads have got, and may decide where a batch ends. So the record says how many
-items had arrived by then. On replay the look waits for those, and later puts wait for the look. Its answer is always
-the queue's own: a script may compare it with a flag, of which the record knows nothing.
+items had been taken and had arrived, whenever a look finds that changed. On replay that look waits for those, and later
+puts wait for the look. How often the script polls is not held to, since that may depend on anything. A look's answer is
+always the queue's own: a script may compare it with a flag, of which the record knows nothing.
 """
 
 from __future__ import annotations
@@ -24,33 +25,39 @@ if TYPE_CHECKING:
     from lookahead.script.interfaces import Runtime
 
 _MOST = 200_000  # In one attempt. Later ones are not recorded.
-_SPIN_SECONDS = 0.001  # Equal looks that come so close together are only counted. The count is saved as a negative.
-_PATIENCE, _LONGEST_ORDER, _LONGEST_WORK = 5.0, 60.0, 600.0
+_TICK = 0.001
+# Seconds for which the process may stand idle before a queue is given up, at first and at least. And while it computes.
+_PATIENCE, _LEAST_PATIENCE, _LONGEST_WORK = 3.0, 0.03, 60.0
 _AT_ONCE = nullcontext()
 
 
 class _Queue:
     def __init__(self, kind: str, due: deque[Any], reference: object) -> None:
         self.kind, self.reference = kind, reference
-        self.due = due  # The looks that replay has yet to make: how many items had arrived, and how many saw that.
+        self.due = due  # The looks that replay has yet to make: how many items had been taken, and had arrived.
         self.line: deque[object] = deque()  # The puts that replay is holding, in their order.
         self.admitted = self.taken = 0
         self.takers: set[int] = set()
         self.was_empty = False
         self.is_off = False  # Once a look is left out, later ones would take its place.
-        self.last, self.looked_at, self.spins = (-1, -1, -1), 0.0, 0
+        self.last = -1, -1  # What the last look found.
 
     def let_go(self) -> None:
         self.is_off, self.due = True, deque()
 
     def admits(self, put: object) -> bool:
-        looks = _first(self.due)
-        return self.line[0] is put and (looks is None or self.admitted < looks[0])
+        look = _first(self.due)
+        return self.line[0] is put and (look is None or self.admitted < look[1])
+
+    def skip_looks(self, before: int) -> None:
+        """The taker has gone past those at fewer items taken."""
+        while (look := _first(due := self.due)) and look[0] < before:
+            due.popleft()
 
 
 class Glances:
     def __init__(self, runtime: Runtime) -> None:
-        self._runtime, self._room = runtime, _MOST
+        self._runtime, self._room, self._patience = runtime, _MOST, _PATIENCE
         self._queues: dict[int, _Queue] = {}  # By id.
 
     def follow(self, queue: object) -> None:
@@ -59,9 +66,7 @@ class Glances:
         if runtime.detached or runtime.scope.get() is not runtime.root:
             return
         kind, earlier = f"glance {runtime.strands.name_glanced()}", runtime.root.earlier
-        due: deque[list[int]] = deque()
-        for value in earlier.inputs.get((-1, kind), ()) if earlier else ():
-            due.append([value, 1] if value >= 0 else [due[-1][0], -value])
+        due = deque(earlier.inputs.get((-1, kind), ()) if earlier else ())
         queues[identity] = _Queue(kind, due, ref(queue, lambda _: queues.pop(identity, None)))
 
     def turn_to_put(self, queue: object) -> AbstractContextManager[None]:
@@ -82,18 +87,21 @@ class Glances:
             if is_held:
                 known.line.remove(this)
 
-    def is_asked(self, queue: object, size: Callable[[object], int]) -> None:
+    def is_asked(self, queue: object, blocks: bool, size: Callable[[object], int]) -> None:
         """This thread asks for an item."""
         if known := self._queues.get(id(queue)):
             known.was_empty = known.was_empty or not (self._runtime.last_steps.may_be_stopping() or size(queue))
             known.takers.add(get_ident())
             if len(known.takers) > 1 or self._runtime.scope.get() is not self._runtime.root:
                 known.let_go()
+            elif blocks:
+                known.skip_looks(known.taken + 1)
 
     def count(self, queue: object, item: Any) -> Any:
         """It has just been taken."""
         if known := self._queues.get(id(queue)):
             known.taken += 1
+            known.skip_looks(known.taken)
         return item
 
     def look(self, queue: object, size: Callable[[], int]) -> int | None:
@@ -101,48 +109,48 @@ class Glances:
         known = self._queues.get(id(queue)) if self._runtime.strands.are_the_scripts else None
         if not known or known.is_off or get_ident() not in known.takers or self._runtime.detached:
             return None
-        if (looks := _first(due := known.due)) is None:
-            return self._note(known, known.admitted, size())
-        if (found := size()) + known.taken < looks[0]:
-            self._await(known, lambda: size() + known.taken >= looks[0])
+        admitted, found = known.admitted, size()
+        if (known.taken, known.taken + found) == known.last:
+            return found
+        if (look := _first(due := known.due)) is None:
+            self._note(known, admitted, found)
+        elif look[0] == known.taken:
+            self._await(known, lambda: known.taken + size() >= look[1])
             found = size()
-        known.was_empty |= not found
-        looks[1] -= 1
-        if not looks[1]:
+            known.was_empty |= not found
             due.popleft()
+        known.last = known.taken, known.taken + found
         return found
 
     def _await(self, known: _Queue, is_ready: Callable[[], bool]) -> None:
-        """It gives the queue up once the process has nothing left to replay or compute."""
-        began = since = monotonic()
-        cpu, order = process_time(), self._runtime.order
+        """It gives the queue up once nothing is being replayed, computed or slept through."""
+        runtime, last, cpu = self._runtime, None, 0.0
+        began = changed = idle_since = monotonic()
         while not (is_ready() or known.is_off):
-            order.baton.rest()
-            pause(min(_SPIN_SECONDS, (monotonic() - began) / 4))
-            if (now := monotonic()) > since + _PATIENCE:
-                is_busy, cpu, since = process_time() - cpu > _PATIENCE / 4, process_time(), now
-                if now > began + (_LONGEST_WORK if is_busy else 0 if order.is_over else _LONGEST_ORDER):
+            runtime.order.baton.rest()
+            pause(min(_TICK, (monotonic() - began) / 4))
+            now, state = monotonic(), (len(known.due), known.taken, known.admitted, runtime.steps)
+            if state != last:
+                last, changed, idle_since, cpu = state, now, now, process_time()
+            elif runtime.order.is_on_its_way() and now < changed + _LONGEST_WORK:
+                idle_since, cpu = now, process_time()
+            elif now > idle_since + self._patience:
+                if process_time() - cpu < (now - idle_since) / 4 or now > changed + _LONGEST_WORK:
+                    self._patience = max(_LEAST_PATIENCE, self._patience / 10)
                     known.let_go()
+                idle_since, cpu = now, process_time()
 
-    def _note(self, known: _Queue, admitted: int, size: int) -> int:
+    def _note(self, known: _Queue, admitted: int, size: int) -> None:
         """A queue that has lost items, as by dropping repeats, cannot be followed by counting."""
-        runtime, now = self._runtime, monotonic()
-        seen = size, known.taken, runtime.steps
-        is_spin = known.last == seen and now < known.looked_at + _SPIN_SECONDS
-        known.last, known.looked_at = seen, now
+        runtime = self._runtime
         if runtime.last_steps.may_be_stopping():
             known.is_off |= self._may_be_clean_ups(known)
         else:
             known.was_empty |= not size
         known.is_off |= self._room <= 0 or admitted > known.taken + size or runtime.scope.get() is not runtime.root
-        if is_spin:
-            known.spins += 1
-        elif not known.is_off:
-            if known.spins:
-                runtime.journal.add(Input(0, -1, known.kind, -known.spins))
-            runtime.journal.add(Input(0, -1, known.kind, known.taken + size))
-            self._room, known.spins = self._room - 1, 0
-        return size
+        if not known.is_off:
+            self._room -= 1
+            runtime.journal.add(Input(0, -1, known.kind, (known.taken, known.taken + size)))
 
     def _may_be_clean_ups(self, known: _Queue) -> bool:
         """Whether a resume, which hears no signal, may find this queue otherwise.

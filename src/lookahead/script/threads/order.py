@@ -73,6 +73,12 @@ class Order:
         """Whether some recorded wait did not come."""
         return self._patience != _PATIENCE
 
+    def is_on_its_way(self) -> bool:
+        """Whether the wait whose turn it is ends by itself, as a sleep does."""
+        head = self._head()
+        wakes_at = self._set_until.get(head) or self._ticks_at.get(self._due.get(head), 0)
+        return head is not None and (self._due.get(head) in self._strands.asleep or monotonic() < wakes_at)
+
     def awaits_timer(self) -> bool:
         """Whether a timer that ran out in the record has been set again, and has yet to."""
         return any(wait in self._due for wait in list(self._set_until))
@@ -243,10 +249,8 @@ class Order:
         try:
             while (head := self._head()) is not None and head != wait and (wait is None or wait in self._due):
                 now, cpu = monotonic(), process_time() - self._spent_waiting
-                wakes_at = self._set_until.get(head) or self._ticks_at.get(self._due.get(head), 0)
-                is_asleep = self._due.get(head) in self._strands.asleep or now < wakes_at
                 diverted = self._suspects and self._suspect_at(head)
-                if head is not last or (is_asleep and not diverted):
+                if head is not last or (self.is_on_its_way() and not diverted):
                     last, since, idle_since, worked = head, now, now, cpu
                 elif now > idle_since + (_LONGEST_LOCK if self._may_get_lock(head) else self._patience):
                     if cpu - worked > self._patience / 4 and now < since + _LONGEST_WORK:

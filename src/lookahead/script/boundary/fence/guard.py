@@ -11,7 +11,7 @@ import signal
 import sys
 from _thread import get_native_id
 from contextlib import suppress
-from time import sleep
+from time import monotonic, sleep
 
 from lookahead.script.boundary.fence import syscalls, verbs
 from lookahead.script.boundary.fence.tracer import TRAP, Tracer, libc
@@ -23,6 +23,7 @@ if TYPE_CHECKING:
 
 _PR_SET_PTRACER = 0x59616D61
 _QUIET_SECONDS, _QUIET_LOOKS, _MOST_LOOKS = 0.002, 3, 500
+_LONGEST_LOOKING = 5.0  # Beside a thread that computes, each look waits many times for the interpreter.
 _Handler = ctypes.CFUNCTYPE(None, ctypes.c_int)
 
 
@@ -61,11 +62,11 @@ class Guard:
 
     def await_quiet(self) -> None:
         """Let other threads run until they block. One may be past its last recorded step, and about to send again."""
-        quiet = 0
-        for _ in range(_MOST_LOOKS):
+        quiet, deadline = 0, monotonic() + _LONGEST_LOOKING
+        for looks in range(_MOST_LOOKS):
             others = set(os.listdir("/proc/self/task")) - {str(get_native_id())}
             quiet = 0 if any(map(_is_busy, others)) else quiet + 1
-            if not others or quiet == _QUIET_LOOKS:
+            if not others or quiet == _QUIET_LOOKS or (looks >= _QUIET_LOOKS and monotonic() > deadline):
                 break
             sleep(_QUIET_SECONDS)
         while self._verdict[0]:  # Another thread is parking the run.
