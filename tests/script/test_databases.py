@@ -1945,3 +1945,53 @@ def test_an_index_that_was_being_built_at_the_crash_is_not_left_invalid(trial, p
         wait_until(lambda: run.sql("select 1 from pg_locks where locktype = 'virtualxid' and not granted"))
         process.kill(), process.communicate()
         assert run.attempts.run(env=run.env).code == 75
+
+
+@pytest.mark.parametrize("rest", ["", "db.commit()"])
+def test_a_restored_connection_is_freed_as_it_is_dropped(trial, rest):
+    source = f"""
+    import gc, weakref
+    gc.disable()
+
+    def job():
+        cursor = (db := connect()).cursor()
+        cursor.execute("select pg_advisory_lock(hashtext(%s))", [NAME]), cursor.execute("select count(*) from t")
+        stop(), pause("new")
+        {rest}
+        return weakref.ref(db)
+
+    print(job()())
+    """
+    trial("psycopg2", source).resumes()
+
+
+JOINS = pytest.param("worker.join()", marks=pytest.mark.xfail(reason="The worker has to pass the commit, or deadlock."))
+
+
+@pytest.mark.parametrize("handler", ["time.sleep(1)", JOINS])
+def test_a_handler_that_comes_in_a_commit_keeps_its_place_among_other_threads_calls(trial, handler):
+    source = f"""
+    import threading
+    db, other = connect(), connect()
+    other.cursor().execute('''
+        create function hold() returns trigger language plpgsql as $$ begin lock gate; return null; end $$;
+        create table gate (n int);
+        create constraint trigger hold after insert on t initially deferred for each row execute function hold()
+    ''')
+    other.commit(), other.cursor().execute("lock gate")
+
+    def work():
+        if "CRASH" in os.environ:
+            while db.get_transaction_status() != driver.extensions.TRANSACTION_STATUS_ACTIVE:
+                pass
+            signal.pthread_kill(threading.main_thread().ident, signal.SIGHUP)
+        other.rollback(), db.cursor().execute("insert into t values (2)")
+
+    signal.signal(signal.SIGHUP, lambda *_: {handler})
+    db.cursor().execute("insert into t values (1)")
+    (worker := threading.Thread(target=work)).start()
+    db.commit(), worker.join(), stop(), db.commit()
+    """
+    (run := trial("psycopg2", source)).crash()
+    run.attempts.finish(env=run.env)
+    assert run.rows() == [1, 2]
