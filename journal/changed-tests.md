@@ -100,3 +100,6 @@ new ones with twelve workers on four cores and with SIGINT and SIGHUP ignored. N
 | `tests/support`, `protocol/records.json` | Only additions. |
 | `runner/test_node.py`, signals to a group | Scripts now lead groups of their own. Each old case has a successor that checks as much, and the freeze is tested on a real cluster. That test listed the script's children, of which a brief helper could vanish meanwhile. It now has the child's id. |
 | `script/test_order.py`, `test_ctrl_c.py`, a writer's batches | Replay now holds a put until the looks before it, so the writer cannot wait for the producer's end. It starts late instead, which still fails without the record of looks. |
+| `script/test_order.py`, a queue that is polled very often | **Weaker:** it no longer compared the number of polls, which replay had stopped holding to. That check is back as an expected failure, with a known issue. |
+| `transport/test_scripts.py`, odd responses | It depended on speed: once guesses had begun, a marked call's refusal was rightly hidden for a minute. That one path is now unmarked, and has its own test with no guesses. |
+| `script/test_databases.py`, threads on one connection | Its new form still fails on the code from before its fix. |

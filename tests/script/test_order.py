@@ -609,6 +609,13 @@ gates[0].set(), worker.join()
     assert crash(attempts, env) == attempts.run(env=env).stdout
 
 
+@pytest.mark.xfail(raises=AssertionError, reason="only a look that finds a queue changed is recorded")
+def test_a_queue_is_polled_as_often_as_it_was(attempts, env):
+    polling = SCRIPTS["a queue that is polled very often, with no pause"]
+    attempts.write(PRELUDE + polling.replace("append(items.get_nowait())", "append((items.get_nowait(), polls))") + END)
+    assert crash(attempts, env) == attempts.run(env=env).stdout
+
+
 @pytest.mark.xfail(raises=AssertionError, reason="these come from the kernel, or by way of C code")
 @pytest.mark.parametrize("reading", ["os.getpid()", "__import__('ssl').RAND_bytes(9)"])
 def test_a_resume_reads_what_is_not_recorded_as_the_run_did(attempts, env, reading):
