@@ -7,4 +7,5 @@
 - **Fix:** Those inserts are forgotten, and run as new in the old transaction. If they were committed, the run parks.
 - **Test:** `tests/script/test_sqlite_resume.py`:
   test_a_rollback_at_ctrl_c_is_not_final_because_a_worker_used_the_connection_later.
+  A second stop during replay has a test of its own, since its inserts parked the next resume at first.
 - **Cost:** That park.

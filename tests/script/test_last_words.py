@@ -279,3 +279,11 @@ while "STOP" in os.environ and not stop:
     assert attempts.run(env={"STOP": ""}).code == 1
     attempts.finish()
     assert sorted((attempts.cwd / "log").read_text().split()) == ["a0", "a1", "b0", "b1", "c0", "c1"]
+
+
+@pytest.mark.xfail(reason="only the thread's end shows that it will not come to that change", strict=True)
+def test_the_script_does_not_see_a_file_that_a_thread_wrote_only_as_it_stopped(attempts):
+    source = SOURCE.format(each="pass", last='stop and Path("failed").write_text(n)')
+    attempts.write(source.replace("sys.exit", 'print(glob.glob("f*")), sys.exit'))
+    assert attempts.run(env={"STOP": ""}).code == 1
+    assert "failed" not in attempts.run().stdout

@@ -675,3 +675,26 @@ def test_a_resume_parks_at_the_rollback_of_a_transaction_that_ctrl_c_has_partly_
     attempts.write(HEAD + STOPPED.replace("finally:", f"    {undo}, os._exit(0)\nfinally:"))
     assert attempts.run(env={"STOP": "0"}).code == -2
     assert "had committed as it stopped" in attempts.park()
+
+
+def test_a_second_ctrl_c_before_replay_has_come_to_the_rolled_back_rows_parks_nothing(attempts):
+    source = """
+import threading
+signal.signal(signal.SIGINT, signal.default_int_handler)
+db = sqlite3.connect("jobs.db", check_same_thread=False)
+add = lambda item: db.execute("insert into jobs (item) values (?)", item)
+touched = [os.environ["NOTES"]] * len(os.environ.get("STOP", ""))  # A new change follows the insert at each stop.
+def work():
+    (thread := threading.Thread(target=lambda: (add("b"), *map(os.utime, touched)))).start(), thread.join()
+try:
+    with db:
+        os.environ.get("STOP") == "early" and signal.raise_signal(signal.SIGINT)
+        add("a"), "STOP" in os.environ and signal.raise_signal(signal.SIGINT), work()
+except KeyboardInterrupt:
+    work()
+    raise
+print(*db.execute("select item from jobs where done is null"))
+"""
+    attempts.write(HEAD + source)
+    assert [attempts.run(env={"STOP": when}).code for when in ("late", "early")] == [-2, -2]
+    assert attempts.finish() == "('a',) ('b',)\n"
