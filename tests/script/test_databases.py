@@ -1995,3 +1995,16 @@ def test_a_handler_that_comes_in_a_commit_keeps_its_place_among_other_threads_ca
     (run := trial("psycopg2", source)).crash()
     run.attempts.finish(env=run.env)
     assert run.rows() == [1, 2]
+
+
+@pytest.mark.xfail(strict=True, reason="Replay leaves out the driver's own code that sets these.")
+@pytest.mark.parametrize(
+    "source",
+    [
+        "(cursor := connect().execute('select 1')).close(), print(cursor.description), stop()",
+        "with (db := connect()).transaction(), db.transaction() as inner:\n    print(inner.savepoint_name)\nstop()",
+    ],
+    ids=["a closed cursor", "a savepoint"],
+)
+def test_what_psycopg_shows_of_its_objects_is_the_same_on_replay(trial, source):
+    trial("psycopg", source).resumes()
