@@ -155,3 +155,9 @@ def test_a_folder_that_the_run_has_closed_to_others_comes_back_so(cluster, tmp_p
     script = project(tmp_path / "app", source, f"mkdir -m {here:o} out")
     run_and_fetch(cluster, script)
     assert script.with_name("out").stat().st_mode & 0o777 == mode
+
+
+@pytest.mark.xfail(strict=True, raises=Conflict, reason="it is shipped as a relative link, which has another size")
+def test_an_absolute_link_that_the_run_has_pointed_elsewhere_comes_back(cluster, tmp_path):
+    setup = "touch a b; ln -s $PWD/a l"
+    run_and_fetch(cluster, project(tmp_path / "app", "os.remove('l'); os.symlink('b', 'l')", setup))

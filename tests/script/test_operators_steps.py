@@ -276,11 +276,17 @@ def test_a_resume_loses_no_output_unsaid_to_a_full_disk(attempts, room_returns):
     assert room_returns or "could not be kept" in outcome.stderr
 
 
-def test_a_record_of_the_last_release_has_its_log_requests_left_out(attempts, server):
+UNNOTED = pytest.mark.xfail(strict=True, raises=AssertionError, reason="0.2.0 left no word of it, and no later step")
+
+
+@pytest.mark.parametrize(
+    "steps", ['logging.error("before"), tool(note)("step")', pytest.param('logging.error("before")', marks=UNNOTED)]
+)
+def test_a_record_of_the_last_release_has_its_log_requests_left_out(attempts, server, steps):
     attempts.write(f"""
         import logging.handlers
         logging.getLogger().addHandler(logging.handlers.HTTPHandler("{server.host}", "/log", "POST"))
-        logging.error("before"), tool(note)("step"), crash(), tool(note)("next"), logging.error("after")
+        {steps}, crash(), tool(note)("next"), logging.error("after")
     """)
     attempts.crash()
     with (path := attempts.scripts.state / "runs/r/trail").with_name("lock").open() as lock:
@@ -303,3 +309,13 @@ def test_a_local_run_that_ends_by_os_exit_has_its_code(attempts):
     attempts.write("tool(note)(1), os._exit(3)")
     attempts.run()
     assert json.loads(attempts.cli("show", "r", "--json").stdout)["exit_code"] == 3
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the store knows only the code that it exited with")
+def test_a_local_run_whose_handler_exited_at_a_sigterm_is_taken_by_resume(attempts):
+    attempts.write("""
+        signal.signal(signal.SIGTERM, lambda *_: sys.exit(1)), tool(note)(1)
+        "STOP" in os.environ and signal.raise_signal(signal.SIGTERM)
+    """)
+    attempts.run(env={"STOP": ""})
+    assert attempts.cli("resume", "--wait", "r").code == 0
