@@ -1848,6 +1848,17 @@ def test_a_later_patch_of_a_cursors_class_counts(trial):
     trial("psycopg2", source).resumes()
 
 
+def test_a_copy_takes_rows_that_its_own_connection_has_fetched(trial):
+    source = """
+    (named := (db := connect()).cursor("n")).execute("select generate_series(1, 3)")
+    next(rows := iter(named))
+    with db.cursor().copy("copy t (n) from stdin") as copy:
+        copy.write_row(next(rows))
+    named.close(), db.commit(), stop()
+    """
+    trial("psycopg", source).resumes()
+
+
 def test_one_thread_ends_the_copy_that_another_began(trial):
     source = """
     import threading

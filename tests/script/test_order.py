@@ -260,6 +260,7 @@ sys.setswitchinterval(0.03)
 threading.Thread(target=lambda: any(False for _ in iter(int, 1)), daemon=True).start()
 seen.append(tool(abs)(1))
 """,
+    "a lock that is given an argument": "with threading.RLock(1) as held: seen.append(held)",
     "a queue that drops repeats": """
 class Distinct(queue.Queue):
     def _put(self, item):

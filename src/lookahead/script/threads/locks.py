@@ -91,8 +91,9 @@ def _is_wanted() -> bool:
 def install(threading: Any) -> None:
     plain, locks.take = threading.RLock, _take
 
-    def make_rlock() -> Any:
-        return locks.RLock() if _is_wanted() else plain()
+    def make_rlock(*args: Any, **kwargs: Any) -> Any:
+        made = plain(*args, **kwargs)  # Python ignores arguments, warns of them or refuses them, by its version.
+        return locks.RLock() if _is_wanted() else made
 
     make_rlock.__name__ = make_rlock.__qualname__ = "RLock"
     make_rlock.__module__, make_rlock.__doc__ = "threading", plain.__doc__
