@@ -103,3 +103,15 @@ new ones with twelve workers on four cores and with SIGINT and SIGHUP ignored. N
 | `script/test_order.py`, a queue that is polled very often | **Weaker:** it no longer compared the number of polls, which replay had stopped holding to. That check is back as an expected failure, with a known issue. |
 | `transport/test_scripts.py`, odd responses | It depended on speed: once guesses had begun, a marked call's refusal was rightly hidden for a minute. That one path is now unmarked, and has its own test with no guesses. |
 | `script/test_databases.py`, threads on one connection | Its new form still fails on the code from before its fix. |
+
+# Fourth review: the last edits, and the third reviewer's own
+
+Another model that wrote none of them read these, and ran them on a busy machine. None needed a change.
+
+| Test | Verdict |
+|---|---|
+| `cluster/test_upgrade.py` | As strict. It waits for every title's mark, which is a fixed byte and is written after the run's rows. Run once for each release. |
+| `faults/test_late_nodes.py`, the freeze | It checks the script and its child by their ids, so no brief helper can upset it. It passed ten times. |
+| `faults/test_late_nodes.py`, lost notes | The same stop and kill at the same renames, now that the runner and the script have a group each. Run once. |
+| `script/test_operators_steps.py`, a log's requests | Its old case is unchanged, beside a new one that is expected to fail. Both ran ten times. |
+| New tests in `script/test_databases.py`, `test_last_words.py`, `test_order.py`, `test_sqlite_resume.py`, `test_operators_steps.py` and `client/test_fetching.py` | Only additions. Each had the same outcome ten times. |

@@ -69,12 +69,25 @@ def test_lookups_keep_to_a_sleep_in_a_side_effects_bounded_poll(world):
     [
         "import sqlite3; print(type(sqlite3.connect('a.db')) is sqlite3.Connection)",
         "open('a', 'w').close(); print(type(next(os.scandir('.'))) is os.DirEntry)",
+        "os.mkdir('d'), os.symlink('../a', 'd/l'), open('a', 'w').close()\n"
+        "[link] = os.scandir('d'); os.remove('a'); print(link.is_file())",
         "import traceback; print(len(traceback.extract_stack()))",
         REFUSED,
     ],
 )
 def test_the_runtimes_stand_ins_do_not_show(world, fact):
     world.same("ask('first')\n" + fact)
+
+
+@pytest.mark.skipif(sys.version_info < (3, 12), reason="sqlite3's adapters are not deprecated yet")
+def test_a_deprecation_warning_of_sqlites_names_the_scripts_file(world):
+    world.same("""
+        import datetime, sqlite3, warnings
+        ask("first")
+        with warnings.catch_warnings(record=True, action="always") as heard:
+            sqlite3.connect("a.db").execute("select ?", [datetime.date(2020, 1, 1)])
+        print([one.filename == __file__ for one in heard])
+    """)
 
 
 def test_a_childs_output_is_a_file_if_the_scripts_is(scripts, tmp_path):

@@ -2019,3 +2019,16 @@ def test_a_handler_that_comes_in_a_commit_keeps_its_place_among_other_threads_ca
 )
 def test_what_psycopg_shows_of_its_objects_is_the_same_on_replay(trial, source):
     trial("psycopg", source).resumes()
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="Neither is recorded.")
+@pytest.mark.parametrize(
+    "source",
+    [
+        "with (db := connect()).cursor().copy('copy t from stdin'):\n    print(db.info.transaction_status)\nstop()",
+        "(db := connect()).execute('select 1'), db.cancel(), stop()",
+    ],
+    ids=["the status in a COPY", "a cancel"],
+)
+def test_a_step_that_psycopg_leaves_to_libpq_parks_no_resume(trial, source):
+    trial("psycopg", source).resumes()
