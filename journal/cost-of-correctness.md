@@ -1,7 +1,7 @@
 # What the fixes of 0.3.0 cost
 
-The twelve workloads' speedup fell by 12%, from 5.11x to 4.49x at the median, [at `7139397`](#after-the-last-fixes). No run was wrong.
-An earlier timing, at `6528798`, gave 10%, from 5.03x to 4.53x. It comes first here.
+The twelve workloads' speedup fell by 10%, from 5.09x to 4.56x at the median, [at `dd589ef`](#after-the-last-fixes). No run was wrong.
+Earlier timings, at `6528798` and `7139397`, gave 10% and 12%. They come first here.
 
 ## Method
 
@@ -64,9 +64,9 @@ The medians:
 - majority_vote takes about 1.3 s longer. A wide loop now starts with 48 guesses, and it makes 57 calls. That is a guess at the cause, and was not tested.
 - The other seven lost under 3% each.
 
-## After the last fixes
+## The second timing
 
-The same method, with `7139397` in place of `6528798`. [benchmarks.md](../docs/benchmarks.md#this-release) has each script's runs.
+The same method, with `7139397` in place of `6528798`.
 
 | | `18ea7df` | `7139397` |
 |---|---|---|
@@ -94,6 +94,20 @@ The same method, with `7139397` in place of `6528798`. [benchmarks.md](../docs/b
 - In the third run of `7139397`, the machine's cores waited 2.5 s for their host, against about 0.1 s in the others. That may be why it is the slowest.
 - 0.2.0 itself moved from 5.03x to 5.11x between the two timings, so the step from 10% to 12% may be chance.
 - The machine's CPU time was 8% higher at the median. This time the two ranges do not overlap.
+
+## After the last fixes
+
+The same method, at `dd589ef`. [benchmarks.md](../docs/benchmarks.md#this-release) has each script's runs.
+
+| | `18ea7df` | `dd589ef` |
+|---|---|---|
+| Speedup, geometric mean | 5.09, 5.08, 5.19 | 4.52, 4.59, 4.56 |
+| Share of the ideal | 91%, 91%, 91% | 80%, 81%, 81% |
+| Extra model time | 5.7%, 5.3%, 4.7% | 5.6%, 4.4%, 3.4% |
+| Seconds for the whole set | 122.2, 123.7, 121.0 | 125.5, 125.0, 125.2 |
+| CPU seconds of the machine | 154, 168, 142 | 163, 159, 160 |
+
+The fixes since `7139397` cost nothing that this can see. These scripts use no database driver, so it does not time the fixes to those.
 
 ## What this does not show
 
