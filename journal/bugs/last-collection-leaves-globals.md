@@ -8,3 +8,4 @@
   Python itself loses the file after `import asyncio` or `import openai`. Clearing the cache would run destructors earlier than
   Python does, and show output that Python drops.
 - **Test:** `tests/script/test_destructors.py`, expected to fail.
+- **Cost:** None, as nothing was changed.
