@@ -6,6 +6,9 @@ import time
 
 from lookahead.core.messages import Park
 
+DOUBT = "doubt."
+"""Begins the key of a park that has no step to make again, but only doubts to accept."""
+
 VALUE_IN_A_TOOL = (
     'A value of 0, or such as {"returncode": 1, "stdout": ""}, is the command\'s, and the tool goes on. '
     "Any other is the tool's result, and skips the rest of the tool."
@@ -29,6 +32,8 @@ def remedy(run_id: str, park: Park, options: tuple[str, ...] = ()) -> str:
         words = (flag, "--", run_id) if run_id.startswith("-") else (run_id, flag)
         return f"\n  {join(['lookahead', 'settle', *options, *words])}    # {comment}"
 
+    if park.key.startswith(DOUBT):
+        return "\nIf that is harmless, or you have put it right, run:" + command("--not-done", "Go on.")
     not_done = command("--not-done", "Make it again.")
     if not park.key.startswith(("effect.", "step.", "committed.", "outlasts.")):
         return f"\nTo go on, run:{not_done}"

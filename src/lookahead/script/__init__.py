@@ -2,7 +2,8 @@
 
 A resume runs all of the script's Python again, tools' bodies too. Only what crosses the boundary of the process is
 recorded: what the script is told, so that it can be told again, and what it does, so that this is not done again. If
-replay would do anything else than the run did, the run is parked first.
+replay would do anything else than the run did, the run is parked first. What replay could get wrong
+unseen is not modelled: the live run saves one of its `doubts`, and a resume that finds it parks.
 
 `boot` starts the script, and `runtime` joins the parts. They reach each other only as `interfaces` says.
 

@@ -19,7 +19,7 @@ if TYPE_CHECKING:
     from collections.abc import Sequence
     from typing import Any
 
-VERSION = 3
+VERSION = 4
 NO_VALUE: Any = ...  # For a settlement.
 
 TOOL, HTTP, CROSSING, OUTSIDE = "tool", "http", "crossing", "outside"
@@ -249,6 +249,20 @@ class Spent(NamedTuple):
     key: str
 
 
+class Doubt(NamedTuple):
+    """From here on, a resume cannot be trusted until this is withdrawn or settled. See `script.doubts`."""
+
+    kind: str
+    reason: str
+    line: str = ""
+
+
+class Undoubt(NamedTuple):
+    """The trail's doubt with this number, counting from 1, is withdrawn."""
+
+    number: int
+
+
 class Work(NamedTuple):
     """The value of a heavy, pure call, which the script adopted from a worker. Replay need not compute it."""
 
@@ -281,6 +295,8 @@ _KINDS: dict[int, Any] = {
     19: Files,
     20: Observed,
     21: Withdrawn,
+    22: Doubt,
+    23: Undoubt,
     30: Work,
 }
 _TAGS = {kind: tag for tag, kind in _KINDS.items()}
