@@ -55,6 +55,6 @@ def model_shelve(shelve: Any) -> None:
 
     shelve.DbfilenameShelf.__init__ = open_
     kind.__getitem__, kind.__iter__, kind.__contains__ = get_item, keys, lambda *both: bool(contains(*both))
-    kind.get = lambda shelf, key, default=None: shelf[key] if key in shelf else default  # noqa: SIM401
+    kind.get = lambda shelf, key, default=None: shelf[key] if key in shelf else default
     kind.close = kind.sync = lambda shelf: None
     heap.stores[kind.__setitem__], members.tests[shelve.DbfilenameShelf] = _store, contains
