@@ -48,7 +48,7 @@ class Proposals:
             waste, passed_over = self.wastes[quota], list[Occurrence]()
             while waiting and not (self.muted or waste.is_full()) and len(passed_over) < _MOST_PASSED_OVER:
                 waiting.discard(call := waiting.best())
-                if waste.allows(call.odds, call.estimate):
+                if waste.allows(call.odds, call.order):
                     call.launch()
                 else:
                     passed_over.append(call)

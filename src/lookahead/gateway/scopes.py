@@ -1,4 +1,4 @@
-"""Which key and route a request has, since a provider may limit each apart from the others."""
+"""Which key, model and route a request has, since a provider may limit each apart from the others."""
 
 from __future__ import annotations
 
@@ -8,18 +8,20 @@ from lookahead.core.messages import Request
 from lookahead.quota.congestion import Scope
 
 _KEY_HEADERS = ("authorization", "api-key", "x-api-key", "x-goog-api-key", "private-token", "x-auth-token")
+_KEY_PARAMETERS = ("key=", "api_key=", "apikey=", "access_token=")
 _SIGNED = "AWS4-"  # Only the start of such a header stays the same.
 
 
-def scope_of(request: Request | None, is_declared: bool) -> Scope:
-    """The calls of a declared quota share one limit, whatever their keys."""
+def scope_of(request: Request | None, model: str) -> Scope:
+    """`model` is empty unless the request asks one."""
     if request is None:
         return Scope()
-    keys = (value for name, value in request.headers if name.lower() in _KEY_HEADERS)
+    path, _, query = request.url.partition("?")
+    keys = [value for name, value in request.headers if name.lower() in _KEY_HEADERS]
+    keys += [parameter for parameter in query.split("&") if parameter.lower().startswith(_KEY_PARAMETERS)]
     key = " ".join(sorted(value.partition("/")[0] if value.startswith(_SIGNED) else value for value in keys))
-    steps = request.url.partition("?")[0].split("/")[3:]
-    route = "/".join([request.method, *(step for step in steps if not any(map(str.isdigit, step)))])
-    return Scope(0 if is_declared else _short_hash(key), _short_hash(route))
+    route = "/".join([request.method, *(step for step in path.split("/")[3:] if not any(map(str.isdigit, step)))])
+    return Scope(_short_hash(f"{key} {model}"), _short_hash("" if model else route))
 
 
 def _short_hash(text: str) -> int:

@@ -1,0 +1,35 @@
+"""The prefixes of a prompt that a provider may have in its cache.
+
+A provider reads the tools first, then the system prompt, then the conversation, in whatever order the body has them.
+"""
+
+from __future__ import annotations
+
+import json
+import re
+
+from lookahead.dialects import _fields
+
+SHORTEST_PREFIX = 4096  # Bytes. That is about the 1,024 tokens at which caches begin.
+
+_PARTS = (
+    *("tools", "functions", "toolConfig"),
+    *("system", "instructions", "systemInstruction", "system_instruction"),
+    *("messages", "contents", "input", "prompt"),
+)
+_ASKS_FOR_CACHE = re.compile(rb'"(?:cache_control|cachePoint|prompt_cache_(?:key|options|retention))"\s*:')
+
+
+def prefixes_in(body: bytes, cache: int) -> tuple[int, ...]:
+    """Hash the first 4 KB of the prompt, its first 8 KB, and so on. `cache` tells whose cache they would be in."""
+    fields = _fields(body) if len(body) > SHORTEST_PREFIX else None
+    text = json.dumps([fields[name] for name in _PARTS if name in fields]) if fields else ""
+    hashes, start, end = [cache], 0, SHORTEST_PREFIX
+    while end <= len(text):
+        hashes.append(hash((hashes[-1], text[start:end])))
+        start, end = end, 2 * end
+    return tuple(hashes[1:])
+
+
+def asks_for_cache(body: bytes) -> bool:
+    return _ASKS_FOR_CACHE.search(body) is not None
