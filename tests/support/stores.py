@@ -3,6 +3,7 @@
 from contextlib import asynccontextmanager
 
 from lookahead.core.machine import Process
+from lookahead.core.sealing import Seal
 from lookahead.store.members import Members, Report
 from lookahead.store.postgres import PostgresStore
 from lookahead.store.queue import Queue
@@ -16,7 +17,7 @@ async def joined(conninfo, boot="a", key=b"k" * 32):
     store = PostgresStore(conninfo, boot, key)
     try:
         await store.open()
-        store.queue, store.members = Queue(store.primary, boot, key, store.cipher), Members(store.primary, boot)
+        store.queue, store.members = Queue(store.primary, boot, Seal(key), store.cipher), Members(store.primary, boot)
         await store.members.beat(REPORT, {}, False)
         await store.put_bundle(JOB.bundle, b"folder")
         yield store

@@ -248,6 +248,19 @@ def restore(file: Path, folder: Path, replace: bool) -> None:
     restore(load(folder), file, replace)
 
 
+@cluster.command("rotate-secret")
+@_folder
+def rotate_secret(folder: Path) -> None:
+    """Replace the secret, and restart this machine's nodes. Stored runs and backups stay readable."""
+    from lookahead.cluster.rotation import rotate_secret
+
+    with _start_errors():
+        elsewhere = rotate_secret(config := load(folder))
+    click.echo(f"{config.path} has a new secret. Give the file to everyone who submits runs.")
+    if elsewhere:
+        click.echo(f"Copy it to every machine, and then start or restart: {', '.join(elsewhere)}")
+
+
 @cluster.command()
 @_folder
 def certificate(folder: Path) -> None:

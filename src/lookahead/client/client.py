@@ -17,6 +17,7 @@ from lookahead.core.api import Conflict
 from lookahead.core.errors import UsageError
 from lookahead.core.kept import File, Tally, read_index
 from lookahead.core.messages import Output
+from lookahead.core.parking import LOST_RECORD
 from lookahead.core.settings import state_folder
 from lookahead.script.options import settings_for
 from lookahead.store.base import Kind, Run
@@ -53,7 +54,8 @@ class Client:
 
     def pack(self, script: Path) -> Shipment:
         """Read a script's folder now, to submit it many times. The cluster's own files are left out."""
-        return folder.pack(script, self._private(), self.config.key("folder names")[:16] if self.config else b"")
+        salt = self.config.data_keys("folder names")[0][:16] if self.config else b""
+        return folder.pack(script, self._private(), salt)
 
     def _private(self) -> Sequence[str]:
         private = [state_folder()]
@@ -245,7 +247,7 @@ class Client:
         run = self.show(run_id)
         if run.state == "finished":
             raise Conflict(f"run {run_id} has finished: see its output with `lookahead logs`, or use a new run id")
-        if run.state == "parked" and _unknown_call(run):
+        if run.state == "parked" and _unknown_call(run) not in (None, LOST_RECORD):  # The store keeps that one parked.
             raise Conflict(f"run {run_id} is parked on a call whose outcome is unknown: use `lookahead settle`")
         if run.state not in ACTIVE:
             self._backend.resume(run, None)

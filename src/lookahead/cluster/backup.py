@@ -105,7 +105,7 @@ def backup(config: Config, path: Path) -> None:
                     break
             else:
                 _dump(config, last, file)
-            trailer = _digest(file, file.seek(0, os.SEEK_END)) + config.key("backup check") + _MARK
+            trailer = _digest(file, file.seek(0, os.SEEK_END)) + config.data_keys("backup check")[-1] + _MARK
             while trailer:
                 trailer = trailer[file.write(trailer) :]
     except OSError as error:
@@ -210,7 +210,7 @@ def _check_trailer(config: Config, path: Path, file: FileIO) -> bool:
         return False
     if trailer[:32] != _digest(file, length):
         raise _not_whole(path, "its checksum is wrong")
-    if trailer[32:64] != config.key("backup check"):
+    if trailer[32:64] not in config.data_keys("backup check"):
         raise UsageError(
             f"{path} was taken under another secret, so nothing was changed: use the cluster.toml that belongs to it"
         )

@@ -16,6 +16,7 @@ from typing import Any
 
 import tomlkit
 
+from lookahead.core import data_keys, disk
 from lookahead.core.config import FILE_NAME, KEPT_OUT_OF_GIT, PORTS, REPLICAS, VERSION, Config, Quota, load, parse
 from lookahead.core.errors import UsageError
 
@@ -85,6 +86,31 @@ def set_quotas(config: Config, quotas: Mapping[str, Quota]) -> Config:
     return load(config.path)
 
 
+def stage_secret(config: Config) -> Config:
+    """Save a new secret and the keys that it wraps beside cluster.toml, and return the settings with them.
+
+    They are on the disk before anything depends on them. If a rotation was cut short, its secret is used again.
+    """
+    staged = _staged_file(config)
+    if not staged.exists():
+        secret = secrets.token_hex(32)
+        _write(tomlkit.dumps({"secret": secret, "keys": data_keys.rotate(config, secret)}), staged)
+    values = tomlkit.parse(staged.read_text()).unwrap()
+    return config._replace(secret=values["secret"], keys=tuple(values["keys"]))
+
+
+def adopt_secret(config: Config) -> Config:
+    """Write the secret and keys that `stage_secret` returned into cluster.toml."""
+    with _editing(config) as document:
+        document.update(secret=config.secret, keys=tomlkit.item(list(config.keys)).multiline(True))
+    _staged_file(config).unlink()
+    return load(config.path)
+
+
+def _staged_file(config: Config) -> Path:
+    return Path(f"{os.path.realpath(config.path)}.next")
+
+
 def _set_quotas(document: Any, quotas: Mapping[str, Quota]) -> None:
     for name, quota in quotas.items():
         group = document.setdefault("quotas", tomlkit.table(is_super_table=True))
@@ -119,14 +145,20 @@ def locked(folder: Path) -> Iterator[None]:
 
 def _save(document: Any, path: Path) -> None:
     parse(document.unwrap(), str(path))
+    _write(tomlkit.dumps(document), path)
+
+
+def _write(text: str, path: Path) -> None:
+    """Replace a file whole, so that it survives a power loss. Only its owner can read it."""
     with tempfile.NamedTemporaryFile("w", encoding="utf-8", dir=path.parent, delete=False) as file:  # Mode 0600.
-        file.write(tomlkit.dumps(document))
+        file.write(text)
         file.flush()
         with suppress(FileNotFoundError, PermissionError):  # Root may be editing the file of the nodes' user.
             before = path.stat()
             os.fchown(file.fileno(), before.st_uid, before.st_gid)
         os.fsync(file.fileno())
     os.replace(file.name, path)
+    disk.sync(path.parent)
 
 
 def _free_ports(folder: Path) -> Iterator[int]:

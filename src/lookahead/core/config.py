@@ -17,13 +17,14 @@ if TYPE_CHECKING:
 
 VERSION = 1
 FILE_NAME = "cluster.toml"
-KEPT_OUT_OF_GIT = f"/.gitignore\n/{FILE_NAME}\n/data/\n/logs/\n/run/\n"  # In a folder made for a cluster.
+KEPT_OUT_OF_GIT = f"/.gitignore\n/{FILE_NAME}*\n/data/\n/logs/\n/run/\n"  # In a folder made for a cluster.
 REPLICAS = 3
 PORTS = {
     "gateway": ("api", "channel"),
     "runner": (),
     "store": ("sql", "patroni", "gate"),
     "etcd": ("client", "peer", "gate"),
+    "archive": ("gate",),
 }
 """The roles, and the ports that each listens on."""
 
@@ -57,6 +58,7 @@ class Config(NamedTuple):
     keep_runs_seconds: float = 7 * 24 * 3600.0
     longest_call_seconds: float = 30.0  # How long a dead gateway's calls may go on at their server.
     postgres: str | None = None  # The connection string of an existing PostgreSQL, in place of store nodes.
+    keys: tuple[str, ...] = ()  # The data keys, wrapped by the secret: see `core.data_keys`.
 
     def __repr__(self) -> str:
         return f"<Config {self.path}>"
@@ -75,10 +77,21 @@ class Config(NamedTuple):
         raise UsageError(f"{self.path} has no node {name!r}{_suggestion(name, [node.name for node in self.nodes])}")
 
     def key(self, purpose: str) -> bytes:
-        """32 bytes derived from the secret, which tell nothing of it or of another purpose's key."""
+        """32 bytes derived from the secret, which tell nothing of it or of another purpose's key.
+
+        They change when the secret is rotated, so whatever is stored needs `data_keys` instead.
+        """
         import hmac
 
         return hmac.digest(self.secret.encode(), purpose.encode(), "sha256")
+
+    def data_keys(self, purpose: str) -> list[bytes]:
+        """32 bytes derived from each data key, oldest first. A rotation adds one, and changes none."""
+        import hmac
+
+        from lookahead.core.data_keys import unwrap
+
+        return [hmac.digest(key, purpose.encode(), "sha256") for key in unwrap(self)]
 
     def api_url(self, gateway: Node) -> str:
         return f"{'https' if self.tls else 'http'}://{gateway.address('api')}"
@@ -149,10 +162,15 @@ def parse(document: dict[str, Any], path: str) -> Config:
     version = top.need("version", int)
     if version != VERSION:
         top.fail(f"version is {version}, but this lookahead reads version {VERSION}: install the cluster's release")
-    top.allow("version", "secret", "tls", "keep_runs_hours", "longest_call_seconds", "postgres", "quotas", "nodes")
+    top.allow(
+        "version", "secret", "keys", "tls", "keep_runs_hours", "longest_call_seconds", "postgres", "quotas", "nodes"
+    )
     secret = top.need("secret", str)
     if not re.fullmatch(r"[!-~]{20,}", secret):
         top.fail("secret must be 20 or more ASCII characters with no spaces: `openssl rand -hex 32` makes one")
+    keys = top.get("keys", list) or []
+    if not all(type(key) is str and re.fullmatch(r"([0-9a-f]{2})+", key) for key in keys):
+        top.fail("keys is not as `lookahead cluster rotate-secret` wrote it: copy the file from another machine")
     nodes = tuple(_node(name, table) for name, table in top.tables("nodes"))
     config = Config(path, secret, nodes, {name: _quota(table) for name, table in top.tables("quotas")})
     tls = top.get("tls", bool)
@@ -162,6 +180,7 @@ def parse(document: dict[str, Any], path: str) -> Config:
         keep_runs_seconds=hours * 3600.0 if hours else config.keep_runs_seconds,
         longest_call_seconds=top.positive("longest_call_seconds", float) or config.longest_call_seconds,
         postgres=top.get("postgres", str),
+        keys=tuple(keys),
     )
     _check_layout(config, top)
     return config
@@ -201,11 +220,11 @@ def _node(name: str, table: _Table) -> Node:
 def _check_layout(config: Config, top: _Table) -> None:
     if not config.of_role("gateway"):
         top.fail('no node has role = "gateway": add one')
-    for role in ("store", "etcd"):
+    for role in ("store", "etcd", "archive"):
         count = len(config.of_role(role))
         if config.postgres is not None and count:
             top.fail(f"postgres names an existing database, so remove the {role} nodes, or remove postgres")
-        if config.postgres is None and count != REPLICAS:
+        if config.postgres is None and role != "archive" and count != REPLICAS:
             top.fail(f"there are {count} {role} nodes: list {REPLICAS}, or set postgres to an existing database")
     owners: dict[str, str] = {}
     for node in config.nodes:
@@ -220,7 +239,14 @@ def _suggestion(word: str, choices: list[str]) -> str:
     return f": did you mean {meant}?" if meant else f": use one of {', '.join(choices[:20])}"
 
 
-_KINDS = {int: "a whole number", float: "a number", str: "text in quotes", bool: "true or false", dict: "a [table]"}
+_KINDS = {
+    int: "a whole number",
+    float: "a number",
+    str: "text in quotes",
+    bool: "true or false",
+    list: "a list in brackets",
+    dict: "a [table]",
+}
 
 
 class _Table:

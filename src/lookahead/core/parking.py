@@ -9,6 +9,9 @@ from lookahead.core.messages import Park
 DOUBT = "doubt."
 """Begins the key of a park that has no step to make again, but only doubts to accept."""
 
+LOST_RECORD = f"{DOUBT}store"
+"""The key of a run that may have gone further than its record, since the cluster's store has gone back in time."""
+
 VALUE_IN_A_TOOL = (
     'A value of 0, or such as {"returncode": 1, "stdout": ""}, is the command\'s, and the tool goes on. '
     "Any other is the tool's result, and skips the rest of the tool."

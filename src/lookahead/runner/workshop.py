@@ -53,8 +53,8 @@ class _Ready(NamedTuple):
 
 class Workshop:
     def __init__(self, config: Config, node: Node) -> None:
-        data, self.folders = Path(node.data), Folders(config.key("folder paths"))
-        self.seal = Seal(config.key("folders"))
+        data, self.folders = Path(node.data), Folders(config.data_keys("folder paths")[0])
+        self.seal = Seal(*config.data_keys("folders"))
         self._hidden = hiding.secret_places(config, node)
         self._bundles = data / "bundles"
         self.branch_counts = data / "branches"

@@ -22,9 +22,9 @@ UNREADABLE = Ending(1, None, {"error": f"its ending was {_ANOTHER_SECRET}"})
 
 
 class Cipher:
-    def __init__(self, key: bytes | None = None) -> None:
-        self._seal = Seal(key) if key else None
-        self._words_key = hmac.digest(key or b"", b"words", "sha256")
+    def __init__(self, *keys: bytes) -> None:
+        self._seal = Seal(*keys) if keys else None
+        self._words_keys = [hmac.digest(key, b"words", "sha256") for key in keys or [b""]]
         self.is_on = False  # Until then it only reads, since gateways of 0.2.0 could not.
 
     def close_row(self, run: str, row: Row) -> Row:
@@ -72,10 +72,14 @@ class Cipher:
         script, args = self.unpack(run, stored, ("(encrypted)", ()))
         return script, args
 
-    def blind(self, word: str) -> str:
-        """A keyed hash of each of a word's beginnings, in a row. So the result begins with that for any of them."""
-        beginnings = (word[:end].encode() for end in range(1, len(word) + 1))
-        return urlsafe_b64encode(b"".join(hmac.digest(self._words_key, it, "sha256")[:6] for it in beginnings)).decode()
+    def blind(self, word: str) -> list[str]:
+        """Hide a word under each key, oldest first.
+
+        A form is a keyed hash of each of the word's beginnings, in a row. So it begins with the form of any of them.
+        """
+        beginnings = [word[:end].encode() for end in range(1, len(word) + 1)]
+        hashes = (b"".join(hmac.digest(key, it, "sha256")[:6] for it in beginnings) for key in self._words_keys)
+        return [urlsafe_b64encode(form).decode() for form in hashes]
 
 
 def _mark(row: Row) -> bytes:

@@ -51,8 +51,8 @@ _FINISH = f"""
 
 
 class OldRuns:
-    def __init__(self, store: PostgresStore, environment_key: bytes) -> None:
-        self._store, self._cipher, self._environments = store, store.cipher, Seal(environment_key)
+    def __init__(self, store: PostgresStore, *environment_keys: bytes) -> None:
+        self._store, self._cipher, self._environments = store, store.cipher, Seal(*environment_keys)
         self._lane = Lane(store.primary)
 
     async def encrypt(self, is_due: Callable[[], bool]) -> None:

@@ -104,9 +104,9 @@ def _allows_more(job: Job, before: Job, limit: str | None) -> bool:
 class Queue:
     """One gateway's side. A statement may run twice, so a claim can be made and its answer lost: see `owned`."""
 
-    def __init__(self, primary: Primary, boot: str, key: bytes, cipher: Cipher) -> None:
+    def __init__(self, primary: Primary, boot: str, environments: Seal, cipher: Cipher) -> None:
         self._lane, self._submits = Lane(primary, 2), Lane(primary, 4)  # A flood of submits holds up no takeover.
-        self._boot, self._seal, self._cipher = boot, Seal(key), cipher
+        self._boot, self._seal, self._cipher = boot, environments, cipher
         self.waited = 0.0  # Seconds that the runs which this gateway has claimed had spent in the queue.
         self.before_submit: Callable[[], Awaitable[None]] | None = None
         self.on_submitted: Callable[[str, int], None] = lambda run, base: None

@@ -51,9 +51,9 @@ def words_of(run: str, script: str, args: Sequence[str], submitter: str, cipher:
 
 
 def _forms(field: str, word: str, cipher: Cipher) -> list[str]:
-    """In clear, after the number of its field. An argument may be a secret, so it also has a form that hides it."""
+    """In clear, after the number of its field. An argument may be a secret, so it also has forms that hide it."""
     clear = f"{FIELDS.index(field)}{word}"
-    return [clear, f"{len(FIELDS)}{cipher.blind(word)}"] if field == "argument" else [clear]
+    return [clear, *(f"{len(FIELDS)}{form}" for form in cipher.blind(word))] if field == "argument" else [clear]
 
 
 def _wanted(query: Query, cipher: Cipher) -> str:
