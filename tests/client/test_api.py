@@ -30,7 +30,7 @@ def post(cluster, operation, body=b"", **headers):
     loaded = config.load(cluster.config)
     gateway = loaded.of_role("gateway")[0]
     with closing(http.client.HTTPConnection(gateway.host, gateway.ports["api"], timeout=60)) as connection:
-        connection.request("POST", f"/api/v2/{operation}", body, {"Authorization": f"Bearer {loaded.secret}"} | headers)
+        connection.request("POST", f"/api/v4/{operation}", body, {"Authorization": f"Bearer {loaded.secret}"} | headers)
         return connection.getresponse().status
 
 
@@ -90,11 +90,11 @@ async def test_a_waiting_gateway_pulses_while_it_is_ready_and_a_flood_is_refused
         monkeypatch.setattr(api, name, value)
     app = api.make_app(desk := Stalled(), config.Config("", "secret", (), {}))
     async with TestClient(TestServer(app, host="127.0.0.1"), headers={"Authorization": "Bearer secret"}) as client:
-        responses = [await client.post("/api/v2/run", data=wire.pack(("r",))) for _ in range(3)]
+        responses = [await client.post("/api/v4/run", data=wire.pack(("r",))) for _ in range(3)]
         assert [response.status for response in responses] == [200, 200, 429]
         assert await responses[0].content.readexactly(3) == wire.pack(None) * 3
         desk.ready = False
-        silent = await client.post("/api/v2/follow", data=wire.pack(("r", (0, 0))))
+        silent = await client.post("/api/v4/follow", data=wire.pack(("r", (0, 0))))
         with pytest.raises(TimeoutError):
             await asyncio.wait_for(silent.content.readany(), 0.2)
         for response in (*responses, silent):

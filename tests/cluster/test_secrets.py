@@ -39,7 +39,7 @@ PATHS = [
     "/metrics",
     "/healthz",
     "/readyz",
-    "/api/v2/runs",
+    "/api/v4/runs",
 ]
 
 

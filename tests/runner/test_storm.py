@@ -12,7 +12,7 @@ from support.stand_in_gateway import SECRET, StandInGateway
 from support.virtual import run_virtually
 from support.waiting import until
 
-from lookahead.core import channel
+from lookahead.core import channel, wire
 from lookahead.core.config import Config, Node
 from lookahead.core.machine import Process
 from lookahead.core.nodes import LOST_SECONDS, Hello
@@ -174,8 +174,8 @@ def test_a_runner_that_hangs_up_is_waited_for_unless_it_is_known_dead(case, outc
 
 async def test_a_record_goes_to_no_runner_that_is_too_old_to_read_it():
     (fleet, (old, new)), steps = _fleet_with("old", "new"), Steps()
-    steps.add([trail.encode(trail.Attempt(3))])
-    old.protocol, new.protocol = 2, 3
+    steps.add([trail.encode(trail.Attempt(trail.VERSION))])
+    old.protocol, new.protocol = wire.OLDEST_PROTOCOL, wire.PROTOCOL
     for runner in fleet.runners:
         runner.elsewhere = 0
     assert fleet.choose("new", protocol=steps.protocol).name == "new"

@@ -23,8 +23,8 @@ if TYPE_CHECKING:
     _R = TypeVar("_R", bound=type)
     _T = TypeVar("_T", bound=tuple[Any, ...])
 
-PROTOCOL = 3
-OLDEST_PROTOCOL = 2
+PROTOCOL = 4
+OLDEST_PROTOCOL = 3
 
 _TAG = b""
 _RECORDS: dict[str, Any] = {}

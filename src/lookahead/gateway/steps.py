@@ -4,6 +4,7 @@ from __future__ import annotations
 
 from collections.abc import Iterable
 
+from lookahead.core import wire
 from lookahead.script.journal import trail
 
 
@@ -22,8 +23,8 @@ class Steps:
 
     @property
     def protocol(self) -> int:
-        """The least that a runner must speak to replay it. Format 3 came with protocol 3."""
-        return 3 if self.version >= 3 else 0
+        """The least that a runner must speak to replay it. Format 4 came with protocol 4."""
+        return self.version if self.version > wire.OLDEST_PROTOCOL else 0
 
     def add(self, entries: Iterable[bytes]) -> None:
         for entry in entries:
