@@ -21,6 +21,8 @@ def is_ours(value):
         return value.__globals__.get("__name__", "").startswith("lookahead.")
     if kind in (classmethod, staticmethod, types.MethodType):
         return is_ours(value.__func__)
+    if kind is types.BuiltinFunctionType:
+        return type(value.__self__).__module__ == "lookahead.core.built_ins"
     if kind is property or kind is functools.partial:
         return is_ours(value.fget if kind is property else value.func)
     if issubclass(kind, type):

@@ -45,6 +45,16 @@ def function(symbol: str) -> Any:
     return _Function(address_of(symbol))
 
 
+class _Text(_native._SimpleCData):  # type: ignore[misc]
+    _type_ = "z"  # It takes bytes or an address.
+
+
+def method_definition(name: str, address: int, flags: int, doc: str) -> Any:
+    """A `PyMethodDef`. It is never freed, since a built-in may be called until the interpreter's very end."""
+    fields: Any = _Text * 4  # type: ignore[operator]
+    return _native.Py_INCREF(fields(name.encode(), address, flags, doc.encode()))
+
+
 class _Int(_native._SimpleCData):  # type: ignore[misc]
     _type_ = "i"
 

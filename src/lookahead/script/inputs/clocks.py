@@ -15,6 +15,7 @@ import time
 from functools import partial
 from itertools import repeat, starmap
 
+from lookahead.core.built_ins import target_of
 from lookahead.core.threads import RLock, get_ident
 from lookahead.script.inputs import calendar_functions
 from lookahead.script.inputs.hooks import RUNTIME, SCRIPT, package_of
@@ -28,7 +29,6 @@ if TYPE_CHECKING:
     from typing import Any, ClassVar, NoReturn
 
     from lookahead.script.inputs.hooks import Recorder
-    from lookahead.script.patches import StandIn
 
 # These wait on the operating system until a deadline, so they need the machine's own clock.
 _WAITERS = frozenset({
@@ -79,7 +79,7 @@ class _Clock:
         self._name, self._recorder, self._steady = name, recorder, steady
         self._real: Callable[[], int] = getattr(time, f"{source}_ns")
         self.thread: int | None = get_ident()  # The one whose readings are all recorded.
-        self.stand_ins: list[StandIn] = []  # Those that are yet to pass their caller's globals.
+        self.stand_ins: list[Any] = []  # Those that are yet to pass their caller's globals.
         self._offset = 0  # From this machine's clock to the run's.
         self._callers: dict[int, tuple[_Series | None, CodeType]] = {}  # By address: a code's own hash reads it all.
         self._script = _Series(f"clock.{name}")
@@ -203,8 +203,8 @@ class _Clock:
     def _pass_globals(self) -> None:
         """Called from C, `globals` gives the caller's, for a quarter of what `sys._getframe` costs when audited."""
         while self.stand_ins:
-            stand_in = self.stand_ins.pop()
-            stand_in.call_through(map(stand_in.__func__, starmap(globals, repeat(()))).__next__)
+            target = target_of(self.stand_ins.pop())
+            target.__call__ = map(target.__call__, starmap(globals, repeat(()))).__next__
 
     def _find_series(self, depth: int) -> _Series | None:
         try:
