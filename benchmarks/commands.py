@@ -44,7 +44,7 @@ COPIES = f"""
     INSERT INTO runs (id, ticket, title, job, env, bundle, state, epoch, ending, submitted, ended)
     SELECT id || n, ticket, '\\x{pack(("small.py", ())).hex()}', job, env, bundle, state, epoch,
         '\\x{pack(Ending(0, None, {})).hex()}', submitted, ended
-    FROM runs, generate_series(1, {RUNS}) n WHERE id = 'small' ON CONFLICT DO NOTHING
+    FROM runs, generate_series(1, %s) n WHERE id = 'small' ON CONFLICT DO NOTHING
 """
 
 
@@ -61,15 +61,15 @@ def report(name, work):
     print(f"{name:40} {statistics.median(times):6.2f} s ({min(times):.2f} to {max(times):.2f})", flush=True)
 
 
-def add_runs(config):
+def add_runs(config, count):
     if config:
         import psycopg
 
         with psycopg.connect(config.conninfo(), target_session_attrs="read-write") as store:
             store.execute("SET search_path = lookahead")
-            store.execute(COPIES)
+            store.execute(COPIES, [count])
         return
-    for number in range(RUNS):
+    for number in range(count):
         with closing(SqliteStore(f"run{number}")) as store:
             store._db.execute("PRAGMA synchronous = OFF")
             batch = Batch(f"run{number}", store.begin("script.py", ()), (), ending=Ending(0, None, {}))
@@ -87,6 +87,7 @@ def main():
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("cluster", nargs="?")
     parser.add_argument("--keep", metavar="FOLDER", help="Keep the local runs here, and reuse them.")
+    parser.add_argument("--size", type=float, default=1.0, help="Multiplies the sizes of the large inputs.")
     options = parser.parse_args()
     with tempfile.TemporaryDirectory() as scratch, Simulator(scale=0.01) as sim:
         folder = Path(options.keep or scratch)
@@ -107,9 +108,9 @@ def main():
         if not (folder / "made").exists():
             make("small", 4, 100_000)
             command("list")
-            make("calls", CALLS, 0)
-            make("log", 0, LOG_BYTES)
-            add_runs(client.config)
+            make("calls", round(CALLS * options.size), 0)
+            make("log", 0, round(LOG_BYTES * options.size))
+            add_runs(client.config, round(RUNS * options.size))
             (folder / "made").touch()
         for options_ in ("", " --state parked", " --limit 10000", " --limit 10000 --json"):
             command("list" + options_)

@@ -1,4 +1,4 @@
-"""What recording adds to a driver's call, in ms: `python benchmarks/drivers.py`. It needs the `test` extra."""
+"""What recording adds to a driver's call, in ms: `python benchmarks/drivers.py [REPEATS]`, with the `test` extra."""
 
 import json
 import os
@@ -41,7 +41,7 @@ with tempfile.TemporaryDirectory() as folder, database.serving("127.0.0.1") as d
     env = os.environ | {"DSN": dsn, "PORT": str(cache.port), "LOOKAHEAD_STATE": f"{folder}/state"}
     ways = {"python": [], "lookahead": ["-m", "lookahead", "run"]}
     runs = {way: [] for way in ways}
-    for _ in range(5):
+    for _ in range(int(sys.argv[1]) if sys.argv[1:] else 5):
         for way, command in ways.items():
             runs[way].append(json.loads(subprocess.check_output([sys.executable, *command, script], env=env)))
     for case in runs["python"][0]:

@@ -36,10 +36,16 @@ from lookahead.core import wire
 from lookahead.core.api import PREFIX
 from lookahead.core.machine import allow_most_files
 from lookahead.core.messages import Output, Trail
+from lookahead.script.journal import trail
 from lookahead.store.base import Kind
 
 LINE = b"x" * 59 + b"\n"
 PROCESSES = multiprocessing.get_context("spawn")
+
+
+def entry_of(size):
+    """An entry of a trail, of about so many bytes."""
+    return trail.encode(trail.Input(0, -1, "", bytes(size)))
 
 
 def serve(port, options):
@@ -106,11 +112,11 @@ class Driver:
         options = self._options
         for step in range(options.steps) if options.steps else count():
             began = time.monotonic()
-            attempt.send(Trail(2 * step, (bytes(150 * options.width),), False))
+            attempt.send(Trail(2 * step, (entry_of(150 * options.width),), False))
             for answer in [attempt.ask(self._url, f"{os.urandom(16).hex()}.0.0.0") for _ in range(options.width)]:
                 await answer
                 self._overheads.append(time.monotonic() - began - options.latency)
-            attempt.send(Trail(2 * step + 1, (bytes(50 * options.width),), False))
+            attempt.send(Trail(2 * step + 1, (entry_of(50 * options.width),), False))
             attempt.send(Output(1, step * len(LINE), LINE))
         attempt.finish()
 
@@ -126,6 +132,8 @@ def drive(pipe, *args):
 
 
 def spread(seconds):
+    if len(seconds) < 2:
+        return "too few to tell"
     cuts = statistics.quantiles(seconds, n=100, method="inclusive")
     return f"p50 {1000 * cuts[49]:.1f} ms, p99 {1000 * cuts[98]:.1f} ms"
 
@@ -198,7 +206,12 @@ def measure(options, rig, stores):
             runs += uvloop.run(submit_all(options, rig, round(options.arrivals * options.seconds)))
         else:
             time.sleep(options.seconds)
-        overheads, ended = order("overheads"), time.time()
+        overheads, deadline = order("overheads"), time.monotonic() + 120
+        while not overheads:
+            assert time.monotonic() < deadline, "no call was answered"
+            time.sleep(0.1)
+            overheads = order("overheads")
+        ended = time.time()
         rate = len(overheads) / (ended - began)
         print(f"{rate:,.0f} saved results a second; time added to a call: {spread(overheads)}")
         for role, processes in roles.items():

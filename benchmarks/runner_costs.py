@@ -1,6 +1,6 @@
 """What a script on the openai SDK costs a runner: time to its first call, memory while it waits, and CPU.
 
-python benchmarks/runner_costs.py DIR/cluster.toml        # an idle cluster on this machine
+python benchmarks/runner_costs.py DIR/cluster.toml [SCRIPTS]        # an idle cluster on this machine
 
 Each script imports the SDK under an `if`, makes one slow call, and then 30 quick ones that can overlap.
 """
@@ -46,24 +46,24 @@ def load(client, shipment, url, count, **options):
     return [float(said.split()[0]) - began for (_, said), began in results.items()]
 
 
-def main():
-    client = Client(sys.argv[1])
+def main(path, count=LIVE):
+    client, live = Client(path), int(count)
     with tempfile.TemporaryDirectory() as folder:
         (script := Path(folder, "script.py")).write_text(SCRIPT)
         shipment = client.pack(script)
     with Simulator(latency={"ask": 0.05}) as quick, Simulator(latency={"ask": 6.0}) as slow:
         for _ in range(2):
-            load(client, shipment, quick.url, 8)
+            load(client, shipment, quick.url, min(8, live))
         for name, url, sequential in (("--sequential", quick.url, True), ("lookahead", slow.url, False)):
             with Sampler(client.config) as sampler:
-                waits = sorted(load(client, shipment, url, LIVE, sequential=sequential))
+                waits = sorted(load(client, shipment, url, live, sequential=sequential))
             uses = [sample.roles["runner"] for sample in sampler.samples]
-            memory = (max(use.megabytes for use in uses) - uses[0].megabytes) / LIVE
+            memory = (max(use.megabytes for use in uses) - uses[0].megabytes) / live
             print(
                 f"{name}: first call after {statistics.median(waits):.3f} s, at worst {waits[-1]:.3f} s; "
-                f"{uses[-1].cpu / LIVE:.2f} s of CPU a script" + ("" if sequential else f"; {memory:.1f} MB while live")
+                f"{uses[-1].cpu / live:.2f} s of CPU a script" + ("" if sequential else f"; {memory:.1f} MB while live")
             )
 
 
 if __name__ == "__main__":
-    main()
+    main(*sys.argv[1:])

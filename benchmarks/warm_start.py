@@ -1,6 +1,6 @@
 """Time from submit to a script's first line of work, and its private memory, with and without warm libraries.
 
-python benchmarks/warm_start.py DIR/cluster.toml        # a cluster on this machine, with one runner
+python benchmarks/warm_start.py DIR/cluster.toml [REPEATS]        # a cluster on this machine, with one runner
 """
 
 import statistics
@@ -29,18 +29,18 @@ print(ready, private / 1024, time.time())
 """
 
 
-def measure(run, script):
+def measure(run, script, repeats):
     """The first time until ready, then the medians of that, of private MiB, and of the time that ending takes."""
     rows = []
-    for _ in range(1 + REPEATS):
+    for _ in range(1 + repeats):
         began = time.time()
         ready, private, last = map(float, run(script).split())
         rows.append(((ready - began) * 1000, private, (time.time() - last) * 1000))
     return rows[0][0], *(statistics.median(column) for column in zip(*rows[1:], strict=True))
 
 
-def main():
-    client = Client(sys.argv[1])
+def main(path, repeats=REPEATS):
+    client = Client(path)
 
     def plain(script):
         return subprocess.check_output([sys.executable, script])
@@ -60,9 +60,9 @@ def main():
             with tempfile.TemporaryDirectory() as folder:
                 script = Path(folder, "script.py")
                 script.write_text(SCRIPT.format(imports=imports, use=use, extra=extra))
-                first, ready, private, ending = measure(run, script)
+                first, ready, private, ending = measure(run, script, int(repeats))
             print(f"{library:8} {how:28} {first:8.0f} {ready:9.0f} {private:12.1f} {ending:10.0f}", flush=True)
 
 
 if __name__ == "__main__":
-    main()
+    main(*sys.argv[1:])

@@ -1,5 +1,5 @@
 # Sourced by the other scripts. Moves to the top of the checkout, and defines `install_lookahead EXTRAS`.
-# PYTHON chooses the interpreter for a new virtual environment, and VENV its folder.
+# PYTHON chooses the interpreter for a new virtual environment, and VENV its folder. PINS names a constraints file.
 set -euo pipefail
 cd "$(dirname "${BASH_SOURCE[0]}")/.."
 VENV=${VENV:-.venv}
@@ -17,10 +17,10 @@ install_lookahead() {
         "$python" -m venv "$VENV" ||
             fail "cannot make a virtual environment: on Debian and Ubuntu, run 'sudo apt-get install python3-venv'"
     fi
-    if ! cmp -s pyproject.toml "$stamp"; then
+    if ! cat pyproject.toml ${PINS:+"$PINS"} | cmp -s - "$stamp"; then
         echo "Installing lookahead with its extras ($1) in $VENV" >&2
-        "$VENV/bin/python" -m pip install --quiet --disable-pip-version-check --editable ".[$1]"
-        cp pyproject.toml "$stamp"
+        "$VENV/bin/python" -m pip install --quiet --disable-pip-version-check ${PINS:+--constraint "$PINS"} --editable ".[$1]"
+        cat pyproject.toml ${PINS:+"$PINS"} >"$stamp"
     fi
     PATH=$(cd "$VENV/bin" && pwd):$PATH
 }

@@ -55,6 +55,8 @@ def install(group):
         shutil.rmtree(VENVS / group, ignore_errors=True)
         subprocess.run([*uv, "venv", "--python", sys.executable, VENVS / group], check=True)
         packages = ["--editable", PROJECT, "--requirement", HERE / group / "requirements.txt"]
+        if os.environ.get("PINS"):
+            packages += ["--constraint", PROJECT / f".ci/constraints-{group}.txt"]
         subprocess.run([*uv, "pip", "install", "--python", python_of(group), *packages], check=True)
         stamp.write_text(wanted)
 

@@ -1,0 +1,63 @@
+"""Each benchmark runs to its end on a tiny input. Its figures are not looked at."""
+
+import shlex
+import sys
+from pathlib import Path
+
+import pytest
+
+BENCHMARKS = Path(__file__).parents[2] / "benchmarks"
+ALONE = {
+    "calm_costs.py": "--seeds 1 --slots 10",
+    "commands.py": "--size 0.001",
+    "congestion.py": "--seeds 1 calm",
+    "drivers.py": "1",
+    "local_work.py": "keywords",
+    "overhead.py": "--pairs 1 start",
+    "prefix_cache.py": "--words 2000 --questions 3 --scale 0.02",
+    "quota_pressure.py": "--slots 10 --seconds 3 --policy lookahead",
+    "resume/check.py": f"--only calm {shlex.quote(str(BENCHMARKS))}/resume/batch1/aiohttp_effects.py",
+    "speedup.py": "--scale 0.01 --work 0.01 majority_vote",
+    "tool_calls.py": "--rows 100 counter",
+}
+WITH_NODES_OF_THEIR_OWN = {
+    "failover.py": "--mix 0.001",
+    "failures.py": "deaths --size 0.005 --runners 2 --only 'killed, hang-ups honoured'",
+    "gateway_load.py": "--runners 2 --scripts 10 --latency 0.1 --seconds 1",
+    "lost_time.py": "--scripts 2 --calls 4 --seconds 0.2",
+    "store_load.py": "--rate 100 --writers 1 --seconds 2 --runs 5",
+}
+ON_A_CLUSTER = {"runner_costs.py": "2", "search.py": "100", "warm_start.py": "1"}
+ELSEWHERE = {
+    "dependence.py": "speedup.py uses it",
+    "frameworks/run.py": "tests/frameworks uses it",
+    "local_work_script.py": "local_work.py runs it",
+    "timing.py": "the others use it",
+}
+
+
+def run(scripts, name, *arguments):
+    outcome = scripts.cli(BENCHMARKS / name, *arguments, program=[sys.executable], timeout=280)
+    assert outcome.code == 0, outcome.stdout + outcome.stderr
+    assert outcome.stdout
+
+
+def test_every_benchmark_is_listed():
+    listed = {*ALONE, *WITH_NODES_OF_THEIR_OWN, *ON_A_CLUSTER, *ELSEWHERE}
+    assert {path.name for path in BENCHMARKS.glob("*.py")} <= listed
+
+
+@pytest.mark.parametrize("name", ALONE)
+def test_one_that_needs_no_cluster(scripts, name):
+    run(scripts, name, *shlex.split(ALONE[name]))
+
+
+@pytest.mark.clusters
+@pytest.mark.parametrize("name", WITH_NODES_OF_THEIR_OWN)
+def test_one_that_starts_nodes(scripts, name):
+    run(scripts, name, *shlex.split(WITH_NODES_OF_THEIR_OWN[name]))
+
+
+@pytest.mark.parametrize("name", ON_A_CLUSTER)
+def test_one_that_is_given_a_cluster(scripts, start_cluster, name):
+    run(scripts, name, start_cluster("--runners=1", "--gateways=1").config, ON_A_CLUSTER[name])
