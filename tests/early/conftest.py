@@ -1,6 +1,7 @@
 """Compares a script under plain Python and under lookahead, once the shadow has been through all of it.
 
 Each script begins with `ask("first")`, whose answer is held until the shadow has sent the `ask("last")` at its end.
+The model has a port of its own, since a write to a model's server holds back the calls to it.
 """
 
 import json
@@ -21,15 +22,15 @@ from lookahead import tool
 
 URL = os.environ["WORLD"]
 
-def http(path, body=None, headers={}):
+def http(path, body=None, headers={}, url=URL):
     data = None if body is None else json.dumps(body).encode()
-    return json.load(urllib.request.urlopen(urllib.request.Request(URL + path, data, headers)))
+    return json.load(urllib.request.urlopen(urllib.request.Request(url + path, data, headers)))
 
 look = tool(prefetch=True)(http)
 
 @tool(prefetch=True, quota="model")
 def ask(prompt):
-    return http("/ask", prompt)
+    return http("/ask", prompt, url=os.environ["MODEL"])
 
 """
 
@@ -73,6 +74,8 @@ class World(ThreadingHTTPServer):
     def __init__(self, scripts):
         super().__init__(("127.0.0.1", 0), Handler)
         self.scripts, self.answer = scripts, lambda request: None
+        self.model = ThreadingHTTPServer(("127.0.0.1", 0), lambda sock, peer, _: Handler(sock, peer, self))
+        self.model.socket.listen(self.request_queue_size)
         self.awaits = lambda: True  # What else has to have been sent before the first answer.
 
     def run(self, source, ahead=True, held=True, **how):
@@ -81,7 +84,8 @@ class World(ThreadingHTTPServer):
         if not (ahead and held):
             self.is_through.set()
         script = self.scripts.write(PRELUDE + textwrap.dedent(source) + '\nask("last")\n')
-        how |= {"env": {"WORLD": f"http://127.0.0.1:{self.server_port}"}, "cwd": self.folder, "timeout": 240}
+        env = {"WORLD": f"http://127.0.0.1:{self.server_port}", "MODEL": f"http://127.0.0.1:{self.model.server_port}"}
+        how |= {"env": env, "cwd": self.folder, "timeout": 240}
         if not ahead:
             how.pop("options", None)
         outcome = (self.scripts.ahead if ahead else self.scripts.plain)(script, **how)
@@ -102,8 +106,10 @@ class World(ThreadingHTTPServer):
 
 @pytest.fixture
 def world(scripts):
-    with World(scripts) as server:
-        threading.Thread(target=server.serve_forever, args=(0.02,), daemon=True).start()
+    with World(scripts) as server, server.model:
+        for each in server, server.model:
+            threading.Thread(target=each.serve_forever, args=(0.02,), daemon=True).start()
         yield server
         server.is_through.set()
         server.shutdown()
+        server.model.shutdown()

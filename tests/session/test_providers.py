@@ -186,26 +186,33 @@ def test_large_early_results_are_read_only_as_the_script_makes_room():
 class Streams(Provider):
     """Fails any stream that overlaps another, after it has sent some of it."""
 
+    first_byte, fails_after = 0.0, 1.5
+
     async def send(self, key, request, *_, **__):
         self.log.append(key)
         self.live += 1
         is_doomed = self.live > 1
         try:
+            await asyncio.sleep(self.first_byte)
             yield Part(key, 0, b"data: {}\n\n", False, Head(200, "OK", (("Content-Type", "text/event-stream"),)))
-            await asyncio.sleep(1.5 if is_doomed else 1)
+            await asyncio.sleep(self.fails_after if is_doomed else 1)
         finally:
             self.live -= 1
-        yield Part(key, 1, b'data: {"error": {"type": "overloaded"}}\n\n' if is_doomed else b"data: {}\n\n", True)
+        yield Part(key, 1, b'data: {"error": {"type": "overloaded"}}\n\n' if is_doomed else b"data: [DONE]\n\n", True)
 
 
-def test_a_guess_that_fails_in_mid_stream_after_the_script_has_reached_it_is_not_shown():
+@pytest.mark.parametrize(("first_byte", "fails_after"), [(0.6, 1.5), (0.0, 1.1)])
+def test_a_guess_that_fails_in_mid_stream_after_the_script_has_reached_it_is_not_shown(first_byte, fails_after):
+    """It fails within the time that the script would have waited for a first byte."""
+
     async def scenario(fleet):
         script, heard = fleet.script("run"), []
         script.session._send = lambda message: (heard.append(message), script._hear(message))
         await script.batch(6)
         return [message.part.data for message in heard if hasattr(message, "part")]
 
-    assert set(play(scenario, Streams())) == {b"data: {}\n\n"}
+    provider = Streams(first_byte=first_byte, fails_after=fails_after)
+    assert set(play(scenario, provider)) == {b"data: {}\n\n", b"data: [DONE]\n\n"}
 
 
 @pytest.mark.parametrize("ahead", [True, False])

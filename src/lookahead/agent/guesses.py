@@ -5,12 +5,13 @@ from __future__ import annotations
 import time
 from collections.abc import Callable, Iterable, Sequence
 
+from lookahead.agent.eras import Eras
 from lookahead.agent.knowledge import size_of
 from lookahead.agent.pace import Pace, Started
 from lookahead.agent.peers import Send
 from lookahead.agent.policy import SURE, Policy
 from lookahead.agent.scouts import Scouts
-from lookahead.core.identity import fences_of, follows_job, follows_wait, is_lookup_key, may_go_stale
+from lookahead.core.identity import fences_of, follows_job, follows_wait, is_lookup_key, is_stored
 from lookahead.core.messages import Call, Guess, Part, Plan, Request
 from lookahead.shadow.processes.protocol import UNNAMED, UNNAMED_LOOKUP, Findings
 
@@ -40,6 +41,7 @@ class Guesses:
         self.recipes: dict[str, Request | bytes] = {}  # By digest: the request, or the packed call.
         self.scouts = Scouts(self.recipes)
         self.pace = Pace(time.monotonic())
+        self._eras = Eras(self.recipes)
         self.started: dict[str, Started] = {}
         self.written = 0
         self.snapshot = 0
@@ -62,6 +64,7 @@ class Guesses:
         if round_ > self._rounds.get(_pace(asked, write), 0):
             self._rounds[_pace(asked, write)] = round_
             self.is_held_back |= bool(write)  # The other reads of this round may now start.
+        self.is_held_back |= self._eras.reach(key)
         self.policy.needed(call)
         guess = self.started.pop(key, None)
         if not is_lookup_key(key):
@@ -85,6 +88,7 @@ class Guesses:
         if follows_job(key):
             self.scouts.reach(key, tool, now)
             stale = [*{*stale, *self._begun_before(self.scouts.horizon, follows_job)}]
+        stale = [*{*stale, *self._eras.ended_by(key, self.started)}]
         self._taken.difference_update(stale)
         if stale:
             self._send({}, {}, {}, stale)
@@ -142,7 +146,8 @@ class Guesses:
         return len(self._flying)
 
     def sure(self, key: str, call: Call) -> None:
-        if not (may_go_stale(key) or _is_copy(key)) and (guess := self._start(key, call, 1.0)):
+        is_paced = follows_job(key) or follows_wait(key)
+        if not (is_paced or _is_copy(key)) and (guess := self._start(key, call, 1.0)):
             self._to_gateway(Plan((guess,), {}, ()))
 
     def follow(self, report: Findings) -> int:
@@ -187,7 +192,9 @@ class Guesses:
 
     def _choose(self, report: Findings) -> tuple[dict[str, tuple[Call, float]], dict[str, float]]:
         wanted = {key: entry for key, entry in report.wanted.items() if key not in self._taken and self._may_start(key)}
-        for key in self._late_copies(wanted, report.reached):
+        # What the provider would store is sent only if no undecided branch lies before it.
+        doubtful = [key for key, (_, odds) in wanted.items() if odds < 1 and is_stored(key) and key not in self.started]
+        for key in {*doubtful, *self._late_copies(wanted, report.reached)}:
             del wanted[key]
         done = sum(self.started[key].odds * self.policy.is_costly(self.started[key].call) for key in self._took)
         chosen = self.policy.choose(wanted, report.foreseen + done, self.started, time.monotonic(), self._size_of)
@@ -233,13 +240,15 @@ class Guesses:
     def _may_start(self, key: str) -> bool:
         """Whatever the shadow says, nothing starts before the write or the sleep that its key says it follows."""
         asked, write, round_ = fences_of(key)
-        return write <= self.written and round_ <= self._rounds.get(_pace(asked, write), 0) and asked in self.recipes
+        is_due = write <= self.written and round_ <= self._rounds.get(_pace(asked, write), 0)
+        return is_due and self._eras.has_begun(key) and asked in self.recipes
 
     def _start(self, key: str, call: Call, odds: float) -> Guess | None:
         if key in self.started or key in self._taken or not self._may_start(key):
             return None
         recipe = self.recipes[fences_of(key)[0]]
         is_full = type(recipe) is bytes and len(self._flying) >= _MOST_CLOSED
+        is_full = is_full or not self._eras.has_room(key, self.started)
         if is_full or len(self.started) * self._typical_size > _MOST_BYTES:
             self.is_held_back = True
             return None

@@ -88,7 +88,7 @@ def asks_model(request: Request, quota: str | None = None) -> bool:
 
 
 def looked_up(request: Request, quota: str | None) -> tuple[str, ...]:
-    """The URLs whose state its answer may tell. Only what surely asks a model, and names no file, has none."""
+    """The URLs whose state its answer may tell. Only what surely asks a model, and names no such state, has none."""
     if not asks_model(request, quota):
         return (request.url,)
     is_sure, files = _judge_prompt(request.url, request.body, quota == "model")
@@ -97,15 +97,23 @@ def looked_up(request: Request, quota: str | None) -> tuple[str, ...]:
 
 @lru_cache(4)
 def _judge_prompt(url: str, body: bytes, is_declared: bool) -> tuple[bool, tuple[str, ...]]:
-    """Whether it is surely a model's prompt, and the files that the provider would fetch for it."""
+    """Whether it is surely a model's prompt, and the URLs of the files and other state that it names."""
     from lookahead.dialects import prompts
 
-    may_name_files = b"://" in body or rb":\/\/" in body
+    may_name_files = b"://" in body or rb":\/\/" in body or any(word in body for word in prompts.STATE_WORDS)
     if is_declared and not may_name_files:
         return True, ()
     fields = _fields(body) or {}
     is_sure = is_declared or prompts.is_conversation(fields) or (is_model_route(url) and _has_prompt(url, body))
-    return is_sure, prompts.files_in(fields) if may_name_files else ()
+    return is_sure, prompts.state_in(fields, url) if may_name_files else ()
+
+
+def is_stored_by_default(request: Request) -> bool:
+    """Whether the provider will keep the answer to this request, though the request does not ask for that."""
+    dialect = dialect_of(request.url) if request.method == "POST" else None
+    if not (dialect and dialect.stores and has_prompt(request)):
+        return False
+    return (_fields(request.body) or {}).get("store") is None
 
 
 def has_side_effects(request: Request, harmless: Collection[str] = ()) -> bool:
@@ -128,7 +136,12 @@ def hazards(request: Request) -> Iterator[str]:
     if (fields := _fields(request.body)) is None:
         if dialect:
             yield "a body that is not a JSON object"
-    elif dialect:
+        return
+    from lookahead.dialects.names import agents_named
+
+    if dialect or any(field.decode().strip('"') in fields for field in _PROMPTS):
+        yield from agents_named(fields, path)
+    if dialect:
         yield from dialect.hazards(fields)
     elif not fields.keys().isdisjoint(("model", "messages", "contents")):
         from lookahead.dialects.dialect import hazards_in_any

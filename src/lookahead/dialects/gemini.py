@@ -64,6 +64,8 @@ INTERACTIONS = GENERATE._replace(
         "total_thought_tokens": "thought",
         "total_tokens": "total",
     },
+    stores=True,
+    has_status=True,
     failed=lambda event: any(
         isinstance(each, dict) and each.get("status") == "failed" for each in (event, event.get("interaction"))
     ),

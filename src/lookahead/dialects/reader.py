@@ -1,4 +1,4 @@
-"""Reads what a response says of itself: its usage, and whether it failed after it had said 200.
+"""Reads what a response says of itself: its usage, whether it failed after it had said 200, and whether it is whole.
 
 Names do not clash between dialects, so all are looked for on every route, and a proxy on a route of its own is read
 too. Only the few events with a telling word in them are parsed.
@@ -13,9 +13,13 @@ from collections.abc import Callable, Iterator
 from enum import Enum
 
 from lookahead.core.messages import Head, Part
-from lookahead.dialects import bedrock, known
+from lookahead.dialects import bedrock, dialect_of, known
+from lookahead.dialects.endings import Ending, is_complaint
 
 _MOST_HELD = 8 << 20
+_LONGEST_COMPLAINT = 16 << 10
+# A server under load may answer 202, or send its client to another page with 302 or 303.
+_SUCCESSES = frozenset({200, 201, 203, 204, 206, 207, 301, 304, 307, 308})
 _KINDS = {name.encode(): kind for each in known() for name, kind in each.usage.items()}
 _FAILED = [each.failed for each in known() if each.failed]
 _COUNT = re.compile(rb'"(\w+)"\s*:\s*(\d{1,9})')
@@ -33,11 +37,16 @@ class Trouble(Enum):
 
 
 class Reader:
-    """Give it each part of one response in turn. Unless `is_model`, it reads only streams of events."""
+    """Give it each part of one response in turn. Unless `is_model`, it reads only streams and short documents."""
 
-    def __init__(self, is_model: bool) -> None:
+    def __init__(self, is_model: bool, url: str = "") -> None:
         self.trouble: Trouble | None = None
-        self._is_read = is_model
+        self._is_model = self._is_read = is_model
+        self._dialect = dialect_of(url) if is_model else None
+        self._ending = Ending(bool(self._dialect and self._dialect.has_status))
+        self._is_array_stream = ":streamGenerateContent" in url  # Without `alt=sse`, its events are a JSON array.
+        self._status = 0
+        self._is_unsuccessful = False
         self._type = ""
         self._decode: Callable[[bytes], bytes] | None = None
         self._rest = b""  # The event that has not ended yet. For a body that is one document, all of it so far.
@@ -52,6 +61,16 @@ class Reader:
     def is_stream(self) -> bool:
         return self._type in _STREAMS
 
+    @property
+    def is_success(self) -> bool:
+        """Whether all that has been read is part of a success. After the last part, whether it is a whole one."""
+        return not (self._is_unsuccessful or self.trouble) and self._ending.is_clean
+
+    @property
+    def was_cut_for_load(self) -> bool:
+        """Whether the server ended the answer for lack of room, in a way at which its SDK raises no error."""
+        return self._ending.tells_of_overload
+
     def read(self, part: Part) -> None:
         if part.head:
             self._begin(part.head)
@@ -59,14 +78,25 @@ class Reader:
             return
         try:
             text = self._rest + (self._decode(part.data) if self._decode else part.data)
-            self._rest = self._take(text, part.last)[-_MOST_HELD:]
+            if self._is_model or self.is_stream:
+                self._rest = self._take(text, part.last)[-_MOST_HELD:]
+            else:
+                self._take_lookup(text, part.last)
         except Exception:  # Each decoder has errors of its own. The script's library will report a damaged body.
-            self._is_read, self._rest = False, b""
+            self._is_read, self._rest, self._is_unsuccessful = False, b"", True
+        if part.last and self._dialect and self._status == 200 and self._type:
+            self._is_unsuccessful |= not self._ending.is_complete(self.is_stream or self._is_array_stream)
+
+    def _take_lookup(self, text: bytes, last: bool) -> None:
+        self._is_read = len(text) <= _LONGEST_COMPLAINT
+        self._rest = text if self._is_read and not last else b""
+        self._is_unsuccessful |= last and self._is_read and is_complaint(text)
 
     def _begin(self, head: Head) -> None:
         headers = {name.lower(): value for name, value in head.headers}
         self._type = headers.get("content-type", "").partition(";")[0].strip().lower()
-        self._is_read = head.status < 400 and (self._is_read or self.is_stream)
+        self._status, self._is_unsuccessful = head.status, head.status not in _SUCCESSES
+        self._is_read = head.status < 400 and (self._is_read or self.is_stream or self._type.endswith("json"))
         for name in bedrock.INVOKE.usage:
             if re.fullmatch(r"[0-9]{1,9}", headers.get(name, "")):
                 self._counts[bedrock.INVOKE.usage[name]] = int(headers[name])
@@ -95,6 +125,9 @@ class Reader:
             count = _COUNT.match(text, max(0, text.rfind(b'"', max(0, at - 32), at)))
             if count and (kind := _KINDS.get(count[1])):  # A stream states running totals.
                 self._counts[kind] = max(self._counts.get(kind, 0), int(count[2]))
+        if self._is_model:
+            self._ending.read(text, self.is_stream)
+            self.trouble = Trouble.BUSY if self._ending.tells_of_overload else self.trouble
         if not any(word in text for word in _FAILURE_WORDS):
             return
         if text.lstrip()[:1] in b"{[" and (document := _parse(text)) is not None:

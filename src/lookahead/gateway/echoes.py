@@ -17,6 +17,10 @@ class Echoes:
         self._ids, self._tail = ids, b""
         self._decode: Callable[[bytes], bytes] | None = None
 
+    @property
+    def are_possible(self) -> bool:
+        return bool(self._ids)
+
     def read(self, part: Part) -> None:
         if not self._ids or self.are_found:
             return

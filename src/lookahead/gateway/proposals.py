@@ -16,6 +16,7 @@ class Proposals:
     def __init__(self, max_waste: float | None, proven: int) -> None:
         self.wastes: defaultdict[str | None, Waste] = defaultdict(lambda: Waste(max_waste, proven))  # By quota.
         self.muted = False
+        self._pauses = 0  # Needed calls that have to be tried with no guess beside them.
         self._waiting: defaultdict[str | None, Ranking[Occurrence]] = defaultdict(Ranking)
         self._is_due = False
 
@@ -34,6 +35,10 @@ class Proposals:
     def discard(self, call: Occurrence) -> None:
         self._waiting[call.call.quota].discard(call)
 
+    def pause(self, change: int) -> None:
+        self._pauses += change
+        self.launch_soon()
+
     def clear(self) -> None:
         self._waiting.clear()
 
@@ -44,6 +49,8 @@ class Proposals:
 
     def launch(self) -> None:
         self._is_due = False
+        if self._pauses:
+            return
         for quota, waiting in list(self._waiting.items()):
             waste, passed_over = self.wastes[quota], list[Occurrence]()
             while waiting and not (self.muted or waste.is_full()) and len(passed_over) < _MOST_PASSED_OVER:

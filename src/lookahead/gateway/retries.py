@@ -1,7 +1,7 @@
 """Which failures of a prefetchable call the script must not see, and when the call goes again.
 
-A guess's failure is never shown, since the call might have fared better at its own time. A needed call's failure is
-hidden only while guesses may be the cause. Otherwise it is the call's result, as under plain Python.
+Only a whole success is kept from a guess, since the call might have fared better at its own time. A needed call's
+failure is hidden only while guesses may be the cause. Otherwise it is the call's result, as under plain Python.
 """
 
 from __future__ import annotations
@@ -9,11 +9,15 @@ from __future__ import annotations
 import asyncio
 import math
 import time
+from typing import TYPE_CHECKING
 
 from lookahead.gateway.flight import Flight
 from lookahead.gateway.hosts import Host
 from lookahead.gateway.verdicts import Verdict
 from lookahead.quota.congestion import LONGEST_PAUSE, Phase
+
+if TYPE_CHECKING:
+    from lookahead.gateway.proposals import Proposals
 
 _BACK_OFF = (0.05, 0.4, 2.0, 8.0)  # A guess that fails once more than this waits for the script.
 _MOST_REFUSALS = 8  # So does one that is refused more often than this.
@@ -23,6 +27,17 @@ _PATIENCE = 30.0  # Seconds to wait for any guess to end, unless the script's ow
 _LATELY = 2.0
 _TOGETHER, _LOOK = 0.1, 0.25  # Requests sent within the first of these reach a server in any order.
 _TRIES_AFTER_503 = 3  # Guesses are stopped for the last of them.
+_SAYS_NOTHING_OF_LOAD = frozenset({302, 303, 404, 410})
+
+
+async def _outwait_guesses(flight: Flight) -> None:
+    """Take back the run's guesses that still wait for a slot, and wait until the others have ended."""
+    for guess in list(flight.guesses_beside()):
+        if guess.owner and not guess.started:
+            guess.owner.preempted()
+    until = time.monotonic() + _PATIENCE
+    while any(flight.guesses_beside()) and time.monotonic() < until:
+        await asyncio.sleep(_TOGETHER / 4)
 
 
 class Retries:
@@ -34,12 +49,26 @@ class Retries:
         self._gives_up_at: float | None = None
         self._paused: Host | None = None
         self._is_queued = False  # Its last try timed out in what looks like a queue.
+        self._goes_alone = False  # Its run's guesses make way for its next try, or have done so for its last.
+        self._stopped: Proposals | None = None
 
     def hides(self, flight: Flight) -> bool:
         """Whether to discard this try, of which the script has seen nothing yet."""
-        verdict, host, now = flight.verdict, flight.host, time.monotonic()
-        if verdict is Verdict.FINE:
+        if flight.is_success:
             return flight.echoes.are_found
+        if flight.verdict is Verdict.FINE:
+            return flight.began_early or self._deserves_try_alone(flight)
+        return self._hides_failure(flight) or self._deserves_try_alone(flight)
+
+    def _deserves_try_alone(self, flight: Flight) -> bool:
+        """Servers say in many ways that they have too much to do. A try with no guess beside it settles that."""
+        if self._goes_alone or flight.verdict in (Verdict.REFUSED, Verdict.TIMED_OUT) or not flight.status:
+            return False
+        self._goes_alone = flight.status not in _SAYS_NOTHING_OF_LOAD and flight.was_beside_own_guesses
+        return self._goes_alone
+
+    def _hides_failure(self, flight: Flight) -> bool:
+        verdict, host, now = flight.verdict, flight.host, time.monotonic()
         crowded = host is not None and host.was_crowded(flight.stamp, flight.began_early)
         if host and crowded and verdict is Verdict.TIMED_OUT:
             host.timed_out(flight.stamp)
@@ -67,22 +96,10 @@ class Retries:
         is_crowded = congestion.has_guessed(now, within=took)
         return is_crowded and self._resends < (_TRIES_AFTER_503 if self._is_queued else 1)
 
-    def withholds_until(self, flight: Flight, needed_at: float) -> float:
-        """Until what time of day to keep the start of a model's answer from the script, since it may yet fail.
-
-        A guess is kept for as long as it had run when the script reached it, so no byte comes later than in a plain
-        run. Any call is kept for longer if guesses have put its provider under strain, or it has sent only its head.
-        """
-        congestion, until = flight.gate.quota.congestion, 2 * needed_at - flight.started if flight.began_early else 0.0
-        is_unsure = congestion.phase is not Phase.CALM or not any(part.data for part in flight.held)
-        if is_unsure and congestion.has_guessed(flight.gate.now()):
-            return max(until, flight.started + min(2 * congestion.typical, _PATIENCE))
-        return until
-
     def next_guess(self, flight: Flight) -> float | None:
         """In how many seconds a failed guess may be proposed again. None if it has to wait for the script."""
         self._obey(flight)
-        if flight.verdict is Verdict.FINE:  # It has echoed an id, as another try would.
+        if flight.verdict is Verdict.FINE:  # It has echoed an id or was no success, as another guess would.
             return None
         if flight.verdict is Verdict.REFUSED:
             self._refusals += 1
@@ -98,6 +115,10 @@ class Retries:
         self._obey(flight)
         self._resends += flight.verdict is not Verdict.REFUSED or not self._resends
         gate = flight.gate
+        if self._goes_alone and not self._stopped:
+            self._stopped = flight.session.proposals
+            self._stopped.pause(1)
+            return flight.session.hub.watch(asyncio.create_task(_outwait_guesses(flight)))
         if flight.verdict is Verdict.TIMED_OUT and flight.host:
             if not self._paused:
                 self._paused = flight.host
@@ -125,6 +146,9 @@ class Retries:
         if self._paused:
             self._paused.pause(-1)
             self._paused = None
+        if self._stopped:
+            self._stopped.pause(-1)
+            self._stopped = None
 
     def _obey(self, flight: Flight) -> None:
         if flight.retry_after and flight.retry_after <= LONGEST_PAUSE:

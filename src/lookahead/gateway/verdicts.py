@@ -7,13 +7,13 @@ from enum import Enum
 from lookahead.core.messages import Part
 from lookahead.dialects.reader import Trouble
 
-_REFUSED = frozenset({423, 429, 529})
+_REFUSED = frozenset({402, 423, 429, 529})  # A router that reserves credit for each call in flight refuses with 402.
 _DOUBTFUL = frozenset({408, 502, 503, 504})
 _PASSING = frozenset({401, 403, 409, 424, 425})  # With 5xx: the real call may well be answered otherwise.
 
 
 class Verdict(Enum):
-    FINE = "the call's result, even if that is an error such as 404"
+    FINE = "no sign of load or of a passing fault, though it may be an error such as 404"
     FAILED = "a failure that says nothing about load"
     DOUBTFUL = "a failure that load can cause, and that a healthy server has now and then"
     REFUSED = "the server says that it has no room"
@@ -27,7 +27,7 @@ def may_be_load(part: Part) -> bool:
 def judge(part: Part, trouble: Trouble | None, is_told_to_wait: bool) -> Verdict:
     """`is_told_to_wait` says that the response has a `Retry-After`, or a rate limit with nothing left."""
     status = part.head.status if part.head else 0
-    if status in _REFUSED or (is_told_to_wait and (status == 403 or status >= 500)):  # GitHub refuses with 403.
+    if status in _REFUSED or (is_told_to_wait and (status in (400, 403, 409, 413) or status >= 500)):
         return Verdict.REFUSED
     if part.failure:
         if part.failure.kind in ("read_timeout", "connect_timeout"):

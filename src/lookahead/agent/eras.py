@@ -1,0 +1,58 @@
+"""Which model calls may start, at a server that the script writes to or polls. See `core.identity.ModelServers`."""
+
+from __future__ import annotations
+
+from collections import Counter
+from collections.abc import Collection, Mapping
+
+from lookahead.core.identity import era_of, fences_of, is_lookup_key, models_at
+from lookahead.core.messages import Request
+
+
+class Eras:
+    def __init__(self, recipes: Mapping[str, Request | bytes]) -> None:
+        self._recipes = recipes
+        self._latest = 0  # The last era that the script has reached, at any server.
+        self._current: dict[str, int] = {}  # By server.
+        self._calls: Counter[str] = Counter()  # By server: how many the script has made in its current era.
+        self._expected: dict[str, int] = {}  # By server: the length of its last era, once one has outrun the shadow.
+        self._surprising: set[str] = set()
+
+    def ended_by(self, key: str, started: Collection[str]) -> list[str]:
+        """The script is coming to a call. Returns the early calls that belong to an era which ends with that."""
+        server, era = era_of(key)
+        if era <= self._current.get(server, 0):
+            return []
+        ended = [early for early in started if era_of(early)[1] < era and self._server_of(early) == server]
+        if ended:
+            self._surprising.add(server)
+        return ended
+
+    def reach(self, key: str) -> bool:
+        """The script has reached a call. Returns whether that lets others start."""
+        server, era = era_of(key)
+        if not era:
+            return False
+        is_new = era > self._current.get(server, 0)
+        if is_new and server in self._surprising and self._calls[server]:
+            self._expected[server] = self._calls[server]
+        if is_new:
+            self._current[server], self._calls[server], self._latest = era, 0, max(era, self._latest)
+        self._calls[server] += 1
+        return is_new or server in self._expected
+
+    def has_begun(self, key: str) -> bool:
+        return era_of(key)[1] <= self._latest
+
+    def has_room(self, key: str, started: Collection[str]) -> bool:
+        """A shadow misses a write whose request it cannot build. So guess no further than eras have been lasting."""
+        server, _ = era_of(key)
+        if server not in self._expected:
+            return True
+        made, expected = self._calls[server], self._expected[server]
+        length = expected if made <= expected else 2 * made
+        return made + sum(era_of(early)[0] == server for early in started) < length
+
+    def _server_of(self, key: str) -> str:
+        recipe = self._recipes.get(fences_of(key)[0])
+        return models_at(recipe.url) if isinstance(recipe, Request) and not is_lookup_key(key) else ""

@@ -1,0 +1,47 @@
+"""What happens when the script reaches a stream that has not ended, and that may yet turn out to be no success.
+
+What the script has read cannot be taken back, so keeping a stream from it would hide more failures. But a script may
+time a stream's first byte, and must not wait longer for that than under plain Python.
+"""
+
+from __future__ import annotations
+
+import time
+
+from lookahead.gateway.flight import Flight
+
+_MOMENT = 0.25  # Guesses that began together end together, so a failure is often this close. No model starts sooner.
+_WARY_SECONDS = 60.0  # For so long after one of a run's streams has failed, the others are expected to.
+_LONGEST = 30.0
+
+
+def withheld_until(flight: Flight, needed_at: float) -> float:
+    """Until what time of day to keep the start of a model's answer from the script.
+
+    A guess is kept for as long as the server took to begin it, which a plain run would have waited too. Streams are
+    kept for longer only while the run's guesses are seen to break in the middle.
+    """
+    congestion, until = flight.gate.quota.congestion, 0.0
+    if flight.began_early:
+        until = needed_at + min(needed_at - flight.started, max(flight.seconds_to_first_data, _MOMENT))
+    if not congestion.has_guessed(flight.gate.now()):
+        return until
+    if time.monotonic() - flight.session.stream_failed_at < _WARY_SECONDS:
+        return max(until, flight.started + min(2 * congestion.typical, _LONGEST))
+    if not any(part.data for part in flight.held):  # A refusal may come as the first event.
+        return max(until, flight.started + _MOMENT)
+    return until
+
+
+def may_echo_later(flight: Flight, is_model: bool) -> bool:
+    """Whether the rest of a guess's answer may repeat the shadow's tracing id. A model does not see its headers."""
+    return flight.echoes.are_possible and not is_model
+
+
+def spoils_stream(flight: Flight) -> str | None:
+    """Why the script must not read on in a stream that began as a guess. Nothing would tell it of either fault."""
+    if flight.echoes.are_found:
+        return "this stream was started early, and has repeated a tracing id that is not the script's"
+    if flight.began_early and flight.was_cut_for_load:
+        return "this stream was started early, and its provider has cut it short for lack of room"
+    return None
