@@ -96,6 +96,6 @@ def test_stored_guesses_are_deleted_when_the_script_fails_before_it_reaches_them
 
 
 def test_a_provider_that_is_vouched_to_store_nothing_gets_doubtful_guesses(provider):
-    provider.awaits, vouch = provider.prompts, ["--prefetch", "models harmless=store"]
-    outcome = provider.run(f"if ask('first') != '{{}}':\n    ask('doubtful', {RESPONSES!r})", vouch)
-    assert outcome.code == 0 and provider.stored == {"doubtful"}
+    provider.awaits, vouch = lambda: "doubtful" in provider.prompts(), ["--prefetch", "models harmless=store"]
+    outcome = provider.run(f"if ask('first') != '{{}}':\n    ask('doubtful', {RESPONSES!r})\nask('sure')", vouch)
+    assert outcome.code == 0 and "doubtful" in provider.stored
