@@ -68,9 +68,6 @@ def test_lookups_keep_to_a_sleep_in_a_side_effects_bounded_poll(world):
     "fact",
     [
         "import sqlite3; print(type(sqlite3.connect('a.db')) is sqlite3.Connection)",
-        "open('a', 'w').close(); print(type(next(os.scandir('.'))) is os.DirEntry)",
-        "os.mkdir('d'), os.symlink('../a', 'd/l'), open('a', 'w').close()\n"
-        "[link] = os.scandir('d'); os.remove('a'); print(link.is_file())",
         "import traceback; print(len(traceback.extract_stack()))",
         REFUSED,
     ],

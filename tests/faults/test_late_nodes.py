@@ -29,7 +29,7 @@ def pause_runner(place):
 
 
 def pause_runner_alone(place):
-    """Its script goes on, so the next attempt does not find it stopped, any more than one on another machine."""
+    """Its script goes on, so the next attempt does not find it stopped."""
     places = record(place).places
     psutil.Process(place.nodes.nodes()[runner := places[max(places)].runner]["pid"]).suspend()
     script = psutil.Process(int(place.traces.read_text().split()[1]))
@@ -160,10 +160,9 @@ with open("{folder}/ledger", "ab", 0) as ledger:
     ledger.write(b"paid\\n")
     sys.setprofile(None)
 """
-OUT_OF_REACH = pytest.mark.xfail(reason="nothing can end a script on a machine that is frozen")
 
 
-@pytest.mark.parametrize("is_here", [True, pytest.param(False, marks=OUT_OF_REACH)], ids=["here", "out of reach"])
+@pytest.mark.parametrize("is_here", [True, False], ids=["stopped", "still running"])
 def test_a_script_that_was_paused_between_its_check_and_its_write_writes_nothing(clustered, tmp_path, is_here):
     clustered.start(CHECKED.format(folder=tmp_path))
     wait_until(clustered.seen)
@@ -179,6 +178,37 @@ def test_a_script_that_was_paused_between_its_check_and_its_write_writes_nothing
     wait_until(lambda: script.status() == psutil.STATUS_ZOMBIE or ledger.read_text() != "paid\n")
     clustered.nodes.signal([runner], signal.SIGCONT)
     assert ledger.read_text() == "paid\n"
+
+
+IN_ANOTHER_CONTAINER = """
+from lookahead.core import marks
+from lookahead.script.files import notes
+marks.runtime.files.recorder.add(notes.NAMESPACE, 0, 1)
+"""
+
+
+def test_a_run_parks_while_a_script_that_is_out_of_reach_may_still_write(clustered, tmp_path):
+    clustered.start(IN_ANOTHER_CONTAINER + CHECKED.format(folder=tmp_path))
+    wait_until(clustered.seen)
+    runner = pause_runner(clustered)
+    clustered.finish(75)
+    assert "not known to be dead" in clustered.stderr and (tmp_path / "ledger").read_text() == ""
+    wake(clustered, runner)
+    (tmp_path / "go").touch()
+    assert clustered.cli("settle", "--not-done", "--wait").code == 0
+    assert (tmp_path / "ledger").read_text() == "paid\n"
+
+
+def test_a_script_that_is_out_of_reach_with_no_change_under_way_holds_nothing_up(clustered, tmp_path):
+    clustered.steps("hold")
+    source = f"with open('{tmp_path}/ledger', 'a') as ledger:\n    print(len(ask('held')) > 0, file=ledger)"
+    clustered.start(IN_ANOTHER_CONTAINER + source)
+    clustered.await_call("held")
+    runner = pause_runner(clustered)
+    clustered.scripts.sim.release()
+    clustered.finish()
+    wake(clustered, runner)
+    assert (tmp_path / "ledger").read_text() == "True\n"
 
 
 def test_cancel_ends_a_script_that_reads_a_stream_on_its_own_connection(clustered, endless):

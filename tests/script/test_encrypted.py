@@ -2,11 +2,10 @@
 
 import shutil
 import uuid
-from pathlib import Path
 
 import pytest
 
-from lookahead.script.files.credentials import fits, is_credential, outline
+from lookahead.script.files.credentials import is_credential
 
 LEAKS = """
 import json, secrets, subprocess, urllib.request
@@ -75,36 +74,31 @@ def test_a_file_is_a_credential_only_if_that_is_what_its_name_calls_it():
     assert [name for name in data + credentials if is_credential(f"/home/me/{name}")] == credentials
 
 
-ROTATIONS = [
-    ("api_token.txt", "{}\n"),
-    ("secrets/database", "{}"),
-    (".env", "MODEL=small\nSERVICE_KEY={}\nDATABASE_URL=postgres://me:{}@host/db\n"),
-    (".env", "DB_PWD={}\n"),
-    ("token.json", '{{"access_token": "same", "issued_at": "{}"}}'),
-    (".netrc", "machine host login me password {}"),
-    ("token.json", '{{"access_token": "{}", "expiry": "{}", "scope": "read"}}'),
-    ("tls.pem", "-----BEGIN KEY-----\n{}\n-----END KEY-----"),
-    ("service_key.json", '{{"id": "0123456789abcdef{}"}}'),
-    (".aws/config", "anything {} at all"),
-]
-CHANGES = [
-    ("answer_key.json", '{{"first": "{}"}}'),
-    ("answer_key.txt", "{}"),
-    ("secrets/list.txt", "alice gives {} a book"),
-    (".env", "MODEL={}\nSERVICE_KEY=same\n"),
-    (".env", "MAX_TOKENS={}"),
-    ("token.json", '{{"access_token": "same", "scope": "{}"}}'),
-]
+READS = "text = open({!r}).read()\ntool(note)(1)\ncrash()\nprint(text)"
 
 
-@pytest.mark.parametrize(("name", "form"), ROTATIONS + CHANGES)
-def test_only_the_secrets_in_a_credential_may_differ(tmp_path, monkeypatch, name, form):
-    monkeypatch.chdir(tmp_path)
-    (path := Path(name)).parent.mkdir(exist_ok=True)
-    path.write_text(form.format("old", "old"))
-    old = outline(f"./{name}")
-    path.write_text(form.format("newer", "newer") + "\nADDED=1" * (name == ".env"))
-    assert is_credential(f"./{name}") and fits(f"./{name}", old) == ((name, form) in ROTATIONS)
+@pytest.mark.parametrize(
+    ("name", "form"),
+    [("page_token.txt", "{}"), (".env", "CURSOR_TOKEN={}"), ("token.json", '{{"access_token": "{}"}}')],
+)
+def test_a_credential_may_differ_only_once_it_is_declared(attempts, name, form):
+    (path := attempts.cwd / name).write_text(form.format("old"))
+    attempts.write(READS.format(name))
+    attempts.crash()
+    path.write_text(form.format("new"))
+    assert "secret_files" in attempts.park()
+    attempts.scripts.write(f'secret_files = ["{name}"]', "lookahead.toml")
+    assert attempts.finish() == form.format("new") + "\n"
+
+
+@pytest.mark.parametrize(("name", "text"), [(".aws/config", "newer"), ("api_token.txt", "old")])
+def test_a_login_may_differ_and_any_credential_may_be_written_again(attempts, name, text):
+    (path := attempts.cwd / name).parent.mkdir(exist_ok=True)
+    path.write_text("old")
+    attempts.write(READS.format(name))
+    attempts.crash()
+    path.write_text(text)
+    assert attempts.finish() == text + "\n"
 
 
 def test_data_in_a_file_named_like_a_credential_is_not_read_anew(attempts):
@@ -121,19 +115,31 @@ IN_A_CLEAN_UP = "try:\n    1 / 0\nexcept Exception:\n    open('settings', 'w').c
 REMOVED = "try:\n    1 / 0\nexcept Exception:\n    os.remove('settings')"
 
 
-@pytest.mark.parametrize(
-    "source",
-    [
-        IN_A_BACKUP,
-        IN_A_CLEAN_UP,
-        pytest.param(REMOVED, marks=pytest.mark.xfail(strict=True, reason="a removed file is kept as a hard link")),
-    ],
-)
+@pytest.mark.parametrize("source", [IN_A_BACKUP, IN_A_CLEAN_UP, REMOVED])
 def test_copies_of_files_are_encrypted(attempts, source):
     (attempts.cwd / "settings").write_text(secret := uuid.uuid4().hex)
     attempts.write(f"{source}\ntool(note)(1)\ncrash()")
     attempts.crash()
     assert places_of(secret, attempts.scripts.state) == []
+
+
+@pytest.mark.parametrize("change", ["os.remove('large')", "open('large', 'w').close()"])
+def test_a_large_file_that_the_run_has_destroyed_is_read_from_an_encrypted_copy(attempts, change):
+    (attempts.cwd / "large").write_text((secret := uuid.uuid4().hex) * 70_000)
+    attempts.write(f"text = open('large').read()\n{change}\ntool(note)(1)\ncrash()\nprint(len(text), text[-32:])")
+    attempts.crash()
+    assert places_of(secret, attempts.scripts.state) == []
+    assert attempts.finish() == f"2240000 {secret}\n"
+
+
+def test_the_copy_of_what_c_code_overwrites_on_replay_is_encrypted(attempts):
+    attempts.write("import io\nio.FileIO('out', 'w').write(b'ours'), crash('replay'), tool(note)(1), crash()")
+    attempts.crash()
+    (attempts.cwd / "out").write_text(secret := uuid.uuid4().hex)
+    attempts.crash("replay")
+    assert (attempts.cwd / "out").read_text() == "ours" and places_of(secret, attempts.scripts.state) == []
+    attempts.finish()
+    assert (attempts.cwd / "out").read_text() == secret
 
 
 def test_a_damaged_trail_is_refused_and_one_that_was_cut_short_is_not(attempts):

@@ -729,6 +729,7 @@ def test_a_credential_is_not_stored_and_a_resume_gets_the_new_one(attempts):
     (token := attempts.cwd / "api_token.txt").write_text("old-secret-value")
     crashed(attempts, 'token = Path("api_token.txt").read_text()\ncall(1)\nprint(token)')
     token.write_text("new")
+    attempts.scripts.write('secret_files = ["api_token.txt"]', "lookahead.toml")
     assert attempts.finish() == "new\n"
     assert b"old-secret-value" not in b"".join(spool.read(str(attempts.scripts.state / "runs/r/trail")))
 

@@ -1103,6 +1103,7 @@ def test_a_token_that_others_rotate_between_two_commands_is_not_stored(attempts)
 token = open("api_token.txt").read()
 os.system("true"), IS_FIRST and libc.system(b"printf newer > api_token.txt"), os.system("true"), call(1), print(token)
 """
+    attempts.scripts.write('secret_files = ["api_token.txt"]', "lookahead.toml")
     crashed(attempts, source)
     assert attempts.finish() == "newer\n"
 
@@ -1290,7 +1291,6 @@ def test_an_open_whose_note_was_lost_does_not_empty_the_file_again(scripts, clus
     assert (outcome.code, (tmp_path / "away/out").read_text()) == (code, content), outcome.stderr
 
 
-@pytest.mark.xfail(strict=True, reason="only a local run takes back what C code makes on replay")
 def test_a_cluster_run_does_not_leave_c_codes_consumed_file_again(scripts, cluster, tmp_path):
     source = 'c_save(AWAY + "/order", "text"), os.system("true"), call(2), os.system("true")'
     submit(scripts, cluster, tmp_path, source, "rm $AWAY/order")
@@ -1317,7 +1317,6 @@ elsewhere(job), call(2), print(subprocess.getoutput("cat job/source job/built").
     assert submit(scripts, cluster, tmp_path, source).stdout == "['1', '1']\n"
 
 
-@pytest.mark.xfail(strict=True, reason="a rebuilt folder has the time at which replay made it")
 def test_a_folder_that_nothing_has_touched_keeps_its_time_on_a_cluster(scripts, cluster, tmp_path):
     source = 'os.mkdir("box")\nold = os.stat("box").st_mtime_ns\ncall(2), print(old == os.stat("box").st_mtime_ns)'
     assert submit(scripts, cluster, tmp_path, source).stdout == "True\n"

@@ -1,11 +1,6 @@
 """The known issues of files that have no test beside a mended one. Each fails until its bug is gone."""
 
-from unittest.mock import Mock
-
 import pytest
-
-from lookahead.script.files import raw
-from lookahead.script.files.opening import Opening
 
 HEAD = "import ctypes, tempfile, threading\nlibc, IS_FIRST = ctypes.CDLL(None), 'CRASH' in os.environ\n"
 
@@ -31,14 +26,6 @@ print("yes", file=file)
     assert attempts.run().code == 75 or (attempts.cwd / "out").read_text() == "yes\n" * 3
 
 
-@known("a changed word in such a file is taken for a rotated secret")
-def test_a_token_that_is_data_is_not_read_anew(attempts):
-    (attempts.cwd / "page_token.txt").write_text("old")
-    crashed(attempts, "text = open('page_token.txt').read()\nos.system('true'), crash(), print(text)")
-    (attempts.cwd / "page_token.txt").write_text("newer")
-    assert attempts.run().stdout != "newer\n"
-
-
 @known("a temporary folder is made again, since C code may need it")
 def test_replay_does_not_make_a_temporary_folder_again(attempts):
     source = """
@@ -59,15 +46,6 @@ print(IS_FIRST, file=(file := open("out", "a")), flush=True), os.system("true"),
 """
     crashed(attempts, source)
     assert attempts.run().code == 75
-
-
-@known("in a window, a change from before its end may be the run's own")
-def test_an_edit_just_after_a_burst_of_changes_is_not_taken_for_the_runs_own(tmp_path):
-    (path := tmp_path / "shared").write_text("edited")
-    edited = raw.stamp(raw.status(str(path)))[2]
-    zones = Mock(doubt=(edited - 10**9, edited + 3 * 10**9, False))
-    opening = Opening(Mock(recorder=Mock(began=edited + 10**10), zones=zones))
-    assert opening._maybe_edited(str(path), None)
 
 
 @pytest.mark.xfail(reason="destructors run after the record has ended")

@@ -281,9 +281,10 @@ while "STOP" in os.environ and not stop:
     assert sorted((attempts.cwd / "log").read_text().split()) == ["a0", "a1", "b0", "b1", "c0", "c1"]
 
 
-@pytest.mark.xfail(reason="only the thread's end shows that it will not come to that change", strict=True)
-def test_the_script_does_not_see_a_file_that_a_thread_wrote_only_as_it_stopped(attempts):
+@pytest.mark.parametrize("look", ['glob.glob("f*")', 'os.path.exists("failed") * "failed"', 'open("failed").name'])
+def test_the_script_does_not_see_a_file_that_a_thread_wrote_only_as_it_stopped(attempts, look):
     source = SOURCE.format(each="pass", last='stop and Path("failed").write_text(n)')
-    attempts.write(source.replace("sys.exit", 'print(glob.glob("f*")), sys.exit'))
+    attempts.write(source.replace("sys.exit", f"print({look}), sys.exit"))
     assert attempts.run(env={"STOP": ""}).code == 1
-    assert "failed" not in attempts.run().stdout
+    outcome = attempts.run()
+    assert (outcome.code, outcome.stdout) == (75, "") and "a thread changed when it stopped" in outcome.stderr

@@ -321,7 +321,8 @@ def test_an_api_key_may_be_rotated(resumed, server, ask, value):
     assert resumed(source, first={"MAPS_KEY": "made-up-1"}, MAPS_KEY="made-up-2")[0] == "found\n"
 
 
-def test_an_api_key_from_a_credential_file_may_be_rotated(resumed, server, tmp_path):
+def test_an_api_key_from_a_credential_file_may_be_rotated(resumed, scripts, server, tmp_path):
+    scripts.write('secret_files = ["*_key.txt"]', "lookahead.toml")
     (path := tmp_path / "maps_key.txt").write_text("MadeUp-9f86d081884c7d65")
     server.answers["get"] = lambda *_: path.write_text("MadeUp-00000000000000000") and reply(b"found")
     assert resumed(f"{IN_QUERY}print(ask(open('{path}').read())), crash()")[0] == "found\n"

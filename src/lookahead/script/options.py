@@ -14,7 +14,7 @@ if TYPE_CHECKING:
     from typing import Any
 
 FILE = "lookahead.toml"
-_LISTS = ("cancellable", "idempotent", "prefetch", "telemetry", "volatile_headers")
+_LISTS = ("cancellable", "idempotent", "prefetch", "secret_files", "telemetry", "volatile_headers")
 _KEYS = (*_LISTS, "quota", "max_waste", "time_limit", "memory_limit", "install")
 
 

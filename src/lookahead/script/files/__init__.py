@@ -19,7 +19,7 @@ Nothing is undone or overwritten without proof that it is the run's own, and unt
   `signals` tells when they begin. `last_words` is for threads that a stop had cut short.
   `backups` takes the folder back for a command that runs again.
 * `accounts` checks that replay has come to every recorded change. `vanished` knows what is missing, `appenders` what
-  others have appended, and `power` what a power cut has taken.
+  others have appended, and `power` what a power cut has taken. `substitutes` is for names that differ in each attempt.
 * `foreign` watches what C code opens, with the help of `ahead`, and `overwrites` takes back what it destroys.
 
 The rest of the runtime calls `tracker.Files`.

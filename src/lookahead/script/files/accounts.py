@@ -7,19 +7,16 @@ The other half of the account is `Operations.guard`, which keeps replay from mak
 from __future__ import annotations
 
 import os
-import posix
-from collections import Counter
-from contextlib import suppress
 from zlib import crc32
 
-from lookahead.script.files import notes, pids, raw
+from lookahead.script.files import notes, pids
 from lookahead.script.files.earlier import OPERATION, PATH
 
 TYPE_CHECKING = False
 if TYPE_CHECKING:
     from lookahead.script.files.earlier import Answer, Key
-    from lookahead.script.files.handles import Handles
     from lookahead.script.files.recorder import Recorder
+    from lookahead.script.files.substitutes import Substitutes
     from lookahead.script.files.zones import Zones
     from lookahead.script.journal.past import Past
 
@@ -28,12 +25,11 @@ _HARMLESS = "mkdir", "chmod", "chown", "utime"  # To make one of these again, or
 
 
 class Accounts:
-    def __init__(self, recorder: Recorder, zones: Zones, past: Past, made: set[str], handles: Handles) -> None:
+    def __init__(self, recorder: Recorder, zones: Zones, past: Past, made: set[str], substitutes: Substitutes) -> None:
         """Make it before replay takes any step from `past`. This attempt adds to `made` the paths that it makes."""
-        self._made, self._handles = made, handles
+        self._made, self._substitutes = made, substitutes
         self._recorder, self._earlier, self._zones = recorder, recorder.earlier, zones
         self.is_open = bool(self._earlier.attempts) and not recorder.is_trial
-        self._twins = [short for short in self._earlier.left if pids.is_in(os.fsencode(short), self._earlier.pids)]
         self._is_main_done = False
         self._steps, waiting = {0}, past.root.left()  # Those whose work replay repeats.
         never_run = past.never_run() if self.is_open else set()
@@ -54,15 +50,14 @@ class Accounts:
         self.is_open, self._is_main_done = has_threads, True
         left = [(key, answer) for key, answer in earlier.passed_by() if self._is_expected(key, answer, has_threads)]
         unmade = {key[PATH] for key, _ in left if key[OPERATION] == "open"}
-        for short in sorted(unmade & earlier.left.keys()):
-            self._drop_twin(short)
+        self._substitutes.drop_twins(is_final=True)
         for key, answer in left:
             path = recorder.full(key[PATH])
             is_temporary = key[PATH] in unmade and not os.path.lexists(path) and earlier.removals[key[PATH]] > 0
-            is_named = pids.is_in(os.fsencode(key[PATH]), earlier.pids)
+            is_replaced = self._substitutes.is_replaced(key[PATH])
             if answer.attempt < len(earlier.attempts) - len(earlier.pids) and self._is_usual_in_format2(key, answer):
                 continue
-            if (key[OPERATION] != "rename" and (is_temporary or is_named)) or (is_named and answer.errno is None):
+            if (key[OPERATION] != "rename" and (is_temporary or is_replaced)) or (is_replaced and answer.errno is None):
                 continue
             if not (recorder.is_fresh and self._zones.is_rebuilt(path, answer.attempt)):
                 shown = recorder.full(key[PATH + (key[OPERATION] == "rename")])
@@ -70,32 +65,6 @@ class Accounts:
                 earlier.void(key)
                 recorder.add(notes.VOID, key)
                 self._zones.keep_standing()
-
-    def drop_twins(self) -> None:
-        """Call before a look or a change that the record lacks. No new step may follow."""
-        if self.is_open and self._twins and not self._recorder.is_behind() and self._recorder.is_alone():
-            with self._recorder.lock, self._recorder.quiet:
-                for short in self._twins:
-                    self._drop_twin(short, is_final=False)
-
-    def _drop_twin(self, short: str, is_final: bool = True) -> None:
-        """Replay has written again, under this attempt's process id, a file that is named after an earlier one's."""
-        recorder, old = self._recorder, self._recorder.full(short)
-        names = {pids.renamed(old, pid, posix.getpid()) for pid in self._earlier.pids} - {old}
-        if not ((new := next(iter(names & self._made), "")) and os.path.isfile(new) and os.path.isfile(old)):
-            return
-        self._handles.flush([handle.number for handle in self._handles.at_path(new) if is_final])
-        ids = [posix.getpid(), *self._earlier.pids]
-        had, has = (pids.without(b"".join(raw.read_file(path)), ids) for path in (old, new))
-        if has.startswith(had) or not Counter(had.splitlines()) - Counter(has.splitlines()):
-            recorder.add(notes.REMOVED, short)
-            recorder.flush()
-            raw.remove(old)
-            with suppress(OSError), raw.permit:  # Its folders may have that name, and be empty now.
-                while (old := os.path.dirname(old)) != (new := os.path.dirname(new)):
-                    posix.rmdir(old)
-        elif is_final and not old.endswith(".log") and not set(had.splitlines()).isdisjoint(has.splitlines()):
-            recorder.refuse(f"go on with {new}, which repeats a part of {old}")
 
     def _is_usual_in_format2(self, key: Key, answer: Answer) -> bool:
         """That has no process ids, and keeps the note of a clean-up's commit, even if that has added no statement."""

@@ -30,18 +30,28 @@ class Ahead:
         self._closes: dict[int, int] = {}  # The same, by handle.
         self._stamps = set(earlier.closed.values())
         self.folders: set[str] = set()  # Those in which the script has changed something.
+        self.made_folders: set[str] = set()
         for key, answer in earlier.changes:
             if answer.errno == 0 and key[PATH] and key[OPERATION] != "sql":
                 folder, name = os.path.split(recorder.full(key[PATH + (key[OPERATION] == "rename")]))
                 self.folders.add(folder := real(folder))
+                if key[OPERATION] == "mkdir":
+                    self.made_folders.add(os.path.join(folder, name))
                 if key[OPERATION] in _OF_CONTENT and (key[OPERATION] != "open" or answer.value):
                     place = self._places.setdefault(os.path.join(folder, name), len(self._places))
                     self._changes[id(answer)] = place
                     if key[OPERATION] == "open" and answer.value[0] in earlier.closed:
                         self._closes[answer.value[0]] = place
-        self._counts = memoryview(mmap.mmap(-1, 8 * len(self._places) + 8)).cast("q")
+        self._removals: dict[str, int] = {}  # By path: where its count of removals is.
+        for key, answer in earlier.changes:
+            if answer.errno == 0 and key[OPERATION] == "remove" and not recorder.is_trial:
+                folder, name = os.path.split(recorder.full(key[PATH]))
+                place = len(self._places) + len(self._removals)
+                self._changes[id(answer)] = self._removals.setdefault(os.path.join(real(folder), name), place)
+        self._counts = memoryview(mmap.mmap(-1, 8 * (len(self._places) + len(self._removals) + 1))).cast("q")
         for place in *self._changes.values(), *self._closes.values():
             self._counts[place] += 1
+        self._totals = self._counts.tolist()
 
     def take(self, answer: Answer) -> None:
         """Replay has come to this change."""
@@ -54,6 +64,12 @@ class Ahead:
 
     def has(self, path: str) -> bool:
         return path in self._places and self._counts[self._places[path]] > 0
+
+    def is_missing(self, path: str) -> bool:
+        """Return whether a file that is not there would have been at this point: written, and not yet removed."""
+        place = self._places.get(path := os.path.realpath(path))
+        is_written = place is not None and self._counts[place] < self._totals[place]
+        return is_written and path in self._removals and self._counts[self._removals[path]] > 0
 
     def is_level(self, path: str, found: os.stat_result) -> bool:
         """Whether the file is just as the script had written it by the point to which replay has come."""

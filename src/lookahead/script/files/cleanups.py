@@ -108,7 +108,7 @@ class CleanUp:
         else:
             with suppress(OSError):
                 if stat.S_ISREG(found.st_mode):
-                    detail = self._contents.blob(path, removes)
+                    detail = self._contents.blob(path)
                 else:
                     detail = os.fsencode(posix.readlink(path)) if stat.S_ISLNK(found.st_mode) else b""
             self._recorder.add(
@@ -136,7 +136,7 @@ class CleanUp:
                 other, fd = raw.scratch(os.O_RDONLY)
                 try:
                     raw.write(fd, _image(path))
-                    name, size = self._contents.blob(path, False, fd), posix.fstat(fd).st_size
+                    name, size = self._contents.blob(path, fd), posix.fstat(fd).st_size
                 finally:
                     posix.close(other)
                     posix.close(fd)

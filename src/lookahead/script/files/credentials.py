@@ -1,35 +1,32 @@
-"""Files that may hold a secret. They are never stored, and the secret may be rotated before a resume.
+"""Files that may hold a secret.
 
-A name proves nothing, as `answer_key.json` shows. So the note has a checksum of the file's *outline*, which is all but
-its secrets, and replay parks if that has changed. Only the places where programs keep their logins are not compared.
+A file that is named like a credential is not stored. But a name proves nothing, as `page_token.txt` shows, so a resume
+parks if such a file has changed. Only the user's `secret_files`, and the places where programs keep their logins, may
+be rotated.
 """
 
 from __future__ import annotations
 
+import os
 from contextlib import suppress
+from functools import reduce
 from zlib import crc32
 
 from lookahead.script.files import raw
+
+TYPE_CHECKING = False
+if TYPE_CHECKING:
+    from collections.abc import Iterable
 
 _SECRET_WORDS = frozenset("secret secrets credential credentials token password env pem key netrc pgpass".split())
 _LOGINS = "/.ssh/", "/.aws/", "/.kube/", "/.docker/", "/.gnupg/", "/run/secrets/", "/gcloud/", "/.azure/", "/.pgpass"
 _SOURCES = ".py", ".js", ".ts", ".go", ".rs", ".java", ".c", ".h", ".cpp", ".md", ".html"
 _TABLES = frozenset("csv tsv jsonl ndjson parquet xlsx log".split())
 _SEPARATORS = str.maketrans("._-", "   ")
-_LARGEST = 1 << 16  # No credential is longer.
-_CALLED_SECRET = r"(?i)(token|secret|passw|credential|api.?key|\.key$)[^/]*$|/secrets/"
-_ONE_WORD = rb"\s*(?![\d.]+\s*$)(?![A-Z_]+=)[^\s{\[]\S*\s*"  # And no number, variable or JSON.
-_SECRETS = (
-    rb"(?s)-----BEGIN .*-----END ",
-    rb"(?<=:)[^\s:/@]+(?=@)",  # The password in a URL.
-    rb"""(?i)(?:token(?!s)|secret|passw|(?:api|access|private)[_-]?key|_key(?=\s*=)|expir"""
-    rb"""|(?:pass|pwd?|auth|_at|_on|refresh)\b)\w*+["']?[ :=]+"""
-    rb"""(?:"[^"\n]*"|[^\s,]*)""",
-    rb"(?<![\w+/.=-])(?=[\w+/.-]*\d)(?=[\w+/.-]*[a-zA-Z])[\w+/.-]{16,}=*",
-)
 
 
 def is_credential(path: str) -> bool:
+    """Return whether a file is named like one that holds a secret, so that it had better not be stored."""
     name = path.rpartition("/")[2].lower()
     stem, _, kind = name.rpartition(".")
     if kind in _TABLES:
@@ -41,29 +38,26 @@ def is_credential(path: str) -> bool:
     return not name.endswith(_SOURCES)
 
 
-def outline(path: str) -> tuple[int, ...]:
-    """Nothing if any content will do. A file of variables has a checksum for each, so that one can be added."""
+def checksum(path: str) -> tuple[int, ...]:
+    """Return what tells a resume that the file is unchanged. It is empty for a login, where any content will do."""
     if _is_login(path):
         return ()
-    import re
-
     with suppress(OSError):
-        if len(data := b"".join(raw.read_file(path, 0, _LARGEST))) == _LARGEST:
-            return (hash(raw.stamp(raw.status(path))[1:]),)
-        if re.search(_CALLED_SECRET, path) and re.fullmatch(_ONE_WORD, data):
-            return (0,)
-        for pattern in _SECRETS:
-            data = re.sub(pattern, b"*", data)
-        if re.search(r"\.env(\.\w+)?$", path):
-            lines = (line.strip().removeprefix(b"export ").translate(None, b"'\"") for line in data.splitlines())
-            return tuple(crc32(line) for line in lines if line[:1] not in b"#")
-        return (crc32(data.strip()),)
+        return (reduce(lambda value, data: crc32(data, value), raw.read_file(path), 0),)
     return (-1,)
 
 
-def fits(path: str, old: tuple[int, ...]) -> bool:
-    """Whether the file still has that outline."""
-    return not old or set(old) <= set(outline(path))
+def may_rotate(path: str, declared: Iterable[str]) -> bool:
+    """Return whether a resume may read this file as it is now, whatever it held in the run."""
+    if _is_login(path):
+        return True
+    from fnmatch import fnmatchcase
+
+    return any(fnmatchcase(path, pattern) for pattern in map(_pattern, declared))
+
+
+def _pattern(name: str) -> str:
+    return os.path.expanduser(name) if name.startswith(("/", "~")) else "*/" + name.removeprefix("./")
 
 
 def _is_login(path: str) -> bool:

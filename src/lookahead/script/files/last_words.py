@@ -5,6 +5,8 @@ Its notes are not tied to its steps, so they would still match once it has made 
 
 from __future__ import annotations
 
+import os
+from errno import ENOENT
 from zlib import crc32
 
 from lookahead.script.files import notes
@@ -14,6 +16,7 @@ TYPE_CHECKING = False
 if TYPE_CHECKING:
     from lookahead.script.files.earlier import Answer, Key
     from lookahead.script.files.recorder import Recorder
+    from lookahead.script.files.zones import Zones
 
 LAST_ITEM = "last item"  # The kind of input that names the strand of an item which a clean-up has put on a queue.
 _COMMITS = {
@@ -25,8 +28,11 @@ _COMMITS = {
 
 
 class LastWords:
-    def __init__(self, recorder: Recorder) -> None:
-        self._recorder, self._earlier = recorder, recorder.earlier
+    def __init__(self, recorder: Recorder, zones: Zones) -> None:
+        self._recorder, self._earlier, self._zones = recorder, recorder.earlier, zones
+        # The late changes that replay has not come to. It may never, if only the signal had led to them.
+        late = ((key, one) for key, one in self._earlier.changes if one.is_late and not one.errno)
+        self._unreached = [(key, one) for key, one in late if key[OPERATION] != "sql"]
         self._gone_on: set[object] = set()
         self._whole: set[str] = set()  # The files that were begun after the signal.
 
@@ -42,6 +48,29 @@ class LastWords:
         for item in root.inputs.get((-1, LAST_ITEM), ()) if root else ():  # A real item will take its place.
             self._forget(item, is_item=True)
         self._forget(recorder.runtime.strands.current().name)
+
+    def before_looking(self, path: str) -> None:
+        """Park if a new look at this file or folder would show a late change that replay has not come to."""
+        for key, changed in self._unreached_paths():
+            is_listed = os.path.dirname(changed) == path and os.path.lexists(changed)
+            if (changed == path or is_listed) and not self._zones.is_own(changed):
+                self._refuse_unreached(key, changed)
+
+    def before_command(self) -> None:
+        """Park if a new command could see a late change that its thread has left out, as it went on with new work."""
+        for key, changed in self._unreached_paths():
+            if key[2] in self._gone_on and os.path.lexists(changed) and not self._zones.is_own(changed):
+                self._refuse_unreached(key, changed)
+
+    def _unreached_paths(self) -> list[tuple[Key, str]]:
+        if not self._unreached or self._recorder.is_trial:
+            return []
+        self._unreached = [(key, one) for key, one in self._unreached if one in self._earlier.answers[key]]
+        return [(key, self._recorder.full(short)) for key, _ in self._unreached for short in key[PATH:] if short]
+
+    def _refuse_unreached(self, key: Key, path: str) -> None:
+        self._recorder.refuse(f"go on with {path}, which a thread changed when it stopped, and may now leave alone")
+        self._unreached = [one for one in self._unreached if one[0] != key]
 
     def _appended(self, key: Key, answer: Answer) -> int | None:
         """How many bytes, if this opened a file to append to it."""
@@ -80,8 +109,11 @@ class LastWords:
                     self._whole.add(key[PATH])
             for path in sorted({key[PATH] for key, _ in left if key[OPERATION] == "rename"} - self._whole):
                 recorder.refuse(f"go on without {recorder.full(path)}, which the run moved away when it stopped")
+            made = {key[PATH] for key, one in left if one.is_change and key[OPERATION] == "open"}
             for key in keys:
                 answers = earlier.answers[key]
+                if key[PATH] in made and answers and answers[0].errno == ENOENT:  # It has yet to come to making that.
+                    continue
                 is_redone = key in appended or (key[OPERATION] == "sql" and key[PATH] in written)
                 while answers and answers[-1].is_late and (is_redone or self._is_harmless(key, answers[-1])):
                     earlier.void(key)

@@ -3,24 +3,29 @@
 from __future__ import annotations
 
 import posix
+import posixpath
 import sys
 from _io import FileIO
 from _signal import SIGKILL
 from _weakref import ref
 from contextlib import suppress
+from time import monotonic, sleep
 
 from lookahead.core import proc
-from lookahead.script.files import notes
+from lookahead.script.files import notes, raw
 from lookahead.script.files.recorder import machine
 
 TYPE_CHECKING = False
 if TYPE_CHECKING:
-    from collections.abc import Callable
+    from collections.abc import Callable, Container
     from typing import Any
 
-    from lookahead.script.files.earlier import Note
+    from lookahead.script.files.earlier import Earlier, Note
     from lookahead.script.files.handle import Handle
+    from lookahead.script.files.operations import Operations
     from lookahead.script.files.recorder import Recorder
+
+_DYING_SECONDS = 10.0  # A script that outlasts its killing by this much is stuck in the kernel, perhaps in a write.
 
 
 def take_deaths(saved: list[Note]) -> tuple[list[Note], dict[int, int]]:
@@ -41,14 +46,57 @@ def take_deaths(saved: list[Note]) -> tuple[list[Note], dict[int, int]]:
     return kept, deaths
 
 
-def end_sleepers(recorder: Recorder) -> None:
-    """Kill the run's earlier scripts that are stopped on this machine. One may have stopped just after its check."""
-    for attempt in recorder.earlier.attempts if recorder.earlier.disks else ():
-        if len(attempt) > 5 and tuple(attempt[:2]) == machine():
-            pid, born = attempt[4:6]
-            if proc.identity(pid) == (pid, born) and proc.status(pid)[:1] in ([b"T"], [b"t"], [b"D"]):
-                with suppress(OSError):
-                    posix.kill(pid, SIGKILL)
+def outlive(operations: Operations, dead: Container[int]) -> None:
+    """Make sure that no earlier script can still change a shared file. One may be frozen just after its check.
+
+    One on this machine is killed. If one is out of reach, and had such a change under way, the run parks. A runner has
+    seen the `dead` attempts end.
+    """
+    recorder, earlier = operations.recorder, operations.earlier
+    recorder.add(notes.NAMESPACE, len(earlier.attempts), _namespace())
+    gone = {attempt for (attempt,) in earlier.rest.get(notes.GONE, ())}
+    for attempt in range(len(earlier.attempts)) if earlier.disks else ():
+        if attempt in gone or attempt in dead or _end(earlier, attempt) or attempt != earlier.last_writer:
+            continue
+        if path := _being_changed(operations, attempt):
+            recorder.refuse(
+                f"go on though the run's script on {earlier.attempts[attempt][1]} was changing {path}, and is not "
+                "known to be dead. If it is only frozen, it may make that change when it wakes"
+            )
+        recorder.add(notes.GONE, attempt)
+
+
+def _end(earlier: Earlier, attempt: int) -> bool:
+    """Kill an attempt's script if it is within reach. Return whether it is known to be dead."""
+    (boot, name, _, _, *process), here = earlier.attempts[attempt], machine()
+    if name != here[1] or not process:
+        return False
+    if boot != here[0]:  # The machine has restarted.
+        return True
+    if any(one == attempt and inode != _namespace() for one, inode in earlier.rest.get(notes.NAMESPACE, ())):
+        return False
+    pid, deadline = process[0], monotonic() + _DYING_SECONDS
+    while proc.identity(pid) == tuple(process[:2]) and proc.status(pid)[:1] not in ([], [b"Z"]):
+        if monotonic() > deadline:
+            return False
+        with suppress(OSError):
+            posix.kill(pid, SIGKILL)
+        sleep(0.005)
+    return True
+
+
+def _namespace() -> int:
+    return sum(raw.stamp(raw.status("/proc/self/ns/pid"))[:1])
+
+
+def _being_changed(operations: Operations, attempt: int) -> str | None:
+    """Return a path on a disk that both attempts see, which that one could change with no further word to the store."""
+    earlier = operations.earlier
+    paths = sorted(map(operations.recorder.full, earlier.being_written(but=operations.handles.appenders.quiet) - {""}))
+    if earlier.own_window:
+        paths += [f"{folder}/*" for folder in earlier.disks]
+    shared = (path for path in paths if posixpath.dirname(path) in earlier.disks)
+    return next((path for path in shared if not operations.zones.is_rebuilt(path, attempt)), None)
 
 
 def before_write(recorder: Recorder, handle: Handle | None) -> None:
@@ -57,16 +105,16 @@ def before_write(recorder: Recorder, handle: Handle | None) -> None:
         recorder.make_sure()
 
 
-def guard(recorder: Recorder, handle: Handle, raw: Any, is_on: Callable[[], bool]) -> None:
+def guard(recorder: Recorder, handle: Handle, file: Any, is_on: Callable[[], bool]) -> None:
     """Put the check before each of a raw file's writes."""
-    if not recorder.is_fresh or handle.is_rebuilt or type(raw) is not FileIO:
+    if not recorder.is_fresh or handle.is_rebuilt or type(file) is not FileIO:
         return
-    alive: Callable[[], Any] = ref(raw)  # One that is not in a cycle yet must not be kept alive.
-    plain = raw.write if "close" in vars(raw) else lambda data: FileIO.write(alive(), data)
+    alive: Callable[[], Any] = ref(file)  # One that is not in a cycle yet must not be kept alive.
+    plain = file.write if "close" in vars(file) else lambda data: FileIO.write(alive(), data)
 
     def write(data: Any, /) -> Any:
         if is_on():
             before_write(recorder, handle)
         return plain(data)
 
-    vars(raw)["write"] = write
+    vars(file)["write"] = write

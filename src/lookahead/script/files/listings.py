@@ -4,6 +4,7 @@ from __future__ import annotations
 
 import os
 import posix
+import stat
 from types import GenericAlias
 
 TYPE_CHECKING = False
@@ -12,7 +13,13 @@ if TYPE_CHECKING:
     from typing import Any
 
 _TIMES = "st_atime", "st_mtime", "st_ctime"
-_FOLDER, _FILE, _LINK = 1, 2, 4
+_FOLDER, _FILE, _LINK, _UNFOLLOWED = (
+    1,
+    2,
+    4,
+    8,
+)  # For the last, records of 0.3.0 have the kind of a link's target.
+_PLAIN = posix.DirEntry
 
 
 def pack_status(found: os.stat_result) -> tuple[int, ...]:
@@ -34,25 +41,29 @@ def unpack_status(fields: tuple[int, ...]) -> os.stat_result:
     return os.stat_result((*fields[:7], *(time // 10**9 for time in fields[7:10])), more)
 
 
-def scan(folder: Any) -> list[tuple[Any, int, int]]:
-    """Each entry's name, inode and kind."""
-    with posix.scandir(folder) as entries:
+def kinds(entries: Any) -> list[tuple[Any, int, int]]:
+    """Return the name, inode and kind of each entry that a plain `scandir` has."""
+    with entries:
         return [(entry.name, entry.inode(), _kind(entry)) for entry in entries]
 
 
 def _kind(entry: os.DirEntry[Any]) -> int:
-    try:
-        return _FOLDER * entry.is_dir() | _FILE * entry.is_file() | _LINK * entry.is_symlink()
-    except OSError:  # It is a link that cannot be followed.
-        return _LINK
+    if entry.is_symlink():
+        return _LINK | _UNFOLLOWED
+    return _FOLDER * entry.is_dir() | _FILE * entry.is_file()
 
 
-class DirEntry:
-    """It passes for an `os.DirEntry`, whose `stat` could be neither noted nor given again."""
+class _EntryType(type):
+    def __instancecheck__(cls, instance: object) -> bool:
+        return type(instance) in (cls, _PLAIN)
+
+
+class DirEntry(metaclass=_EntryType):
+    """It takes the place of `os.DirEntry`, whose `stat` could be neither noted nor given again."""
 
     __module__ = "posix"
     __slots__ = ("_fd", "_inode", "_kind", "_statuses", "name", "path")
-    __class__ = os.DirEntry  # type: ignore[assignment]
+    __class__ = _PLAIN  # type: ignore[assignment]
     __class_getitem__ = classmethod(GenericAlias)  # type: ignore[var-annotated]
 
     def __init__(self, prefix: Any, fd: int | None, name: Any, inode: int, kind: int) -> None:
@@ -69,15 +80,15 @@ class DirEntry:
         return self._inode
 
     def is_dir(self, *, follow_symlinks: bool = True) -> bool:
-        return bool(self._kind & _FOLDER and (follow_symlinks or not self._kind & _LINK))
+        return self._is(_FOLDER, stat.S_IFDIR, follow_symlinks)
 
     def is_file(self, *, follow_symlinks: bool = True) -> bool:
-        return bool(self._kind & _FILE and (follow_symlinks or not self._kind & _LINK))
+        return self._is(_FILE, stat.S_IFREG, follow_symlinks)
 
     def is_symlink(self) -> bool:
         return bool(self._kind & _LINK)
 
-    if hasattr(os.DirEntry, "is_junction"):
+    if hasattr(_PLAIN, "is_junction"):
 
         def is_junction(self) -> bool:
             return False
@@ -86,6 +97,17 @@ class DirEntry:
         if (follows := follow_symlinks and self.is_symlink()) not in self._statuses:
             self._statuses[follows] = os.stat(self.path, dir_fd=self._fd, follow_symlinks=follows)
         return self._statuses[follows]
+
+    def _is(self, kind: int, mode: int, follow_symlinks: bool) -> bool:
+        """As in Python, a link's target is looked at when the script first asks."""
+        if self._kind & _LINK and not follow_symlinks:
+            return False
+        if not self._kind & _UNFOLLOWED:
+            return bool(self._kind & kind)
+        try:
+            return stat.S_IFMT(self.stat().st_mode) == mode
+        except FileNotFoundError:
+            return False
 
 
 class ScandirIterator:

@@ -1,7 +1,7 @@
 """Takes back what C code overwrites, renames or removes during a local replay.
 
 C code cannot be told to leave a change out, and it may read back what it has written. So it goes ahead, and the tracer
-first copies the file. The copy has all that came later, and is put back when replay reaches the run's last noted time.
+first makes an encrypted copy. That has all that came later, and is put back when replay reaches the last noted time.
 For each path the folder has a link that names it, and a copy unless the file was missing. Both outlast a crash.
 """
 
@@ -13,7 +13,7 @@ import stat
 from _blake2 import blake2b
 from contextlib import suppress
 
-from lookahead.script.files import raw
+from lookahead.script.files import raw, sealed
 
 _LINK = ".path"
 
@@ -26,12 +26,17 @@ class Overwrites:
         name = self._name(path)
         if not os.path.lexists(name + _LINK):
             os.makedirs(self._folder, 0o700, exist_ok=True)
-            raw.make(name, found.st_mode, raw.read_file(path), found.st_mtime_ns) if found else raw.remove(name)
+            raw.remove(name)
+            if found:  # The copy holds the file's mode and time too.
+                sealed.make(name, raw.read_file(path))
+                posix.chmod(name, stat.S_IMODE(found.st_mode))
+                posix.utime(name, ns=(found.st_mtime_ns, found.st_mtime_ns))
             posix.symlink(path, name + _LINK)
 
     def forget(self, path: str) -> None:
-        raw.remove(self._name(path) + _LINK)
-        raw.remove(self._name(path))
+        name = self._name(path)
+        raw.remove(name + _LINK)
+        raw.remove(name)
 
     def remove_again(self, path: str) -> None:
         """Replay is leaving out the script's removal of this file, which C code may just have made again."""
@@ -50,7 +55,7 @@ class Overwrites:
             path, name = posix.readlink(link), link.removesuffix(_LINK)
             if found := raw.status(name):
                 if path not in being_written:
-                    raw.make(path, found.st_mode, raw.read_file(name), found.st_mtime_ns)
+                    raw.make(path, found.st_mode, sealed.read(name), found.st_mtime_ns)
             elif path not in being_written and os.path.isfile(path):  # The run had made it, and it has been taken away.
                 raw.remove(path)
             self.forget(path)
@@ -59,7 +64,8 @@ class Overwrites:
         raw.remove(self._folder)
 
     def _name(self, path: str) -> str:
-        return f"{self._folder}/{blake2b(os.fsencode(path), digest_size=16).hexdigest()}"
+        name = f"{self._folder}/{blake2b(os.fsencode(path), digest_size=16).hexdigest()}"
+        return name if os.path.lexists(name + _LINK) else name + sealed.SUFFIX  # 0.3.0 may have left one in clear.
 
 
 def _being_written() -> set[str]:

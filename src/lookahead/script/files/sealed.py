@@ -1,4 +1,4 @@
-"""Encrypted copies of files, in a local run's state. Copies with other names are in clear, as up to 0.2.0."""
+"""Encrypted copies of files, in a local run's state. Copies with other names are in clear: 0.3.0 made some."""
 
 from __future__ import annotations
 
@@ -29,19 +29,21 @@ def make(name: str, pieces: Iterable[bytes]) -> int:
     return sum(sizes)
 
 
-def read(name: str) -> Iterator[bytes]:
-    """It stops at the first piece that a crash has damaged."""
+def read(name: str, most: int = 1 << 62) -> Iterator[bytes]:
+    """Yield up to `most` bytes of a copy. It stops at the first piece that a crash has damaged."""
     if not name.endswith(SUFFIX):
-        yield from raw.read_file(name)
+        yield from raw.read_file(name, 0, most)
         return
     with raw.opened(name, os.O_RDONLY) as fd:
         at = 0
-        while True:
+        while most > 0:
             found, length = vault.frames(posix.pread(fd, int.from_bytes(posix.pread(fd, 4, at)) + vault.HEAD, at))
             if not found:
                 return
             at += length
-            yield vault.current().open(found[0])
+            data = vault.current().open(found[0])[:most]
+            most -= len(data)
+            yield data
 
 
 def size(name: str) -> int | None:

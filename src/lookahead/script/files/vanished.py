@@ -11,7 +11,7 @@ import os
 import posix
 
 from lookahead.core.errors import say
-from lookahead.script.files import notes, pids, raw
+from lookahead.script.files import notes, raw
 
 TYPE_CHECKING = False
 if TYPE_CHECKING:
@@ -63,8 +63,6 @@ class Vanished:
 
     def opening(self, path: str, flags: int) -> None:
         """Call before an open that is not in the record."""
-        if self._gone and flags & os.O_CREAT and self._recorder.is_behind():
-            self._check_twins(path)
         if path not in self._gone:
             return
         if flags & (os.O_TRUNC | os.O_EXCL):
@@ -83,14 +81,6 @@ class Vanished:
     def forget(self, path: str) -> None:
         """The script is replacing or removing it."""
         self._gone.discard(path)
-
-    def _check_twins(self, path: str) -> None:
-        """Replay is about to make a file whose name may have had another process id. A temporary name is no matter."""
-        recorder = self._recorder
-        twins = {pids.renamed(path, posix.getpid(), old) for old in recorder.earlier.pids} - {path}
-        if not any(recorder.earlier.removals[recorder.short(twin)] for twin in twins):
-            for twin in sorted(twins & self._gone)[:1]:
-                recorder.refuse(f"write {path} in place of {twin}, which something has consumed")
 
     def _refuse(self, path: str) -> None:
         with self._recorder.lock, self._recorder.quiet:

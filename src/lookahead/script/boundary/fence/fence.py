@@ -250,7 +250,9 @@ class Fence:
 
 
 def _key(action: str) -> str:
-    """To allow a connection is to allow the sends on it."""
+    """To allow a connection is to allow the sends on it. One settlement covers all changes to shared files."""
+    if action.startswith("change a file"):
+        return f"{_NATIVE}.files"
     return f"{_NATIVE}.{digest(action.split(' to ', 1)[-1].encode(errors='replace'))}"
 
 

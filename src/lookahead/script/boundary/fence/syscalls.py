@@ -45,6 +45,8 @@ _NUMBERS = {  # For each of `MACHINES`.
     "getsid": (124, 156),
     "open": (2, None),
     "openat": (257, 56),
+    "mkdir": (83, None),
+    "mkdirat": (258, 34),
     "unlink": (87, None),
     "unlinkat": (263, 35),
     "rename": (82, None),
@@ -68,7 +70,8 @@ class Process:
     def __init__(self, pid: int, on_open: Callable[..., str | None]) -> None:
         """`on_open` hears each open's path and flags, and whether it is the main thread's. It gives any objection.
 
-        A removal or a rename is told as an open with `O_TRUNC`, and a rename's source follows.
+        A removal or a rename is told as an open with `O_TRUNC`, and a rename's source follows. A new folder is
+        told as one with `O_CREAT | O_DIRECTORY`.
         """
         self.pid, self._on_open = pid, on_open
         self._memory = os.open(f"/proc/{pid}/mem", os.O_RDONLY)
@@ -100,6 +103,9 @@ class Process:
             if name in ("open", "openat"):
                 folder, pointer, flags = args[:3] if name == "openat" else (_WORKING_FOLDER, *args[:2])
                 return self._open(thread, folder, pointer, flags)
+            if name in ("mkdir", "mkdirat"):
+                folder, pointer = args[:2] if name == "mkdirat" else (_WORKING_FOLDER, args[0])
+                return self._open(thread, folder, pointer, os.O_CREAT | os.O_DIRECTORY)
             if name in ("unlink", "unlinkat"):
                 folder, pointer = args[:2] if name == "unlinkat" else (_WORKING_FOLDER, args[0])
                 return self._open(thread, folder, pointer, os.O_TRUNC)
