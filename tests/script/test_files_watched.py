@@ -121,6 +121,12 @@ def test_c_code_may_change_the_runs_private_folders_again(attempts, source):
     attempts.finish()
 
 
+def test_a_script_may_keep_a_trace_of_each_attempt_through_posix(attempts, away):
+    crashed(attempts, 'posix.open(AWAY / f"trace-{os.getpid()}", os.O_WRONLY | os.O_CREAT | os.O_TRUNC)')
+    attempts.finish()
+    assert len(os.listdir(away)) == 2
+
+
 def test_c_code_does_not_miss_a_shared_file_that_the_script_went_on_to_remove(attempts, away):
     crashed(attempts, '(job := AWAY / "job").write_text("1"), print(libc.open(bytes(job), 0) > 0), job.unlink()')
     assert "went on to remove" in attempts.park()

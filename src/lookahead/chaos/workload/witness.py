@@ -19,7 +19,6 @@ from typing import Any
 from lookahead import call_id, tool
 
 URL, RUN = os.environ.get("WITNESS_URL", ""), os.environ.get("WITNESS_RUN", "")
-_UNWATCHED = 1 << 30  # Linux ignores this flag. Replay's tracer takes an open that has it for the runtime's own.
 
 if "WITNESS_REPLAY" in os.environ:
     with open(os.environ["WITNESS_REPLAY"]) as _file:
@@ -30,8 +29,7 @@ else:
     os.makedirs(os.environ["WITNESS_TRACES"], exist_ok=True)
     _name = f"{RUN}@{os.uname().nodename}-{os.getpid()}.jsonl"
     # The runtime must not see this file. It would wait for the store, and hide a result given before it was saved.
-    _flags = os.O_WRONLY | os.O_CREAT | os.O_TRUNC | _UNWATCHED
-    _fd = posix.open(os.path.join(os.environ["WITNESS_TRACES"], _name), _flags, 0o644)
+    _fd = posix.open(os.path.join(os.environ["WITNESS_TRACES"], _name), os.O_WRONLY | os.O_CREAT | os.O_TRUNC, 0o644)
     _trace = open(_fd, "w", buffering=1)  # noqa: SIM115
     print(json.dumps({"attempt": RUN}), file=_trace)
 

@@ -69,11 +69,10 @@ def outlive(operations: Operations, dead: Container[int]) -> None:
 def _end(earlier: Earlier, attempt: int) -> bool:
     """Kill an attempt's script if it is within reach. Return whether it is known to be dead."""
     (boot, name, _, _, *process), here = earlier.attempts[attempt], machine()
-    if name != here[1] or not process:
-        return False
-    if boot != here[0]:  # The machine has restarted.
-        return True
-    if any(one == attempt and inode != _namespace() for one, inode in earlier.rest.get(notes.NAMESPACE, ())):
+    if boot != here[0] or not process:
+        return bool(boot != here[0] and name == here[1])  # The machine has restarted.
+    namespaces = [inode for one, inode in earlier.rest.get(notes.NAMESPACE, ()) if one == attempt]
+    if namespaces[-1] != _namespace() if namespaces else name != here[1]:  # It is in another container.
         return False
     pid, deadline = process[0], monotonic() + _DYING_SECONDS
     while proc.identity(pid) == tuple(process[:2]) and proc.status(pid)[:1] not in ([], [b"Z"]):
