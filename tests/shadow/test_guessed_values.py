@@ -9,7 +9,7 @@ from wave_tools import post
 
 @tool
 def save(path, text):
-    return post("/write", path, text)
+    return post("/write", path, text, "FILES")
 
 """
 

@@ -12,9 +12,9 @@ import json, os, urllib.request
 from lookahead import tool
 from lookahead.core import marks
 
-def post(path, prompt, reply):
+def post(path, prompt, reply, server="WAVES"):
     data = json.dumps([prompt, reply]).encode()
-    with urllib.request.urlopen(os.environ["WAVES"] + path, data) as response:
+    with urllib.request.urlopen(os.environ[server] + path, data) as response:
         return json.load(response)
 
 @tool(prefetch=True, quota="model")
@@ -61,11 +61,16 @@ class Waves(ThreadingHTTPServer):
         self.asked, self.files, self.stalled = [], {}, None
         self._ends = [sum(waves[: index + 1]) for index in range(len(waves))]
         self._changed = threading.Condition()
-        threading.Thread(target=self.serve_forever, args=(0.02,), daemon=True).start()
+        # The same files on another port, for side effects that must not count as changing the model's server.
+        self._files = ThreadingHTTPServer(("127.0.0.1", 0), lambda sock, peer, _: _Handler(sock, peer, self))
+        self.env = {"WAVES": self.url, "FILES": f"http://127.0.0.1:{self._files.server_port}"}
+        for server in self, self._files:
+            threading.Thread(target=server.serve_forever, args=(0.02,), daemon=True).start()
 
     def __exit__(self, *details):
-        self.shutdown()
-        self.server_close()
+        for server in self, self._files:
+            server.shutdown()
+            server.server_close()
 
     def handle_error(self, request, address):
         pass  # A dropped guess has hung up.
@@ -107,10 +112,10 @@ def check_server(scripts, source, server_for, snapshot_after=0, wasted=0, stdin=
     scripts.write(TOOLS, "wave_tools.py")
     script = scripts.write("from wave_tools import ask, read, write\n" + source)
     with Waves() as plain_server:
-        plain = scripts.plain(script, env={"WAVES": plain_server.url}, stdin=stdin)
+        plain = scripts.plain(script, env=plain_server.env, stdin=stdin)
     assert plain.code == 0, plain.stderr
     with server_for(plain_server.asked) as server:
-        env = {"WAVES": server.url, "SNAPSHOT_AFTER": str(snapshot_after), "LOOKAHEAD_DEBUG": "1"}
+        env = {**server.env, "SNAPSHOT_AFTER": str(snapshot_after), "LOOKAHEAD_DEBUG": "1"}
         program = {} if timed else {"program": [sys.executable, "-c", UNTIMED]}
         ahead = scripts.ahead(script, options=["--run-id=waves", *options], env=env, stdin=stdin, **program)
     assert (ahead.code, ahead.stdout) == (0, plain.stdout), ahead.stderr
