@@ -111,7 +111,7 @@ def _attempt(fds: Descriptors) -> NoReturn:
         os.dup2(fd, target)
         os.close(fd)
     seen = Sightings(tuple(name for name in launch.watched if name not in sys.modules))
-    keeper.fork(fds.keeper, fds.place, (fds.agent, 0, 1, 2), launch.job.memory_limit, seen)
+    keeper.fork(fds.keeper, fds.place, (fds.agent, 0, 1, 2), launch, seen)
     os.close(fds.folder_lock)
     hiding.hide(launch.hidden)
     _settle_in(launch)

@@ -21,6 +21,7 @@ TYPE_CHECKING = False
 if TYPE_CHECKING:
     from collections.abc import Container
 
+    from lookahead.script.children.elsewhere import Elsewhere
     from lookahead.script.interfaces import Runtime
 
 _RLIMIT_LOCKS, _SIGKILL = 10, 9
@@ -46,7 +47,8 @@ def is_marked(pid: int, run: bytes) -> bool:
 
 
 class Leftovers:
-    def __init__(self, runtime: Runtime, run: bytes) -> None:
+    def __init__(self, runtime: Runtime, run: bytes, elsewhere: Elsewhere) -> None:
+        self._elsewhere = elsewhere
         self._runtime, self._files, recorder = runtime, runtime.files, runtime.files.recorder
         self._recorder, self._mark, self._is_marked = recorder, _mark_of(run), False
         self._running: dict[int, tuple[int, str]] = {}  # By process id: its birth, and the command that left it.
@@ -79,6 +81,7 @@ class Leftovers:
             if birth(pid) != born:
                 with self._recorder.lock:
                     if self._running.pop(pid, None) is not None:
+                        self._elsewhere.note(-pid)
                         self._files.command_ended(-pid, (), False)
                         self._recorder.add(notes.LEFT, pid, born, "")
                         self._recorder.flush()
@@ -86,6 +89,7 @@ class Leftovers:
     def _watch(self, pid: int) -> None:
         """It may change the run's folder like any command, and may end while the script makes no call."""
         self._files.operations.commands.add(-pid)
+        self._elsewhere.watch(-pid)
         if len(self._running) == 1:
             pipes.start(self._runtime, self._await_ends)
 

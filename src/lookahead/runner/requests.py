@@ -1,0 +1,45 @@
+"""The keeper's end of `script/children/keeper_link.py`: it does for a script's commands what the script cannot."""
+
+from __future__ import annotations
+
+import socket
+import time
+from contextlib import suppress
+
+from lookahead.core import wire
+from lookahead.runner.changes import Changes
+from lookahead.script.children import keeper_link
+
+_READ_EVERY_SECONDS = 0.25
+_LINGER_SECONDS = 2.0  # Ending a watch takes milliseconds, which the next command should not have to wait for.
+
+
+class Requests:
+    def __init__(self, link: socket.socket, script: int, own_folder: str) -> None:
+        self.links = [link]  # For `select`. It is empty once the script has hung up.
+        self._script, self._own_folder = script, own_folder
+        self._changes: Changes | None = None
+        self._idle_since: float | None = None  # When the last command ended, if none is running.
+
+    def shorten(self, pause: float) -> float:
+        """Return how long the keeper may wait before it calls `serve` again."""
+        return min(pause, _READ_EVERY_SECONDS) if self._changes else pause
+
+    def serve(self, ready: list[object]) -> None:
+        for link in filter(ready.__contains__, self.links):
+            with suppress(ConnectionError):
+                if request := link.recv(64):
+                    number, kind = wire.unpack(request)
+                    link.sendall(wire.pack((number, self._answer(kind))))
+                    continue
+            self.links = []
+        if self._changes:
+            self._changes.read_events()
+            if self._idle_since and time.monotonic() - self._idle_since > _LINGER_SECONDS:
+                self._changes.close()
+                self._changes = None
+
+    def _answer(self, kind: int) -> list[tuple[str, int]]:
+        self._changes = self._changes or Changes(self._script, self._own_folder)
+        self._idle_since = time.monotonic() if kind == keeper_link.LAST_REPORT else None
+        return [] if kind == keeper_link.WATCH else self._changes.report()

@@ -1,0 +1,52 @@
+"""Notes what a cluster run's commands change outside its folder, so that a resume on another machine parks.
+
+No snapshot has those files. The keeper learns of them from the kernel: see `runner/changes.py`.
+"""
+
+from __future__ import annotations
+
+import os
+
+from lookahead.script.children import keeper_link
+from lookahead.script.files import notes, raw
+
+TYPE_CHECKING = False
+if TYPE_CHECKING:
+    from lookahead.script.files.tracker import Files
+
+
+class Elsewhere:
+    def __init__(self, files: Files) -> None:
+        self._recorder, self._zones = files.recorder, files.operations.zones
+        self._running: set[int] = set()
+        self._changed: set[str] = set()  # These count only for as long as they exist.
+        self._lasting: set[str] = set()
+
+    def watch(self, command: int) -> None:
+        """Call before a command starts. A process that one has left running counts as a command too."""
+        if self._recorder.is_fresh:
+            with self._recorder.lock:
+                self._running.add(command)
+                keeper_link.ask(keeper_link.WATCH)
+
+    def note(self, command: int) -> None:
+        """Call once a command has ended, before its end is noted."""
+        if not self._recorder.is_fresh:
+            return
+        with self._recorder.lock, self._recorder.quiet:
+            self._running.discard(command)
+            for path, how in keeper_link.ask(keeper_link.REPORT if self._running else keeper_link.LAST_REPORT):
+                self._add(os.path.join(path, "*") if how == keeper_link.UNWATCHED else path, how)
+            for path in [path for path in self._changed - self._lasting if not raw.status(path, follow=False)]:
+                self._changed.remove(path)
+                self._recorder.add(notes.OUTSIDE, path, False)
+
+    def _add(self, path: str, how: int) -> None:
+        if self._zones.is_own(path):
+            return
+        if path not in self._changed:
+            if how != keeper_link.CHANGED:
+                self._lasting.add(path)
+            self._changed.add(path)
+            self._zones.note_disk(path)
+            self._recorder.add(notes.OUTSIDE, path, True)
