@@ -399,13 +399,7 @@ def test_a_runner_with_another_disk_does_not_go_on_without_what_a_command_left_e
     assert "away/clone, which is on another machine" in run(source, "0", code=75)[0].stderr
 
 
-@pytest.mark.parametrize(
-    "name",
-    [
-        ".settings",
-        pytest.param("deep/data", marks=pytest.mark.xfail(strict=True, reason="only named paths are followed")),
-    ],
-)
+@pytest.mark.parametrize("name", [".settings", "deep/data"])
 def test_nor_without_what_a_command_left_in_its_home_folder(run, name):
     command = f"cd; mkdir deep; echo text > {name}"
     source = f'import subprocess\nsubprocess.run("{command}", shell=True, env={{"HOME": AWAY}}), call(0), think(1)'
