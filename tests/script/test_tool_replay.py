@@ -139,7 +139,6 @@ def test_what_a_destructor_sent_at_exit_is_not_sent_again(attempts):
     assert len(attempts.calls("notify")) == 2
 
 
-@pytest.mark.xfail(reason="only the variables that a command's line names, or that the script sets, are compared")
 def test_a_command_is_not_left_out_if_a_variable_that_its_program_reads_has_changed(attempts):
     attempts.write("os.system('printenv TARGET >> $NOTES')\ncrash()")
     assert attempts.run(env={"CRASH": "", "TARGET": "staging"}).code == -9

@@ -1,0 +1,133 @@
+"""Compares the environment that replay would give a command with the one that it had, since it may read any variable.
+
+Two kinds of variable count only if the command's line names them, or the script has changed them. The first describe
+the terminal, the login or the machine. The second are those that a runner provides, since any runner may take a run.
+"""
+
+from __future__ import annotations
+
+import os
+import re
+
+from lookahead.core.identity import digest
+from lookahead.script import origin
+from lookahead.script.files import notes, raw
+
+TYPE_CHECKING = False
+if TYPE_CHECKING:
+    from collections.abc import Mapping
+    from typing import Any
+
+    from lookahead.script.interfaces import Runtime
+
+    Digests = dict[str, str]
+
+_KEY, _OLD_KEY = "environment", "variables"  # The kinds of input.
+_PARK = "variables"
+_TABLES = 0  # The number under which environments are noted. No process has it.
+_LONGEST, _MOST_WORDS = 4096, 64
+_NAMED = re.compile(r"\$\{?(\w+)")
+_SHELL = str.maketrans(dict.fromkeys("<>|&;()'\"=`", " "))
+_OF_THE_SESSION = re.compile(
+    # The shell and the terminal.
+    r"_|_\w+|PWD|OLDPWD|SHLVL|SHELL|PS\d|PROMPT\w*|HIST\w+|BASH_FUNC_.*|LINES|COLUMNS|COLOR\w+|LS_?COLORS|LESS\w*|PAGER"
+    r"|TERM\w*|LC_TERMINAL\w*|\w*TTY|TMUX\w*|STY|WINDOW\w*|(ZELLIJ|ITERM|KITTY|WEZTERM|ALACRITTY|KONSOLE|GHOSTTY)\w*"
+    r"|(VTE|WT|VSCODE|GNOME|KDE|GTK|QT|GIO|GJS|XPC|WSL|STARSHIP|ATUIN|DIRENV)_\w+|GIT_ASKPASS|INSIDE_EMACS"
+    # The login.
+    r"|SSH_\w+|SUDO_\w+|DISPLAY|WAYLAND_DISPLAY|XAUTHORITY|XMODIFIERS|DBUS_\w+|DESKTOP_\w+|GDMSESSION|MOTD_SHOWN|MAIL"
+    r"|XDG_(SESSION|SEAT|VTNR|RUNTIME|CURRENT|MENU|ACTIVATION|DATA_DIRS|CONFIG_DIRS)\w*|\w*SESSION(_?ID|_MANAGER)?"
+    # The machine, and whatever started this attempt.
+    r"|HOST|HOSTNAME|INVOCATION_ID|JOURNAL_STREAM|SYSTEMD_EXEC_PID|MANAGERPID\w*|MEMORY_PRESSURE_\w+|NOTIFY_SOCKET"
+    r"|LOOKAHEAD_\w+|PYTEST_CURRENT_TEST|CRASH"
+)
+
+
+def words_of(line: str, given: Mapping[Any, Any] | None) -> list[str]:
+    """Split a command's line roughly as a shell would, with the values of the variables that it names."""
+    environment = os.environ if given is None else given
+
+    def value(found: re.Match[str]) -> str:
+        return str(environment.get(found[1] or found[2], ""))[:_LONGEST]
+
+    return re.sub(r"\$\{(\w+)\}|\$(\w+)", value, line[:_LONGEST]).translate(_SHELL).split()
+
+
+class Environments:
+    def __init__(self, runtime: Runtime, seed: bytes, at_start: dict[str, str], noted: dict[int, list[Any]]) -> None:
+        """`at_start` is the environment that this attempt began with. `noted` has earlier events, by process."""
+        self._runtime, self._seed, self._at_start = runtime, seed, at_start
+        self._tables: dict[str, tuple[Digests, str]] = {name: tuple(table) for name, *table in noted.pop(_TABLES, ())}
+        self._last: tuple[object, str] = None, ""  # The last command's variables, and the name of their table.
+
+    def changed(self, line: str, given: Mapping[Any, Any] | None) -> list[str]:
+        """Note the environment of a command that is about to start. On replay, return the variables that differ."""
+        runtime = self._runtime
+        pairs = (os.environ if given is None else given).items()
+        environment = {_text(name): _text(value) for name, value in pairs}
+        named = set(_NAMED.findall(line)) - {"PWD"}
+        counted = {name: value for name, value in environment.items() if self._counts(name, value, named)}
+        table = self._table(counted)
+        if type(old := runtime.recall(_OLD_KEY)) is dict:  # Format 3 noted only some of the variables.
+            return self._other_values(old, environment)
+        if (recorded := runtime.recorded(_KEY, lambda: table)) == table:
+            return []
+        (now, path), (then, old_path) = self._tables[table], self._tables[recorded]
+        in_only_one = (now.keys() - then.keys()) | (then.keys() - environment.keys())
+        differing = self._other_values(then, environment) + [name for name in in_only_one if not self._is_local(name)]
+        words = words_of(line, given)[:_MOST_WORDS] if path and old_path and path != old_path else []
+        if any(_program(word, path) != _program(word, old_path) for word in words):
+            differing.append("PATH")
+        return sorted(differing)
+
+    def leave_out(self, line: str, changed: list[str]) -> None:
+        """Call as replay leaves a command out. It parks the run if any variable has `changed`."""
+        runtime = self._runtime
+        if changed and _PARK not in runtime.settled:
+            reason = (
+                f"`{line[:100]}` had another value of {', '.join(changed)} than replay gives it. Restore that and "
+                "resume. If the difference is harmless, settle this as not done."
+            )
+            runtime.ends.park(reason, origin.line(), _PARK)
+
+    def _counts(self, name: str, value: str, named: set[str]) -> bool:
+        if value == str(os.getpid()):
+            return False
+        return name in named or value != self._at_start.get(name) or not self._is_local(name)
+
+    def _is_local(self, name: str) -> bool:
+        """Whether a variable belongs to the place where the attempt runs. All do under `verify`."""
+        recorder = self._runtime.files.recorder
+        is_runners = recorder.is_fresh and name not in self._runtime.settings.private
+        return is_runners or recorder.is_trial or bool(_OF_THE_SESSION.fullmatch(name))
+
+    def _other_values(self, then: Digests, environment: dict[str, str]) -> list[str]:
+        return [name for name in then if name in environment and self._digest(environment[name]) != then[name]]
+
+    def _table(self, variables: dict[str, str]) -> str:
+        """Note these variables' digests once, and return a name for them."""
+        last, name = self._last
+        if last != variables:
+            path = variables.get("PATH", "")
+            digests = {name: self._digest(value) for name, value in sorted(variables.items()) if name != "PATH"}
+            name = digest(repr((digests, path)).encode())[:12]
+            with self._runtime.files.recorder.lock:
+                if name not in self._tables:
+                    self._runtime.files.recorder.add(notes.PROCESS, _TABLES, name, digests, path)
+                    self._runtime.files.recorder.hand_over()
+                    self._tables[name] = digests, path
+            self._last = variables, name
+        return name
+
+    def _digest(self, value: str) -> str:
+        """A secret counts by its variable's name, so that it may be rotated."""
+        return digest(self._seed + self._runtime.describer.crossing(value, "")[0].encode())[:8]
+
+
+def _text(word: object) -> str:
+    return os.fsdecode(word) if isinstance(word, bytes) else str(word)
+
+
+def _program(name: str, path: str) -> str | None:
+    """Terminals add folders of their own to PATH, so it counts only by the programs that it finds."""
+    places = (os.path.join(folder, name) for folder in path.split(os.pathsep))
+    return next((os.path.realpath(place) for place in places if raw.status(place)), None)
