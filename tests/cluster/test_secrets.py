@@ -2,6 +2,7 @@
 
 import http.client
 import os
+import shutil
 import socket
 import ssl
 import stat
@@ -231,18 +232,40 @@ IN_USE = pytest.mark.xfail(strict=True, raises=AssertionError, reason="a file th
 
 
 @pytest.mark.parametrize(
-    "other", [pytest.param(None, marks=needs_namespaces), pytest.param("notes", marks=IN_USE)], ids=["alone", "shared"]
+    "is_shared", [pytest.param(False, marks=needs_namespaces), pytest.param(True, marks=IN_USE)], ids=["own", "shared"]
 )
-def test_the_secret_stays_hidden_when_its_file_is_replaced(scripts, tmp_path, other):
-    script = scripts.write("import os, sys\nos.system(sys.argv[2])\n" + textwrap.dedent(LOOKING))
+def test_the_secret_stays_hidden_when_its_file_is_replaced(scripts, tmp_path, is_shared):
+    """The folder is shared if it was there before the cluster."""
+    source = "import os, sys\nos.system(sys.argv[2])\n" + textwrap.dedent(LOOKING)
+    script = scripts.write(source + 'print([read(f"{sys.argv[1]}/{name}") for name in sys.argv[3:]])')
     os.mkfifo(pipe := tmp_path / "pipe")
+    if is_shared:
+        (tmp_path / "cluster").mkdir()
     with running_cluster(tmp_path / "cluster", "--runners=1", "--gateways=1") as cluster, ThreadPoolExecutor(1) as pool:
-        if other:
-            (cluster.dir / other).touch()
-        done = pool.submit(scripts.submit, cluster, script, cluster.dir, f"cat {pipe}")
+        (cluster.dir / "notes").write_text("notes")
+        shutil.copy(cluster.config, cluster.dir / "cluster.toml~")
+        done = pool.submit(scripts.submit, cluster, script, cluster.dir, f"cat {pipe}", "notes", "cluster.toml~", "new")
         with open(pipe, "w"):
             layout.set_quotas(load(cluster.dir), {})
-        assert done.result().stdout == "False []\n"
+            shutil.copy(cluster.config, cluster.dir / "new")
+        assert done.result().stdout == "False []\n['notes', '', '']\n"
+
+
+WITHOUT_NAMESPACES = ["unshare", "--map-root-user", "setpriv", "--bounding-set=-sys_admin"]  # As root is in Docker.
+
+
+@needs_namespaces
+def test_a_runner_that_cannot_hide_the_secret_starts_only_if_scripts_are_trusted(scripts, tmp_path):
+    node, program = ("cluster", "node", "runner1", "--dir"), [*WITHOUT_NAMESPACES, *LOOKAHEAD]
+    Cluster(tmp_path / "wary").command("init")
+    refused = scripts.cli(*node, tmp_path / "wary", program=program)
+    assert refused.code and "trust_scripts = true" in refused.stderr and "Traceback" not in refused.stderr
+    with running_cluster(tmp_path / "trusting", "--runners=1", "--gateways=1", "--trust-scripts") as cluster:
+        script = scripts.write(LOOKING)
+        assert scripts.submit(cluster, script, cluster.dir).stdout == "False []\n", "it is hidden where it can be"
+        cluster.command("stop", "runner1")
+        scripts.start(*node, cluster.dir, program=program, stderr=None)
+        assert scripts.submit(cluster, script, cluster.dir).stdout.startswith("True ")
 
 
 def test_the_authority_that_browsers_get_vouches_only_for_the_gateways(tmp_path):

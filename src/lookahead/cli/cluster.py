@@ -37,6 +37,9 @@ def _layout_options(command: Callable[..., Any]) -> Callable[..., Any]:
         click.option("--cancellable", multiple=True, metavar="NAME", help="Its server frees a slot on a hang-up."),
         click.option("--tls/--no-tls", default=None, help="Default: on if any host is not loopback."),
         click.option("--postgres", metavar="CONNINFO", envvar="LOOKAHEAD_POSTGRES", help="Use an existing PostgreSQL."),
+        click.option(
+            "--trust-scripts", is_flag=True, default=None, help="Run scripts even where the secret cannot be hidden."
+        ),
     ]
     for option in reversed(options):
         command = option(command)
@@ -304,9 +307,10 @@ def _amend(config: Config, quotas: dict[str, Quota], given: dict[str, Any]) -> C
     from lookahead.cluster import layout
     from lookahead.cluster.node import pid_of
 
-    for setting in ("tls", "postgres"):
+    for setting in ("tls", "postgres", "trust_scripts"):
         if given.get(setting, getattr(config, setting)) != getattr(config, setting):
-            raise UsageError(f"--{setting} differs from {config.path}: edit that file, or choose another --dir")
+            flag = setting.replace("_", "-")
+            raise UsageError(f"--{flag} differs from {config.path}: edit that file, or choose another --dir")
     extra = {
         role: given[f"{role}s"] - len(config.of_role(role)) for role in ("gateway", "runner") if f"{role}s" in given
     }

@@ -34,6 +34,7 @@ def create(
     hosts: Mapping[str, str] | None = None,
     tls: bool | None = None,
     postgres: str | None = None,
+    trust_scripts: bool | None = None,
 ) -> Config:
     """Write a new cluster.toml with a new secret. `hosts` maps node names to addresses; the rest are on loopback."""
     path = Path(folder, FILE_NAME).absolute()
@@ -46,7 +47,8 @@ def create(
     document: Any = tomlkit.document()
     document.add(tomlkit.comment("Whoever can read this file can run code on the cluster and read its records."))
     document.update(version=VERSION, secret=secrets.token_hex(32))
-    document.update({key: value for key, value in {"tls": tls, "postgres": postgres}.items() if value is not None})
+    chosen = {"tls": tls, "postgres": postgres, "trust_scripts": trust_scripts}
+    document.update({key: value for key, value in chosen.items() if value is not None})
     _set_quotas(document, quotas or {})
     document["nodes"] = tomlkit.table(is_super_table=True)
     replicas = 0 if postgres else REPLICAS

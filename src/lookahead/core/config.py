@@ -59,6 +59,7 @@ class Config(NamedTuple):
     longest_call_seconds: float = 30.0  # How long a dead gateway's calls may go on at their server.
     postgres: str | None = None  # The connection string of an existing PostgreSQL, in place of store nodes.
     keys: tuple[str, ...] = ()  # The data keys, wrapped by the secret: see `core.data_keys`.
+    trust_scripts: bool = False  # A runner that cannot hide the secret from its scripts may run them all the same.
 
     def __repr__(self) -> str:
         return f"<Config {self.path}>"
@@ -163,7 +164,8 @@ def parse(document: dict[str, Any], path: str) -> Config:
     if version != VERSION:
         top.fail(f"version is {version}, but this lookahead reads version {VERSION}: install the cluster's release")
     top.allow(
-        "version", "secret", "keys", "tls", "keep_runs_hours", "longest_call_seconds", "postgres", "quotas", "nodes"
+        *("version", "secret", "keys", "tls", "trust_scripts", "keep_runs_hours", "longest_call_seconds"),
+        *("postgres", "quotas", "nodes"),
     )
     secret = top.need("secret", str)
     if not re.fullmatch(r"[!-~]{20,}", secret):
@@ -181,6 +183,7 @@ def parse(document: dict[str, Any], path: str) -> Config:
         longest_call_seconds=top.positive("longest_call_seconds", float) or config.longest_call_seconds,
         postgres=top.get("postgres", str),
         keys=tuple(keys),
+        trust_scripts=top.get("trust_scripts", bool) or False,
     )
     _check_layout(config, top)
     return config

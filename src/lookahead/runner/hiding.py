@@ -9,17 +9,17 @@ from __future__ import annotations
 import ctypes
 import logging
 import os
-from contextlib import ExitStack, suppress
+from contextlib import suppress
 from pathlib import Path
 
 from lookahead.core.config import FILE_NAME, KEPT_OUT_OF_GIT, Config, Node
+from lookahead.core.errors import UsageError
 
 log = logging.getLogger(__name__)
 
 _NEW_MOUNTS, _NEW_USERS, _LAZILY = 0x20000, 0x10000000, 2
 _BIND, _RECURSIVE, _FOLLOW_HOST = 0x1000, 0x4000, 0x80000
 _AGAIN, _READ_ONLY = 0x20, 1
-_PARTS = "data", "logs", "run"
 _CAPABILITIES_VERSION = 0x20080522
 _SSH_SETTINGS = Path("/etc/ssh/ssh_config.d")
 _libc = ctypes.CDLL(None, use_errno=True)
@@ -27,10 +27,9 @@ _libc.mount.argtypes = [*[ctypes.c_char_p] * 3, ctypes.c_ulong, ctypes.c_char_p]
 
 
 def secret_places(config: Config, runner: Node) -> tuple[str, ...]:
-    """The file, and the other nodes' folders, unless one of those holds the runner's own.
+    """Return cluster.toml and the other nodes' folders, or raise `UsageError` if they cannot be hidden.
 
-    It is empty if they cannot be hidden. A fork tries that, since some kernels refuse only once a process is in a
-    namespace that it cannot leave.
+    A fork tries that, since some kernels refuse only once a process is in a namespace that it cannot leave.
     """
     others = (node.data for node in config.nodes if node.data and not Path(runner.data).is_relative_to(node.data))
     places = config.path, *others
@@ -41,64 +40,87 @@ def secret_places(config: Config, runner: Node) -> tuple[str, ...]:
         finally:
             os._exit(1)
     if os.waitpid(trial, 0)[1]:
-        log.warning("scripts can read %s: allow this runner user namespaces, or give it CAP_SYS_ADMIN", config.path)
+        if not config.trust_scripts:
+            raise UsageError(
+                f"{runner.name} cannot hide {config.path} from scripts: allow it user namespaces, or give it "
+                "CAP_SYS_ADMIN. If every script may read the cluster's secret, put `trust_scripts = true` at the top "
+                "of that file"
+            )
+        log.warning("scripts can read %s, which its setting trust_scripts allows", config.path)
         return ()
+    if config.path and not _own_folder(config.path):
+        log.warning("running scripts can read %s if it is replaced: keep it in a folder that `init` made", config.path)
     return places
 
 
-def hide(paths: tuple[str, ...]) -> None:
-    """For this process and all that it starts, a file becomes empty, and so does a node's folder if it has keys."""
-    if not (paths := tuple(filter(os.path.exists, paths))):
+def hide(places: tuple[str, ...]) -> None:
+    """Hide what `secret_places` has returned from this process, and from all that it starts."""
+    if not any(map(os.path.exists, places)):
         return
+    settings, *nodes = places
+    _enter_namespace()
+    for folder in filter(os.path.isdir, nodes):
+        _libc.umount2(os.fsencode(folder), _LAZILY)  # Or this copy of the mount would keep that node's disk busy.
+        if os.path.isdir(os.path.join(folder, "settings")):
+            with suppress(FileNotFoundError):
+                _mount(b"none", folder, b"tmpfs", 0)
+    if folder := _own_folder(settings):
+        _cover_folder(folder)
+    else:
+        _cover_file(settings)
+    if os.geteuid():  # With the capabilities that made the mounts, the script could undo them.
+        _check(_libc.capset((ctypes.c_uint32 * 2)(_CAPABILITIES_VERSION, 0), (ctypes.c_uint32 * 6)()))
+
+
+def _own_folder(settings: str) -> str:
+    """Return the folder of a cluster.toml if it was made for the cluster, and otherwise an empty string."""
+    path = Path(os.path.realpath(settings))
+    with suppress(OSError, ValueError):
+        if path.name == FILE_NAME and path.with_name(".gitignore").read_text().startswith(KEPT_OUT_OF_GIT):
+            return str(path.parent)
+    return ""
+
+
+def _cover_folder(folder: str) -> None:
+    """Put a read-only folder in its place, which has all its present entries but those that may hold the secret.
+
+    A file loses its cover when it is replaced, and a folder does not.
+    """
+    below = os.open(folder, os.O_PATH)
+    names = os.listdir(folder)
+    _mount(b"none", folder, b"tmpfs", 0)
+    for name in names:
+        source, target = Path(f"/proc/self/fd/{below}", name), Path(folder, name)
+        with suppress(FileNotFoundError):
+            if source.is_symlink():
+                target.symlink_to(source.readlink())
+            elif source.is_dir():
+                target.mkdir()
+                _mount(os.fsencode(source), str(target), None, _BIND | _RECURSIVE)
+            elif FILE_NAME not in name and not name.startswith("tmp"):  # Else it may be an editor's copy, or ours.
+                target.touch()
+                _mount(os.fsencode(source), str(target), None, _BIND)
+    Path(folder, FILE_NAME).touch()
+    _mount(None, folder, None, _BIND | _AGAIN | _READ_ONLY)
+    os.close(below)
+
+
+def _cover_file(path: str) -> None:
+    """Make a file look empty, in a folder in which scripts have to be able to make files."""
+    for _ in range(2):  # It may be replaced at that very moment.
+        with suppress(FileNotFoundError):
+            _mount(os.fsencode(os.devnull), path, None, _BIND)
+            return
+
+
+def _enter_namespace() -> None:
+    """Give this process mounts of its own, which go on following the machine's."""
     has_own_users = bool(_libc.unshare(_NEW_MOUNTS))
     if has_own_users:
         _make_user_namespace()
     _mount(None, "/", None, _RECURSIVE | _FOLLOW_HOST)
     if has_own_users:
         _adopt_ssh_settings()
-    for path in paths:
-        if os.path.isdir(path):
-            _libc.umount2(os.fsencode(path), _LAZILY)  # Or this copy of the mount would keep that node's disk busy.
-            if os.path.isdir(os.path.join(path, "settings")):
-                with suppress(FileNotFoundError):
-                    _mount(b"none", path, b"tmpfs", 0)
-        else:
-            try:
-                _mount(os.fsencode(os.devnull), path, None, _BIND)
-            except FileNotFoundError:  # It was replaced at that very moment, or has gone.
-                with suppress(FileNotFoundError):
-                    _mount(os.fsencode(os.devnull), path, None, _BIND)
-    if os.path.basename(paths[0]) == FILE_NAME:
-        _cover_folder(os.path.dirname(os.path.realpath(paths[0])))
-    if os.geteuid():  # With the capabilities that made the mounts, the script could undo them.
-        _check(_libc.capset((ctypes.c_uint32 * 2)(_CAPABILITIES_VERSION, 0), (ctypes.c_uint32 * 6)()))
-
-
-def _cover_folder(folder: str) -> None:
-    """A file loses its cover when it is replaced, and a folder does not. But nothing new would show in that folder.
-
-    So this is only for one that was made for the cluster, and has nothing else in it.
-    """
-    try:
-        names = set(os.listdir(folder))
-        if not names <= {".gitignore", FILE_NAME, *_PARTS} or Path(folder, ".gitignore").read_text() != KEPT_OUT_OF_GIT:
-            return
-        below = os.open(folder, os.O_PATH)
-    except (OSError, ValueError):
-        return
-    with suppress(OSError), ExitStack() as undo:  # The file itself is hidden already.
-        _mount(b"none", folder, b"tmpfs", 0)
-        undo.callback(_libc.umount2, os.fsencode(folder), _LAZILY)
-        Path(folder, FILE_NAME).touch()
-        for name in _PARTS:
-            if os.path.islink(source := f"/proc/self/fd/{below}/{name}"):
-                os.symlink(os.readlink(source), os.path.join(folder, name))
-            elif os.path.isdir(source):
-                os.mkdir(target := os.path.join(folder, name))
-                _mount(os.fsencode(source), target, None, _BIND | _RECURSIVE)
-        _mount(None, folder, None, _BIND | _AGAIN | _READ_ONLY)
-        undo.pop_all()
-    os.close(below)
 
 
 def _make_user_namespace() -> None:
