@@ -35,6 +35,10 @@ def test_restoring_the_variable_is_enough(attempts):
     assert attempts.finish(env={"TARGET": "staging"}) == "finished\n"
 
 
+def test_so_is_naming_it_as_one_to_ignore(attempts):
+    assert resume(attempts, {"TARGET": "a"}, {"TARGET": "b", "LOOKAHEAD_IGNORE_VARIABLES": "OTHER,TARGET"}).code == 0
+
+
 def test_a_new_terminal_login_or_key_does_not_park_it(attempts, tmp_path):
     desktop = {"DISPLAY": ":0", "TERM": "xterm", "WINDOWID": "7", "XDG_SESSION_ID": "2", "SHLVL": "1"}
     desktop |= {"VSCODE_IPC_HOOK_CLI": "/run/a", "PATH": f"{tmp_path}:{os.environ['PATH']}", "API_KEY": "first-key"}

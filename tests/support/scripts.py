@@ -20,6 +20,8 @@ from lookahead.sim.settings import EFFECTS
 __all__ = ["LOOKAHEAD", "Outcome", "Scripts", "overlap"]
 
 LOOKAHEAD = (sys.executable, "-m", "lookahead")
+# Tests make the attempts of one run go different ways by these variables.
+STEERING = "STOP FIRST HANGS SIGNAL KILLS GO FAIL FAILS MEANWHILE NAP WAIT WAITS BY BANNER LACKING FULL"
 
 
 class Outcome(NamedTuple):
@@ -52,6 +54,7 @@ class Scripts:
     def env(self, run):
         inherited = {name: value for name, value in os.environ.items() if not name.lower().endswith("_proxy")}
         path = os.pathsep.join(filter(None, [str(self._tools), inherited.get("PYTHONPATH")]))
+        inherited["LOOKAHEAD_IGNORE_VARIABLES"] = STEERING
         return inherited | self.sim.env(run) | {"LOOKAHEAD_STATE": str(self.state), "PYTHONPATH": path}
 
     def start(self, *arguments, program=LOOKAHEAD, env=None, run=None, cwd=None, **popen):

@@ -38,6 +38,7 @@ _OF_THE_SESSION = re.compile(
     r"|XDG_(SESSION|SEAT|VTNR|RUNTIME|CURRENT|MENU|ACTIVATION|DATA_DIRS|CONFIG_DIRS)\w*|\w*SESSION(_?ID|_MANAGER)?"
     # The machine, and whatever started this attempt.
     r"|HOST|HOSTNAME|INVOCATION_ID|JOURNAL_STREAM|SYSTEMD_EXEC_PID|MANAGERPID\w*|MEMORY_PRESSURE_\w+|NOTIFY_SOCKET"
+    r"|GITHUB_(RUN_\w+|ACTION\w*|ENV|PATH|OUTPUT|STATE|STEP_SUMMARY)|(RUNNER|CI_JOB|CI_RUNNER|KUBERNETES)_\w+"
     r"|LOOKAHEAD_\w+|PYTEST_CURRENT_TEST|CRASH"
 )
 
@@ -56,6 +57,7 @@ class Environments:
     def __init__(self, runtime: Runtime, seed: bytes, at_start: dict[str, str], noted: dict[int, list[Any]]) -> None:
         """`at_start` is the environment that this attempt began with. `noted` has earlier events, by process."""
         self._runtime, self._seed, self._at_start = runtime, seed, at_start
+        self._ignored = at_start.get("LOOKAHEAD_IGNORE_VARIABLES", "").replace(",", " ").split()
         self._tables: dict[str, tuple[Digests, str]] = {name: tuple(table) for name, *table in noted.pop(_TABLES, ())}
         self._last: tuple[object, str] = None, ""  # The last command's variables, and the name of their table.
 
@@ -73,7 +75,8 @@ class Environments:
             return []
         (now, path), (then, old_path) = self._tables[table], self._tables[recorded]
         in_only_one = (now.keys() - then.keys()) | (then.keys() - environment.keys())
-        differing = self._other_values(then, environment) + [name for name in in_only_one if not self._is_local(name)]
+        compared = {name: value for name, value in environment.items() if name in now or name not in self._ignored}
+        differing = self._other_values(then, compared) + [name for name in in_only_one if not self._is_local(name)]
         words = words_of(line, given)[:_MOST_WORDS] if path and old_path and path != old_path else []
         if any(_program(word, path) != _program(word, old_path) for word in words):
             differing.append("PATH")
@@ -98,7 +101,7 @@ class Environments:
         """Whether a variable belongs to the place where the attempt runs. All do under `verify`."""
         recorder = self._runtime.files.recorder
         is_runners = recorder.is_fresh and name not in self._runtime.settings.private
-        return is_runners or recorder.is_trial or bool(_OF_THE_SESSION.fullmatch(name))
+        return is_runners or recorder.is_trial or name in self._ignored or bool(_OF_THE_SESSION.fullmatch(name))
 
     def _other_values(self, then: Digests, environment: dict[str, str]) -> list[str]:
         return [name for name in then if name in environment and self._digest(environment[name]) != then[name]]
