@@ -78,7 +78,7 @@ class Environments:
         compared = {name: value for name, value in environment.items() if name in now or name not in self._ignored}
         differing = self._other_values(then, compared) + [name for name in in_only_one if not self._is_local(name)]
         words = words_of(line, given)[:_MOST_WORDS] if path and old_path and path != old_path else []
-        if any(_program(word, path) != _program(word, old_path) for word in words):
+        if any(len({_program(word, path), _program(word, old_path)} - {None}) > 1 for word in words):
             differing.append("PATH")
         return sorted(differing)
 

@@ -30,6 +30,8 @@ REOPENED = 9  # Another process has taken up its session, so how it ended does n
 CLOSED = 10  # The script has ended its session, or has failed and cancelled its requests for that reason.
 TAKEN = 11  # How much of its input it had read, where the script has kept that pipe.
 TAKEN_AT_EXIT = 12  # The same, in case the crash comes before the rest is given back.
+BEGAN = 13  # When a command in an idempotent tool was started, by the clock that stamps files.
+SPAN = 14  # When it began and ended, if it ran beside such a command.
 
 Gate = tuple[int, int]
 
