@@ -157,8 +157,8 @@ def _writable_disks(script: int) -> Iterator[tuple[str, int]]:
         return
     kinds = {}
     for line in mounts:
-        _, escaped, kind, *_ = line.split()
-        kinds[os.fsdecode(re.sub(rb"\\([0-7]{3})", lambda code: bytes([int(code[1], 8)]), escaped))] = kind.decode()
+        _, escaped, name, *_ = line.split()
+        kinds[os.fsdecode(re.sub(rb"\\([0-7]{3})", lambda code: bytes([int(code[1], 8)]), escaped))] = name.decode()
     for point, kind in kinds.items():
         if kind in _WITHOUT_FILES or point.startswith(("/sys/", "/proc/")) or is_networked(point):
             continue

@@ -16,7 +16,8 @@ _LINGER_SECONDS = 2.0  # Ending a watch takes milliseconds, which the next comma
 
 class Requests:
     def __init__(self, link: socket.socket, script: int, own_folder: str) -> None:
-        self.links = [link]  # For `select`. It is empty once the script has hung up.
+        self._link = link
+        self.fds = [link.fileno()]  # For `select`. It is empty once the script has hung up.
         self._script, self._own_folder = script, own_folder
         self._changes: Changes | None = None
         self._idle_since: float | None = None  # When the last command ended, if none is running.
@@ -25,14 +26,14 @@ class Requests:
         """Return how long the keeper may wait before it calls `serve` again."""
         return min(pause, _READ_EVERY_SECONDS) if self._changes else pause
 
-    def serve(self, ready: list[object]) -> None:
-        for link in filter(ready.__contains__, self.links):
+    def serve(self, ready: list[int]) -> None:
+        if self._link.fileno() in ready:
             with suppress(ConnectionError):
-                if request := link.recv(64):
+                if request := self._link.recv(64):
                     number, kind = wire.unpack(request)
-                    link.sendall(wire.pack((number, self._answer(kind))))
-                    continue
-            self.links = []
+                    self._link.sendall(wire.pack((number, self._answer(kind))))
+                else:
+                    self.fds = []
         if self._changes:
             self._changes.read_events()
             if self._idle_since and time.monotonic() - self._idle_since > _LINGER_SECONDS:

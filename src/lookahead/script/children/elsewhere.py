@@ -12,7 +12,7 @@ from lookahead.script.files import notes, raw
 
 TYPE_CHECKING = False
 if TYPE_CHECKING:
-    from lookahead.script.files.tracker import Files
+    from lookahead.script.interfaces import Files
 
 
 class Elsewhere:
