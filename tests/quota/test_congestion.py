@@ -75,7 +75,8 @@ def test_guesses_leave_a_quarter_of_what_the_headers_state(name, each):
     [first] = fill(congestion, 0, 1)
     congestion.told(first, 1, (Budget(name, 60 * each, 100 * each, 30),))
     assert len(fill(congestion, 1)) == 35
-    assert not fill(congestion, 30) and len(fill(congestion, 31)) == 75
+    assert not fill(congestion, 30) and len(fill(congestion, 31)) == 40, "the reset pays back none of those 35"
+    assert len(fill(congestion, 200)) == 75
 
 
 @pytest.mark.parametrize("seed", range(30))

@@ -294,9 +294,30 @@ async def test_side_effects_that_a_pause_holds_back_keep_their_order_and_their_s
         await asyncio.sleep(1)
     await asyncio.sleep(20)
     await fleet.close()
-    resent = ["put 0"] * (may_repeat and refused_after < 1)
-    assert [key for key, _ in arrivals] == [*resent, *(f"put {number}" for number in range(4))]
+    if may_repeat and refused_after < 1:
+        assert [key for key, _ in arrivals] == ["put 0", *(f"put {number}" for number in range(4))]
+    else:  # It cannot be sent again, and guesses may be the cause.
+        assert [key for key, _ in arrivals] == [f"put {number}" for number in range(1 + int(refused_after))]
+        assert script.session.ended.result().park.key == "put 0"
     assert all(later - earlier > 0.9 for (_, earlier), (_, later) in itertools.pairwise(arrivals))
+
+
+@virtually
+async def test_side_effects_behind_a_guesss_refusal_keep_their_order_and_their_spacing():
+    provider = Answers(lambda _, key: key == "refused" and refusal(key, 0.01, 4), latency=(1, 1))
+    fleet = Fleet(provider)
+    script = fleet.script("script")
+    await script.session.open(fresh=True)
+    await script.ask("first", ["taken", "refused"])
+    for number in range(4):
+        script.session.receive(Need(f"put {number}", CALL, script._request("put"), True))
+        await asyncio.sleep(1)
+    await asyncio.sleep(20)
+    await fleet.close()
+    puts = [each for each in provider.log if each.key.startswith("put")]
+    assert [each.key for each in puts] == [f"put {number}" for number in range(4)]
+    assert puts[0].at > provider.log[0].at + 4
+    assert all(later.at - earlier.at > 0.9 for earlier, later in itertools.pairwise(puts))
 
 
 @virtually
@@ -520,16 +541,16 @@ def test_a_dead_gateways_share_of_a_rate_is_freed_at_once_if_it_had_spent_none()
     assert any(type(order) is Reclaim for now in range(15) for order in watch.observe(dead, (), now))
 
 
-@open_bug("an undeclared limit is found by meeting it, and a side effect is never sent again")
 @virtually
-async def test_guesses_get_no_side_effect_refused_by_an_undeclared_limit():
+async def test_a_side_effect_that_guesses_get_refused_by_an_undeclared_limit_parks_the_run():
     fleet = Fleet(Provider(latency=(1, 1), window=("requests", 10, 8)))
     script = fleet.script("script")
     await script.session.open(fresh=True)
     await script.ask("first", script.keys(9))
-    await script.ask("order", effect=True)
+    script.session.receive(Need("order", CALL, script._request("order"), True))
+    ending = await script.session.ended
     await fleet.close()
-    assert not script.errors
+    assert ending.park.key == "order" and not script.errors
 
 
 @open_bug("an undeclared queue is found by waiting in it")

@@ -9,6 +9,8 @@ from support.virtual import run_virtually
 
 from lookahead.core.messages import Head, Part, Request
 from lookahead.gateway.waste import FIRST_TOKENS
+from lookahead.report.explain import findings
+from lookahead.report.summary import summarise
 
 RULES, DOCUMENT = "Judge it by this rule. " * 400, "The minutes say so. " * 3000
 TOOLS = [{"type": "function", "name": f"tool{n}", "description": "It does a thing. " * 20} for n in range(20)]
@@ -125,3 +127,11 @@ def test_a_new_document_behind_cached_tools_is_written_once():
 def test_guesses_that_share_no_cache_do_not_wait_for_each_other(fields):
     seconds, _ = play(Model(lambda _: {}), fields, lambda script: script.batch(10))
     assert seconds < 1.5
+
+
+@pytest.mark.parametrize(("read", "missed"), [(0, True), (2000, False)])
+def test_explain_reports_early_calls_that_missed_the_cache(read, missed):
+    provider = Model(lambda _: {"total_tokens": 2400, "prompt_tokens_details": {"cached_tokens": read}})
+    _, spans = play(provider, lambda key: {"messages": turn(key), "system": RULES}, lambda script: script.batch(11))
+    assert ("at least 20,480 tokens missed the prompt cache" in str(summarise(spans, 1))) == missed
+    assert any(finding.kind == "cache" for finding in findings(spans, {})) == missed

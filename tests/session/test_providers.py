@@ -66,9 +66,10 @@ def test_side_effects_are_left_room_once_a_limit_is_known():
     assert play(scenario, Provider(slots=12)) == []
 
 
-def test_a_refusal_that_guesses_did_not_cause_is_shown_once_they_are_a_minute_old():
+@pytest.mark.parametrize(("unused", "least", "most"), [(2, 59, 64), (0, 0, 4)])
+def test_a_refusal_is_shown_once_no_unused_guess_is_under_a_minute_old(unused, least, most):
     async def scenario(fleet):
-        await fleet.script("batch").batch(5)
+        await fleet.script("batch").batch(5, 4 - unused)
         provider.slots, script, began = 0, fleet.script("chain"), time.monotonic()
         chain = asyncio.create_task(script.chain(1))
         while not script.errors:
@@ -77,7 +78,7 @@ def test_a_refusal_that_guesses_did_not_cause_is_shown_once_they_are_a_minute_ol
         return time.monotonic() - began
 
     provider = Provider()
-    assert 59 < play(scenario, provider) < 64
+    assert least < play(scenario, provider) < most
 
 
 def test_a_needed_call_is_shielded_from_guesses_that_another_gateway_has_only_just_sent():

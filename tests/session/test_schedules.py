@@ -20,6 +20,7 @@ class Server:
 
     def __init__(self, rng, limit):
         self.rng, self.limit, self.busy, self.tries, self.sent = rng, limit, 0, 0, Counter()
+        self.refused_effects = set()  # Only these may park a run, since guesses may be the cause.
 
     async def send(self, key, request, *, effect=False, **_):
         rng = self.rng
@@ -38,6 +39,8 @@ class Server:
                     last = Part(key, number, b"", True, None, Failure(kind, ""))
                     break
                 head = None if number else Head(rng.choice([429, 503]) if roll < 0.15 else 200, "", ())
+                if effect and head and head.status == 429:
+                    self.refused_effects.add((request.headers[0][1].removeprefix("Bearer "), key))
                 last = Part(key, number, name, number == pieces - 1, head)
                 if not last.last:
                     yield last
@@ -70,12 +73,15 @@ async def live(hub, run, rng):
             while not script.has(key) and time.monotonic() < dies_at and not (leaves and key in script.kept):
                 await asyncio.sleep(0.02)
                 check_invariants(script.session)
+            if any(type(message) is Park for message in script.heard):
+                assert (run, key) in hub.upstream.refused_effects and not hub.store.record(run).parts.get(key)
+                keys.remove(key)  # As an operator who settles it.
+                break
             seen = script.arrived[key][: script.kept.get(key, -1) + 1]
             before = consumed.get(key, [])
             assert seen[: len(before)] == before[: len(seen)]
             assert len({part.data for part in seen} - {b""}) <= 1
             assert hub.store.record(run).parts.get(key, [])[: len(seen)] == seen
-            assert not any(type(message) is Park for message in script.heard)
             consumed[key] = max(seen, before, key=len)
             if time.monotonic() >= dies_at:
                 break

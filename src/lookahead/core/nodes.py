@@ -127,6 +127,8 @@ class Resting(NamedTuple):
 class Alive(NamedTuple):
     """Sent every few seconds."""
 
+    wants_beat: bool = False  # The gateway has to know at once whether it is in touch.
+
 
 @record
 class Saved(NamedTuple):

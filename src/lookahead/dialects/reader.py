@@ -6,15 +6,17 @@ too. Only the few events with a telling word in them are parsed.
 
 from __future__ import annotations
 
+import contextlib
 import json
 import re
 import zlib
-from collections.abc import Callable, Iterator
+from collections.abc import Callable, Iterable, Iterator
 from enum import Enum
 
 from lookahead.core.messages import Head, Part
 from lookahead.dialects import bedrock, dialect_of, known
 from lookahead.dialects.endings import Ending, is_complaint
+from lookahead.dialects.errors import Cause, cause_of
 
 _MOST_HELD = 8 << 20
 _LONGEST_COMPLAINT = 16 << 10
@@ -25,9 +27,8 @@ _FAILED = [each.failed for each in known() if each.failed]
 _COUNT = re.compile(rb'"(\w+)"\s*:\s*(\d{1,9})')
 _COUNT_WORDS = b"oken", b"eval_count"
 _FAILURE_WORDS = b"error", b"failed"
-_BUSY = re.compile(
-    rb"(?i)rate.?limit|overload|throttl|exhausted|busy|unavailable|capacity|too.many|\b(?:429|503|529)\b"
-)
+_CACHE_READS = b"cached_tokens", b"cache_read_input_tokens", b"cacheReadInputTokens", b"cachedContentTokenCount"
+_BEDROCK_ERROR = re.compile(rb"(?s):(?:exception-type|error-code)\x07..([A-Za-z]+)")
 _STREAMS = ("text/event-stream", "application/x-ndjson", "application/jsonl", bedrock.EVENT_STREAM)
 
 
@@ -41,6 +42,8 @@ class Reader:
 
     def __init__(self, is_model: bool, url: str = "") -> None:
         self.trouble: Trouble | None = None
+        self.cause = Cause.UNKNOWN  # Of an error, be that the whole response or an event in it.
+        self.cache_read: int | None = None  # The prompt's tokens that came from the cache, if the server says.
         self._is_model = self._is_read = is_model
         self._dialect = dialect_of(url) if is_model else None
         self._ending = Ending(bool(self._dialect and self._dialect.has_status))
@@ -74,6 +77,8 @@ class Reader:
     def read(self, part: Part) -> None:
         if part.head:
             self._begin(part.head)
+            if part.head.status >= 400:
+                self.cause = _cause_of_response(part.head, part.data)
         if not self._is_read:
             return
         try:
@@ -110,7 +115,7 @@ class Reader:
             frames, rest = bedrock.split_frames(text)
             for is_exception, payload in frames:
                 if is_exception:
-                    self._fail(payload)
+                    self._fail(None, [code.decode() for code in _BEDROCK_ERROR.findall(payload)])
                 self._scan(payload)
             return rest
         if last:
@@ -125,23 +130,38 @@ class Reader:
             count = _COUNT.match(text, max(0, text.rfind(b'"', max(0, at - 32), at)))
             if count and (kind := _KINDS.get(count[1])):  # A stream states running totals.
                 self._counts[kind] = max(self._counts.get(kind, 0), int(count[2]))
+            elif count and count[1] in _CACHE_READS:
+                self.cache_read = max(self.cache_read or 0, int(count[2]))
         if self._is_model:
             self._ending.read(text, self.is_stream)
-            self.trouble = Trouble.BUSY if self._ending.tells_of_overload else self.trouble
+            if self._ending.tells_of_overload:
+                self.trouble, self.cause = Trouble.BUSY, Cause.BUSY
         if not any(word in text for word in _FAILURE_WORDS):
             return
         if text.lstrip()[:1] in b"{[" and (document := _parse(text)) is not None:
             if any(map(_is_failure, document if isinstance(document, list) else [document])):
-                self._fail(text[-4096:])
+                self._fail(document)
             return
         for line in text.splitlines():
             if any(word in line for word in _FAILURE_WORDS):
                 is_named = line.startswith(b"event:") and line[6:].strip() in (b"error", b"response.failed")
-                if is_named or _is_failure(_parse(line.removeprefix(b"data:"))):
-                    self._fail(line)
+                event = _parse(line.removeprefix(b"data:"))
+                if is_named or _is_failure(event):
+                    self._fail(event)
 
-    def _fail(self, event: bytes) -> None:
-        self.trouble = Trouble.BUSY if _BUSY.search(event) else self.trouble or Trouble.FAILED
+    def _fail(self, event: object, codes: Iterable[str] = ()) -> None:
+        self.cause = cause_of(event, codes) if self.cause is Cause.UNKNOWN else self.cause
+        self.trouble = Trouble.BUSY if self.cause in (Cause.RATE, Cause.BUSY) else Trouble.FAILED
+
+
+def _cause_of_response(head: Head, body: bytes) -> Cause:
+    headers = {name.lower(): value for name, value in head.headers}
+    if decode := decoder(headers.get("content-encoding", "").lower()):
+        with contextlib.suppress(Exception):  # Each decoder has errors of its own.
+            body = decode(body)
+    cause = cause_of(_parse(body), [headers.get("x-amzn-errortype", "").partition(":")[0]])
+    is_final = headers.get("x-should-retry") == "false" and (head.status == 429 or cause in (Cause.RATE, Cause.BUSY))
+    return Cause.LASTING if is_final else cause
 
 
 def _places(text: bytes, words: tuple[bytes, ...]) -> Iterator[int]:

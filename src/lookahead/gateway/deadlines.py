@@ -2,6 +2,7 @@
 
 A gateway that was paused has the answer waiting in its socket. One that was cut off gets it when the server next sends
 it again. So before a timeout is declared, the gateway has to show that it is in touch, and to read what has arrived.
+Word from the store shows that, and so does word from a runner: a store that stalls delays nothing on a request's way.
 """
 
 from __future__ import annotations
@@ -12,26 +13,39 @@ import time
 from collections.abc import AsyncIterator, Callable
 from contextlib import asynccontextmanager
 
-_GAP_SECONDS = 1.5  # Three beats. With no answer from the store for longer, the gateway may have been away.
+_GAP_SECONDS = 1.5  # Three beats. With no word for longer, the gateway may have been away.
 _LONGEST_BACKOFF = 120.0  # TCP waits about as long as an outage has lasted before it sends again, and at most this.
 _FIRST_LOOK, _NEXT_LOOK, _MOST_LOOKS = 0.002, 0.05, 20
 _LATE_SECONDS = 0.02
 
 
 class Contact:
-    """Whether a gateway has been in touch with the world, going by its beats. One that makes none always has."""
+    """Whether a gateway has been in touch with the world, going by its beats and its runners'.
+
+    One that makes no beats always has.
+    """
 
     def __init__(self) -> None:
         self.hurry: Callable[[], None] | None = None  # Asks for a beat.
+        self.call_runners: Callable[[], None] | None = None  # Asks for word from any of them.
         self.deposed_at = -math.inf  # When it last learnt that the others had given up on it.
-        self._asked = self._answered = self._back = self._mended = -math.inf
+        self._asked = self._answered = self._store_back = -math.inf  # By the store alone.
+        self._vouched = self._heard = self._back = self._mended = -math.inf  # By anyone.
 
     def beaten(self, took: float) -> None:
         """The store has answered a beat that was begun so many seconds ago."""
         now = time.monotonic()
-        if _GAP_SECONDS < (gap := now - self._answered) < math.inf:
-            self._back, self._mended = now, max(self._mended, now + min(gap, _LONGEST_BACKOFF))
+        if _GAP_SECONDS < now - self._answered < math.inf:
+            self._store_back = now
         self._asked, self._answered = now - took, now
+        self.heard(took)
+
+    def heard(self, age: float = 0.0) -> None:
+        """Another node has sent word, which shows that this one was in touch `age` seconds ago."""
+        now = time.monotonic()
+        if _GAP_SECONDS < (gap := now - self._heard) < math.inf:
+            self._back, self._mended = now, max(self._mended, now + min(gap, _LONGEST_BACKOFF))
+        self._vouched, self._heard = max(self._vouched, now - age), now
 
     @property
     def is_fresh(self) -> bool:
@@ -45,7 +59,7 @@ class Contact:
     @property
     def back_at(self) -> float:
         """When the last gap in its beats ended."""
-        return self._back
+        return self._store_back
 
     def excuse(self, silence: float, timeout: float) -> float:
         """For how much longer to wait for a server whose `silence` has reached the `timeout`."""
@@ -55,16 +69,23 @@ class Contact:
         since = self._mended if now - silence < self._back else now - silence
         if now < (due := since + timeout):
             return due - now
-        if self._asked >= due:
+        if self._vouched >= due:
             return 0.0
         self.hurry()
-        return min(1.0, max(0.01, (now - due) / 4))
+        if self.call_runners:
+            self.call_runners()
+        return _time_to_look(now - due)
 
     async def confirm(self) -> None:
         """Return once a beat that begins after this has been answered."""
         began = time.monotonic()
-        while seconds := self.excuse(0.0, began - time.monotonic()):
-            await asyncio.sleep(seconds)
+        while self.hurry and self._asked < began:
+            self.hurry()
+            await asyncio.sleep(_time_to_look(time.monotonic() - began))
+
+
+def _time_to_look(waited: float) -> float:
+    return min(1.0, max(0.01, waited / 4))
 
 
 class Deadline:

@@ -17,6 +17,7 @@ from lookahead.core.channel import Channel
 from lookahead.core.job import Job
 from lookahead.core.nodes import LOST_SECONDS, SILENT_SECONDS, Alive, Beat, Behind, Ended, Envelope, Hello, Prepare
 from lookahead.core.wire import fit
+from lookahead.gateway.deadlines import Contact
 from lookahead.gateway.patience import Patience
 from lookahead.store.record import Place
 
@@ -31,6 +32,7 @@ _COLD_COST = 0.5  # In load: a resumed run takes a machine that is this much bus
 WARM_SECONDS = 240.0  # Well within the time for which a runner keeps an idle interpreter.
 _GATHER_SECONDS = 6.0  # Once one runner has connected, the others that can will have within this time.
 _ALONE_SECONDS = 3.0
+_CALL_SECONDS, _CALLED = 0.01, 2  # So often at most, so many runners are asked for a beat.
 
 
 class Guest(Protocol):
@@ -107,9 +109,10 @@ class Runner:
 
 
 class Fleet:
-    def __init__(self, errands: Callable[[Runner, Any], None]) -> None:
-        """`errands` takes the messages that are about no live attempt."""
-        self._errands = errands
+    def __init__(self, errands: Callable[[Runner, Any], None], contact: Contact | None = None) -> None:
+        """`errands` takes the messages that are about no live attempt. `contact` is told of the runners' beats."""
+        self._errands, self._contact = errands, contact or Contact()
+        self._contact.call_runners, self._called_at = self._call_some, -math.inf
         self._channels: set[Channel] = set()
         self.runners: list[Runner] = []
         self._machines: weakref.WeakValueDictionary[tuple[str, int], Machine] = weakref.WeakValueDictionary()
@@ -245,6 +248,12 @@ class Fleet:
             self.vanished[runner.name] = asyncio.get_running_loop().time()
             runner.channel.abort()
 
+    def _call_some(self) -> None:
+        if (now := time.monotonic()) - self._called_at >= _CALL_SECONDS:
+            self._called_at = now
+            for runner in random.sample(self.runners, min(_CALLED, len(self.runners))):
+                runner.channel.send(Alive(wants_beat=True))
+
     def _greet(self, channel: Channel, hello: Hello | Behind) -> None:
         if isinstance(hello, Behind):
             return self._excuse(hello.boot)
@@ -268,6 +277,7 @@ class Fleet:
             if guest := runner.guests.get(message.run):
                 guest.hear(message.epoch, message.message)
         elif type(message) is Beat:
+            self._contact.heard()
             runner.elsewhere = max(0, message.running - len(runner.guests))
             runner.draining, runner.finishing = message.draining, message.finishing
             runner.capacity, runner.suspects = message.capacity or runner.capacity, message.suspects

@@ -9,7 +9,7 @@ from __future__ import annotations
 import asyncio
 import math
 import time
-from collections.abc import Callable
+from collections.abc import Callable, Sequence
 
 from lookahead.core.messages import Output, Part, Trail
 from lookahead.gateway.hub import Hub
@@ -41,7 +41,7 @@ class Recorder:
         self._trail_start = 0
         self._spans: list[Span] = []
         self._span_rows = 0
-        self._spans_saved_at = time.monotonic()
+        self._span_timer: asyncio.TimerHandle | None = None
 
     async def read(self, *kinds: Kind) -> Record:
         return Record(await self._saver.persist(lambda: self._hub.store.rows(self._run, kinds)))
@@ -65,9 +65,11 @@ class Recorder:
         draft.rows.append(row)
         draft.size += len(row.data)
 
-    def part(self, part: Part, effect: bool, whole: bool, then: Callable[[], None] | None) -> None:
-        """`whole` says that the call's last part is saved along with this one."""
-        self.row(part_row(part, effect, None if whole or part.number else self.mark), then)
+    def part(
+        self, part: Part, effect: bool, whole: bool, then: Callable[[], None] | None, span: Span | None = None
+    ) -> None:
+        """`whole` says that the call's last part is saved along with this one. `span` is as in `part_row`."""
+        self.row(part_row(part, effect, None if whole or part.number else self.mark, span), then)
 
     def intent(self, key: str, then: Callable[[], None]) -> None:
         self._intents += 1
@@ -108,16 +110,28 @@ class Recorder:
     def end(self, ending: Ending, then: Callable[[], None]) -> None:
         self._draft(then).ending = ending
 
-    def span(self, span: Span) -> None:
+    def span(self, span: Span, is_urgent: bool = False) -> None:
+        """Count a span and record it. One that `is_urgent` has no result that would keep it, so it is saved soon."""
         self._hub.count(self._run, span)
-        self._spans.append(span)
-        if len(self._spans) >= _SPANS_A_ROW or time.monotonic() - self._spans_saved_at > _SPAN_SECONDS:
+        self.add_spans([span])
+        if is_urgent:
             self.save_spans()
 
+    def add_spans(self, spans: Sequence[Span]) -> None:
+        """Record spans without counting them in the gateway's figures."""
+        self._spans += spans
+        if len(self._spans) >= _SPANS_A_ROW:
+            self.save_spans()
+        elif self._spans and not self._span_timer:
+            self._span_timer = asyncio.get_running_loop().call_later(_SPAN_SECONDS, self.save_spans)
+
     def save_spans(self) -> None:
+        if self._span_timer:
+            self._span_timer.cancel()
+            self._span_timer = None
         if self._spans:
             self._rows.append(row := timeline_row(self._epoch, self._span_rows, self._spans))
-            self._spans, self._span_rows, self._spans_saved_at = [], self._span_rows + 1, time.monotonic()
+            self._spans, self._span_rows = [], self._span_rows + 1
             self._hold(len(row.data))
 
     async def flushed(self) -> None:

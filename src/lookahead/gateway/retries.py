@@ -21,6 +21,7 @@ if TYPE_CHECKING:
 
 _BACK_OFF = (0.05, 0.4, 2.0, 8.0)  # A guess that fails once more than this waits for the script.
 _MOST_REFUSALS = 8  # So does one that is refused more often than this.
+_BILLED_REFUSAL = 3  # One that comes after the answer has begun counts for so many.
 _MOST_RESENDS = 12  # Of a needed call that fails without being refused.
 _FIRST_WAIT, _LONGEST_WAIT = 0.1, 4.0  # After a refusal that names no time.
 _PATIENCE = 30.0  # Seconds to wait for any guess to end, unless the script's own timeout is shorter.
@@ -62,7 +63,11 @@ class Retries:
 
     def _deserves_try_alone(self, flight: Flight) -> bool:
         """Servers say in many ways that they have too much to do. A try with no guess beside it settles that."""
-        if self._goes_alone or flight.verdict in (Verdict.REFUSED, Verdict.TIMED_OUT) or not flight.status:
+        if (
+            self._goes_alone
+            or flight.verdict in (Verdict.REFUSED, Verdict.LASTING, Verdict.TIMED_OUT)
+            or not flight.status
+        ):
             return False
         self._goes_alone = flight.status not in _SAYS_NOTHING_OF_LOAD and flight.was_beside_own_guesses
         return self._goes_alone
@@ -76,9 +81,9 @@ class Retries:
             return True
         congestion = flight.gate.quota.congestion
         if verdict is Verdict.REFUSED:
-            self._gives_up_at = self._gives_up_at or now + LONGEST_PAUSE
-            return now + (flight.retry_after or 0) <= self._gives_up_at and congestion.has_guessed(flight.gate.now())
-        if verdict is Verdict.FAILED or self._resends >= _MOST_RESENDS:
+            is_first, self._gives_up_at = not self._gives_up_at, self._gives_up_at or now + LONGEST_PAUSE
+            return now + (flight.retry_after or 0) <= self._gives_up_at and flight.blames_guesses(is_first)
+        if verdict in (Verdict.FAILED, Verdict.LASTING) or self._resends >= _MOST_RESENDS:
             return False
         if verdict is Verdict.TIMED_OUT:
             return crowded or host.blame_ghosts() if host else self._blames_guesses_for_timeout(flight)
@@ -99,10 +104,10 @@ class Retries:
     def next_guess(self, flight: Flight) -> float | None:
         """In how many seconds a failed guess may be proposed again. None if it has to wait for the script."""
         self._obey(flight)
-        if flight.verdict is Verdict.FINE:  # It has echoed an id or was no success, as another guess would.
+        if flight.verdict in (Verdict.FINE, Verdict.LASTING):  # Another guess would fare the same.
             return None
         if flight.verdict is Verdict.REFUSED:
-            self._refusals += 1
+            self._refusals += _BILLED_REFUSAL if flight.status < 400 else 1
             return 0.0 if self._refusals <= _MOST_REFUSALS else None  # The congestion controller keeps it back.
         self._failures += 1
         # A server works on, and bills for, a call that has timed out. Another try would most likely time out too.

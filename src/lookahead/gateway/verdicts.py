@@ -5,6 +5,7 @@ from __future__ import annotations
 from enum import Enum
 
 from lookahead.core.messages import Part
+from lookahead.dialects.errors import Cause
 from lookahead.dialects.reader import Trouble
 
 _REFUSED = frozenset({402, 423, 429, 529})  # A router that reserves credit for each call in flight refuses with 402.
@@ -17,6 +18,7 @@ class Verdict(Enum):
     FAILED = "a failure that says nothing about load"
     DOUBTFUL = "a failure that load can cause, and that a healthy server has now and then"
     REFUSED = "the server says that it has no room"
+    LASTING = "a refusal that no wait cures, or an error in a stream that the server blames on the request"
     TIMED_OUT = "the server was silent for longer than the script allows"
 
 
@@ -24,11 +26,20 @@ def may_be_load(part: Part) -> bool:
     return part.head is not None and part.head.status in _REFUSED | _DOUBTFUL
 
 
-def judge(part: Part, trouble: Trouble | None, is_told_to_wait: bool) -> Verdict:
+def may_be_rate(status: int, cause: Cause) -> bool:
+    """Tell whether a refusal that names no time may be for calls that have ended, and not only for those in flight."""
+    return cause is Cause.RATE or (status == 429 and cause is not Cause.BUSY)
+
+
+def judge(part: Part, trouble: Trouble | None, cause: Cause, is_told_to_wait: bool) -> Verdict:
     """`is_told_to_wait` says that the response has a `Retry-After`, or a rate limit with nothing left."""
     status = part.head.status if part.head else 0
     if status in _REFUSED or (is_told_to_wait and (status in (400, 403, 409, 413) or status >= 500)):
+        return Verdict.LASTING if cause is Cause.LASTING else Verdict.REFUSED
+    if cause is Cause.RATE and status in (400, 403):  # Bedrock refuses with the first, and Google with the second.
         return Verdict.REFUSED
+    if trouble and cause in (Cause.LASTING, Cause.INVALID):
+        return Verdict.LASTING
     if part.failure:
         if part.failure.kind in ("read_timeout", "connect_timeout"):
             return Verdict.TIMED_OUT

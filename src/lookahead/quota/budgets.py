@@ -1,4 +1,8 @@
-"""What a provider's rate-limit headers say is left, and whether a guess may have some of it."""
+"""What a provider's rate-limit headers say is left, and whether a guess may have some of it.
+
+A header tells when a limit would be whole again if nothing more were sent. That time pays back only what the provider
+had counted so far. What was sent later is paid back afterwards, at the pace at which the limit refills.
+"""
 
 from __future__ import annotations
 
@@ -12,6 +16,7 @@ from lookahead.quota.rates import WINDOW
 _TOGETHER = 0.1  # Seconds.
 _HEADROOM = 0.25  # Of each limit, which guesses never take.
 _MARGIN = 1.25  # On what the runs that depend on it are expected to use before it is whole again.
+_MEMORY = 600.0  # Seconds after its reset for which a reading is kept.
 
 
 class Spent(NamedTuple):
@@ -29,13 +34,14 @@ class _Reading:
     spent: Spent  # When the provider counted.
     resets_at: float
     period: float  # The longest that it has been from a reset.
+    refill: float  # In a second.
 
 
 class Budgets:
     def __init__(self) -> None:
         self._spent = self._settled = Spent()
         self._settled_at = -math.inf
-        self._readings: dict[str, _Reading] = {}
+        self._readings: dict[int, dict[str, _Reading]] = {}  # By the key of a `Scope`, and then by name.
 
     def spend(self, tokens: int, now: float) -> Spent:
         """Returns what the provider will surely have counted by then. Requests sent together come in any order."""
@@ -44,23 +50,38 @@ class Budgets:
         self._spent = Spent(self._spent.requests + 1, self._spent.tokens + tokens)
         return Spent(self._settled.requests + 1, self._settled.tokens + tokens)
 
-    def note(self, budgets: tuple[Budget, ...], spent: Spent, now: float) -> None:
+    def note(self, key: int, budgets: tuple[Budget, ...], spent: Spent, now: float) -> None:
         """A slow answer has old news. Of the latest requests, the one that came first has the most exact."""
+        if key not in self._readings:
+            known = self._readings.items()
+            self._readings = {
+                other: its for other, its in known if any(each.resets_at + _MEMORY > now for each in its.values())
+            }
+        readings = self._readings.setdefault(key, {})
         for budget in budgets:
-            old = self._readings.get(budget.name)
+            old = readings.get(budget.name)
             if old is None or (spent.requests, budget.remaining) >= (old.spent.requests, old.remaining):
                 limit = budget.limit or max(budget.remaining + 1, old.limit if old else 0)
                 reset = WINDOW if budget.reset is None else budget.reset
                 period = max(reset, old.period if old else 1.0)
-                reading = _Reading(budget.counts_tokens, limit, budget.remaining, spent, now + reset, period)
-                self._readings[budget.name] = reading
+                used = limit - budget.remaining
+                refill = min(limit / period, used / reset) if used > 0 and reset else limit / max(period, WINDOW)
+                readings[budget.name] = _Reading(
+                    budget.counts_tokens, limit, budget.remaining, spent, now + reset, period, refill
+                )
 
-    def admit(self, now: float, tokens: int, calls_a_second: float, gateways: int) -> bool:
-        """Keep room for `calls_a_second`. Each of the `gateways` is taken to have spent as much as this one."""
-        for each in self._readings.values():
-            if now >= each.resets_at:
-                each.remaining, each.spent, each.resets_at = each.limit, self._spent, now + each.period
+    def knows(self, key: int) -> bool:
+        return key in self._readings
+
+    def admit(self, key: int, now: float, tokens: int, calls_a_second: float, gateways: int) -> bool:
+        """Keep room for `calls_a_second`. Each of the `gateways` is taken to have spent as much as this one.
+
+        Until the provider has stated the limits for a key, it may share those of any other.
+        """
+        for each in self._readings[key].values() if key in self._readings else self._all():
             kind = int(each.counts_tokens)
+            if now >= each.resets_at:
+                self._renew(each, now, gateways)
             spent = (self._spent[kind] - each.spent[kind]) * gateways + (tokens if kind else 1)
             usual = self._spent[kind] / max(1, self._spent.requests)
             # A limit for an hour or a day cannot be kept for runs that will have ended long before.
@@ -70,4 +91,15 @@ class Budgets:
         return True
 
     def next_reset(self, now: float) -> float:
-        return min((each.resets_at for each in self._readings.values() if each.resets_at > now), default=math.inf)
+        return min((each.resets_at for each in self._all() if each.resets_at > now), default=math.inf)
+
+    def _all(self) -> list[_Reading]:
+        return [each for readings in self._readings.values() for each in readings.values()]
+
+    def _renew(self, old: _Reading, now: float, gateways: int) -> None:
+        """Replace a reading whose reset has passed by what the provider would state now."""
+        kind = int(old.counts_tokens)
+        owed = max(0.0, (self._spent[kind] - old.spent[kind]) * gateways - old.refill * (now - old.resets_at))
+        owed = min(owed, old.limit)
+        old.remaining, old.spent = old.limit - owed, self._spent
+        old.resets_at = now + (owed / old.refill if owed else old.period)

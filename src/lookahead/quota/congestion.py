@@ -11,6 +11,9 @@ seat kept for each run. The window then widens in steps. Two things decide how n
 - A run is *exposed* if it has gained too little from lookahead to sit out a refusal and still be as fast as plain
   Python. While one is about, the steps are slow, and guesses in flight that do not fit are hung up on.
 
+A pause of over ten seconds is one key's and model's, and guesses for any other go on as if the provider were calm.
+Where side effects share a key with guesses, and its limit is unknown, one refusal ends the guessing for ten minutes.
+
 Each gateway has a controller for its own calls. They tell each other their `Signal`, and one's refusal stops them all.
 journal/congestion.md has the figures behind the constants.
 """
@@ -29,6 +32,7 @@ from typing import NamedTuple
 from lookahead.dialects.hints import Budget
 from lookahead.quota.budgets import Budgets, Spent
 from lookahead.quota.rates import WINDOW
+from lookahead.quota.surplus import Surplus, is_same_key
 
 LONGEST_PAUSE = 600.0
 _DOUBTS, _NEIGHBOURS = 4, 8  # This many doubtful failures, among so many calls in a row, count as a refusal.
@@ -38,6 +42,7 @@ _MOST_STRIKES = 4  # Each refusal while guesses return doubles the time of a ste
 _BRIEF_HOLD = 0.25  # Of the time of one call.
 _WORKED = 0.5  # Likewise. A call that fails later than this has had a place at the provider.
 _SHORT_PAUSE = 2.0  # A longer `Retry-After` tells of a limit on a rate, which no hang-up gives back.
+_COMMON_PAUSE = 10.0  # Keys may share an account and its limits, so all guesses sit out a pause of up to this.
 _NEWS = 0.5  # A pause that grows by this much is worth telling the other gateways.
 _MOST_SCOPES = 16
 _QUIET = 60.0
@@ -55,7 +60,7 @@ class Phase(Enum):
 class Scope(NamedTuple):
     """Whose limit a call counts against, as far as its request tells. Each is a short hash, or 0 if it is unknown."""
 
-    key: int = 0
+    key: int = 0  # Of the API key, together with the model if it asks one.
     route: int = 0
 
 
@@ -71,9 +76,11 @@ class Signal(NamedTuple):
     seats: int = 0
     refused: tuple[tuple[int, int, float], ...] = ()  # Each `Scope` that has been refused, and its pause.
     quiet: float = 0.0  # If it has `guessed`: the seconds for which it has had no guess in flight.
+    surplus: tuple[int, ...] = (0,)  # The keys under which it has guesses in flight, or `Surplus`. 0 stands for any.
 
 
 _UNKNOWN = Scope()
+_EVERY_KEY = 0
 
 
 def _concerns(call: Scope, refused: Scope, seconds: float) -> bool:
@@ -85,6 +92,14 @@ def _concerns(call: Scope, refused: Scope, seconds: float) -> bool:
     return seconds <= WINDOW or call.route == refused.route
 
 
+def _remember(times: dict[int, float], key: int, now: float) -> None:
+    """Note when something last happened under a key. The oldest entries are first, and go after the longest pause."""
+    times.pop(key, None)
+    times[key] = now
+    while times[oldest := next(iter(times))] < now - LONGEST_PAUSE:
+        del times[oldest]
+
+
 @dataclass(slots=True)
 class _Call:
     run: str
@@ -94,6 +109,7 @@ class _Call:
     level: int  # Calls in flight, itself included.
     number: int
     spent: Spent
+    key: int
     refused: bool = False
 
 
@@ -119,6 +135,10 @@ class Congestion:
         self._stake = 0.0  # The last `Retry-After`.
         self._is_clearing = False  # A needed call has been refused twice.
         self._refused: dict[Scope, tuple[float, float]] = {}  # When each one's pause ends, and how long it was.
+        self._troubled: dict[int, float] = {}  # When each key was last paused, since the provider was calm.
+        self._refused_keys: dict[int, float] = {}  # When each was last refused in so many words.
+        self._acting_keys: dict[int, float] = {}  # When each last had a side effect.
+        self._surplus = Surplus()
         self._overtaken = -math.inf  # When the latest call that has been answered was sent.
         self._others: Mapping[str, Signal] = {}
         self._heard: dict[str, int] = {}
@@ -126,9 +146,9 @@ class Congestion:
 
     # Events.
 
-    def sent(self, call: Hashable, run: str, now: float, guess: bool, tokens: int) -> None:
+    def sent(self, call: Hashable, run: str, now: float, guess: bool, tokens: int, scope: Scope = _UNKNOWN) -> None:
         level, spent = len(self._calls) + 1, self._budgets.spend(tokens, now)
-        self._calls[call] = _Call(run, now, guess, guess, level, next(self._numbers), spent)
+        self._calls[call] = _Call(run, now, guess, guess, level, next(self._numbers), spent, scope.key)
         self._guesses += guess
         self._early += guess
         if not guess:
@@ -140,6 +160,16 @@ class Congestion:
         self._guesses -= 1
         self._seat(sent.run)
 
+    def used(self, run: str, now: float, credit: float, scope: Scope, is_in_flight: bool) -> None:
+        """A run has reached one of its guesses, `credit` seconds sooner than a plain run would have."""
+        if is_in_flight:
+            self._surplus.taken(run, scope.key, now)
+        self._surplus.used(run, scope.key, now + credit)
+
+    def will_act(self, now: float, scope: Scope) -> None:
+        """A run has come to a side effect, which cannot be sent again if it is refused."""
+        _remember(self._acting_keys, scope.key, now)
+
     def relied_on(self, run: str, now: float, credit: float) -> None:
         """A run waits for a call that nobody foresaw. Lookahead has gained it `credit` seconds so far."""
         self._exposed.pop(run, None)
@@ -149,7 +179,7 @@ class Congestion:
 
     def told(self, call: Hashable, now: float, budgets: tuple[Budget, ...]) -> None:
         """The rate-limit headers of a response."""
-        self._budgets.note(budgets, self._calls[call].spent, now)
+        self._budgets.note(self._calls[call].key, budgets, self._calls[call].spent, now)
 
     def doubted(self, call: Hashable, now: float, scope: Scope = _UNKNOWN) -> bool:
         """A call failed as a healthy server's also do now and then. Returns whether it is a refusal."""
@@ -157,11 +187,15 @@ class Congestion:
         sent.refused = True
         self._doubts.append(place := sent.number)
         if is_refusal := sum(abs(place - other) < _NEIGHBOURS for other in self._doubts) >= _DOUBTS:
-            self.refused(call, now, None, scope)
+            self._back_off(call, now, None, scope)
         return is_refusal
 
     def refused(self, call: Hashable, now: float, retry_after: float | None, scope: Scope = _UNKNOWN) -> None:
         """The provider has no room for this call. Give `ended` next."""
+        _remember(self._refused_keys, scope.key, now)
+        self._back_off(call, now, retry_after, scope)
+
+    def _back_off(self, call: Hashable, now: float, retry_after: float | None, scope: Scope) -> None:
         self._advance(now)
         sent = self._calls[call]
         sent.refused = True
@@ -205,6 +239,8 @@ class Congestion:
         self._left += sent.at <= self._began and not sent.refused
         if sent.early and (not sent.refused or now - sent.at > _WORKED * self.typical):
             self._guessed_at = now
+        if sent.guess and not sent.refused:
+            self._surplus.taken(sent.run, sent.key, now)
         if answered:
             self._answers, self._overtaken = self._answers + 1, max(self._overtaken, sent.at)
             self.typical += (max(0.01, now - sent.at) - self.typical) / min(self._answers, 16)
@@ -229,20 +265,48 @@ class Congestion:
 
     # Decisions.
 
-    def admits_guess(self, now: float, run: str, tokens: int, is_unknown: bool) -> bool:
+    def admits_guess(self, now: float, run: str, tokens: int, is_unknown: bool, scope: Scope = _UNKNOWN) -> bool:
         """`is_unknown` says that nobody has declared a limit for this provider."""
         self._advance(now)
-        if self.phase is Phase.STOPPED:
+        phase = self.phase if self.is_troubled(scope, now) else Phase.CALM
+        if phase is Phase.STOPPED or (is_unknown and self._endangers_effects(scope.key, now)):
             return False
-        if self.phase is Phase.CALM and is_unknown and self._guesses >= self._opening(run):
+        if phase is Phase.CALM and is_unknown and self._guesses >= self._opening(run):
             return False
-        if self.phase is Phase.RETURNING and self._guesses + self._seats() >= self._window():
+        if phase is Phase.RETURNING and self._guesses + self._seats() >= self._window():
             self._bound_at = now
             return False
         gateways = 1 + sum(signal.guessed for signal in self._others.values())
         # Once guesses stop, every run makes its calls one by one, and none of them may cost an exposed run its turn.
         seats = self._seats() + sum(signal.seats for signal in self._others.values()) if self._all_exposed() else 0
-        return self._budgets.admit(now, tokens, seats / self.typical, gateways)
+        return self._budgets.admit(scope.key, now, tokens, seats / self.typical, gateways)
+
+    def is_troubled(self, scope: Scope, now: float) -> bool:
+        """Tell whether the `phase` holds for calls in this scope. One key's long pause stops no other for long."""
+        if scope.key in self._troubled or not scope.key:
+            return True
+        since = self._troubled.get(_EVERY_KEY)
+        return since is not None and (self.phase is Phase.RETURNING or now < since + WINDOW)
+
+    def _endangers_effects(self, key: int, now: float) -> bool:
+        last = min(self._refused_keys.get(key, -math.inf), self._acting_keys.get(key, -math.inf))
+        return now < last + LONGEST_PAUSE and not self._budgets.knows(key)
+
+    def had_company(self, run: str, now: float, scope: Scope, took: float, pause: float, are_stopped: bool) -> bool:
+        """Tell whether a guess may have had the place of a call that was refused after `took` seconds.
+
+        With a long `pause` the limit is one key's, and only that key's guesses count, or the run's own.
+        """
+        if pause <= _COMMON_PAUSE:
+            return self.has_guessed(now, took + _SHORT_PAUSE, are_stopped)
+        guesses = (sent for sent in self._calls.values() if sent.guess and not sent.refused)
+        return any(sent.run == run or is_same_key(sent.key, scope.key) for sent in guesses)
+
+    def has_surplus(self, run: str, now: float, scope: Scope, pause: float) -> bool:
+        """Tell whether guesses that have ended may have used up a limit that refuses this run for `pause` seconds."""
+        self._expire(now)
+        keys = (key for signal in self._others.values() if signal.guessed for key in signal.surplus)
+        return any(is_same_key(key, scope.key) for key in keys) or self._surplus.bears_on(run, scope.key, now, pause)
 
     def surplus(self, now: float) -> int:
         """How many guesses in flight to hang up on, in the hope that this frees places for needed calls."""
@@ -252,11 +316,14 @@ class Congestion:
             return 0
         return int(max(0, min(self._guesses, self._guesses + self._seats() - self._ceiling)))
 
-    def hold(self, now: float, credit: float, scope: Scope = _UNKNOWN) -> float:
+    def hold(self, now: float, credit: float, scope: Scope = _UNKNOWN, run: str = "") -> float:
         """How long to keep back a needed call that guesses would get refused. Its run can spare `credit` seconds."""
-        if now >= self._until or not self.has_guessed(now):
+        left = min(self._paused_until(scope, now), self._until) - now
+        if left <= 0:
             return 0.0
-        return max(0.0, min(self._paused_until(scope, now), max(self._hold_until, now + credit)) - now)
+        if not (self.had_company(run, now, scope, WINDOW, left, False) or self.has_surplus(run, now, scope, 0.0)):
+            return 0.0
+        return max(0.0, min(left, max(self._hold_until - now, credit)))
 
     def may_queue(self, since: float) -> bool:
         """Whether a call that was sent then may be in the provider's queue: none that came after it is answered."""
@@ -276,7 +343,7 @@ class Congestion:
         self._advance(now)
         times = [self._budgets.next_reset(now)]
         if self.phase is Phase.STOPPED:
-            times.append(self._until)
+            times += self._until, now + _SHORT_PAUSE  # Guesses under other keys may be waiting too.
         else:
             times.append(now + self.typical / 8)  # For a step of the window, or for a run to cease to be exposed.
         return min(times)
@@ -286,7 +353,10 @@ class Congestion:
         pause, guessed = max(0.0, self._until - now), self._has_own_guesses(now)
         refused = tuple((*scope, until - now) for scope, (until, _) in self._refused.items() if until > now)
         exposed, quiet = len(self._exposed), now - self._guessed_at if guessed and not self._early else 0.0
-        return Signal(self._alarms, pause, not self._ceiling, guessed, exposed, wants, self._seats(), refused, quiet)
+        keys = self._surplus.keys(now) | {sent.key for sent in self._calls.values() if sent.guess}
+        surplus = tuple(keys) if len(keys) <= _MOST_SCOPES else (_EVERY_KEY,)
+        seats = self._seats()
+        return Signal(self._alarms, pause, not self._ceiling, guessed, exposed, wants, seats, refused, quiet, surplus)
 
     @property
     def early(self) -> int:
@@ -302,6 +372,7 @@ class Congestion:
         """Whether a new controller would do the same."""
         self._advance(now)
         is_bound = self._budgets.next_reset(now) < math.inf
+        is_bound |= any(self._endangers_effects(key, now) for key in self._refused_keys)
         return self.phase is Phase.CALM and not (self._calls or is_bound or self.has_guessed(now))
 
     # The window.
@@ -330,6 +401,7 @@ class Congestion:
         return max((until for other, (until, seconds) in pauses if _concerns(scope, other, seconds)), default=now)
 
     def _note_refused(self, scope: Scope, now: float, seconds: float) -> None:
+        self._troubled[_EVERY_KEY if seconds <= _COMMON_PAUSE else scope.key] = now
         if now + seconds > self._refused.get(scope, (-math.inf,))[0]:
             self._refused[scope] = now + seconds, seconds
         latest = heapq.nlargest(_MOST_SCOPES, self._refused.items(), key=lambda item: item[1])
@@ -347,6 +419,7 @@ class Congestion:
             return
         if now - self._bound_at > _QUIET + _SLOW_STEP * self._stake:
             self.phase, self._ceiling = Phase.CALM, math.inf
+            self._troubled.clear()
         elif self._bound_at >= self._stepped and now - self._stepped >= self._step_seconds():
             # A guess that tries one more place must not take it from an exposed run that is between two calls.
             if now - self._changed_at < _GAP and now - self._stepped < self._step_seconds() + self.typical:
@@ -385,5 +458,6 @@ class Congestion:
         for runs, calls in (self._between, 1), (self._exposed, 3):
             while runs and next(iter(runs.values())) < now - calls * self.typical:
                 runs.popitem(last=False)
+        self._surplus.forget(now - max(WINDOW, self._stake))
         if not self._has_own_guesses(now):
             self._guessed_at = -math.inf

@@ -19,7 +19,7 @@ from enum import Enum
 from itertools import count
 from typing import Generic, NamedTuple, TypeVar
 
-from lookahead.quota.congestion import Congestion
+from lookahead.quota.congestion import Congestion, Scope
 from lookahead.quota.fairness import ANYONE, FairQueue, Owner
 from lookahead.quota.limit import Limit
 from lookahead.quota.peak import Peak
@@ -38,6 +38,7 @@ GUESS_BURST, GUESSES_A_SECOND = 300, 600
 
 _MEMORY = 3600.0  # Seconds for which a long call is remembered.
 _TICK, _PACE_TICK = 0.05, 0.01
+_ANY_SCOPE = Scope()
 
 
 class State(Enum):
@@ -109,6 +110,7 @@ class _Claim:
     number: int | None = None
     is_open: bool = False  # Its request does not limit the length of its answer, so `tokens` may be far too few.
     leaves_later: bool = False
+    scope: Scope = _ANY_SCOPE
 
 
 @dataclass(slots=True)
@@ -129,6 +131,7 @@ class Quota(Generic[H]):
         self._asking: FairQueue[H] = FairQueue()
         self._unblocked: list[_Claim] = []  # Those in `_asking` that came since the last step.
         self._hoping: FairQueue[H] = FairQueue()
+        self._hoping_keys: Counter[int] = Counter()  # The same, by the keys of their scopes.
         self._guessing: dict[H, _Claim] = {}
         self._flying: OrderedDict[H, float] = OrderedDict()  # When each call in flight started.
         self._cooling: list[tuple[float, bool]] = []  # A heap: until when, and whether it was a guess.
@@ -176,9 +179,10 @@ class Quota(Generic[H]):
         owner: Owner = ANYONE,
         is_open: bool = False,
         leaves_later: bool = False,
+        scope: Scope = _ANY_SCOPE,
     ) -> None:
         """If it `leaves_later` than its start, it counts against the rates until a minute after it has `left`."""
-        claim = _Claim(run, owner, State.ASKING, tokens, now, is_open=is_open, leaves_later=leaves_later)
+        claim = _Claim(run, owner, State.ASKING, tokens, now, is_open=is_open, leaves_later=leaves_later, scope=scope)
         self._claims[holder] = claim
         self._asking.put(holder, owner)
         self._unblocked.append(claim)
@@ -200,9 +204,13 @@ class Quota(Generic[H]):
         owner: Owner = ANYONE,
         number: int | None = None,
         is_open: bool = False,
+        scope: Scope = _ANY_SCOPE,
     ) -> None:
         """Of a run's guesses with equal odds, the lowest `number` goes first."""
-        self._claims[holder] = _Claim(run, owner, State.HOPING, tokens, now, guess=True, number=number, is_open=is_open)
+        self._claims[holder] = _Claim(
+            run, owner, State.HOPING, tokens, now, guess=True, number=number, is_open=is_open, scope=scope
+        )
+        self._hoping_keys[scope.key] += 1
         self.rank(holder, odds)
 
     def rank(self, holder: H, odds: float) -> None:
@@ -252,7 +260,7 @@ class Quota(Generic[H]):
             claim.state = State.DRAINING
             self._want(claim, -1)
         elif claim.state is State.HOPING:
-            self._hoping.discard(holder)
+            self._end_hope(holder)
         else:
             self.abandon(holder)
             self._leaving -= claim.leaving
@@ -307,9 +315,11 @@ class Quota(Generic[H]):
             todo += self._preempt(excess, self._guessing.items())
         if not self.drains and (surplus := self.congestion.surplus(now)):
             guesses = ((holder, claim) for holder in self._flying if (claim := self._claims[holder]).guess)
-            todo += self._preempt(surplus - self._leaving, guesses)
+            troubled = (each for each in guesses if self.congestion.is_troubled(each[1].scope, now))
+            todo += self._preempt(surplus - self._leaving, troubled)
         self._paced_to = max(self._paced_to, now - GUESS_BURST / GUESSES_A_SECOND)
         self._is_rationed, self._is_congested, last = False, False, len(todo) + most_guesses
+        passed_over: list[H] = []
         while self._may_guess() and self._committed() < slots - self.limit.reserve and self._paced_to < now:
             if len(todo) >= last:
                 self._is_rationed = True
@@ -318,16 +328,34 @@ class Quota(Generic[H]):
             claim = self._claims[holder]
             if has_rates and not self._has_rate_for_guess(claim, now):
                 break
-            if not self.congestion.admits_guess(now, claim.run, claim.tokens, slots == math.inf and not has_rates):
+            is_unknown = slots == math.inf and not has_rates
+            if not self.congestion.admits_guess(now, claim.run, claim.tokens, is_unknown, claim.scope):
                 self._is_congested = True
-                break
-            self._hoping.discard(holder)
+                if not self._admits_other_key(claim, now, is_unknown):
+                    break
+                self._hoping.discard(holder)
+                passed_over.append(holder)
+                continue
+            self._end_hope(holder)
             self._start(holder, claim, State.GUESSING, now)
             self._guessing[holder] = claim
             self._speculative += 1
             self._paced_to += 1 / GUESSES_A_SECOND
             todo.append(Start(holder))
+        for holder in passed_over:
+            self.rank(holder, self._claims[holder].odds)
         return todo
+
+    def _admits_other_key(self, stuck: _Claim, now: float, is_unknown: bool) -> bool:
+        """Tell whether a guess for another key or model waits behind this one, and may have room at the provider."""
+        others = (Scope(key) for key in self._hoping_keys if key != stuck.scope.key)
+        return any(self.congestion.admits_guess(now, stuck.run, stuck.tokens, is_unknown, scope) for scope in others)
+
+    def _end_hope(self, holder: H) -> None:
+        self._hoping.discard(holder)
+        self._hoping_keys[key := self._claims[holder].scope.key] -= 1
+        if not self._hoping_keys[key]:
+            del self._hoping_keys[key]
 
     def wake_at(self, now: float) -> float | None:
         """When the passing of time alone may next give `step` something to say."""
@@ -347,7 +375,7 @@ class Quota(Generic[H]):
         claim.since = self._flying[holder] = now
         self._busy += 1
         (self._hoping if claim.guess else self._asking).took(claim.owner)
-        self.congestion.sent(holder, claim.run, now, claim.guess, claim.tokens)
+        self.congestion.sent(holder, claim.run, now, claim.guess, claim.tokens, claim.scope)
         self._first_start = min(self._first_start, now)
         if self._has_rates():
             claim.charge = self._rates.charge(now, self._tokens(claim), claim.guess, claim.leaves_later)

@@ -26,6 +26,7 @@ HEADINGS = {
     "ahead": "Reads sent ahead of a write, to find the calls that follow",
     "cut": "Early calls that were unused when the run stopped",
     "failed": "Early calls that failed",
+    "cache": "Early calls that missed the prompt cache",
     "quota": "Waits for quota",
     "local": "Local work and sleeps, which run in order",
     "effect": "Side effects, which always run in order",
@@ -64,7 +65,7 @@ def findings(
     if settings and settings.sequential:
         notes = _SEQUENTIAL
     missed = [span for span in spans if span.fate == "needed" and not span.effect]
-    found = [*_effects(spans, settings), *_waste(spans, whole), *_quota(spans)]
+    found = [*_effects(spans, settings), *_waste(spans, whole), *_cache_misses(spans), *_quota(spans)]
     if not resumed:  # The pause between two attempts would pass for work.
         found += [*_local_work(spans), *_unseen(spans, *times, notes.get("script_cpu"))]
     absent = [] if settings and settings.sequential else list(_absent(missed, notes))
@@ -231,6 +232,16 @@ def _waste(spans: Sequence[Span], whole: bool) -> Iterator[Finding]:
         )
         remedy = 'If the server has a limit, name it in the mark, as in quota="model", and run with --quota model=N.'
         yield Finding("failed", group[0].line, sum(map(length, group)), what, remedy)
+
+
+def _cache_misses(spans: Sequence[Span]) -> Iterator[Finding]:
+    for group in _grouped(span for span in spans if span.uncached):
+        what = (
+            f"{group[0].tool}: {plural(len(group), 'early call')} began as an earlier prompt had, yet the server read "
+            f"nothing from its cache; that is at least {sum(span.uncached for span in group):,} tokens at full price"
+        )
+        remedy = "Ask for caching in the request, with cache_control or prompt_cache_key. One call then goes ahead."
+        yield Finding("cache", group[0].line, sum(map(length, group)), what, remedy)
 
 
 def _quota(spans: Sequence[Span]) -> Iterator[Finding]:

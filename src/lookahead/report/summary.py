@@ -81,6 +81,7 @@ class Summary(NamedTuple):
     tokens: int = 0  # In the model calls that were used,
     extra_tokens: int = 0  # and in those that were not.
     extra_if_cancelled: float | None = None  # As `extra`, if servers did stop work on the calls that were hung up on.
+    uncached: int = 0  # Tokens of shared prompts that early calls did not get from their provider's cache.
 
     @property
     def speedup(self) -> float:
@@ -89,11 +90,13 @@ class Summary(NamedTuple):
     def __str__(self) -> str:
         is_unsure = self.extra_if_cancelled is not None and self.extra - self.extra_if_cancelled >= 0.02
         least = f"{self.extra_if_cancelled:.0%} to " if is_unsure else ""
+        tokens = f", {self.extra_tokens / self.tokens:.0%} extra tokens ({self.extra_tokens:,})" if self.tokens else ""
+        cache = f"; at least {self.uncached:,} tokens missed the prompt cache" if self.uncached else ""
         return (
             f"{self.seconds:.1f} s, about {self.speedup:.1f}x the speed of a plain run; "
             f"{self.early} of {plural(self.calls, 'call')} prefetched; "
-            f"{least}{self.extra:.0%} extra {'model' if self.of_quota else 'call'} time"
-        ) + (f", {self.extra_tokens / self.tokens:.0%} extra tokens ({self.extra_tokens:,})" if self.tokens else "")
+            f"{least}{self.extra:.0%} extra {'model' if self.of_quota else 'call'} time{tokens}{cache}"
+        )
 
 
 def _unseen_seconds(spans: Sequence[Span]) -> float:
@@ -129,4 +132,5 @@ def summarise(spans: Sequence[Span], seconds: float) -> Summary:
         of_quota=bool(under_quota),
         tokens=sum(span.tokens for span in consumed),
         extra_tokens=sum(span.tokens for span in spans if not used(span)),
+        uncached=sum(span.uncached for span in spans),
     )

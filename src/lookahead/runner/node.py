@@ -21,6 +21,7 @@ from lookahead.core.nodes import (
     BEAT_SECONDS,
     DRAINING_FILE,
     SILENT_SECONDS,
+    Alive,
     Assign,
     Beat,
     Ended,
@@ -126,6 +127,8 @@ class Runner:
             return
         if type(message) is Assign:
             self._accept(link, message)
+        elif type(message) is Alive and message.wants_beat:
+            link.channel.send(self._state())
         elif type(message) is Prepare:
             self._prepare(link, message)
         elif type(message) is FilePieceKept:

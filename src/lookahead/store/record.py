@@ -45,6 +45,9 @@ class Span(NamedTuple):
     tokens: int = 0  # What a model's server billed for it: as stated, or else an estimate.
     may_go_on: bool = False  # It was hung up on, and its server is not known to stop work at that.
     error: str = ""  # Such as "HTTP 500" or "read_timeout", if the call did not go well.
+    uncached: int = (
+        0  # For a guess: at least so many tokens began an earlier prompt too, yet missed the server's cache.
+    )
 
 
 def span_of(made: Made) -> Span:
@@ -92,8 +95,9 @@ def _decode(data: bytes) -> Any:
     return unpack(zlib.decompress(body) if form == _DEFLATED else body)
 
 
-def part_row(part: Part, effect: bool, mark: Mark | None = None) -> Row:
-    body = (mark and tuple(mark), *part[2:])
+def part_row(part: Part, effect: bool, mark: Mark | None = None, span: Span | None = None) -> Row:
+    """A call's last part may keep its `span`, so that a result is never saved without one."""
+    body = (mark and tuple(mark), *part[2:], *([{"span": tuple(span[1:])}] if span else ()))
     return Row(Kind.OUTCOME if effect else Kind.RESULT, part.key, part.number, _encode(body))
 
 
@@ -122,6 +126,7 @@ class Record:
         self.intents: dict[str, int] = {}  # The epoch that sent each side effect, unless it was taken back.
         self.output: dict[int, bytearray] = {1: bytearray(), 2: bytearray()}
         self.timeline: list[Span] = []
+        self._kept_spans: list[Span] = []
         self.marks: dict[str, Mark] = {}  # For a stream: the run's mark when its first part was saved.
         self.places: dict[int, Place] = {}  # Of each script, by the epoch that started it.
         self.gone: set[int] = set()  # Those of them that are known to have ended.
@@ -137,8 +142,12 @@ class Record:
         for row in by_kind[Kind.OUTPUT]:
             stream = self.output[int(row.key)]
             stream += row.data[len(stream) - row.number :]
-        self.timeline = [fit(Span, fields) for row in by_kind[Kind.TIMELINE] for fields in _decode(row.data)]
-        self.timeline.sort(key=lambda span: span.started)
+        spans = [fit(Span, fields) for row in by_kind[Kind.TIMELINE] for fields in _decode(row.data)]
+        # One attempt may leave a guess unused, and a later one use it.
+        tries = {(span.key, span.started): span for span in sorted(spans, key=lambda span: span.fate != "unused")}
+        self.timeline = sorted(tries.values(), key=lambda span: span.started)
+        # These are of calls whose results are saved, and whose gateway was lost before it had saved its timeline.
+        self.lost_spans = [span for span in self._kept_spans if (span.key, span.started) not in tries]
         self.places = {row.number: fit(Place, _decode(row.data)) for row in by_kind[Kind.PLACE]}
         self.loose = [Loose(row.number, int(row.key)) for row in by_kind[Kind.LOOSE]]
         self.gone = {row.number for row in by_kind[Kind.GONE]}
@@ -148,6 +157,8 @@ class Record:
         if row.number != len(parts) or (parts and parts[-1].last):
             return
         mark, *fields = _decode(row.data)
+        if type(fields[-1]) is dict:
+            self._kept_spans.append(fit(Span, (row.key, *fields.pop()["span"])))
         parts.append(fit(Part, (row.key, row.number, *fields)))
         self.parts[row.key] = parts
         if mark:
