@@ -16,6 +16,7 @@ _COMMANDS = {
     "timeline": "explain:timeline",
     "verify": "verify:verify",
     "submit": "submit:submit",
+    "results": "batches:results",
     "list": "runs:list_runs",
     "show": "runs:show",
     "logs": "runs:logs",

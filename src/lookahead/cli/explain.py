@@ -18,15 +18,15 @@ from typing import IO
 
 import click
 
-from lookahead.cli.runs import cluster_option, json_option
+from lookahead.cli.printing import cluster_option, json_option
 from lookahead.client import Client
 from lookahead.client.command import print_json
-from lookahead.client.describe import exit_code
 from lookahead.core.errors import UsageError
 from lookahead.report import perfetto, picture
 from lookahead.report.explain import HEADINGS, Finding, findings, place_of
 from lookahead.report.summary import Summary, printable, summarise
 from lookahead.store.base import Run
+from lookahead.store.endings import exit_code
 from lookahead.store.record import Span
 
 _run_argument = click.argument("run_id", metavar="[RUN]", required=False)

@@ -7,6 +7,8 @@ from typing import Any
 
 import click
 
+from lookahead.core.errors import UsageError
+
 _SHARED = (
     click.option(
         "--prefetch", multiple=True, metavar="ROUTE", help="Mark requests: 'POST */search', or 'models' for all models."
@@ -20,6 +22,15 @@ _SHARED = (
     click.option("--time-limit", metavar="TIME", help="Stop the script after this long, such as 90s or 10m."),
     click.option("--memory-limit", metavar="SIZE", help="Stop the script at this size, such as 512M or 2G."),
     click.option("--sequential", is_flag=True, help="Start no call early."),
+    click.option("--each", metavar="FILE", help="Run once for each row. In ARGS, {} is the row and {column} a field."),
+    click.option("--batch", "name", metavar="NAME", help="With --each: name the batch, so that it is safe to repeat."),
+    click.option(
+        "--format",
+        type=click.Choice(("jsonl", "csv", "lines")),
+        help="With --each: how to read FILE.  [default: by its suffix, else lines]",
+    ),
+    click.option("--max-live", type=int, metavar="N", help="With --each: the most runs at once."),
+    click.option("--max-failures", type=int, metavar="N", help="With --each: start no more runs after so many fail."),
     click.argument("script"),
     click.argument("args", nargs=-1, type=click.UNPROCESSED),
 )
@@ -29,3 +40,15 @@ def script_options(command: Callable[..., Any]) -> Callable[..., Any]:
     for option in reversed(_SHARED):
         command = option(command)
     return command
+
+
+def take_batch_options(options: dict[str, Any]) -> dict[str, Any] | None:
+    """Remove the options that go with --each, and return them if it was given."""
+    batch = {key: options.pop(key) for key in ("each", "name", "format", "max_live", "max_failures")}
+    if batch["each"] is None:
+        if any(value is not None for value in batch.values()):
+            raise UsageError("--batch, --format, --max-live and --max-failures are for a batch: add --each FILE")
+        return None
+    if options.pop("run_id") is not None:
+        raise UsageError("the runs of a batch are named after it: give --batch NAME in place of --run-id")
+    return batch

@@ -6,24 +6,26 @@ import json
 import shlex
 import sys
 import time
-from collections.abc import Callable, Iterable, Sequence
+from collections.abc import Callable, Iterator, Sequence
+from itertools import chain, islice
 
 import click
 
-from lookahead.client import Client, Conflict, UnknownRun
+from lookahead.cli.batches import list_batches
+from lookahead.cli.printing import cluster_option, date, json_option
+from lookahead.cli.printing import print_table as print_table
+from lookahead.client import Client, Conflict, UnknownRun, batch_command, failures
 from lookahead.client.command import attend, output_printer, print_json, print_output
 from lookahead.client.describe import (
-    FAILED,
     STATES,
     STOPPABLE,
     STOPPED,
     calls,
     describe,
+    describe_batch,
     describe_file,
-    exit_code,
     files_remark,
     flags_for,
-    tally_of,
     target,
     trouble,
 )
@@ -33,20 +35,13 @@ from lookahead.core.kept import ENVIRONMENT, KEPT, LEFT_OUT, File
 from lookahead.core.messages import Output
 from lookahead.report.summary import printable
 from lookahead.store.base import Run
+from lookahead.store.batches import BatchStatus
+from lookahead.store.endings import FAILED, exit_code, tally_of
 
-_MOST_FITTED = 500  # Rows that are fitted to a terminal's width, which takes 0.4 ms each.
 _FILES_SHOWN = 20
 
-cluster_option = click.option(
-    "--cluster",
-    "client",
-    metavar="FILE",
-    envvar="LOOKAHEAD_CLUSTER",
-    callback=lambda _context, _option, path: Client(path),
-    help="The cluster's cluster.toml.  [default: $LOOKAHEAD_CLUSTER, else this machine's runs]",
-)
-json_option = click.option("--json", "as_json", is_flag=True, help="Print JSON.")
 run_argument = click.argument("run_id", metavar="RUN")
+batch_option = click.option("--batch", metavar="NAME", help="All the runs of this batch.")
 wait_option = click.option("--wait", is_flag=True, help="Give the script's output and exit code.")
 
 
@@ -54,17 +49,44 @@ wait_option = click.option("--wait", is_flag=True, help="Give the script's outpu
 @cluster_option
 @click.option("--state", type=click.Choice(STATES), help="Only runs in this state.")
 @click.option("--limit", type=click.IntRange(1), default=50, show_default=True, help="The most runs to list.")
+@batch_option
+@click.option("--failed", is_flag=True, help="Runs that exited with an error, failed or are parked, by their error.")
+@click.option("--batches", is_flag=True, help="List batches in place of runs.")
 @json_option
-def list_runs(client: Client, state: str | None, limit: int, as_json: bool) -> None:
-    """List runs, the newest first."""
-    runs = client.list(limit, state)
+def list_runs(
+    client: Client, state: str | None, limit: int, batch: str | None, failed: bool, batches: bool, as_json: bool
+) -> None:
+    """List runs, the newest first, or those of a batch in order."""
+    if batches and (state or failed or batch is not None):
+        raise UsageError("--batches lists all batches: leave out --state, --failed and --batch")
+    if batches:
+        return list_batches(client, limit, as_json)
+    if failed:
+        found = (each for each in client.failures(batch=batch) if state in (None, each.run.state))
+        return _list_failures(found, limit, as_json)
+    runs = client.list(limit, state, batch=batch)
     if as_json:
         print_json([describe(run) for run in runs])
     elif runs:
-        rows = [(run.id, run.state, _code(run), _date(run.submitted), _took(run), _command(run)) for run in runs]
+        rows = [(run.id, run.state, _code(run), date(run.submitted), _took(run), _command(run)) for run in runs]
         print_table(("RUN", "STATE", "EXIT", "SUBMITTED", "TIME", "COMMAND"), rows)
     else:
         click.echo(f"No {state + ' ' if state else ''}runs.")
+    if state == "failed" and not as_json:
+        say("a script that exits with an error is `finished`: `lookahead list --failed` has those too")
+
+
+def _list_failures(found: Iterator[failures.Failure], limit: int, as_json: bool) -> None:
+    """The first runs are listed, and all are counted in the groups."""
+    first = list(islice(found, limit))
+    if as_json:
+        print_json([describe(run) | {"error": error} for run, error in first])
+    elif first:
+        rows = [(run.id, run.state, _code(run), _command(run), error.partition("\n")[0]) for run, error in first]
+        print_table(("RUN", "STATE", "EXIT", "COMMAND", "ERROR"), rows)
+        click.echo("\n".join(["", "   RUNS  ERROR", *batch_command.error_lines(failures.group(chain(first, found)))]))
+    else:
+        click.echo("No run has failed.")
 
 
 @click.command()
@@ -87,7 +109,7 @@ def show(client: Client, run_id: str, as_json: bool) -> None:
         "Priority": str(run.priority or ""),
         "Exit code": _code(run),
         "Attempts": str(run.attempts),
-        "Submitted": _date(run.submitted),
+        "Submitted": date(run.submitted),
         "Time": _took(run),
         "Calls": ", ".join(f"{count} {fate}" for fate, count in sorted(counts.items())) or "none",
     }
@@ -156,12 +178,19 @@ def logs(client: Client, run_id: str, follow: bool, as_json: bool) -> None:
 @click.option("--submitter", metavar="NAME", help="Every run of this submitter.")
 @click.option("--script", metavar="NAME", help="Every run of a script with this file name.")
 @click.option("--all", "everything", is_flag=True, help="Every queued, running and parked run, whoever submitted it.")
+@batch_option
 @json_option
 @click.argument("run_ids", metavar="[RUN]...", nargs=-1)
-def cancel(client: Client, run_ids: tuple[str, ...], everything: bool, as_json: bool, **filters: str | None) -> None:
-    """Stop runs: those named, or all that match the options. They can be resumed later."""
-    if bool(run_ids) == (everything or any(value is not None for value in filters.values())):
-        raise UsageError("name the runs to cancel, or else choose them with --state, --submitter, --script or --all")
+def cancel(
+    client: Client, run_ids: tuple[str, ...], everything: bool, batch: str | None, as_json: bool, **filters: str | None
+) -> None:
+    """Stop runs: those named, those of a batch, or all that match the options. They can be resumed later."""
+    if bool(run_ids) + (batch is not None) + (everything or any(value is not None for value in filters.values())) != 1:
+        raise UsageError(
+            "name the runs to cancel, or else choose them with --state, --submitter, --script or --all, or with --batch"
+        )
+    if batch is not None:
+        return _report_batch(client.cancel_batch(batch), as_json)
     if not run_ids:
         cancelled = client.cancel_all(**filters)
         count = f"{len(cancelled):,} run{'s' * (len(cancelled) != 1)}"
@@ -172,10 +201,18 @@ def cancel(client: Client, run_ids: tuple[str, ...], everything: bool, as_json: 
 @click.command()
 @cluster_option
 @click.option("--force", is_flag=True, help="Also delete a run that could be resumed.")
+@batch_option
 @json_option
-@click.argument("run_ids", metavar="RUN...", nargs=-1, required=True)
-def delete(client: Client, run_ids: tuple[str, ...], force: bool, as_json: bool) -> None:
-    """Delete runs, with their records, output and kept files."""
+@click.argument("run_ids", metavar="[RUN]...", nargs=-1)
+def delete(client: Client, run_ids: tuple[str, ...], force: bool, batch: str | None, as_json: bool) -> None:
+    """Delete runs or a batch, with their records, output and kept files."""
+    if bool(run_ids) == (batch is not None):
+        raise UsageError("name each RUN to delete, or else a batch with --batch")
+    if batch is not None:
+        client.delete_batch(batch, force)
+        return (
+            print_json({"name": batch, "state": "deleted"}) if as_json else click.echo(f"{printable(batch)}: deleted")
+        )
 
     def delete_one(run_id: str) -> None:
         client.delete(run_id, force)
@@ -228,11 +265,19 @@ def _for_each(run_ids: Sequence[str], action: Callable[[str], None]) -> None:
 @click.command()
 @cluster_option
 @wait_option
+@batch_option
 @json_option
-@run_argument
-def resume(client: Client, run_id: str, wait: bool, as_json: bool) -> None:
-    """Start a stopped run again from what it has saved."""
-    _report(client, client.resume(run_id), wait, as_json)
+@click.argument("run_id", metavar="[RUN]", required=False)
+def resume(client: Client, run_id: str | None, wait: bool, batch: str | None, as_json: bool) -> None:
+    """Start a stopped run, or the rest of a batch, again from what it has saved."""
+    if run_id is not None and batch is None:
+        return _report(client, client.resume(run_id), wait, as_json)
+    if run_id is not None or batch is None:
+        raise UsageError("name the RUN to resume, or else a batch with --batch")
+    resumed = client.resume_batch(batch)
+    if wait:
+        sys.exit(batch_command.report(client, batch, True, as_json))
+    _report_batch(resumed, as_json)
 
 
 @click.command()
@@ -268,6 +313,13 @@ def settle(
     _report(client, client.settle(run_id, done, parsed, status, force), wait, as_json)
 
 
+def _report_batch(batch: BatchStatus, as_json: bool) -> None:
+    if as_json:
+        print_json(describe_batch(batch))
+    else:
+        click.echo(f"{printable(batch.name)}: {batch.state} ({batch_command.tally(batch)})")
+
+
 def _report(client: Client, run: Run, wait: bool, as_json: bool) -> None:
     if wait:
         sys.exit(attend(client, run.id, as_json))
@@ -277,40 +329,12 @@ def _report(client: Client, run: Run, wait: bool, as_json: bool) -> None:
         click.echo(f"{printable(run.id)}: {run.state}")
 
 
-def print_table(headings: tuple[str, ...], rows: Iterable[tuple[str, ...]]) -> None:
-    cells = [[*map(printable, row)] for row in rows]
-    if len(cells) > _MOST_FITTED or not sys.stdout.isatty():
-        return _print_columns([list(headings), *cells] if headings else cells)
-    from rich.console import Console
-    from rich.table import Table
-
-    table = Table(*headings, box=None, show_header=bool(headings), pad_edge=False)
-    for row in cells:
-        table.add_row(*row)
-    for column in table.columns:
-        column.overflow = "fold"
-    Console(markup=False, highlight=False, emoji=False).print(table)
-
-
-def _print_columns(rows: list[list[str]]) -> None:
-    """One line a row, for grep."""
-    from rich.cells import cell_len
-
-    widths = [max(map(cell_len, column)) for column in zip(*rows, strict=True)]
-    padded = ([cell + " " * (width - cell_len(cell)) for cell, width in zip(row, widths, strict=True)] for row in rows)
-    click.echo("\n".join("  ".join(row).rstrip() for row in padded))
-
-
 def _command(run: Run) -> str:
     return shlex.join((run.script, *run.args))
 
 
 def _code(run: Run) -> str:
     return str(exit_code(run)) if run.state == "finished" else ""
-
-
-def _date(moment: float) -> str:
-    return time.strftime("%Y-%m-%d %H:%M:%S", time.localtime(moment))
 
 
 def _took(run: Run) -> str:

@@ -7,7 +7,7 @@ from typing import Any
 
 import click
 
-from lookahead.cli.options import script_options
+from lookahead.cli.options import script_options, take_batch_options
 from lookahead.client import command
 
 
@@ -24,6 +24,8 @@ from lookahead.client import command
 def submit(**options: Any) -> None:
     """Run SCRIPT on a cluster, with a copy of its folder.
 
-    Without --wait it prints the run's id. A parked run exits with 75.
+    Without --wait it prints the run's id. A parked run exits with 75. With --each it prints the batch's name, or with
+    --wait each row's output in order, and exits with 0 only if every run did.
     """
-    sys.exit(command.submit(**options))
+    batch = take_batch_options(options)
+    sys.exit(command.submit(batch=batch, **options))

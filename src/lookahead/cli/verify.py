@@ -8,7 +8,7 @@ import tempfile
 
 import click
 
-from lookahead.cli.runs import cluster_option
+from lookahead.cli.printing import cluster_option
 from lookahead.client import Client
 from lookahead.core.errors import UsageError
 from lookahead.local import verify as replay

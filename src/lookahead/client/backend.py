@@ -9,6 +9,7 @@ if TYPE_CHECKING:
     from lookahead.core.messages import Output
     from lookahead.core.settings import Settings
     from lookahead.store.base import Kind, Run
+    from lookahead.store.batches import BatchStatus, RowResult
     from lookahead.store.record import Record
 
 
@@ -32,3 +33,15 @@ class Backend(Protocol):
     def prune(self, seconds: float, states: Sequence[str], submitter: str | None, dry: bool) -> dict[str, int]: ...
     def resume(self, run: Run, entry: bytes | None, force: bool = False) -> None:
         """Start another attempt, unless one has begun since `run` was read. `entry` is first added to the trail."""
+
+
+class BatchBackend(Protocol):
+    """Those that change a batch are given it as it was last read, and leave alone one that has been resumed since."""
+
+    def status(self, name: str) -> BatchStatus: ...
+    def newest(self, limit: int) -> Sequence[BatchStatus]: ...
+    def cancel(self, batch: BatchStatus) -> None: ...
+    def resume(self, batch: BatchStatus) -> None: ...
+    def delete(self, batch: BatchStatus) -> None: ...
+    def results(self, batch: BatchStatus, outcomes: Collection[str], whole: bool) -> Iterator[RowResult]:
+        """The rows that have one of these outcomes, in order. Unless `whole`, they may lack output and tokens."""

@@ -4,16 +4,19 @@ from __future__ import annotations
 
 import os
 import sys
-from collections.abc import Collection, Iterable, Iterator, Mapping, Sequence
-from contextlib import suppress
-from typing import TYPE_CHECKING, Any, NamedTuple
+import time
+from collections.abc import Callable, Collection, Iterable, Iterator, Mapping, Sequence
+from contextlib import nullcontext, suppress
+from functools import cached_property
+from itertools import islice
+from typing import TYPE_CHECKING, Any, NamedTuple, TypedDict, Unpack
 
 from lookahead.client import folder
-from lookahead.client.describe import ACTIVE, STATES, STOPPABLE, STOPPED, exit_code, kept_as, tally_of
+from lookahead.client.describe import STATES, STOPPABLE, STOPPED, kept_as
 from lookahead.client.folder import Shipment
 from lookahead.client.remote import Remote
 from lookahead.core import config, job
-from lookahead.core.api import Conflict
+from lookahead.core.api import Conflict, UnknownRun
 from lookahead.core.errors import UsageError
 from lookahead.core.kept import File, Tally, read_index
 from lookahead.core.messages import Output
@@ -21,12 +24,36 @@ from lookahead.core.parking import LOST_RECORD
 from lookahead.core.settings import state_folder
 from lookahead.script.options import settings_for
 from lookahead.store.base import Kind, Run
+from lookahead.store.endings import ACTIVE, error_of, exit_code, outcome_of, tally_of
 
 if TYPE_CHECKING:
-    from lookahead.client.backend import Backend, Origin
+    from lookahead.client.backend import Backend, BatchBackend, Origin
+    from lookahead.client.failures import Failure
+    from lookahead.client.local_batches import LocalBatches
+    from lookahead.store.batches import BatchStatus, RowResult
     from lookahead.store.record import Record, Span
 
 Path = str | os.PathLike[str]
+
+_SEARCHED_FOR_FAILURES = 10_000  # The newest runs, outside a batch.
+_LOOK_SECONDS, _LOOK_DUTY = 0.2, 0.05  # Counting a large batch takes at most this share of the time.
+
+
+class JobOptions(TypedDict, total=False):
+    """What `submit` and `submit_batch` take alike."""
+
+    stdin: bytes
+    sequential: bool
+    prefetch: Iterable[str]
+    volatile_headers: Iterable[str]
+    telemetry: Iterable[str]
+    idempotent: Iterable[str]
+    max_waste: float | str | None
+    time_limit: float | None
+    memory_limit: int | None
+    line_buffered: bool
+    priority: int
+    submitter: str | None
 
 
 class Result(NamedTuple):
@@ -81,18 +108,7 @@ class Client:
         *,
         run_id: str | None = None,
         env: Mapping[str, str] | None = None,
-        stdin: bytes = b"",
-        sequential: bool = False,
-        prefetch: Iterable[str] = (),
-        volatile_headers: Iterable[str] = (),
-        telemetry: Iterable[str] = (),
-        idempotent: Iterable[str] = (),
-        max_waste: float | str | None = None,
-        time_limit: float | None = None,
-        memory_limit: int | None = None,
-        line_buffered: bool = True,
-        priority: int = 0,
-        submitter: str | None = None,
+        **options: Unpack[JobOptions],
     ) -> str:
         """Queue a run, and return its id. The same script and arguments under the same id again are the same run.
 
@@ -102,32 +118,8 @@ class Client:
         if not isinstance(self._backend, Remote):
             raise UsageError("submitting needs a cluster: name its cluster.toml, or use `lookahead run` without one")
         shipment = script if isinstance(script, Shipment) else self.pack(script)
-        chosen = settings_for(
-            shipment.path,
-            run_id,
-            prefetch=_texts(prefetch),
-            volatile_headers=_texts(volatile_headers),
-            telemetry=_texts(telemetry),
-            idempotent=_texts(idempotent),
-            max_waste=max_waste,
-        )
-        run_id, env = chosen.run_id, dict(env or {})
-        asked = job.Job(
-            shipment.hash,
-            shipment.script,
-            _texts(args),
-            sequential=sequential,
-            routes=chosen.routes,
-            volatile_headers=chosen.volatile_headers,
-            max_waste=chosen.max_waste,
-            time_limit=chosen.time_limit if time_limit is None else time_limit,
-            memory_limit=chosen.memory_limit if memory_limit is None else memory_limit,
-            stdin=stdin,
-            line_buffered=line_buffered,
-            code=shipment.code,
-            submitter=default_submitter() if submitter is None else submitter,
-            priority=priority,
-        )
+        run_id, env = os.urandom(6).hex() if run_id is None else run_id, dict(env or {})
+        asked = _job(shipment, args, **options)
         job.check(run_id, asked, env)
         try:
             self._backend.submit(run_id, asked, env, shipment)
@@ -153,11 +145,33 @@ class Client:
         """`submit`, then `wait`."""
         return self.wait(self.submit(script, args, **options))
 
-    def list(self, limit: int = 50, state: str | None = None) -> Sequence[Run]:
-        """The newest runs first."""
+    def list(self, limit: int = 50, state: str | None = None, *, batch: str | None = None) -> Sequence[Run]:
+        """The newest runs first, or the runs of a `batch` in the order of its rows."""
         if state not in (None, *STATES):
             raise UsageError(f"there is no state {state!r}: use one of {', '.join(STATES)}")
-        return [*self._backend.runs(min(limit, sys.maxsize), state)]
+        if batch is None:
+            return [*self._backend.runs(min(limit, sys.maxsize), state)]
+        outcomes = ["succeeded", "errored", *STATES] if state is None else [state]
+        outcomes = ["succeeded", "errored"] if state == "finished" else outcomes
+        found = self._batches.results(self.batch(batch), outcomes, False)
+        return [result.run for result in islice(found, min(limit, sys.maxsize))]
+
+    def failures(self, *, batch: str | None = None) -> Iterator[Failure]:
+        """Each run that exited with an error, failed, was killed or is parked, with its error.
+
+        Those of a `batch` come in the order of its rows. Otherwise they are from the newest 10,000 runs, newest first.
+        """
+        from lookahead.client.failures import Failure
+        from lookahead.store.batches import FAILURES
+
+        if batch is not None:
+            found = self._batches.results(self.batch(batch), FAILURES, False)
+            yield from (Failure(result.run, result.error) for result in found if result.error)
+            return
+        for run in self.list(_SEARCHED_FOR_FAILURES):
+            if (outcome := outcome_of(run)) in FAILURES:
+                with suppress(UnknownRun):  # It has just been deleted.
+                    yield Failure(run, error_of(run, self.logs(run.id)[1] if outcome == "errored" else b"") or outcome)
 
     def show(self, run_id: str) -> Run:
         return self._backend.run(run_id)
@@ -268,6 +282,165 @@ class Client:
             raise Conflict(f"run {run_id} is not parked on a call: remove the cause, then use `lookahead resume`")
         self._backend.resume(run, settlement(key, done, value, status), force)
         return self.show(run_id)
+
+    # Batches.
+
+    @cached_property
+    def _batches(self) -> BatchBackend:
+        return self._backend.batches() if isinstance(self._backend, Remote) else self._local_batches()
+
+    def _local_batches(self) -> LocalBatches:
+        from lookahead.client.local_batches import LocalBatches
+
+        if self.config:
+            raise UsageError("a cluster runs its batches itself: use `wait_batch`")
+        return LocalBatches()
+
+    def submit_batch(
+        self,
+        script: Path | Shipment,
+        args: Iterable[str] = (),
+        *,
+        each: Path | Iterable[object],
+        name: str | None = None,
+        format: str | None = None,
+        max_live: int | None = None,
+        max_failures: int | None = None,
+        start: bool = True,
+        **options: Any,
+    ) -> str:
+        """Make one run for each row, and return the batch's name. The same again under that name is the same batch.
+
+        `each` is a file of JSON Lines, CSV or plain lines, or the rows themselves. In `args`, `{}` stands for a row and
+        `{column}` for one of its fields. With neither, the row is added as a last argument.
+
+        On a cluster, `options` are those of `submit`. On this machine they are those of `lookahead run`, and the batch
+        runs in the background, or if `start` is false waits for `drive_batch`.
+        """
+        from lookahead.client import rows
+        from lookahead.store import batches
+
+        name, template = f"batch-{os.urandom(4).hex()}" if name is None else name, rows.template_of(_texts(args))
+        inputs = rows.read(each, template, format)
+        batches.check(name, len(inputs), max_live, max_failures)
+        if isinstance(self._backend, Remote):
+            shipment, env = script if isinstance(script, Shipment) else self.pack(script), options.pop("env", None)
+            asked, env = _job(shipment, template, **options), dict(env or {})
+            job.check(name, asked, env)
+            self._backend.batches().submit(name, asked, env, shipment, inputs, (max_live, max_failures))
+            return name
+        path = script.path if isinstance(script, Shipment) else os.fspath(script)
+        lists = ("quota", "cancellable", "prefetch", "volatile_headers", "telemetry", "idempotent")
+        options |= {key: _texts(options.get(key, ())) for key in lists}
+        settings = settings_for(path, name, **options)
+        self._local_batches().submit(path, template, settings, inputs, (max_live, max_failures))
+        if start:
+            self._local_batches().start(name)
+        return name
+
+    def batch(self, name: str) -> BatchStatus:
+        """A batch's state, and how many of its rows have each outcome."""
+        return self._batches.status(name)
+
+    def batches(self, limit: int = 50) -> Sequence[BatchStatus]:
+        """The newest batches first."""
+        return [*self._batches.newest(limit)]
+
+    def wait_batch(self, name: str, on_progress: Callable[[BatchStatus], object] | None = None) -> BatchStatus:
+        """Wait until none of a batch's rows is queued or running. `on_progress` is given each status that is read."""
+        while True:
+            began, batch = time.monotonic(), self.batch(name)
+            if on_progress:
+                on_progress(batch)
+            if not batch.is_active:
+                return batch
+            time.sleep(min(max(_LOOK_SECONDS, (time.monotonic() - began) / _LOOK_DUTY), 5.0))
+
+    def drive_batch(self, name: str, on_progress: Callable[[BatchStatus], object] | None = None) -> BatchStatus:
+        """Run a local batch and wait for it. If this process is interrupted or ends, the batch is interrupted."""
+        while True:
+            with (driver := self._local_batches().start(name, is_tied=True)) or nullcontext():
+                batch = self.wait_batch(name, on_progress)
+            if driver or batch.state != "interrupted":  # Or the driver that it had was about to end.
+                return self.batch(name)
+
+    def results(self, name: str, *, failed: bool = False) -> Iterator[RowResult]:
+        """What has become of each row of a batch so far, in order and in constant memory, or only of the `failed`."""
+        from lookahead.store.batches import FAILURES, OUTCOMES
+
+        return self._batches.results(self.batch(name), FAILURES if failed else OUTCOMES, True)
+
+    def cancel_batch(self, name: str) -> BatchStatus:
+        """Stop a batch's runs, and start no more. What they have saved is kept, so the batch can be resumed."""
+        if not (batch := self.batch(name)).count(*STOPPABLE, "interrupted", "cancelled"):
+            raise Conflict(f"batch {name} has already finished, so there is nothing to cancel")
+        self._batches.cancel(_if_whole(batch))
+        return self.batch(name)
+
+    def resume_batch(self, name: str) -> BatchStatus:
+        """Start the rows that have not begun, or whose runs were cancelled or have failed. Parked runs stay parked."""
+        self._batches.resume(_if_whole(self.batch(name)))
+        return self.batch(name)
+
+    def delete_batch(self, name: str, force: bool = False) -> None:
+        """Delete a batch with its rows and its runs. One that could be resumed needs `force`."""
+        batch = self.batch(name)
+        if batch.is_active:
+            raise Conflict(f"batch {name} is running: stop it with `lookahead cancel --batch`, then delete it")
+        left = batch.count("failed", "parked", "interrupted", "cancelled")
+        if left and not force and batch.state != "deleting":
+            raise Conflict(f"{left:,} rows of batch {name} could be resumed: to delete it anyway, add --force")
+        self._batches.delete(batch)
+
+
+def _if_whole(batch: BatchStatus) -> BatchStatus:
+    if batch.state in ("incomplete", "deleting"):
+        remedy = "submit the same again, or delete it" if batch.state == "incomplete" else "delete it again"
+        raise Conflict(f"batch {batch.name} is {batch.state}, so it starts no runs: {remedy}")
+    return batch
+
+
+def _job(
+    shipment: Shipment,
+    args: Iterable[str],
+    *,
+    stdin: bytes = b"",
+    sequential: bool = False,
+    prefetch: Iterable[str] = (),
+    volatile_headers: Iterable[str] = (),
+    telemetry: Iterable[str] = (),
+    idempotent: Iterable[str] = (),
+    max_waste: float | str | None = None,
+    time_limit: float | None = None,
+    memory_limit: int | None = None,
+    line_buffered: bool = True,
+    priority: int = 0,
+    submitter: str | None = None,
+) -> job.Job:
+    chosen = settings_for(
+        shipment.path,
+        prefetch=_texts(prefetch),
+        volatile_headers=_texts(volatile_headers),
+        telemetry=_texts(telemetry),
+        idempotent=_texts(idempotent),
+        max_waste=max_waste,
+    )
+    return job.Job(
+        shipment.hash,
+        shipment.script,
+        _texts(args),
+        sequential=sequential,
+        routes=chosen.routes,
+        volatile_headers=chosen.volatile_headers,
+        max_waste=chosen.max_waste,
+        time_limit=chosen.time_limit if time_limit is None else time_limit,
+        memory_limit=chosen.memory_limit if memory_limit is None else memory_limit,
+        stdin=stdin,
+        line_buffered=line_buffered,
+        code=shipment.code,
+        submitter=default_submitter() if submitter is None else submitter,
+        priority=priority,
+    )
 
 
 def default_submitter() -> str:

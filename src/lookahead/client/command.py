@@ -13,7 +13,7 @@ from collections.abc import Callable, Sequence
 from typing import Any
 
 from lookahead.client.client import Client
-from lookahead.client.describe import CANCELLED, describe, exit_code, files_remark, flags_for, tally_of, target, trouble
+from lookahead.client.describe import describe, files_remark, flags_for, target, trouble
 from lookahead.client.folder import Shipment
 from lookahead.client.stdin_use import names_stdin
 from lookahead.core import limits
@@ -21,6 +21,7 @@ from lookahead.core.errors import UsageError, say
 from lookahead.core.job import MAX_STDIN
 from lookahead.core.messages import Output
 from lookahead.store.base import Run
+from lookahead.store.endings import CANCELLED, exit_code, tally_of
 
 
 def submit(
@@ -33,25 +34,29 @@ def submit(
     time_limit: str | None = None,
     memory_limit: str | None = None,
     as_json: bool = False,
+    batch: dict[str, Any] | None = None,
     **options: Any,
 ) -> int:
-    """Takes the options as they were typed, and returns the exit code."""
+    """Takes the options as they were typed, and returns the exit code. `batch` has those that go with --each."""
     if not (cluster := cluster or os.environ.get("LOOKAHEAD_CLUSTER")):
         raise UsageError("submit needs --cluster DIR/cluster.toml: use `lookahead run` to run a script without one")
     client = Client(cluster)
     shipment, variables = client.pack(script), _environment(env)
-    run_id = client.submit(
-        shipment,
-        args,
-        env=variables,
-        time_limit=None if time_limit is None else limits.seconds(time_limit, "--time-limit"),
-        memory_limit=None if memory_limit is None else limits.size(memory_limit, "--memory-limit"),
-        stdin=_standard_input(stdin, shipment, [*args, *variables.values()]),
-        line_buffered=not wait or os.isatty(1),
-        **options,
-    )
-    if names := shipment.dotenv_files():
-        say(f"shipped {', '.join(map(repr, names))}, stored encrypted: list it in .lookaheadignore to keep it here")
+    options["env"] = variables
+    options["time_limit"] = None if time_limit is None else limits.seconds(time_limit, "--time-limit")
+    options["memory_limit"] = None if memory_limit is None else limits.size(memory_limit, "--memory-limit")
+    if batch:
+        from lookahead.client.batch_command import report
+
+        given = _standard_input(bool(stdin), shipment, ())
+        name = client.submit_batch(shipment, args, stdin=given, **batch, **options)
+        _name_dotenv_files(shipment)
+        if wait and batch["name"] is None:
+            say(f"this is batch {name}")
+        return report(client, name, wait, as_json)
+    given = _standard_input(stdin, shipment, [*args, *variables.values()])
+    run_id = client.submit(shipment, args, stdin=given, line_buffered=not wait or os.isatty(1), **options)
+    _name_dotenv_files(shipment)
     if wait:
         return attend(client, run_id, as_json)
     if as_json:
@@ -59,6 +64,11 @@ def submit(
     else:
         print(run_id, flush=True)
     return 0
+
+
+def _name_dotenv_files(shipment: Shipment) -> None:
+    if names := shipment.dotenv_files():
+        say(f"shipped {', '.join(map(repr, names))}, stored encrypted: list it in .lookaheadignore to keep it here")
 
 
 def _environment(settings: Sequence[str]) -> dict[str, str]:

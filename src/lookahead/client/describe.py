@@ -8,28 +8,18 @@ from collections.abc import Sequence
 from typing import TYPE_CHECKING, Any
 
 from lookahead.core import parking
-from lookahead.core.errors import PARKED
 from lookahead.core.kept import File, Tally
+from lookahead.store.endings import ACTIVE, exit_code, reason_of
 
 if TYPE_CHECKING:
     from lookahead.core.config import Config
     from lookahead.store.base import Run
+    from lookahead.store.batches import BatchStatus, RowResult
     from lookahead.store.record import Span
 
-ACTIVE = ("queued", "running")
 STOPPABLE = (*ACTIVE, "parked")
 STATES = (*ACTIVE, "finished", "parked", "interrupted", "cancelled", "failed")
 STOPPED = tuple(state for state in STATES if state not in ACTIVE)
-CANCELLED, FAILED = 130, 70
-
-
-def exit_code(run: Run) -> int | None:
-    """As a shell would report it. None while the run is active. A run that has lost files has not succeeded."""
-    if run.state == "finished" and run.ending:
-        if run.ending.code == 0 and (tally := tally_of(run)) and tally.lost:
-            return FAILED
-        return run.ending.code if run.ending.code >= 0 else 128 - run.ending.code
-    return None if run.state in ACTIVE else {"parked": PARKED, "failed": FAILED}.get(run.state, CANCELLED)
 
 
 def flags_for(cluster: Config | None) -> str:
@@ -57,7 +47,7 @@ def trouble(run: Run, flags: str) -> str | None:
     else:
         what = f"is parked at {park.line}"
         remedy = f"Once the cause is removed, `lookahead resume {words}` starts it again."
-    lines = ": ".join(filter(None, [f"run {run.id} {what}", _reason(run)])).splitlines()
+    lines = ": ".join(filter(None, [f"run {run.id} {what}", reason_of(run)])).splitlines()
     if park and park.call_id and park.call_id not in park.reason:
         lines.append(f"Its call id is {park.call_id}.")
     return "\n".join(map(printable, [*lines, *remedy.splitlines()]))
@@ -76,16 +66,41 @@ def describe(run: Run) -> dict[str, Any]:
         "priority": run.priority,
         "submitted": run.submitted,
         "ended": run.ended,
-        "reason": _reason(run),
+        "reason": reason_of(run),
         "line": park and park.line,
         "unknown_call": park and park.key,
         "call_id": park and park.call_id,
     }
 
 
-def tally_of(run: Run) -> Tally | None:
-    fields = run.ending and run.ending.notes.get("files")
-    return Tally(*fields[: len(Tally._fields)]) if fields else None
+def describe_batch(batch: BatchStatus) -> dict[str, Any]:
+    return {
+        "name": batch.name,
+        "script": batch.script,
+        "args": list(batch.args),
+        "state": batch.state,
+        "reason": batch.reason or None,
+        "size": batch.size,
+        "counts": batch.counts,
+        "submitter": batch.submitter or None,
+        "max_live": batch.max_live,
+        "max_failures": batch.max_failures,
+        "submitted": batch.submitted,
+        "ended": batch.ended,
+    }
+
+
+def describe_result(result: RowResult) -> dict[str, Any]:
+    return {
+        "row": result.number,
+        "input": result.input,
+        "run": result.run.id,
+        "state": result.run.state,
+        "exit_code": result.exit_code,
+        "stdout": result.stdout.decode(errors="replace"),
+        "error": result.error,
+        "tokens": result.tokens,
+    }
 
 
 def describe_file(file: File) -> dict[str, Any]:
@@ -101,12 +116,6 @@ def files_remark(tally: Tally, words: str) -> str:
 def calls(timeline: Sequence[Span]) -> dict[str, int]:
     """How many tries met each fate."""
     return dict(Counter(span.fate for span in timeline))
-
-
-def _reason(run: Run) -> str | None:
-    if run.ending is None:
-        return None
-    return run.ending.park.reason if run.ending.park else run.ending.notes.get("error")
 
 
 def kept_as(run: Run) -> str:

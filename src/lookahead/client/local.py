@@ -14,7 +14,7 @@ from contextlib import contextmanager, suppress
 from pathlib import Path
 
 from lookahead.client.backend import Origin
-from lookahead.client.describe import ACTIVE, STOPPABLE, kept_as
+from lookahead.client.describe import STOPPABLE, kept_as
 from lookahead.core.api import Conflict, UnknownRun
 from lookahead.core.errors import UsageError
 from lookahead.core.messages import Output
@@ -23,6 +23,7 @@ from lookahead.core.settings import MODULE, absolute, run_folder, state_folder
 from lookahead.script.journal import complete, logs, spool
 from lookahead.store import sqlite
 from lookahead.store.base import Kind, Run
+from lookahead.store.endings import ACTIVE
 from lookahead.store.record import Record
 
 _POLL_SECONDS = 0.05

@@ -17,12 +17,18 @@ from lookahead.core.messages import Output
 from lookahead.store.base import Kind, Row, Run
 
 if TYPE_CHECKING:
+    from lookahead.client.remote_batches import RemoteBatches
     from lookahead.store.record import Record
 
 
 class Remote:
     def __init__(self, config: Config) -> None:
         self.config, self._gateways = config, Gateways(config)
+
+    def batches(self) -> RemoteBatches:
+        from lookahead.client.remote_batches import RemoteBatches
+
+        return RemoteBatches(self._gateways)
 
     def submit(self, run: str, job: Job, env: dict[str, str], shipment: Shipment) -> None:
         try:

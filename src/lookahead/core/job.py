@@ -19,6 +19,7 @@ MAX_ARGUMENTS = MIB  # Arguments, options and environment together.
 MAX_OUTPUT = 64 * MIB  # Of each stream.
 MAX_SUBMITTER = 100
 MAX_PRIORITY = 1000
+CANNOT_INSTALL = "the script's dependencies could not be installed"  # Begins the reason, and stops a batch.
 
 
 @record
@@ -42,6 +43,7 @@ class Job(NamedTuple):
     imports: tuple[
         str, ...
     ] = ()  # Learnt from earlier runs, and fixed by the gateway so that all attempts start alike.
+    batch: str = ""  # The same for all the runs of one batch, and for no others.
 
     @property
     def program(self) -> str:

@@ -29,6 +29,7 @@ class Settings(NamedTuple):
     memory_limit: int | None = None  # Resident bytes of the script and its children.
     install: bool = False  # A local script gets its PEP 723 dependencies.
     private: tuple[str, ...] = ()  # The names of a cluster run's --env variables.
+    in_batch: bool = False  # A local script sends no read by itself, since its batch's driver counts them all.
 
 
 def state_folder() -> str:

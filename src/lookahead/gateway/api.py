@@ -17,13 +17,16 @@ import msgspec
 from aiohttp import web
 
 from lookahead.core import bundle, job, wire
-from lookahead.core.api import ERRORS, PULSE_SECONDS, Answer, Fault, Refused
+from lookahead.core.api import ERRORS, PULSE_SECONDS, Answer, Fault, Refused, UnknownRun
 from lookahead.core.config import Config
 from lookahead.core.errors import UsageError
 from lookahead.core.job import MIB, Job
 from lookahead.core.messages import Output
 from lookahead.gateway.desk import Desk
+from lookahead.store import batches
 from lookahead.store.base import Kind
+from lookahead.store.batches import Input
+from lookahead.store.cluster_batches import Plan
 from lookahead.store.queue import Superseded
 
 log = logging.getLogger(__name__)
@@ -31,7 +34,8 @@ log = logging.getLogger(__name__)
 REQUESTS_PER_SECOND = 2_000  # To one gateway, in bursts of up to `BURST`.
 BURST = 20_000
 MOST_LISTED = 10_000
-_LARGEST_BODY = {"upload": bundle.MAX_BUNDLE, "submit": job.MAX_STDIN + 5 * job.MAX_ARGUMENTS}
+_LARGEST_JOB = job.MAX_STDIN + 5 * job.MAX_ARGUMENTS
+_LARGEST_BODY = {"upload": bundle.MAX_BUNDLE, "submit": _LARGEST_JOB, "open_batch": _LARGEST_JOB}
 _LARGEST_OTHER_BODY = 8 * MIB
 _PROTOCOLS = {f"v{number}" for number in range(wire.OLDEST_PROTOCOL, wire.PROTOCOL + 1)}
 
@@ -135,6 +139,52 @@ class Operations:
         await self._desk.resume(run, epoch, entry, force, turn, ticket)
         yield Answer(None)
 
+    async def open_batch(
+        self,
+        name: str,
+        asked: Job,
+        env: dict[str, str],
+        digest: str,
+        size: int,
+        max_live: int | None,
+        max_failures: int | None,
+    ) -> Values:
+        """The answer is the batch's ticket, and how many of its rows the store has."""
+        batches.check(name, size, max_live, max_failures)
+        job.check(name, asked, env)
+        yield Answer(await self._desk.batches.store.open(name, Plan(asked, digest, env), size, max_live, max_failures))
+
+    async def add_rows(self, name: str, ticket: bytes, loaded: int, rows: tuple[Input, ...]) -> Values:
+        yield Answer(await self._desk.batches.add(name, ticket, loaded, rows))
+
+    async def batch(self, name: str) -> Values:
+        yield Answer(await self._desk.batches.store.status(name))
+
+    async def batches(self, limit: int) -> Values:
+        if not 0 < limit <= MOST_LISTED:
+            raise Refused(f"a list has 1 to {MOST_LISTED:,} batches: ask for fewer")
+        yield Answer(await self._desk.batches.store.newest(limit))
+
+    async def results(self, name: str, ticket: bytes, after: int, outcomes: tuple[str, ...], whole: bool) -> Values:
+        batch = await self._desk.batches.named(name, ticket)
+        async with aclosing(self._desk.batches.results.read(batch, after, outcomes, whole)) as results:
+            async for result in results:
+                yield result
+        yield Answer(None)
+
+    async def cancel_batch(self, name: str, ticket: bytes, turn: int) -> Values:
+        await self._desk.batches.cancel(await self._desk.batches.named(name, ticket, turn))
+        yield Answer(None)
+
+    async def resume_batch(self, name: str, ticket: bytes, turn: int) -> Values:
+        await self._desk.batches.resume(await self._desk.batches.named(name, ticket, turn))
+        yield Answer(None)
+
+    async def delete_batch(self, name: str, ticket: bytes, turn: int) -> Values:
+        with suppress(UnknownRun):  # A request may come twice.
+            await self._desk.batches.delete(await self._desk.batches.named(name, ticket, turn))
+        yield Answer(None)
+
 
 def _argument_types(method: Callable[..., Any]) -> GenericAlias:
     hints = typing.get_type_hints(method)
@@ -163,7 +213,7 @@ class Api:
             raise web.HTTPNotFound(text=text)
         if request.method != "POST" or name not in _ARGUMENTS:
             raise web.HTTPNotFound(text="there is no such operation: use the cluster's version of lookahead")
-        if name != "follow":  # Refusing that would abandon a run that was accepted.
+        if name not in ("follow", "add_rows"):  # Refusing those would abandon a run that was accepted.
             self._count()
         args = await _arguments(request, name)
         response = web.StreamResponse(headers={"Content-Type": "application/vnd.msgpack"})

@@ -9,6 +9,7 @@ from typing import Any
 from lookahead.core.api import Conflict
 from lookahead.core.job import Job
 from lookahead.core.messages import Output, Trail
+from lookahead.gateway.batches import Batches
 from lookahead.gateway.bundles import Bundles
 from lookahead.gateway.fleet import Fleet
 from lookahead.gateway.follow import Followers, unknown
@@ -47,6 +48,7 @@ class Desk:
         self.bundles, self._outcomes = bundles, outcomes
         self.boot = peers.boot
         self.cleanup = Cleanup(store, self._stopping)
+        self.batches = Batches(store, queue, peers, host, outcomes, self.cleanup)
 
     @property
     def ready(self) -> bool:
@@ -111,7 +113,8 @@ class Desk:
     async def cancel_all(
         self, state: str | None, submitter: str | None, script: str | None, asked: float | None = None
     ) -> list[str]:
-        cancelled = await self._queue.cancel_all(state, submitter, script, asked)
+        cancelled = await self.batches.stop_matching(submitter, script, asked) if state in (None, "queued") else []
+        cancelled += await self._queue.cancel_all(state, submitter, script, asked)
         self._host.check_soon()
         await self._outcomes.await_ends(cancelled)
         return cancelled

@@ -103,8 +103,12 @@ class Host:
         self._reconcile_at = 0.0
         self._work.set()
 
+    def with_imports(self, job: Job) -> Job:
+        """The job with the libraries that earlier runs of its code have imported."""
+        return job._replace(imports=tuple(sorted(self._admission.programs[job.program].imports)))
+
     async def submit(self, run: str, job: Job, env: Mapping[str, str], base: int | None = None) -> bool:
-        job = job._replace(imports=tuple(sorted(self._admission.programs[job.program].imports)))
+        job = self.with_imports(job)
         take = not self._queued and self._room(1) > 0 and self._admission.has_room(job.program, len(self._arriving))
         self._arriving[run] += 1
         try:

@@ -14,6 +14,7 @@ import select
 import subprocess
 import sys
 from contextlib import suppress
+from io import FileIO
 from pathlib import Path
 
 from lookahead.core import vault
@@ -57,24 +58,37 @@ def _keep(log: int, data: bytes) -> bool:
     return holds_within(_FULL_SECONDS, is_written)
 
 
+def begin_log(run: str) -> FileIO:
+    """An empty log for the standard output of a run's next attempt. It is locked until it is closed."""
+    path = os.path.join(run_folder(run), logs.WHOLE)
+    log = FileIO(os.open(f"{path}.new", os.O_WRONLY | os.O_CREAT | os.O_TRUNC, 0o600), "w")
+    fcntl.flock(log, fcntl.LOCK_EX)
+    Path(path).with_name(logs.CUT).unlink(missing_ok=True)
+    os.replace(f"{path}.new", path)
+    return log
+
+
+def copy_output(run: str, script: subprocess.Popen[bytes], log: FileIO) -> None:
+    """Copy what a script prints into its log, until it ends or closes its output."""
+    assert script.stdout
+    is_over, is_whole, waiting = False, True, select.poll()
+    waiting.register(script.stdout, select.POLLIN)
+    while not is_over:
+        is_over = script.poll() is not None
+        if waiting.poll(0 if is_over else 1000 * _POLL_SECONDS):
+            if not (data := script.stdout.read(1 << 20)):  # One read empties a pipe.
+                break
+            if is_whole and not (is_whole := _keep(log.fileno(), data)):
+                with suppress(OSError):
+                    Path(run_folder(run), logs.CUT).touch(0o600)
+
+
 def main(run: str) -> int:
     """The log stays locked until it has all that the script printed."""
-    path = os.path.join(run_folder(run), logs.WHOLE)
-    with open(os.open(f"{path}.new", os.O_WRONLY | os.O_CREAT | os.O_TRUNC, 0o600), "wb", buffering=0) as log:
-        fcntl.flock(log, fcntl.LOCK_EX)
-        (cut := Path(path).with_name(logs.CUT)).unlink(missing_ok=True)
-        os.replace(f"{path}.new", path)
+    with begin_log(run) as log:
         script = subprocess.Popen([sys.executable, "-c", _SCRIPT, run], stdout=subprocess.PIPE, bufsize=0)
-        assert script.stdout
-        is_over, is_whole = False, True
-        while not is_over:
-            is_over = script.poll() is not None
-            if select.select([script.stdout], [], [], 0 if is_over else _POLL_SECONDS)[0]:
-                if not (data := script.stdout.read(1 << 20)):  # One read empties a pipe.
-                    break
-                if is_whole and not (is_whole := _keep(log.fileno(), data)):
-                    with suppress(OSError):
-                        cut.touch(0o600)
+        copy_output(run, script, log)
+    assert script.stdout
     while script.stdout.read(1 << 16):  # A process that the script left running must not die of a broken pipe.
         pass
     return script.wait()

@@ -21,7 +21,7 @@ from lookahead.script.journal import complete, logs, spool, trail
 
 TYPE_CHECKING = False
 if TYPE_CHECKING:
-    from collections.abc import Sequence
+    from collections.abc import Callable, Sequence
     from typing import NoReturn
 
 _LAUNCH_VERSION = 1
@@ -29,8 +29,13 @@ WITHOUT_FOLDER = "import os, sys\nif not sys.flags.safe_path: sys.path[0] = os.d
 """Begins a `python -c` that becomes a script, so that the runtime imports nothing from the working folder."""
 
 
-def launch(script: str, args: Sequence[str], settings: Settings, is_again: bool = False) -> NoReturn:
-    """It may start the whole program again first, to fix string hashing, and it ends as `boot.execute` does."""
+def launch(
+    script: str, args: Sequence[str], settings: Settings, is_again: bool = False, of_driver: Sequence[int] = ()
+) -> NoReturn:
+    """It may start the whole program again first, to fix string hashing, and it ends as `boot.execute` does.
+
+    A row of a batch has descriptors `of_driver`. The first is a socket to the process that stands in for its sidecar.
+    """
     hashing.settle(portable=False)
     if script == MODULE and not args:
         raise UsageError("-m takes the name of a module, as in `lookahead run -m pytest`")
@@ -66,16 +71,19 @@ def launch(script: str, args: Sequence[str], settings: Settings, is_again: bool 
         if has_finished:
             logs.keep_as_finished(folder)
             _note_end(folder)
-        logs.clear(folder, but_whole=is_again)
+        logs.clear(folder, but_whole=is_again or bool(of_driver))
         if not is_again:
             _note_input(folder)
             if record.saved:
                 _have_input_compared(folder, record.saved)
     except OSError as error:
         raise UsageError(f"cannot keep the run's state ({error}): set LOOKAHEAD_STATE to a writable folder") from None
-    crowd, is_new = Crowd(), not (record.saved or os.path.exists(unrecorded.path_in(folder)))
-    may_wait = is_new and not (limited or os.isatty(2)) and crowd.is_here()
-    fd = _start_sidecar(folder, lock, settings, path, tuple(args), crowd, may_wait)
+    if of_driver:
+        fd = _join_driver(folder, lock, of_driver)
+    else:
+        crowd, is_new = Crowd(), not (record.saved or os.path.exists(unrecorded.path_in(folder)))
+        may_wait = is_new and not (limited or os.isatty(2)) and crowd.is_here()
+        fd = _start_sidecar(folder, lock, settings, path, tuple(args), crowd, may_wait)
     if not settings.sequential and (sys.platform != "linux" or sys.version_info >= (3, 16) or sys.abiflags):
         from lookahead.shadow.processes.fork import unsupported
 
@@ -183,9 +191,7 @@ def lock_run(folder: str, run_id: str) -> int:
 def _start_sidecar(
     folder: str, lock: int, settings: Settings, script: str, args: tuple[str, ...], crowd: Crowd, may_wait: bool
 ) -> int:
-    pid, pair = os.getpid(), _socket.socketpair()
-    pair[0].setsockopt(_socket.SOL_SOCKET, _socket.SO_SNDBUF, 1 << 20)
-    ours, theirs = descriptors.keep(pair[0].detach()), pair[1].detach()
+    pid, (ours, theirs) = os.getpid(), _link()
     log = os.path.join(folder, "sidecar.log")
     if may_wait:
         with suppress(OSError):
@@ -198,19 +204,57 @@ def _start_sidecar(
             os.close(theirs)
             link.dormant[ours] = dormant.Dormant(file, None if settings.sequential else crowd)
             return ours
+
+    def become_sidecar() -> None:
+        terminal = os.dup(2) if os.isatty(2) else None
+        _isolate(log, sorted({lock, theirs, terminal or lock}))
+        from lookahead.local.standby import attend
+
+        attend(theirs, pid, settings, script, args, terminal, crowd)
+
+    _fork_apart(become_sidecar)
+    os.close(theirs)
+    return ours
+
+
+def _join_driver(folder: str, lock: int, of_driver: Sequence[int]) -> int:
+    """Give a batch's driver the other end of the script's socket, and the lock. A helper only tidies up afterwards."""
+    pid, (ours, theirs) = os.getpid(), _link()
+
+    def tidy_up() -> None:
+        _isolate(os.path.join(folder, "sidecar.log"), [lock])
+        from lookahead.local import aftermath
+
+        aftermath.watch(pid, folder)()
+
+    _fork_apart(tidy_up)
+    driver = _socket.socket(fileno=of_driver[0])
+    rights = b"".join(fd.to_bytes(4, sys.byteorder) for fd in (theirs, lock))
+    driver.sendmsg([b"."], [(_socket.SOL_SOCKET, _socket.SCM_RIGHTS, rights)])
+    driver.close()
+    os.dup2(nothing := os.open(os.devnull, os.O_WRONLY), 2)  # From here on, the run has its own log.
+    for fd in theirs, nothing, *of_driver[1:]:
+        os.close(fd)
+    return ours
+
+
+def _link() -> tuple[int, int]:
+    """The script's end of a new socket, and its agent's."""
+    pair = _socket.socketpair()
+    pair[0].setsockopt(_socket.SOL_SOCKET, _socket.SO_SNDBUF, 1 << 20)
+    return descriptors.keep(pair[0].detach()), pair[1].detach()
+
+
+def _fork_apart(life: Callable[[], None]) -> None:
+    """Call `life` in a process that is in another session, and is no child of this one."""
     if child := os.fork():
-        os.close(theirs)
         with suppress(ChildProcessError):  # SIGCHLD is being ignored.
             os.waitpid(child, 0)
-        return ours
+        return
     try:
         os.setsid()
         if os.fork() == 0:
-            terminal = os.dup(2) if os.isatty(2) else None
-            _isolate(log, sorted({lock, theirs, terminal or lock}))
-            from lookahead.local.standby import attend
-
-            attend(theirs, pid, settings, script, args, terminal, crowd)
+            life()
     except BaseException:
         sys.excepthook(*sys.exc_info())
         sys.stderr.flush()

@@ -18,6 +18,7 @@ from contextlib import suppress
 from pathlib import Path
 
 from lookahead.core import disk
+from lookahead.core.job import CANNOT_INSTALL
 from lookahead.runner import sources
 from lookahead.runner.launch import search_path
 
@@ -155,10 +156,10 @@ async def _run_uv(words: list[str], env: dict[str, str], confine: Callable[[], N
     try:
         _, said = await asyncio.wait_for(process.communicate(), INSTALL_SECONDS)
     except TimeoutError:
-        raise CannotInstall(f"installing the script's dependencies took over {INSTALL_SECONDS:.0f} s") from None
+        raise CannotInstall(f"{CANNOT_INSTALL}: that took over {INSTALL_SECONDS:.0f} s") from None
     finally:
         if process.returncode is None:
             process.kill()
     if process.returncode:
         reason = re.sub(r"(?<=://)[^/@\s]+@|(?<=\?)\S+=\S+", "", said.decode(errors="replace")).strip()[-2000:]
-        raise CannotInstall(f"the script's dependencies could not be installed: {reason}")
+        raise CannotInstall(f"{CANNOT_INSTALL}: {reason}")

@@ -27,10 +27,15 @@ def fork() -> int:
     parent = os.getpid()
     if script := os.fork():
         return script
+    die_with(parent)
+    return 0
+
+
+def die_with(parent: int) -> None:
+    """Have this process killed when its parent ends, or at once if that has happened."""
     _prctl(_PR_SET_PDEATHSIG, signal.SIGKILL, 0, 0, 0)
     if os.getppid() != parent:
         os._exit(1)
-    return 0
 
 
 def leave_runners_group() -> None:

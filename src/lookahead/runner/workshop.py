@@ -122,7 +122,8 @@ class Workshop:
         shipped = await self._unpack(job, folder, fetch)
         own_path = [str(folder / entry) for entry in (".", *search_path(self._base_env | env))]
         if requirements := dependencies.declared(script.read_bytes()):
-            env |= dependencies.environment(await self._installer.install(requirements, env), self._base_env | env)
+            packages = await self._installer.install(requirements, env, job.batch)
+            env |= dependencies.environment(packages, self._base_env | env)
         own = {name for path in own_path if Path(path).is_relative_to(folder) for name in _modules_in(path)}
         libraries = await asyncio.to_thread(imports.plan, str(script), own_path, job.imports)
         await self.interpreters.pick(libraries.warm, env, own)

@@ -52,6 +52,16 @@ class Cleanup:
         """Does nothing to a run that is active, still stopping, or no longer in this turn."""
         choice = f"id = %(run)s AND {TURN} = coalesce(%(turn)s, {TURN})"
         await self._lane.run(_deleting(choice), {"run": run, "turn": turn, "busy": list(self._busy())})
+        await self.delete_folders()
+
+    async def delete_of_batch(self, batch: str, runs: Sequence[str]) -> None:
+        """Delete those of these runs that are the batch's, and are neither active nor still stopping."""
+        began, choice = time.monotonic(), "id = ANY (%(runs)b) AND batch = %(batch)s"
+        await self._lane.run(_deleting(choice), {"runs": list(runs), "batch": batch, "busy": list(self._busy())})
+        await asyncio.sleep(_REST * (time.monotonic() - began))
+
+    async def delete_folders(self) -> None:
+        """Delete some of the shipped folders that nothing uses any more."""
         await self._store.expire_folders(_UPLOAD_SECONDS)
 
     async def now(self) -> float:

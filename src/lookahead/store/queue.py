@@ -86,8 +86,8 @@ class Superseded(Exception):
         self.base = base
 
 
-def _essence(job: Job) -> Job:
-    """A folder's other files often change between two tries at one submit, as when it holds a log."""
+def essence(job: Job) -> Job:
+    """What has to be equal in two tries at one submit. A folder's other files often change, as when it holds a log."""
     return job._replace(
         bundle="" if job.code else job.bundle, line_buffered=False, submitter="", priority=0, imports=()
     )
@@ -95,7 +95,7 @@ def _essence(job: Job) -> Job:
 
 def _allows_more(job: Job, before: Job, limit: str | None) -> bool:
     """Whether `job` is the same but for its limits, and has raised the one that was passed."""
-    if _essence(job._replace(time_limit=before.time_limit, memory_limit=before.memory_limit)) != _essence(before):
+    if essence(job._replace(time_limit=before.time_limit, memory_limit=before.memory_limit)) != essence(before):
         return False
     now, was = (job.time_limit, before.time_limit) if limit == "time" else (job.memory_limit, before.memory_limit)
     return bool(limit and was and (now is None or now > was))
@@ -111,20 +111,28 @@ class Queue:
         self.before_submit: Callable[[], Awaitable[None]] | None = None
         self.on_submitted: Callable[[str, int], None] = lambda run, base: None
 
+    def columns(self, run: str, job: Job, env: Mapping[str, str]) -> dict[str, Any]:
+        """What the store keeps of a new run, with its words for search."""
+        return {
+            "run": run,
+            "job": self._cipher.pack(run, job),
+            "title": self._cipher.pack(run, (job.script, job.args)),
+            "env": self._seal.close(run, pack(dict(env))),
+            "bundle": job.bundle,
+            "submitter": job.submitter,
+            "priority": job.priority,
+            "program": job.program,
+            "words": words_of(run, job.script, job.args, job.submitter, self._cipher),
+        }
+
     async def submit(
         self, run: str, job: Job, env: Mapping[str, str], take: bool, base: int | None = None
     ) -> tuple[bool, Claim | None]:
         """Whether the run is new, and with `take`, perhaps its first claim. Raises `Superseded` for a wrong `base`."""
         if self.before_submit:
             await self.before_submit()
-        ticket, packed = os.urandom(16), self._cipher.pack(run, job)
-        values = {"run": run, "ticket": ticket, "job": packed, "me": self._boot, "take": take, "bundle": job.bundle}
-        values |= {
-            "title": self._cipher.pack(run, (job.script, job.args)),
-            "env": self._seal.close(run, pack(dict(env))),
-        }
-        values |= {"submitter": job.submitter, "priority": job.priority, "program": job.program}
-        values |= {"words": words_of(run, job.script, job.args, job.submitter, self._cipher), "base": base}
+        ticket = os.urandom(16)
+        values = self.columns(run, job, env) | {"ticket": ticket, "me": self._boot, "take": take, "base": base}
         try:
             [(base, made_by, other, state, epoch, ending)] = await self._submits.run(
                 f"""
@@ -164,7 +172,7 @@ class Queue:
                 {"run": run, "base": base, "ticket": ticket, "job": self._cipher.pack(run, raised), "before": other},
             )
             return await self.submit(run, job, env, False, base)
-        if _essence(before) != _essence(job):
+        if essence(before) != essence(job):
             raise Conflict(
                 f"run {run} was submitted before with other code, arguments or settings: "
                 "choose another --run-id, or submit exactly the same again to follow that run"

@@ -392,6 +392,10 @@ def expire(seconds: float = 0.2) -> None:
             return
         with contextlib.suppress(OSError, sqlite3.Error, UsageError):
             delete(folder, _has_exited)
+    if os.path.exists(os.path.join(state_folder(), "batches")):
+        from lookahead.store import local_batches
+
+        local_batches.expire(KEEP_SECONDS)
     os.close(os.open(stamp, os.O_CREAT | os.O_WRONLY | os.O_TRUNC, 0o600))
 
 

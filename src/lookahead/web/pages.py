@@ -13,7 +13,7 @@ from urllib.parse import urlencode
 from aiohttp import web
 from aiohttp.typedefs import Handler
 
-from lookahead.client.describe import ACTIVE, STATES, exit_code, trouble
+from lookahead.client.describe import STATES, trouble
 from lookahead.core.config import Config, Node
 from lookahead.core.job import Job
 from lookahead.gateway.desk import Desk
@@ -22,6 +22,7 @@ from lookahead.report.life import phases
 from lookahead.report.picture import svg
 from lookahead.report.summary import summarise, timeline_of, timeline_rows
 from lookahead.store.base import Kind, Row
+from lookahead.store.endings import ACTIVE, exit_code
 from lookahead.store.history import History, Life
 from lookahead.store.record import Record, Span
 from lookahead.store.search import FIELDS, ORDERS, Cursor, Query, Search

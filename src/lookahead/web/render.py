@@ -10,8 +10,8 @@ from typing import Any
 import jinja2
 from aiohttp import web
 
-from lookahead.client.describe import exit_code
 from lookahead.store.base import Run
+from lookahead.store.endings import exit_code
 
 _HEADERS = {
     "Content-Security-Policy": "default-src 'none'; style-src 'self'; script-src 'self'; connect-src 'self'; "

@@ -5,10 +5,10 @@ from __future__ import annotations
 import hashlib
 import os
 
-from lookahead.client.describe import exit_code
 from lookahead.core.config import Node
 from lookahead.core.errors import UsageError
 from lookahead.store.base import Run
+from lookahead.store.endings import exit_code
 from lookahead.store.record import Span
 
 try:

@@ -1,0 +1,104 @@
+"""A batch's rows, as files hold them, and its errors in groups."""
+
+import pytest
+
+from lookahead.client import failures, rows
+from lookahead.core.errors import UsageError
+from lookahead.store.base import Ending, Run
+from lookahead.store.endings import error_of
+
+
+def filled(tmp_path, name, data, *args):
+    (path := tmp_path / name).write_bytes(data if isinstance(data, bytes) else data.encode())
+    template = rows.template_of(args)
+    return [list(row.fill(template)) for row in rows.read(path, template)]
+
+
+@pytest.mark.parametrize(
+    ("name", "text"),
+    [
+        ("rows.csv", 'city,days\nSão Paulo,1.10\n"Oslo, ""N""",007\n'),
+        ("rows.CSV", '\ufeff\r\ncity , days\r\nSão Paulo,1.10\r\n,\r\n"Oslo, ""N""",007'),
+        ("rows.csv", 'city;days;\rSão Paulo;1.10;\r"Oslo, ""N""";007;\r'),
+        ("rows.csv", ',city,days\n0,São Paulo,1.10\n1,"Oslo, ""N""",007\n'),
+        ("rows.csv", 'sep=,\nCity, DAYS\nSão Paulo, 1.10\n"Oslo, ""N""", "007"\n'),
+        ("rows.tsv", 'city\tdays\nSão Paulo\t1.10\nOslo, "N"\t007\n'),
+        ("rows.jsonl", '{"city": "S\\u00e3o Paulo", "days": 1.10}\n\n{"days": "007", "city": "Oslo, \\"N\\""}'),
+    ],
+)
+def test_fields_are_filled_in_as_they_were_written(tmp_path, name, text):
+    assert filled(tmp_path, name, text, "{city}", "--days={days}") == [
+        ["São Paulo", "--days=1.10"],
+        ['Oslo, "N"', "--days=007"],
+    ]
+
+
+@pytest.mark.parametrize(
+    ("name", "text", "whole"),
+    [
+        ("rows.txt", "a  b \r\n\n$(x); {y}\u2028z", ["a  b ", "$(x); {y}\u2028z"]),
+        ("rows.jsonl", '"a b"\n{"n": [1, 2e3]}\nnull\n', ["a b", '{"n": [1, 2e3]}', "null"]),
+        ("rows.csv", 'city\n"two\nlines"\n', ["two\nlines"]),
+        ("rows.csv", "a,b\n1,2\n", ['{"a": "1", "b": "2"}']),
+    ],
+)
+def test_the_whole_row_is_one_argument_and_comes_last_if_it_has_no_place(tmp_path, name, text, whole):
+    assert filled(tmp_path, name, text, "{}", "-v") == [[row, "-v"] for row in whole]
+    assert filled(tmp_path, name, text, "-v") == [["-v", row] for row in whole]
+
+
+def test_other_braces_stay(tmp_path):
+    args = '{"a": {"b": 1}}', "x{{2,3}}", "{{}}", '{"n": {n}}'
+    assert filled(tmp_path, "r.jsonl", '{"n": 5}', *args) == [['{"a": {"b": 1}}', "x{2,3}", "{}", '{"n": 5}']]
+
+
+@pytest.mark.parametrize(
+    ("name", "data", "message"),
+    [
+        ("r.jsonl", '{"city": 1}\n\n{"city": 2\n', r"row 2 \(line 3\) of .* is not valid JSON"),
+        ("r.jsonl", '{"city": 1}\n{"town": 2}\n', "row 2 of .* has no column 'city': it has 'town'"),
+        ("r.jsonl", '{"city": "a\\u0000"}', "row 1 of .* has a NUL"),
+        ("r.jsonl", '{"city": "\\ud800"}', "row 1 of .* is not valid JSON"),
+        ("r.jsonl", '{"city": "%s"}' % ("x" * (1 << 20)), "row 1 of .* is too long"),
+        ("r.csv", "citty\nOslo\n", r"row 1 \(line 2\) of .* did you mean {citty}"),
+        ("r.json", '[{"city": "Oslo"}]', "give --format jsonl"),
+        ("r.csv", "city,days\nOslo,1\nLima\n", r"row 2 \(line 3\) of .* has 1 fields, and the header names 2"),
+        ("r.csv", "Our cities,\ncity,days\nOslo,1\n", "begin the file with the columns' names"),
+        ("r.csv", 'city\nOslo\n"Lima\nKyoto\n', "row 2 .* is not valid CSV"),
+        ("r.csv", "city,city\n1,2\n", "two columns named 'city'"),
+        ("r.csv", "city\nOslo\nSão Paulo\n".encode("cp1252"), "row 2 .* is not UTF-8"),
+        ("r.csv", "city\nOslo\n".encode("utf-16"), "row 1 .* is not UTF-8"),
+        ("r.csv", "city\n", "has no rows below its header"),
+        ("r.txt", "city\nOslo\n", "--format csv"),
+    ],
+    ids=lambda value: value[:20] if isinstance(value, str) else None,
+)
+def test_a_bad_row_is_refused_by_its_number(tmp_path, name, data, message):
+    with pytest.raises(UsageError, match=message):
+        filled(tmp_path, name, data, "{city}")
+
+
+def exited(code, *args):
+    return Run("-".join(args), "s.py", args, "finished", 1, 0.0, 1.0, Ending(code, None, {}))
+
+
+@pytest.mark.parametrize(
+    ("code", "stderr", "error"),
+    [
+        (0, "a warning\n", None),
+        (1, "log\nTraceback (most recent call last):\n  File x\n    f()\nKeyError: 1\nmore\nbye\n", "KeyError: 1"),
+        (1, "  + Exception Group Traceback (most recent call last):\n  |   File x\n  | Group: 2\n  +---\n", "Group: 2"),
+        (2, "Traceback (most recent call last):\nCaught: 1\nusage: no such task\n\n", "usage: no such task"),
+        (3, "", "it exited with 3"),
+        (-11, "working\n", "signal 11 ended it"),
+    ],
+)
+def test_a_runs_error_is_its_last_exception_or_its_last_line(code, stderr, error):
+    assert error_of(exited(code), stderr.encode()) == error
+
+
+def test_errors_that_differ_only_in_their_particulars_are_one_group():
+    errors = [("Oslo", "ValueError: no map of Oslo"), ("a", "KeyError: 'x' in req_12ab"), ("b", "HTTP Error 429: no")]
+    errors += [("Lima", "ValueError: no map of Lima"), ("c", "KeyError: 'y' in req_9f"), ("d", "HTTP Error 500: no")]
+    groups = failures.group(failures.Failure(exited(1, arg), error) for arg, error in errors)
+    assert [(group.runs, group.example) for group in groups] == [(2, "Oslo"), (2, "a"), (1, "b"), (1, "d")]
