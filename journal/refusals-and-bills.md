@@ -1,0 +1,57 @@
+# Refusals, pauses and the bill
+
+A model that read providers' documents wrote mocks that behave as those say, and ran small agents against them. Six showed faults in
+the gateway. No real provider was used.
+
+| Mock | Before | After |
+|---|---|---|
+| An account runs out of credit in a loop | The error came after 66.5 s | 2.8 s; plain Python takes 4.8 s |
+| An error in a stream quotes the word "capacity" | 80 billed tries, 343 s | 2 tries, 3.8 s |
+| One model is refused for a day | Another key's call to another model waited 600 s | 1.8 s |
+| A token bucket that states its reset | A side effect was refused | Nothing refused; guesses left 8,693 of 30,000 |
+| A cached `system` prompt after `messages` | 7.8 times the input bill | 1.0 times |
+| Answers of 20,000 reasoning tokens | 960,960 tokens wasted, against a limit of 120,040 | 40,040 |
+
+## When a refusal is the script's
+
+The first idea was to show a refusal whenever no guess is in flight. That is wrong for a limit by the minute with no headers: ten wrong
+guesses end, and ten seconds later the needed call is refused, where plain Python succeeds. The old rule, any guess in the last minute,
+is wrong the other way.
+
+What matters is whether the provider has taken calls that plain Python would not have sent by now. `quota/surplus.py` counts those: a
+guess that is unused, or one that was used while its run is still ahead. A guess that was used long ago only helps, since it leaves the
+provider's window sooner. Codes settle the rest: an empty account or a day's limit is shown at once, and an overload can only be owed to
+guesses beside it.
+
+A 429 with no code, beside unused guesses, is still hidden for up to a minute. It cannot be told from a rate that they used up.
+
+Limiting every pause to one key failed a test in which two keys share a server's limit, as an organisation's keys do. So guesses under
+all keys still sit out a pause of up to ten seconds. One controller for each key and model was not built: a server's queue and its
+slots are common to all of them.
+
+## A refused side effect
+
+Sending it again would break "at most once", whatever a 429 is supposed to mean. Showing it fails a script that plain Python would not
+fail. So the run parks, if guesses may be the cause. The price is that an SDK which would have retried by itself now waits for an operator.
+To make that rare, one refusal under an unknown limit ends the guessing for ten minutes under a key that side effects use.
+
+## What a guess counts for
+
+By calculation, for a loop whose requests allow 32,000 tokens and whose answers have 300:
+
+| Rule | Guesses in the first rounds | Fault |
+|---|---|---|
+| 256 tokens until an answer comes | 48 | Eight times the limit, if the answers are long |
+| Always the request's limit | 2, 2, 2 | Almost no lookahead for any script with a generous `max_tokens` |
+| The limit, then the average | 2, 48 | One short answer opens the gate |
+| **The average, with one answer of the greatest length counted in** | 2, 9, about 30 | |
+
+The last was built. In a test, 100 such calls take at most six rounds, against three with no limit stated. A request with no limit counts for
+32,000 if it or its model's name asks for reasoning. A model that reasons under an unknown name, with no limit, still counts for 256
+until its first answer. To assume more would slow every script that sets no limit, the twelve workloads among them.
+
+## Figures after a fault
+
+A guess that had ended was counted as waste when its attempt stopped, and never as used when the next attempt took it. Spans were saved
+only when a later span came, so a gateway's death lost the last ones. A row of its own for each span would have doubled the store's
+rows. The span now rides in the row of its result, and the next attempt copies it to the timeline if it is missing there.
