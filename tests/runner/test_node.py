@@ -154,11 +154,17 @@ async def test_a_command_that_sets_the_terminal_does_not_stop_its_script(tmp_pat
             assert await gateway.start(source).output() == "done\n"
 
 
-@pytest.mark.xfail(reason="a thread of the script's process passes a command's output on, and dies with it")
 async def test_a_commands_last_output_outlives_the_script_that_it_kills(gateway):
     attempt = gateway.start("import os; os.system('kill -STOP $PPID; echo result; kill -9 0')")
     await attempt.end()
     assert attempt.text() == "result\n"
+
+
+async def test_so_do_the_errors_of_one_that_it_went_on_beside(gateway):
+    command = "read line; kill -STOP $PPID; seq 5000 >&2; kill -9 $PPID"
+    attempt = gateway.start(f"import subprocess; subprocess.Popen({command!r}, shell=True, stdin=-1).communicate(b'x')")
+    await attempt.end()
+    assert attempt.text(2).split() == [str(number + 1) for number in range(5000)]
 
 
 async def test_a_script_that_kills_its_group_is_blamed_and_its_runner_goes_on(gateway):

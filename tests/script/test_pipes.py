@@ -146,13 +146,24 @@ def test_a_child_has_its_pipes_though_the_script_has_closed_its_own_streams(scri
     assert scripts.ahead(script).stdout == scripts.plain(script).stdout
 
 
-@pytest.mark.xfail(raises=AssertionError, reason="the pipes that follow a child take the lowest free numbers")
 def test_a_closed_standard_streams_number_stays_free_while_a_child_runs(scripts):
     script = scripts.write("""
         import os, subprocess
         os.close(0)
         child = subprocess.Popen(["sleep", "240"])
         print(os.path.exists("/proc/self/fd/0"))
+        child.kill(), child.wait()
+    """)
+    assert scripts.ahead(script)[:2] == scripts.plain(script)[:2]
+
+
+@pytest.mark.parametrize("pipes", ["", ", stdin=-1, stdout=-1, stderr=-1"])
+def test_files_get_the_numbers_that_they_get_under_python_while_a_child_runs(scripts, pipes):
+    script = scripts.write(f"""
+        import os, subprocess
+        child = subprocess.Popen(["sleep", "240"]{pipes})
+        os.close(0), os.system("true")
+        print([os.open(os.devnull, os.O_RDONLY) for _ in range(8)])
         child.kill(), child.wait()
     """)
     assert scripts.ahead(script)[:2] == scripts.plain(script)[:2]

@@ -19,12 +19,18 @@ _kept: dict[int, tuple[int, int]] = {}
 os.register_at_fork(after_in_child=_kept.clear)  # A child's copies are its own to close.
 
 
-def keep(fd: int) -> int:
-    """Takes over a descriptor, and returns its new number. Close that with `release`, or as a socket."""
+def keep(fd: int, is_one_of_many: bool = False) -> int:
+    """Takes over a descriptor, and returns its new number. Close that with `release`, or as a socket.
+
+    The pipes of a script's children are too many for the usual room, so they may have the upper half of the numbers.
+    """
     if fd in _kept and _is_ours(fd):
         return fd
-    high = fcntl.fcntl(fd, fcntl.F_DUPFD_CLOEXEC, _LOWEST)
-    _close(fd)
+    lowest = min(os.sysconf("SC_OPEN_MAX"), 1024) // 2 if is_one_of_many else _LOWEST
+    try:
+        high = fcntl.fcntl(fd, fcntl.F_DUPFD_CLOEXEC, lowest)
+    finally:
+        _close(fd)
     _kept[high] = _identity(high)
     return high
 

@@ -141,6 +141,8 @@ class Changes:
             return None
         try:
             return os.readlink(f"/proc/self/fd/{folder}") if os.fstat(folder).st_nlink else None
+        except OSError:  # Its path is longer than any that a script could use.
+            return None
         finally:
             os.close(folder)
 

@@ -8,6 +8,7 @@ from contextlib import suppress
 
 from lookahead.core import wire
 from lookahead.runner.changes import Changes
+from lookahead.runner.last_output import LastOutput
 from lookahead.script.children import keeper_link
 
 _READ_EVERY_SECONDS = 0.25
@@ -15,10 +16,10 @@ _LINGER_SECONDS = 2.0  # Ending a watch takes milliseconds, which the next comma
 
 
 class Requests:
-    def __init__(self, link: socket.socket, script: int, own_folder: str) -> None:
+    def __init__(self, link: socket.socket, script: int, own_folder: str, last_output: LastOutput) -> None:
         self._link = link
         self.fds = [link.fileno()]  # For `select`. It is empty once the script has hung up.
-        self._script, self._own_folder = script, own_folder
+        self._script, self._own_folder, self._last_output = script, own_folder, last_output
         self._changes: Changes | None = None
         self._idle_since: float | None = None  # When the last command ended, if none is running.
 
@@ -29,8 +30,10 @@ class Requests:
     def serve(self, ready: list[int]) -> None:
         if self._link.fileno() in ready:
             with suppress(ConnectionError):
-                if request := self._link.recv(64):
-                    number, kind = wire.unpack(request)
+                if request := self._link.recv(256):
+                    number, kind, relays = wire.unpack(request)
+                    for source, target in relays:
+                        self._last_output.hold(source, target)
                     self._link.sendall(wire.pack((number, self._answer(kind))))
                 else:
                     self.fds = []

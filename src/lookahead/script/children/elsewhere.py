@@ -22,12 +22,12 @@ class Elsewhere:
         self._changed: set[str] = set()  # These count only for as long as they exist.
         self._lasting: set[str] = set()
 
-    def watch(self, command: int) -> None:
+    def watch(self, command: int, relays: tuple[tuple[int, int], ...] = ()) -> None:
         """Call before a command starts. A process that one has left running counts as a command too."""
         if self._recorder.is_fresh:
             with self._recorder.lock:
                 self._running.add(command)
-                keeper_link.ask(keeper_link.WATCH)
+                keeper_link.ask(keeper_link.WATCH, relays)
 
     def note(self, command: int) -> None:
         """Call once a command has ended, before its end is noted."""

@@ -1,4 +1,7 @@
-"""A cluster script's connection to its keeper, which watches what the script's commands change outside its folder."""
+"""A cluster script's connection to its keeper.
+
+The keeper watches what the script's commands change outside its folder, and passes on their last output after a kill.
+"""
 
 from __future__ import annotations
 
@@ -29,13 +32,16 @@ def install(fd: int) -> None:
     _link = _Link(fd)
 
 
-def ask(kind: int) -> list[tuple[str, int]]:
-    """Send a request, and wait for its answer. A script that has no keeper, as under `verify`, gets an empty one."""
+def ask(kind: int, relays: tuple[tuple[int, int], ...] = ()) -> list[tuple[str, int]]:
+    """Send a request, and wait for its answer. A script that has no keeper, as under `verify`, gets an empty one.
+
+    `relays` has the pipe and the target of each relay that a command is about to get.
+    """
     if _link is None:
         return []
     with _link.lock:
         _link.count += 1
-        posix.write(_link.fd, wire.pack((_link.count, kind)))
+        posix.write(_link.fd, wire.pack((_link.count, kind, relays)))
         paths: list[tuple[str, int]] = []
         while True:  # A signal's handler may have left an earlier answer unread.
             number, more = wire.unpack(posix.read(_link.fd, LONGEST_ANSWER))

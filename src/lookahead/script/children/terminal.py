@@ -8,15 +8,18 @@ import select
 import termios
 from contextlib import suppress
 
+from lookahead.core import descriptors
+
 _OUTPUT_FLAGS, _LOCAL_FLAGS = 1, 3
 
 
 class Terminal:
     def __init__(self, real: int) -> None:
         self._real = real
-        self.master, both_ways = os.openpty()
+        master, both_ways = os.openpty()
+        self.master = descriptors.keep(master, is_one_of_many=True)
         self._name = os.ttyname(both_ways)
-        self.slave = os.open(self._name, os.O_WRONLY | os.O_NOCTTY)
+        self.slave = descriptors.keep(os.open(self._name, os.O_WRONLY | os.O_NOCTTY), is_one_of_many=True)
         os.close(both_ways)
         self._modes = termios.tcgetattr(real)
         self._output_flags = self._modes[_OUTPUT_FLAGS]
