@@ -700,7 +700,6 @@ def test_a_rollback_leaves_a_file_that_another_process_is_writing(attempts):
     assert [(attempts.cwd / name).read_text() for name in ("log", "built")] == ["theirs\n", "line\n"]
 
 
-@pytest.mark.xfail(strict=True, reason="a rollback cannot tell the command's changes from another process's")
 def test_what_another_process_wrote_during_the_command_is_not_rolled_back(attempts):
     source = """
 @tool(idempotent=True)

@@ -1,8 +1,11 @@
 """A command of an idempotent tool runs again unaided only if that neither doubles its work nor undoes another's."""
 
+import subprocess
 import uuid
 
+import psutil
 import pytest
+from support.waiting import wait_until
 
 OUTLASTS = """
 import posix, subprocess
@@ -57,3 +60,34 @@ def test_that_park_changes_nothing_and_a_settlement_starts_it_again(attempts, tm
     assert [attempts.run(env=env).code for _ in range(2)] == [-9, 75]
     assert (attempts.cwd / "log").read_text() == "begun\n"
     assert attempts.settle("--not-done", env=env)[:2] == (0, "finished\n")
+
+
+BUILD = """
+@tool(idempotent=True)
+def build():
+    os.system('echo line >> built; test -z "$CRASH" || { sh -c "$MEANWHILE"; kill -9 $PPID; }')
+
+build()
+"""
+
+
+@pytest.mark.parametrize("place", [".", "below"])
+def test_a_rollback_parks_if_another_program_was_at_work_in_the_folder(attempts, tmp_path, place):
+    (attempts.cwd / "below").mkdir()
+    attempts.write(BUILD)
+    theirs = f"until test -e {tmp_path}/begun; do sleep 0.01; done; echo result > theirs"
+    meanwhile = f"touch {tmp_path}/begun; until test -s {place}/theirs; do sleep 0.01; done"
+    with subprocess.Popen(["timeout", "200", "sh", "-c", theirs], cwd=attempts.cwd / place):
+        assert attempts.run(env={"CRASH": "1", "MEANWHILE": meanwhile}).code == -9
+    assert "was at work in the same folder" in attempts.park()
+    assert attempts.settle("--not-done").code == 0 and (attempts.cwd / place / "theirs").read_text() == "result\n"
+
+
+def test_a_shell_that_only_waited_there_does_not_hold_it_up(attempts):
+    attempts.write(BUILD)
+    with subprocess.Popen(["sh", "-c", "echo; read line"], cwd=attempts.cwd, stdin=-1, stdout=-1) as shell:
+        shell.stdout.readline()
+        wait_until(lambda: psutil.Process(shell.pid).status() == psutil.STATUS_SLEEPING)
+        assert attempts.run(env={"CRASH": "1", "MEANWHILE": "true"}).code == -9
+        attempts.finish()
+    assert (attempts.cwd / "built").read_text() == "line\n"

@@ -13,6 +13,52 @@ from lookahead.script.files import raw
 
 _RLIMIT_LOCKS = 10
 
+NOTE = 70
+"""The tag of the note that lists the processes which were in the folder as it was backed up."""
+
+Neighbour = tuple[int, int, float]  # Its process id, its time of birth, and for how long it had run.
+
+
+def in_folder(root: str) -> list[Neighbour]:
+    """List the other programs whose working folder is in `root`, less those that have started the run."""
+    import resource
+
+    ours, found = posix.getpid(), []
+    family = {ours, *proc.ancestors(ours)}
+    for pid in proc.pids() if sys.platform == "linux" else ():
+        with suppress(OSError):
+            if pid in family or not (posix.readlink(f"/proc/{pid}/cwd") + "/").startswith(root):
+                continue
+            is_runs = resource.prlimit(pid, _RLIMIT_LOCKS)[0] >> 40 == 1 or _command_line(pid) == _command_line(ours)
+            if not (is_runs or ours in proc.ancestors(pid) or _reads_our_output(pid)):
+                found.append(_state(pid))
+    return found
+
+
+def at_work(neighbours: list[Neighbour]) -> int | None:
+    """Return the id of one that has run since, or has ended. A shell that waited at its prompt has not."""
+    return next((pid for pid, *before in neighbours if _state(pid)[1:] != tuple(before)), None)
+
+
+def _state(pid: int) -> Neighbour:
+    """The time counts every thread."""
+    threads = []
+    with suppress(OSError):
+        threads = posix.listdir(f"/proc/{pid}/task")
+    return *proc.identity(pid), sum(proc.cpu_seconds(f"{pid}/task/{thread}")[0] for thread in threads)
+
+
+def _command_line(pid: int) -> bytes:
+    """The run's helper process and its shadows are forks, and so have the script's."""
+    return b"".join(raw.read_file(f"/proc/{pid}/cmdline"))
+
+
+def _reads_our_output(pid: int) -> bool:
+    """Whether it comes after the run in a pipeline, as `tee` does."""
+    source = raw.status(f"/proc/{pid}/fd/0")
+    outputs = filter(None, map(raw.status, (1, 2)))
+    return bool(source and stat.S_ISFIFO(source.st_mode) and any(os.path.samestat(source, one) for one in outputs))
+
 
 def being_written() -> set[str]:
     """The files that other processes have open for writing, as `tee` has. A run's commands are known by a limit."""
