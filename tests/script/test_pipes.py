@@ -167,3 +167,9 @@ def test_files_get_the_numbers_that_they_get_under_python_while_a_child_runs(scr
         child.kill(), child.wait()
     """)
     assert scripts.ahead(script)[:2] == scripts.plain(script)[:2]
+
+
+@pytest.mark.xfail(raises=AssertionError, reason="a thread of a local script passes the output on, and dies with it")
+def test_a_commands_last_output_outlives_the_local_script_that_it_kills(scripts):
+    script = scripts.write("import os; os.system('kill -STOP $PPID; echo result; kill -9 $PPID')")
+    assert scripts.ahead(script).stdout == "result\n"
