@@ -91,3 +91,13 @@ def test_a_shell_that_only_waited_there_does_not_hold_it_up(attempts):
         assert attempts.run(env={"CRASH": "1", "MEANWHILE": "true"}).code == -9
         attempts.finish()
     assert (attempts.cwd / "built").read_text() == "line\n"
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="nothing tells who has written a file")
+def test_a_rollback_leaves_the_file_of_a_program_that_works_elsewhere(attempts, tmp_path):
+    attempts.write(BUILD)
+    theirs = f"until test -e begun; do sleep 0.01; done; echo result > {attempts.cwd}/theirs; touch ended"
+    meanwhile = f"touch {tmp_path}/begun; until test -e {tmp_path}/ended; do sleep 0.01; done"
+    with subprocess.Popen(["timeout", "200", "sh", "-c", theirs], cwd=tmp_path):
+        assert attempts.run(env={"CRASH": "1", "MEANWHILE": meanwhile}).code == -9
+    assert attempts.run().code == 75 or (attempts.cwd / "theirs").exists()

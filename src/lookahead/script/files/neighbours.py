@@ -13,9 +13,6 @@ from lookahead.script.files import raw
 
 _RLIMIT_LOCKS = 10
 
-NOTE = 70
-"""The tag of the note that lists the processes which were in the folder as it was backed up."""
-
 Neighbour = tuple[int, int, float]  # Its process id, its time of birth, and for how long it had run.
 
 
