@@ -10,9 +10,11 @@ from support.virtual import run_virtually
 
 from lookahead.core.nodes import SERVING_SECONDS, Saved
 from lookahead.core.sealing import Seal
+from lookahead.core.superseded import SUPERSEDED, last_try
 from lookahead.runner.harvest import Harvester
 from lookahead.runner.output import Logged, Printed
 from lookahead.runner.stopwatch import Stopwatch
+from lookahead.store.base import Ending
 
 ANEW = object()
 
@@ -61,10 +63,12 @@ def test_every_later_replay_finds_the_same_way_through_the_saved_output(start, t
     saved = Saved(1, start + tries[0])
     for text in tries[1:-1]:
         saved = replay(Printed(saved), saved, [start, ANEW, text], size)
-    final = replay(Printed(saved), saved, [start, ANEW, tries[-1], end + b"!"], size)
+    final = replay(last := Printed(saved), saved, [start, ANEW, tries[-1], end + b"!"], size)
     assert final.data.startswith(saved.data)
     again = Printed(final)
     assert replay(again, final, [start + tries[-1] + end + b"!"], 3) == final and not (again.differs or again.replaying)
+    for stream in last, again:
+        assert last_try(Ending(0, None, {SUPERSEDED: stream.superseded}), final.data) == start + tries[-1] + end + b"!"
 
 
 @pytest.mark.parametrize("size", [1, 100])
@@ -109,28 +113,6 @@ def test_a_piece_of_a_file_is_offered_soon_after_any_outage():
     run_virtually(scenario())
 
 
-@pytest.mark.xfail(strict=True, reason="until the script says that replay is over, equal lines cannot be told apart")
-def test_a_new_line_on_standard_error_is_kept_though_it_equals_one_that_replay_did_not_write():
-    before = Saved(2, b"export failed\n")
-    assert replay(Logged(before), before, [b"report\n", b"export failed\n"], 100).data.count(b"export failed") == 2
-
-
-@pytest.mark.parametrize("size", [1, 100])
-def test_a_replayed_line_on_standard_error_shows_once_though_it_holds_a_process_id(size):
-    stream = Logged(before := Saved(2, b"[  998] charged 0\n[  998] retry 1\n[ 4711] charged 1\n"))
-    stream.pid, new = 10004, b"[10004] retry 2\n[10004] charged 1\n[10005] retry 1\n"
-    assert replay(stream, before, [b"[10004] charged 0\n[10004] charged 1\n", new], size).data == before.data + new
-
-
-def test_a_replayed_line_on_standard_error_shows_once_though_it_holds_an_address():
-    before = Saved(2, b"140213374154560 <Job at 0x7f85f2c1b0d0>\norder 140213374154561\n")
-    new = b"order 139872461342529\n139872461342528 <Job at 0x7f36a40e5a90>\n"
-    assert (
-        replay(Logged(before), before, [b"139872461342528 <Job at 0x7f36a40e5a90>\n", new], 1).data == before.data + new
-    )
-
-
-@pytest.mark.xfail(strict=True, reason="to ignore digits would drop new lines that differ only in a number")
-def test_a_replayed_line_on_standard_error_shows_once_though_it_holds_a_duration():
-    before = Saved(2, b"471 ms: charged\n")
-    assert replay(Logged(before), before, [b"12 ms: charged\n"], 100).data.count(b"charged") == 1
+def test_a_line_that_the_script_knows_to_be_new_is_kept_though_it_equals_a_saved_one():
+    stream = Logged(Saved(2, b"export failed\n"))
+    assert stream.take_new(b"export failed\n") == (2, 14, b"export failed\n")

@@ -140,13 +140,13 @@ async def send_later(text):
 
 def with_threads():
     with ThreadPoolExecutor(3) as pool:
-        list(pool.map(lambda n: (print("thread", os.getpid()), send(f"part {{n}}")), range(3)))
-    print("total", os.environ["TOTAL"])
+        list(pool.map(lambda n: (print("thread", n, flush=True), send(f"part {{n}}")), range(3)))
+    print("total", os.environ["TOTAL"], flush=True)
     send("first")
 
 async def with_tasks():
     await asyncio.gather(*(send_later(f"part {{n}}") for n in range(3)))
-    print("total", os.environ["TOTAL"])
+    print("total", os.environ["TOTAL"], flush=True)
     await send_later("first")
     crash()
     await send_later("second")

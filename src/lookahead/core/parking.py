@@ -12,6 +12,9 @@ DOUBT = "doubt."
 LOST_RECORD = f"{DOUBT}store"
 """The key of a run that may have gone further than its record, since the cluster's store has gone back in time."""
 
+OUTPUT = "output"
+"""The key of a park at output that differs on replay. Settled, the run goes on with what it prints now."""
+
 VALUE_IN_A_TOOL = (
     'A value of 0, or such as {"returncode": 1, "stdout": ""}, is the command\'s, and the tool goes on. '
     "Any other is the tool's result, and skips the rest of the tool."
@@ -35,7 +38,7 @@ def remedy(run_id: str, park: Park, options: tuple[str, ...] = ()) -> str:
         words = (flag, "--", run_id) if run_id.startswith("-") else (run_id, flag)
         return f"\n  {join(['lookahead', 'settle', *options, *words])}    # {comment}"
 
-    if park.key.startswith(DOUBT):
+    if park.key.startswith(DOUBT) or park.key == OUTPUT:
         return "\nIf that is harmless, or you have put it right, run:" + command("--not-done", "Go on.")
     not_done = command("--not-done", "Make it again.")
     if not park.key.startswith(("effect.", "step.", "committed.", "outlasts.")):

@@ -1,30 +1,26 @@
-"""The output streams of an attempt, of which earlier attempts may have saved the start. None is taken back.
+"""The output streams of an attempt, of which earlier attempts may have saved the start. They only ever grow.
 
 Replay has to print the saved standard output again, and only what follows is new. The exception is a step that was cut
 short, and is then settled or made again: what it printed the first time may never come again. So from there to the end
 of what is saved, a range is marked *loose*. In it, replay drops the lines that match, and at the first that does not,
-goes on after the range. Every later replay finds the same way through.
+goes on after the range. Every later replay finds the same way through. What the last one has skipped is *superseded*,
+and readers of the finished run leave it out.
 
-Standard error often differs on replay, harmlessly. There the lines that were saved are dropped, and all others are new.
-A line that holds the script's process id counts as saved if a saved one has another number in just those places.
-Addresses, such as a thread's id or those in an object's `repr`, are not compared either.
+The script itself keeps its replayed lines from standard error: see `script.output.logged`. That leaves the lines of
+commands and of C code. Until replay is over, those that equal saved ones are dropped here.
 """
 
 from __future__ import annotations
 
 import hashlib
 import re
-from collections import Counter, deque
-from itertools import islice
+from collections import Counter
 
 from lookahead.core.job import MAX_OUTPUT
 from lookahead.core.messages import Loose, Output
 from lookahead.core.nodes import Saved
 
 _LONGEST_LINE = 64 << 10  # That is held back until it ends.
-_NUMBER = re.compile(rb"(\d+)")
-_ADDRESS = re.compile(rb"\b(?:0x[0-9a-f]{12}|\d{14,15})\b")
-_NEAREST = 20  # So many saved lines are searched for one with another process id.
 
 
 class Stream:
@@ -32,7 +28,7 @@ class Stream:
 
     def __init__(self, number: int, saved: int, saved_hash: str = "") -> None:
         self.number, self.length = number, saved  # With what is saved.
-        self.pid = 0  # The script's, in this attempt.
+        self.superseded: list[tuple[int, int]] = []  # The ranges that replay has skipped.
         self.differs = False  # The replayed bytes are not the saved ones.
         self.has_skipped = False  # Replay has just left the last of the saved bytes behind.
         self._at, self._end = 0, saved  # Replay's place among the saved bytes.
@@ -44,7 +40,11 @@ class Stream:
 
     def take(self, data: bytes) -> Output | None:
         """The part of what the script wrote that is new."""
-        return self._add((self._sift(data) if self.replaying else data)[: max(0, MAX_OUTPUT - self.length)])
+        return self.take_new(self._sift(data) if self.replaying else data)
+
+    def take_new(self, data: bytes) -> Output | None:
+        """As `take`, for what the script knows to be new."""
+        return self._add(data[: max(0, MAX_OUTPUT - self.length)])
 
     def finish(self) -> Output | None:
         """Nothing more will be replayed. Gives what was held back."""
@@ -75,6 +75,7 @@ class Printed(Stream):
         super().__init__(saved.stream, len(saved.data))
         self._saved, self._loose, self._held = saved.data, list(saved.loose), bytearray()
         self._skipped_to = 0
+        self._holds_break = False  # What is held begins with a line break that ends a skipped range.
 
     def loosen(self) -> Loose | None:
         if not self.replaying or self.differs:
@@ -106,8 +107,10 @@ class Printed(Stream):
             elif end and len(again) < stop - at:
                 return b""
             else:
+                self._pass_break()
                 self._at += len(again)
                 del held[: len(again)]
+        self._pass_break()
         new = bytes(held)
         held.clear()
         return new
@@ -116,9 +119,16 @@ class Printed(Stream):
         return min((end for start, end in self._loose if start <= self._at < end), default=0)
 
     def _skip_to(self, end: int) -> None:
+        self.superseded.append((self._at, end))
         self._at, self._skipped_to, self.has_skipped = end, end, end == self._end
         if self._held[:1] not in b"\n" and self._saved[end - 1 : end] != b"\n":
-            self._held[:0] = b"\n"
+            self._held[:0], self._holds_break = b"\n", True
+
+    def _pass_break(self) -> None:
+        """The start of what is held comes at replay's place. If that is a line break of ours, it counts as skipped."""
+        if self._holds_break:
+            self._holds_break = False
+            self.superseded.append((self._at, self._at + 1))
 
 
 class Logged(Stream):
@@ -126,7 +136,6 @@ class Logged(Stream):
         super().__init__(saved.stream, len(saved.data))
         self._saved, self._held = saved.data, b""
         self._unseen: Counter[bytes] | None = None  # The saved lines not yet replayed, once replay has strayed.
-        self._in_order: deque[bytes] = deque()  # The same, with some that have been replayed since.
 
     def finish(self) -> Output | None:
         if not self.replaying:
@@ -142,8 +151,7 @@ class Logged(Stream):
                 return data[len(again) :]
             start = max(self._saved.rfind(end, 0, self._at) for end in (b"\n", b"\r")) + 1
             self._held = self._saved[start : self._at]
-            self._in_order = deque(map(_masked, _lines(self._saved[start:])))
-            self._unseen = Counter(self._in_order)
+            self._unseen = Counter(_lines(self._saved[start:]))
         lines = _lines(self._held + data)
         is_open = not lines[-1].endswith((b"\n", b"\r")) and len(lines[-1]) < _LONGEST_LINE
         self._held = lines.pop() if is_open else b""
@@ -152,41 +160,17 @@ class Logged(Stream):
     def _new_of(self, lines: list[bytes]) -> bytes:
         new = bytearray()
         for line in lines:
-            if self._unseen and self._unseen[saved := self._as_saved(_masked(line), self._unseen)] > 0:
-                self._unseen[saved] -= 1
+            if self._unseen and self._unseen[line] > 0:
+                self._unseen[line] -= 1
             else:
                 new += line
         needs_break = new and self.length == self._end and not self._saved.endswith((b"\n", b"\r"))
         return b"\n" * bool(needs_break) + new
 
-    def _as_saved(self, line: bytes, unseen: Counter[bytes]) -> bytes:
-        """The line as an earlier attempt wrote it, with its own process id."""
-        if unseen[line] or not self.pid or (pid := b"%d" % self.pid) not in line:
-            return line
-        while self._in_order and not unseen[self._in_order[0]]:
-            self._in_order.popleft()
-        pieces = _NUMBER.split(line)
-        for saved in islice(self._in_order, _NEAREST):
-            if unseen[saved] and len(others := _NUMBER.split(saved, len(pieces))) == len(pieces):
-                pairs = zip(pieces, others, strict=True)
-                if all(ours == pid or ours.strip(b" ") == theirs.strip(b" ") for ours, theirs in pairs):
-                    return saved
-        return line
-
 
 def _lines(data: bytes) -> list[bytes]:
     """A carriage return ends one by itself, so it does not matter where `data` was cut."""
     return re.findall(rb"[^\r\n]+[\r\n]?|[\r\n]", data)
-
-
-def _masked(line: bytes) -> bytes:
-    """Without the numbers that are where Linux puts a process's memory, and are aligned as its objects are."""
-
-    def mask(found: re.Match[bytes]) -> bytes:
-        number = int(found[0], 16 if found[0].startswith(b"0x") else 10)
-        return b"\0" if 1 << 46 <= number < 1 << 48 and not number % 16 else found[0]
-
-    return _ADDRESS.sub(mask, line)
 
 
 def is_replay_of(saved: Saved, printed: bytes) -> bool:

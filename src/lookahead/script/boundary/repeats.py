@@ -1,4 +1,4 @@
-"""What a cluster's script does before it goes past a step that an earlier attempt left unfinished."""
+"""What a script does before it goes past a step that an earlier attempt left unfinished."""
 
 from __future__ import annotations
 
@@ -17,8 +17,10 @@ if TYPE_CHECKING:
 
 
 def announce(runtime: Runtime) -> None:
-    """The runner has to know before it reads what the script prints next."""
-    if not runtime.local:
+    """What the script writes next may differ from its first try. The runner has to know before it reads that."""
+    runtime.sums.forgive_strand()
+    if runtime.streams.logged:
+        runtime.streams.logged.forgive_strand()
         runtime.link.send(Anew())
         runtime.link.drain()
 

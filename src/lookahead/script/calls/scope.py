@@ -154,6 +154,8 @@ class Scope:
             yield from self._turns.await_others(step)
         if self.order and not (self.has_recorded(step) or self.earlier.end):
             yield from self.order.await_rest()
+            if step.write or (step.ordered and not self.parent):
+                yield from self.order.await_output()
 
     def has_recorded(self, step: Any) -> bool:
         return bool(self.earlier and (self.earlier.ordered if step.ordered else self._turns and self._turns.has(step)))

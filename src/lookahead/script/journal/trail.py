@@ -213,7 +213,7 @@ class Printed(NamedTuple):
     digest: bytes
     medium: str
     line: str
-    samples: Sequence[int]  # Checksums of texts that were written to it later, among threads or tasks.
+    samples: Sequence[int]  # Up to format 3, checksums of some later texts. They are no longer used.
 
 
 class Tally(NamedTuple):

@@ -14,6 +14,7 @@ from lookahead.core.threads import RLock, get_ident
 from lookahead.script.files import leases
 from lookahead.script.journal.logs import NAMES as LOG_NAMES
 from lookahead.script.journal.logs import begin as begin_log
+from lookahead.script.output.taps import as_bytes
 from lookahead.script.patches import replace
 
 TYPE_CHECKING = False
@@ -23,6 +24,7 @@ if TYPE_CHECKING:
 
     from lookahead.script.interfaces import Runtime
     from lookahead.script.journal.trail import Print
+    from lookahead.script.output.logged import Logged
     from lookahead.script.output.printed import Prefix
 
 _LOGGED = 64 << 20
@@ -40,9 +42,11 @@ class Streams:
         self._hooked: list[Any] = []
         self._watched: list[Any] = []
         self._watchers = 0
-        self._is_sampling = False
+        self._is_mixed = False  # `sums` hears of each write to standard output.
         self._in_text: set[int] = set()  # Threads that are in a text stream's method, which may call its buffer's.
-        self._lock = RLock()
+        self._lock, self._logging = RLock(), RLock()
+        self._repeating: set[int] = set()  # Threads that are printing what a skipped tool had printed.
+        self.logged: Logged | None = None  # On a cluster.
         self._logs: dict[int, int] = {}
         self._vault = vault.current()
         self.sizes = [0, 0, 0]  # How much has gone to each descriptor.
@@ -60,14 +64,11 @@ class Streams:
         replace(os, "write", self._write_descriptor)
         for name in "isatty", "get_terminal_size":
             replace(os, name, self._prefix.asking(getattr(os, name)))
-        if self._prefix.wants_text:
-            self.mix()
 
-    def mix(self) -> None:
-        """Threads or tasks have begun to print in no fixed order."""
-        self._prefix.mix()
-        if self._logs and not self._is_sampling:
-            self._is_sampling = True
+    def hear_writes(self) -> None:
+        """Tell `sums` of each write to standard output from now on."""
+        if not self._is_mixed:
+            self._is_mixed = True
             self.watch()
 
     def watch(self) -> None:
@@ -87,21 +88,25 @@ class Streams:
     def unwatch(self) -> None:
         with self._lock:
             self._watchers -= 1
-            if self._watchers <= self._is_sampling:
-                kept = (sys.__stdout__, buffer_of(sys.__stdout__)) if self._watchers else ()
+            if self._watchers <= self._is_mixed:
+                kept = (*_streams(), *map(buffer_of, _streams())) if self._watchers else ()
                 watched, self._watched = self._watched, [stream for stream in self._watched if stream in kept]
                 for stream in watched:
                     if stream not in kept:
                         _unhook(stream)
 
     def repeat(self, prints: Iterable[Print]) -> None:
-        for index, data in prints:
-            if index < 0:
-                assert isinstance(data, bytes)
-                self.write(-index, data)
-            else:
-                stream = _streams()[index] if index < 4 else _streams()[index - 4].buffer
-                stream.flush() if data is None else stream.write(data)
+        self._repeating.add(thread := get_ident())
+        try:
+            for index, data in prints:
+                if index < 0:
+                    assert isinstance(data, bytes)
+                    self.write(-index, data)
+                else:
+                    stream = _streams()[index] if index < 4 else _streams()[index - 4].buffer
+                    stream.flush() if data is None else stream.write(data)
+        finally:
+            self._repeating.discard(thread)
 
     def write(self, fd: int, data: bytes) -> None:
         """Write to descriptor 1 or 2 as the script's own output, which is logged and compared."""
@@ -132,6 +137,7 @@ class Streams:
         for stream in self._hooked + self._watched:
             _unhook(stream)
         self._hooked = []
+        self._runtime.taps.unhook()
 
     def _record(self, index: int, data: str | bytes | None) -> None:
         """Keep it for the tool calls in progress, in case replay has to skip one."""
@@ -141,24 +147,38 @@ class Streams:
             for body in self._runtime.bodies():
                 body.printed(index, data)
 
+    def _add_to_sum(self, data: bytes) -> None:
+        """A progress bar is drawn over again as often as there is time for, so it does not count."""
+        runtime = self._runtime
+        is_redrawn = data.find(b"\r") >= 0 and data.count(b"\r") > data.count(b"\r\n")
+        is_repeat = get_ident() in self._repeating  # The accounts of a skipped tool are not due.
+        if data and not (is_redrawn or is_repeat or runtime.detached or 1 in runtime.files.handles.by_fd):
+            runtime.sums.add(runtime.sums.stdout, data)
+
     def _write_text(self, plain: Callable[..., Any], index: int, /, *text: Any) -> Any:
+        if self._is_mixed and text and not index % 2:
+            self._add_to_sum(as_bytes(text[0], is_text=True))
         self._in_text.add(thread := get_ident())
         try:
-            count = plain(*text)
+            if self.logged and index % 2:
+                with self._logging:  # Otherwise one thread may flush another's line, and `logged` would miscount.
+                    count = plain(*text)
+            else:
+                count = plain(*text)
         finally:
             self._in_text.discard(thread)
         self._record(index, *text or (None,))
-        if self._is_sampling and index == 0 and text:
-            self._prefix.sample(text[0], self._watchers == 1)
         return count
 
     def _write_buffer(self, plain: Callable[..., Any], index: int, /, *data: Any) -> Any:
+        if self._is_mixed and data and not index % 2 and get_ident() not in self._in_text:
+            self._add_to_sum(as_bytes(data[0], is_text=False))
         count = plain(*data)
         if get_ident() not in self._in_text:
             self._record(index + 4, bytes(data[0]) if data else None)
         return count
 
-    def _write_raw(self, plain: Callable[[Any], Any], fd: int, data: Any, /) -> Any:
+    def _write_raw(self, plain: Callable[[Any], Any], fd: int, data: Any, /, is_direct: bool = False) -> Any:
         if fd == 1:
             self._runtime.files.recorder.show()
         self._runtime.release()
@@ -166,7 +186,13 @@ class Streams:
             return plain(data)
         if self.before_write:
             self.before_write()
-        count = plain(data)
+        if fd == 1 and self._is_mixed:
+            if get_ident() not in self._in_text and (is_direct or self._is_unbuffered(fd)):
+                self._add_to_sum(as_bytes(data, is_text=False))
+            self._runtime.sums.leave(self._runtime.sums.stdout)
+        count = (
+            self.logged.write(plain, data, get_ident() in self._repeating) if fd == 2 and self.logged else plain(data)
+        )
         self.sizes[fd] += count or 0
         if count and self._logs:
             self._log(fd, data[:count] if type(data) is bytes else memoryview(data).cast("B")[:count])
@@ -178,11 +204,13 @@ class Streams:
         return not hasattr(buffer_of(_streams()[fd - 1]), "raw")
 
     def _write_descriptor(self, fd: int, data: Any, /) -> int:
-        if self._hooked and (files := self._runtime.files).fresh and files.stand_ins.is_recording():
-            leases.before_write(files.recorder, files.handles.by_fd.get(fd))
+        files = self._runtime.files
+        if self._hooked and (handle := files.handles.by_fd.get(fd)) and files.stand_ins.is_recording():
+            leases.before_write(files.recorder, handle)
+            self._runtime.taps.before_unbuffered(handle, data)
         if fd not in (1, 2) or not self._hooked:
             return plain_write(fd, data)
-        count: int = self._write_raw(partial(plain_write, fd), fd, data)
+        count: int = self._write_raw(partial(plain_write, fd), fd, data, is_direct=True)
         if not self._is_unbuffered(fd):
             self._record(-fd, bytes(data)[:count])
         return count

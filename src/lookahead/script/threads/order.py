@@ -17,7 +17,7 @@ from lookahead.script.threads.ticks import Ticks
 
 TYPE_CHECKING = False
 if TYPE_CHECKING:
-    from collections.abc import Callable, Generator, Iterator
+    from collections.abc import Callable, Generator, Iterable, Iterator
     from typing import Any
 
     from lookahead.script.journal.past import Past
@@ -48,6 +48,7 @@ class Order:
             self._own.setdefault(name, deque()).append(wait)
         self._suspects = past.suspects
         self.on_diverted: Callable[[str, str], object] = lambda key, shown: None  # See `calls.last_steps`.
+        self.await_output: Callable[[], Iterable[None]] = tuple  # See `output.sums`.
         self.has_others = past.has_threads  # A thread or task other than the main one has a place in the order.
         self._lacks_new_waits = past.start.version < 3
         self._bells: dict[Bell, object] = {}  # Those who are waiting for their turn, and their waits.

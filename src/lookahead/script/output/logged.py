@@ -1,0 +1,93 @@
+"""Keeps a cluster's replay from writing to standard error what an earlier attempt has written there.
+
+Such lines often differ on replay, by a duration or a path, and a new line may equal an old one. So their text is not
+compared. The trail says how many writes each thread or task has made from each place in the script, between each two of
+its steps, and replay drops as many. The runner sifts only what this module cannot count: see `runner.output`.
+"""
+
+from __future__ import annotations
+
+import posix
+import sys
+from zlib import crc32
+
+from lookahead.core.messages import CaughtUp, Output
+from lookahead.script import origin
+from lookahead.script.files import raw
+from lookahead.script.journal import trail
+
+TYPE_CHECKING = False
+if TYPE_CHECKING:
+    from collections.abc import Callable
+    from typing import Any
+
+    from lookahead.script.interfaces import Runtime
+    from lookahead.script.journal.past import Past
+
+    Key = tuple[int, int, int]  # The step of the tool call in progress or 0, the steps made in that, and a place.
+
+_KIND = "logged@"  # The writer's name follows.
+_FIRST_FORMAT = 4
+
+
+class Logged:
+    def __init__(self, runtime: Runtime, past: Past) -> None:
+        self._runtime = runtime
+        self._is_counting = past.start.version >= _FIRST_FORMAT
+        self._pipe = raw.stamp(raw.status(2))[:1]
+        self._is_sifted = runtime.is_resuming  # The runner would drop a line from the pipe that equals a saved one.
+        self._counts: dict[int, dict[Key, int]] = {}  # By writer.
+        self._due: dict[int, dict[Key, int]] = {}  # The same, of earlier attempts.
+        for place in [place for place in past.root.inputs if place[1].startswith(_KIND)]:
+            self._due[int(place[1].removeprefix(_KIND))] = {row[:3]: row[3] for row in past.root.inputs.pop(place)}
+
+    def write(self, plain: Callable[[Any], Any], data: Any, is_repeat: bool) -> Any:
+        """Write to descriptor 2, unless that was done before. What a skipped tool had printed `is_repeat`."""
+        runtime, writer = self._runtime, self._runtime.strands.writer()
+        if runtime.detached or not self._is_counting or (posix.fstat(2).st_ino,) != self._pipe:
+            return plain(data)
+        if is_repeat:
+            return memoryview(data).nbytes
+        if writer is None:
+            return self._write_new(plain, data)
+        scope, counts = runtime.scope.get().number, self._counts.setdefault(writer, {})
+        key = scope, runtime.strands.current().counts.get(("step", scope), 0), _place()
+        counts[key] = count = counts.get(key, 0) + 1
+        if count <= self._due.get(writer, {}).get(key, 0):
+            return memoryview(data).nbytes
+        size = self._write_new(plain, data)
+        runtime.journal.add(trail.Input(0, -1, f"{_KIND}{writer}", (*key, count)))  # A crash before this loses nothing.
+        runtime.journal.flush()
+        return size
+
+    def _write_new(self, plain: Callable[[Any], Any], data: Any) -> Any:
+        if not self._is_sifted:
+            return plain(data)
+        self._runtime.link.send(Output(2, 0, data := bytes(memoryview(data))))
+        self._runtime.link.drain()
+        return len(data)
+
+    def forgive_strand(self) -> None:
+        """This thread or task is about to make again a step that was cut short, so what it writes next is new."""
+        if (writer := self._runtime.strands.writer()) is not None:
+            self._due.pop(writer, None)
+
+    def catch_up(self) -> None:
+        """Tell the runner if replay is over. It answers only once it has compared the output so far."""
+        runtime = self._runtime
+        if self._is_sifted and runtime.order.is_over:
+            runtime.link.send(CaughtUp())
+            runtime.journal.add(trail.Files(()))
+            runtime.journal.save()
+            self._is_sifted = False
+
+
+def _place() -> int:
+    """A name for the lines of the user's code that are in progress, which is the same in any folder."""
+    frame: Any = sys._getframe(2)
+    lines = []
+    while frame:
+        if origin.is_users(frame.f_code.co_filename):
+            lines.append(frame.f_lineno)
+        frame = frame.f_back
+    return crc32(repr(lines).encode())

@@ -1,0 +1,302 @@
+"""Checks that replay writes again all that had left the process, before it does anything new.
+
+If it does, the script is in a state that plain Python could have reached, whichever way its races have gone. So each
+thread and task has an account of what it writes to standard output and to each file. Their order among each other is
+free. When bytes leave the process, the accounts of their target are saved in the trail, and on replay those are due.
+The run parks at a difference, and no new side effect starts while anything is due.
+
+Hearing of every `write` is slow, so that begins only with a second thread or task, when the output is said to *mix*.
+Until then a file has one account, of the blocks that leave its buffer, and `printed` checks standard output. A replay
+need not mix at the same moment as the run, so the main thread's accounts begin at a recorded point.
+"""
+
+from __future__ import annotations
+
+import os
+import sys
+from time import monotonic, process_time
+
+from lookahead.core.parking import OUTPUT
+from lookahead.script import origin
+from lookahead.script.calls.wrappers import sit_out
+from lookahead.script.files import pids
+from lookahead.script.files.earlier import OPERATION, PATH
+from lookahead.script.journal import trail
+from lookahead.script.output.accounts import NOTHING, Account, without_ids
+
+TYPE_CHECKING = False
+if TYPE_CHECKING:
+    from collections.abc import Iterator
+    from typing import Any
+
+    from lookahead.script.files.handle import Handle
+    from lookahead.script.interfaces import Runtime
+    from lookahead.script.journal.past import Past
+    from lookahead.script.output.accounts import Sum
+
+    Key = tuple[int, int, int | str]  # A target, the step of the tool call in progress or 0, and a writer.
+
+STDOUT = 0
+"""The target that is no file. A file's is the number of its handle."""
+
+_SUMS, _START = "sums", "sums start"  # The kinds of input.
+_PATIENCE = 10.0  # Seconds for which the process may stand idle before a write that is due is given up.
+_LONGEST_WAIT = 600.0  # The same, while it computes or sleeps.
+
+
+class Target:
+    """Standard output, or an open file."""
+
+    def __init__(self, handle: Handle | None, owner: int) -> None:
+        self.handle, self.number = handle, handle.number if handle else STDOUT
+        self.owner = owner  # The step of the tool call that opened it, or 0.
+        self.accounts: dict[Key, Account] = {}
+        self.changed: dict[Key, Account] = {}  # Since bytes last left the process for it.
+
+
+class Sums:
+    def __init__(self, runtime: Runtime, past: Past) -> None:
+        """Make it before replay takes any step from `past`."""
+        self._runtime = runtime
+        self.stdout = Target(None, 0)
+        self.is_mixed = False
+        self._blocks = "blocks 0"  # The writer of the account that a file has until then.
+        self._start = next(iter(past.root.inputs.get((-1, _START), ())), None)
+        self._has_started = False  # The main thread's accounts have begun.
+        self._has_ended = False  # The script has.
+        self._unsaved: dict[Key, Sum] = {}
+        self.is_settled = OUTPUT in past.settled and not past.settled[OUTPUT].done
+        self._is_unspent = self.is_settled
+        self._due: dict[Key, Account] = {}
+        self._earlier: dict[int, dict[Key, Account]] = {}  # By target: all that earlier attempts have saved.
+        if notes := past.root.inputs.pop((-1, _SUMS), None):
+            self._load(notes, past)
+
+    @property
+    def is_behind(self) -> bool:
+        return bool(self._due)
+
+    def _load(self, notes: Any, past: Past) -> None:
+        """Work out what is due. The rest is struck from the record, since it may come otherwise from now on."""
+        recorder, never_run = self._runtime.files.recorder, past.never_run()
+        earlier = recorder.earlier
+        opened = {  # By handle: whether replay is sure to open it. If not, its accounts are due only once it does.
+            answer.value[0]: not (answer.is_late or pids.is_in(os.fsencode(key[PATH]), earlier.pids))
+            for key, answer in earlier.changes
+            if key[OPERATION] == "open" and answer.value
+        }
+        is_printed_alike = self._runtime.prefix.is_like(notes[-1][0]) and not self.is_settled
+        steps, waiting = {0}, past.root.left()
+        while waiting:
+            one = waiting.pop()
+            if one.step.number not in never_run and not (one.strayed and not one.end):
+                steps.add(one.step.number)
+                waiting += one.left()
+        for key, total in {row[:3]: row[3:] for _, rows in notes for row in rows}.items():
+            target, step, writer = key
+            if target == STDOUT:
+                comes_again = is_printed_alike
+            else:  # A file that was written whole has a checksum of its own.
+                comes_again = target in opened and earlier.checksums.get(target, [-1])[0] < 0
+            if total[0] and comes_again and step in steps and not recorder.is_trial:
+                self._earlier.setdefault(target, {})[key] = account = Account(total)
+                if target == STDOUT or (opened[target] and type(writer) is int):
+                    self._due[key] = account
+            elif total[0]:
+                self._unsaved[key] = NOTHING
+
+    # Where accounts begin.
+
+    def mix(self) -> None:
+        """A second thread or task is about to start."""
+        self.is_mixed = True
+        self._runtime.prefix.mix()
+        self._runtime.streams.hear_writes()
+        self._runtime.taps.hear_writes()
+
+    def pass_point(self, name: int) -> None:
+        """The script has come to a point that has this name in every attempt."""
+        runtime = self._runtime
+        if self._has_started or not (name == self._start or (self.is_mixed and self._start is None)):
+            return
+        if runtime.strands.current().name == 0 and runtime.scope.get() is runtime.root and not runtime.detached:
+            if self._start is None:
+                runtime.journal.add(trail.Input(0, -1, _START, name))
+            self._has_started = True
+            self.mix()
+
+    def begin_strand(self, name: int) -> None:
+        """A thread, a pool's job or a task has been made. Those that a library makes may not come again."""
+        if not self._has_started and not self._runtime.detached:
+            self.mix()
+            if origin.modules() <= sys.stdlib_module_names:
+                self.pass_point(name)
+
+    def pass_skipped_tool(self, step: int) -> None:
+        """Replay leaves out what this call wrote, so the accounts of blocks start afresh. Flush all files first."""
+        with self._runtime.journal.lock:
+            self._unsaved = {key: total for key, total in self._unsaved.items() if key[2] != self._blocks}
+        self._blocks = f"blocks {step}"
+
+    def open(self, handle: Handle) -> Target:
+        self.pass_point(handle.number)
+        recorder = self._runtime.files.recorder
+        self._due |= self._earlier.get(handle.number, {})
+        if self._due and handle.is_rebuilt and recorder.is_fresh and not recorder.earlier.has_commands:
+            for key in self._earlier.pop(handle.number, ()):  # Nothing else has seen what the run wrote there.
+                self._strike(key)
+        return Target(handle, self._step())
+
+    # Writes.
+
+    def add(self, target: Target, data: bytes) -> None:
+        """The script is about to write this, once its output has mixed."""
+        writer = self._runtime.strands.writer()
+        if writer is not None and (writer or self._has_started):
+            self._add(target, (target.number, self._step(), writer), data)
+
+    def add_block(self, target: Target, data: Any) -> None:
+        """These bytes are about to leave a file's buffer."""
+        key = target.number, target.owner, self._blocks
+        if not self.is_mixed or key in self._due:
+            self._add(target, key, data if len(data) > 1 << 16 else bytes(data))
+        left = self.leave(target)
+        # An append cannot be taken back, so among threads its note does not wait for the next step.
+        is_urgent = left and self.is_mixed and target.handle and target.handle.appends and not target.handle.is_rebuilt
+        if is_urgent and not self._is_cut_short() and self._save([key for key in left if type(key[2]) is int]):
+            self._runtime.release()
+
+    def leave(self, target: Target) -> list[Key]:
+        """What has been written to `target` is about to leave the process. Return the accounts that this bears on."""
+        runtime, handle = self._runtime, target.handle
+        if not target.changed or (handle and (handle.scratch >= 0 or (handle.is_rebuilt and runtime.is_resuming))):
+            return []
+        with runtime.journal.lock:
+            changed, target.changed = target.changed, {}
+            keys = list(changed)
+            for key in keys:
+                self._unsaved[key] = changed[key].now
+        return keys
+
+    def close(self, target: Target) -> None:
+        """The script has closed a file."""
+        if not self._is_cut_short():
+            for key in filter(self._due.__contains__, self._earlier.pop(target.number, ())):
+                self._differ(target, key)
+        runtime, handle = self._runtime, target.handle
+        if handle and handle.appends and target.owner == self._step():
+            # A resume takes back what the main thread does as it stops, and the last words in files that were open.
+            is_kept = not (self._has_ended or handle.is_stopped or runtime.strands.current().name == 0)
+            if is_kept or not self._is_cut_short():
+                self._save(list(target.accounts))
+        elif handle and handle.flags & (os.O_TRUNC | os.O_EXCL):  # The note of its close has a checksum.
+            with runtime.journal.lock:
+                for key in list(target.accounts):
+                    self._unsaved.pop(key, None)
+
+    def _add(self, target: Target, key: Key, data: bytes) -> None:
+        if (account := target.accounts.get(key)) is None:
+            account = target.accounts[key] = self._due.get(key) or Account()
+        was_due = account.due
+        if not account.add(data, without_ids(data) if target.handle else data):
+            self._differ(target, key)
+        if account.due is None:
+            target.changed[key] = account
+            if was_due:
+                self._due.pop(key, None)
+
+    def _step(self) -> int:
+        """That of the innermost tool call for which this thread is working, or 0."""
+        runtime = self._runtime
+        if (scope := runtime.scope.get()) is not runtime.root:
+            return scope.number
+        employers = runtime.strands.current().employers
+        bodies = runtime.employers(scope) if employers or employers is None else None
+        return bodies[-1].scope.number if bodies else 0
+
+    # Saving.
+
+    def before_step(self, step: Any) -> None:
+        """Call as a new step is added to the trail."""
+        if self._is_unspent:
+            self._is_unspent = False
+            self._runtime.journal.add(trail.Spent(OUTPUT))
+        if self._unsaved and not self._runtime.last_steps.may_be_stopping():
+            # Inside a tool call, a block may hold what that call has written, and replay may come to skip it.
+            self._save([key for key in self._unsaved if type(key[2]) is int or key[1] == step.parent])
+
+    def _save(self, keys: list[Key]) -> bool:
+        """Add to the trail those of these sums that are unsaved. Return whether there were any."""
+        runtime = self._runtime
+        with runtime.journal.lock:
+            if rows := [(*key, *self._unsaved.pop(key)) for key in keys if key in self._unsaved]:
+                runtime.observe()
+                runtime.journal.add(trail.Input(0, -1, _SUMS, (runtime.prefix.medium, rows)))
+        return bool(rows)
+
+    def _is_cut_short(self) -> bool:
+        """Whether the script may be on its way out, by an exception or a signal."""
+        runtime = self._runtime
+        return bool(sys.exception() or self._has_ended or runtime.last_steps.may_be_stopping())
+
+    # Differences.
+
+    def awaits_others(self) -> bool:
+        """Whether this thread has replayed all its own waits and writes, and another has not. A task cannot wait."""
+        if not (self._due and self.is_mixed):
+            return False
+        strands = self._runtime.strands
+        strand, writer = strands.current(), strands.writer()
+        is_own_due = any(key[2] == writer or type(key[2]) is str for key in list(self._due))
+        return not (is_own_due or strand.is_task or self._runtime.order.first_of(strand.name))
+
+    def await_all(self) -> Iterator[None]:
+        """Yield until nothing is due, and park if that cannot come about. Call before a new side effect."""
+        runtime, left, cpu = self._runtime, None, 0.0
+        began = idle_since = monotonic()
+        while due := list(self._due):
+            now, writer = monotonic(), runtime.strands.writer()
+            own = [key for key in due if key[2] == writer or type(key[2]) is str]
+            if own or runtime.files.recorder.is_alone() or now > min(idle_since + _PATIENCE, began + _LONGEST_WAIT):
+                self._differ(None, (own or due)[0])
+                continue
+            is_busy = runtime.strands.asleep or runtime.order.is_on_its_way() or process_time() > cpu + _PATIENCE / 4
+            if len(due) != left or is_busy:
+                left, idle_since, cpu = len(due), now, process_time()
+            runtime.order.baton.rest_unless_in_loop()
+            yield
+
+    def finish(self) -> None:
+        """The script has ended, but for its daemon threads. Unless a signal has stopped it, nothing may be due."""
+        self._has_ended = True
+        if not self._runtime.last_steps.may_be_stopping():
+            sit_out(self.await_all())
+
+    def printed_otherwise(self, line: str) -> None:
+        """Park, unless the run has been settled to go on all the same."""
+        if not self.is_settled:
+            reason = (
+                "replay printed something else before this line than the run did. Restore the script and its inputs,"
+            )
+            self._runtime.ends.park(f"{reason} then resume; or start afresh under a new run id.", line, OUTPUT)
+
+    def forgive_strand(self) -> None:
+        """This thread or task is about to make again a step that was cut short, and may write something else."""
+        writer = self._runtime.strands.writer()
+        for key in [key for key in list(self._due) if key[2] == writer]:
+            self._strike(key)
+
+    def _differ(self, target: Target | None, key: Key) -> None:
+        files = self._runtime.files
+        if key[0] == STDOUT:
+            self.printed_otherwise(origin.line())
+        else:
+            handle = target.handle if target else files.handles.writers.get(key[0])
+            path = handle.path if handle else "a file"
+            files.recorder.refuse(f"go on though it now writes something else to {path} than the run did")
+        self._strike(key)
+
+    def _strike(self, key: Key) -> None:
+        with self._runtime.journal.lock:
+            if account := self._due.pop(key, None):
+                account.due, self._unsaved[key] = None, NOTHING
