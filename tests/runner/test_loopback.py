@@ -1,11 +1,32 @@
 """A gateway on another machine is given no request for the runner's own."""
 
+import asyncio
 import socket
+import threading
 
 import pytest
+from support.stand_in_runner import JOB
 
-from lookahead.core.messages import Need, Plan
+from lookahead.core.messages import Call, Guess, Leave, Need, Overdue, Plan, Request
+from lookahead.core.nodes import Assign
 from lookahead.runner import loopback
+from lookahead.runner.uplink import Uplink
+
+CALL = Call("ask", None, "script.py:1")
+ADDRESSES = {"here.test": "127.0.0.1", "there.test": "192.0.2.1"}
+
+
+@pytest.fixture(autouse=True)
+def dns(monkeypatch):
+    def getaddrinfo(host, port):
+        if host not in ADDRESSES:
+            raise socket.gaierror
+        return [(socket.AF_INET, socket.SOCK_STREAM, 0, "", (ADDRESSES[host], port))]
+
+    monkeypatch.setattr(socket, "getaddrinfo", getaddrinfo)
+    monkeypatch.setattr(loopback, "DNS_SECONDS", 60)
+    monkeypatch.setattr(loopback, "_resolved", {})
+    monkeypatch.setattr(loopback, "_asking", {})
 
 
 @pytest.fixture
@@ -20,15 +41,57 @@ def test_names_and_addresses_of_this_machine(hosts_file, host):
 
 
 @pytest.mark.parametrize("host", ["old", "other", "far", "2001:db8::1", "127.example.test", "\u00e4.test", ""])
-def test_those_of_other_machines(hosts_file, host):
-    assert not loopback.is_this_machine(host)
+async def test_those_of_other_machines(hosts_file, host):
+    if loopback.is_this_machine(host) is None:
+        loopback.resolve(host, (resolved := asyncio.Event()).set)
+        await resolved.wait()
+    assert loopback.is_this_machine(host) is False
 
 
-@pytest.mark.xfail(strict=True, reason="a runner does not ask DNS")
-def test_a_name_that_only_dns_resolves_to_loopback(hosts_file, monkeypatch):
-    found = socket.getaddrinfo("127.0.0.1", 80)
-    monkeypatch.setattr(socket, "getaddrinfo", lambda *_, **__: found)
-    assert loopback.is_this_machine("sandbox.example.test")
+def _uplink():
+    sent = asyncio.Queue()
+    assign = Assign("run", 1, JOB, {}, {}, (), (), local=False)
+    return Uplink(assign, lambda envelope: sent.put_nowait(envelope.message), lambda _: None), sent
+
+
+def _request(host):
+    return Request("POST", f"http://{host}/", (), b"")
+
+
+@pytest.mark.parametrize(("host", "is_own"), [("here.test", True), ("there.test", False), ("unknown.test", False)])
+async def test_a_call_waits_for_dns_to_say_who_sends_it(host, is_own):
+    uplink, sent = _uplink()
+    uplink.from_script(Need("effect.1.0", CALL, request := _request(host), effect=True))
+    uplink.from_script(overdue := Overdue("effect.1.0", 0))
+    need = await sent.get()
+    assert (need.request, need.own) == ((None, request) if is_own else (request, None))
+    assert await sent.get() == overdue
+
+
+async def test_so_does_a_guess():
+    uplink, sent = _uplink()
+    uplink.from_shadow(Plan(tuple(Guess(host, CALL, _request(host), 1.0) for host in ADDRESSES), {}, ()))
+    plans = [await sent.get() for _ in range(3)]
+    assert [guess.key for plan in plans for guess in plan.add] == ["there.test"]
+
+
+async def test_a_call_that_the_script_has_given_up_meanwhile_is_not_sent():
+    uplink, sent = _uplink()
+    uplink.from_script(Need("first", CALL, _request("there.test")))
+    uplink.from_script(Leave("first"))
+    uplink.from_script(Need("second", CALL, _request("there.test")))
+    assert await sent.get() == Leave("first")
+    assert (await sent.get()).key == "second"
+
+
+async def test_a_name_is_left_to_the_gateway_if_dns_does_not_answer(monkeypatch):
+    monkeypatch.setattr(loopback, "DNS_SECONDS", 0.01)
+    over = threading.Event()
+    monkeypatch.setattr(socket, "getaddrinfo", lambda *_: over.wait() and [])
+    uplink, sent = _uplink()
+    uplink.from_script(need := Need("key", CALL, _request("here.test")))
+    assert await sent.get() == need
+    over.set()
 
 
 @pytest.mark.parametrize("host", ["[::]", "{socket.gethostname()}"])

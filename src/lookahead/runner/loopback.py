@@ -1,38 +1,88 @@
 """Which hosts mean this very machine, so that a gateway on another would reach the wrong one.
 
-DNS is not asked. A runner may have no way to it, and its event loop cannot wait for an answer.
+A name that is not in the hosts file is put to DNS, off the event loop. A runner may have no way to DNS, so a name
+that it cannot resolve in time is left to the gateway.
 """
 
 from __future__ import annotations
 
+import asyncio
 import ipaddress
 import os
 import socket
+import threading
+import time
+from collections.abc import Callable
 from contextlib import suppress
 from functools import lru_cache
 from pathlib import Path
 
 HOSTS_FILE = Path("/etc/hosts")
+DNS_SECONDS = 1.0
+_REMEMBERED_SECONDS = 300.0
+_MOST_NAMES = 10_000
+
+_resolved: dict[str, tuple[bool, float]] = {}  # By name: whether it means this machine, and when DNS was asked.
+_asking: dict[str, asyncio.Future[bool]] = {}
 
 
-def is_this_machine(host: str) -> bool:
-    """`host` is as `urlsplit` gives it, in lower case."""
-    host = host.rstrip(".")
-    if host.startswith("localhost") or host.endswith(".localhost") or host == socket.gethostname().lower():
+def is_this_machine(host: str) -> bool | None:
+    """Return None if DNS has to be asked first, by `resolve`. `host` is as `urlsplit` gives it, in lower case."""
+    name = host.rstrip(".")
+    if name.startswith("localhost") or name.endswith(".localhost") or name == socket.gethostname().lower():
         return True
     with suppress(OSError):
-        if host in _aliases(HOSTS_FILE, os.stat(HOSTS_FILE).st_ctime_ns):
+        if name in _aliases(HOSTS_FILE, os.stat(HOSTS_FILE).st_ctime_ns):
             return True
-    return _is_own_address(host)
+    if not name or _address(name):
+        return _is_own_address(name)
+    if host not in _resolved:
+        return None
+    is_own, asked_at = _resolved[host]
+    if time.monotonic() > asked_at + _REMEMBERED_SECONDS:
+        resolve(host, lambda: None)  # The old answer serves meanwhile.
+    return is_own
 
 
-def _is_own_address(text: str) -> bool:
+def resolve(host: str, then: Callable[[], None]) -> None:
+    """Ask DNS about a name, and call `then` on the event loop once `is_this_machine` can answer for it."""
+    if host not in _asking:
+        loop = asyncio.get_running_loop()
+        answer = _asking[host] = loop.create_future()
+
+        def settle(is_own: bool, is_from_dns: bool = True) -> None:
+            if is_from_dns or host not in _resolved:
+                if len(_resolved) >= _MOST_NAMES:
+                    del _resolved[next(iter(_resolved))]
+                _resolved[host] = is_own, time.monotonic()
+            if not answer.done():
+                del _asking[host]
+                answer.set_result(is_own)
+
+        def ask() -> None:
+            is_own = False
+            with suppress(OSError, UnicodeError):
+                is_own = any(_is_own_address(str(found[4][0])) for found in socket.getaddrinfo(host, None))
+            with suppress(RuntimeError):  # The loop has closed.
+                loop.call_soon_threadsafe(settle, is_own)
+
+        # A pool's threads would all be taken by a DNS server that does not answer, and would hold up the node's exit.
+        threading.Thread(target=ask, daemon=True).start()
+        loop.call_later(DNS_SECONDS, settle, False, False)
+    _asking[host].add_done_callback(lambda _: then())
+
+
+def _address(text: str) -> ipaddress.IPv4Address | ipaddress.IPv6Address | None:
     try:
         address = ipaddress.ip_address(text if ":" in text else socket.inet_aton(text))  # That takes "127.1" too.
     except (OSError, ValueError):
-        return False
-    address = getattr(address, "ipv4_mapped", None) or address
-    return address.is_loopback or address.is_unspecified
+        return None
+    return getattr(address, "ipv4_mapped", None) or address
+
+
+def _is_own_address(text: str) -> bool:
+    address = _address(text)
+    return address is not None and (address.is_loopback or address.is_unspecified)
 
 
 @lru_cache(maxsize=1)
