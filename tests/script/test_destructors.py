@@ -42,6 +42,38 @@ def test_one_may_wait_for_its_child_though_the_script_has_failed(attempts, end, 
 @pytest.mark.parametrize("mode", "aw")
 def test_a_finished_run_leaves_its_file_as_it_was(attempts, mode):
     attempts.write(SAVER.replace("MODE", repr(mode)))
+    attempts.finish()
+    assert "the __del__ of a Saver ran as the script exited" in attempts.park()
+    assert attempts.settle("--not-done").code == 0
+    assert (attempts.cwd / "out").read_text() == "row"
+
+
+ACTS = """
+class Base:
+    SLOTS
+    def __del__(self, write=os.write, log=os.open("out", os.O_WRONLY | os.O_APPEND | os.O_CREAT)):
+        write(log, b"row")
+
+class Saver(Base):
+    SLOTS
+
+import colorsys
+colorsys.saver = Saver() if HELD_ELSEWHERE else None
+saver = None if HELD_ELSEWHERE else Saver()
+"""
+
+
+@pytest.mark.parametrize("end", ["", "sys.exit(3)", "signal.raise_signal(signal.SIGINT)"])
+@pytest.mark.parametrize(("slots", "is_held"), [("pass", False), ("pass", True), ("__slots__ = ()", False)])
+def test_what_one_did_at_exit_is_not_done_again_unasked(attempts, end, slots, is_held):
+    attempts.write(ACTS.replace("SLOTS", slots).replace("HELD_ELSEWHERE", str(is_held)) + end)
+    attempts.run()
+    assert "[destructor]" in attempts.park()
+    assert (attempts.cwd / "out").read_text() == "row"
+
+
+def test_one_that_has_run_before_the_end_parks_nothing(attempts):
+    attempts.write(SAVER.replace("MODE", "'a'") + "del saver")
     attempts.finish(), attempts.finish()
     assert (attempts.cwd / "out").read_text() == "row"
 
@@ -89,7 +121,8 @@ def test_one_that_ends_a_child_does_not_make_a_failure_final(attempts):
     attempts.write(f"{server}{IDLE}(server := Server()).child = child\nopen('config').close()\nprint('done')")
     assert attempts.run().code == 1
     (attempts.cwd / "config").touch()
-    attempts.park()
+    assert "[destructor]" in attempts.park()
+    assert attempts.settle("--not-done").code == 75  # At the file that was missing.
     assert attempts.settle("--not-done").stdout == "done\n"
 
 
@@ -109,9 +142,6 @@ def test_they_run_though_the_script_has_written_a_file_as_it_handled_such_an_err
     assert (attempts.cwd / "out").read_text() == "row"
 
 
-@pytest.mark.xfail(
-    raises=AssertionError, reason="the runtime keeps standard modules, and their caches, to the very end"
-)
 def test_one_runs_though_typing_has_the_scripts_class_in_its_cache(scripts):
     script = scripts.write("""
         import io, typing
@@ -121,6 +151,13 @@ def test_one_runs_though_typing_has_the_scripts_class_in_its_cache(scripts):
         saver: typing.Optional[Saver] = Saver()
     """)
     assert scripts.ahead(script).stdout == scripts.plain(script).stdout
+
+
+def test_a_file_that_is_left_open_is_written_though_typing_has_the_scripts_class_in_its_cache(attempts):
+    head = "import bz2, typing\nclass Row:\n    def text(self): return 'row'\n"
+    attempts.write(head + "row: typing.Optional[Row] = Row()\nout = bz2.open('out', 'wt')\nout.write(row.text())")
+    attempts.finish()
+    assert bz2.decompress((attempts.cwd / "out").read_bytes()) == b"row"
 
 
 def test_they_run_though_the_script_has_a_class_of_its_own_for_sqlite(attempts):

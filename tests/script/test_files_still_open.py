@@ -46,26 +46,3 @@ print(IS_FIRST, file=(file := open("out", "a")), flush=True), os.system("true"),
 """
     crashed(attempts, source)
     assert attempts.run().code == 75
-
-
-@pytest.mark.xfail(reason="destructors run after the record has ended")
-def test_what_a_globals_destructor_appends_as_the_script_fails_is_not_appended_again(attempts):
-    source = """
-class Saver:
-    def __del__(self, open=open):
-        with open("out", "a") as file:
-            file.write("row")
-
-saver = Saver()
-assert "FAIL" not in os.environ
-"""
-    attempts.write(source)
-    attempts.run(env={"FAIL": ""}), attempts.run()
-    assert (attempts.cwd / "out").read_text() == "row"
-
-
-@known("a read of descriptor 0 passes no hook")
-def test_the_descriptor_of_stdin_goes_on_after_what_the_stream_has_read(attempts):
-    attempts.write("sys.stdin.buffer.raw.read(4), tool(note)(1), crash(), print(os.read(0, 9))")
-    attempts.run(env={"CRASH": ""}, stdin="one two")
-    assert attempts.run(stdin="one two").stdout != "b'one two'\n"

@@ -135,7 +135,9 @@ def test_the_destructor_of_a_global_runs_whatever_the_script_has_used(attempts, 
 
 def test_what_a_destructor_sent_at_exit_is_not_sent_again(attempts):
     attempts.write(DESTRUCTOR)
-    attempts.finish(), attempts.finish()
+    attempts.finish()
+    assert "[destructor]" in attempts.park()
+    assert attempts.settle("--not-done").code == 0
     assert len(attempts.calls("notify")) == 2
 
 

@@ -1,4 +1,8 @@
-"""Destructors run as the interpreter exits, after the record has ended. They must not send or append twice."""
+"""Destructors run as the interpreter exits, after the record has ended. What they do must not be done twice unasked.
+
+If one that the user wrote is still to run, the record ends with a doubt. Those of libraries only close what the
+record knows of, or send what they have buffered, and `guard` leaves out a second such send.
+"""
 
 from __future__ import annotations
 
@@ -20,20 +24,53 @@ if TYPE_CHECKING:
     from lookahead.script.interfaces import Runtime
 
 _EXITED = "exited"
+_IS_TRACKED = 1 << 14  # Py_TPFLAGS_HAVE_GC. The collector cannot find the instances of other classes.
 _NOTICE = b"lookahead: the run has ended before, so what a destructor sends or appends at exit is left out.\n"
 
 
 def are_defined() -> bool:
-    """Whether any class has a `__del__` that the user wrote."""
-    pending, seen = [object], {identity(object)}
-    while pending:
-        destructor = type.__getattribute__(kind := pending.pop(), "__dict__").get("__del__")
-        if type(destructor) is FunctionType and is_users(destructor.__code__.co_filename):
-            return True
-        new = [one for one in type.__subclasses__(kind) if identity(one) not in seen]
-        pending += new
-        seen.update(map(identity, new))
-    return False
+    return bool(_classes())
+
+
+def _classes() -> list[type]:
+    """Return the classes that have a `__del__` which the user wrote, as their own or by inheritance."""
+    return _with_subclasses(list(filter(_has_users_destructor, _with_subclasses([object]))))
+
+
+def _with_subclasses(kinds: list[type]) -> list[type]:
+    seen = set(map(identity, kinds))
+    for kind in kinds:  # The list grows meanwhile.
+        subclasses: list[type] = type.__subclasses__(kind)
+        for subclass in subclasses:
+            if identity(subclass) not in seen:
+                seen.add(identity(subclass))
+                kinds.append(subclass)
+    return kinds
+
+
+def _has_users_destructor(kind: type) -> bool:
+    destructor = type.__getattribute__(kind, "__dict__").get("__del__")
+    return type(destructor) is FunctionType and is_users(destructor.__code__.co_filename)
+
+
+def doubt_those_left(runtime: Runtime) -> None:
+    """Call as the record ends. Adds a doubt if an object with such a destructor is still alive."""
+    if not (kinds := {identity(kind): kind for kind in _classes()}):
+        return
+    alive = [type(one) for one in gc.get_referrers(*kinds.values()) if identity(type(one)) in kinds]
+    alive += [kind for kind in kinds.values() if not kind.__flags__ & _IS_TRACKED]
+    if alive:
+        runtime.doubts.add(
+            "destructor",
+            f"the __del__ of a {alive[0].__name__} ran as the script exited, where nothing is recorded, and may run "
+            "again. To avoid this, clean up in a `with` block or an `atexit` handler.",
+        )
+
+
+def empty_caches() -> None:
+    """Python collects the script's globals only if nothing holds its classes, and the runtime keeps `typing` alive."""
+    for empty in getattr(sys.modules.get("typing"), "_cleanups", ()):
+        empty()
 
 
 def run(runtime: Runtime) -> None:
