@@ -12,7 +12,9 @@ DOUBTS = """
 
 
 def test_an_open_doubt_parks_the_resume_before_the_script_starts(attempts):
-    attempts.write(DOUBTS + """
+    attempts.write(
+        DOUBTS
+        + """
     print("started", flush=True)
     if is_first:
         doubts.add("lost-key", "the key was lost.")
@@ -20,7 +22,8 @@ def test_an_open_doubt_parks_the_resume_before_the_script_starts(attempts):
         doubts.add("lost-door", "so was the door.")
     crash()
     note("after")
-    """)
+    """
+    )
     attempts.crash()
     parked = attempts.run()
     assert (parked.code, parked.stdout, attempts.notes()) == (75, "", [])
@@ -34,36 +37,45 @@ def test_an_open_doubt_parks_the_resume_before_the_script_starts(attempts):
 
 
 def test_a_withdrawn_doubt_does_not_park(attempts):
-    attempts.write(DOUBTS + """
+    attempts.write(
+        DOUBTS
+        + """
     with doubts.during("brief", "it was brief."):
         pass
     crash()
     print("done")
-    """)
+    """
+    )
     attempts.crash()
     assert attempts.finish() == "done\n"
 
 
 def test_a_doubt_stays_until_all_who_added_it_have_withdrawn_it(attempts):
-    attempts.write(DOUBTS + """
+    attempts.write(
+        DOUBTS
+        + """
     with doubts.during("nested", "one is left."):
         with doubts.during("nested", "one is left."):
             pass
         crash()
-    """)
+    """
+    )
     attempts.crash()
     assert "one is left." in attempts.park()
 
 
 def test_a_fault_of_ours_parks_the_live_run_before_its_next_side_effect(attempts):
-    attempts.write(DOUBTS + """
+    attempts.write(
+        DOUBTS
+        + """
     from agent_tools import ask, notify
 
     if is_first:
         doubts.hold_effects("our-fault", "we were late.")
     ask("a read may go on")
     notify("ops", "once")
-    """)
+    """
+    )
     parked = attempts.run(env={"CRASH": "never"})
     assert parked.code == 75
     assert "we were late." in parked.stderr

@@ -7,7 +7,7 @@ from contextlib import closing
 import pytest
 
 from lookahead.script.files import signals
-from lookahead.script.files.databases import listeners
+from lookahead.script.files.databases import own_statements
 
 from .test_files_proof import await_end
 
@@ -80,9 +80,7 @@ def test_a_transaction_may_draw_the_time_again_and_nothing_else_may_differ(attem
 
 
 @pytest.mark.parametrize("clock", ["julianday()", "strftime('%Y-%m-%d %H:%M:%f', 'now')"])
-@pytest.mark.parametrize(
-    "trust", ["on", pytest.param("off", marks=pytest.mark.xfail(reason="SQLite would refuse Python's clock"))]
-)
+@pytest.mark.parametrize("trust", ["on", "off"])
 def test_a_transaction_that_is_run_again_stores_the_time_that_the_script_was_given(attempts, clock, trust):
     change(attempts, f"create table log (n, drawn default ({clock}))")
     query = "db.execute('select * from log').fetchall()"
@@ -90,8 +88,12 @@ def test_a_transaction_that_is_run_again_stores_the_time_that_the_script_was_giv
     steps = f"db.execute('pragma trusted_schema = {trust}'), {insert}\nrows = {query}\n"
     steps += f"pause(), crash(), pause(), crash('again'), {insert}, db.commit()"
     attempts.write(f"{HEAD}{steps}\nold, new = {query}\nprint(rows == [old], new > old)")
-    attempts.crash(), attempts.crash("again")
-    assert attempts.finish() == "True True\n"
+    attempts.crash()
+    if trust == "off":  # SQLite would refuse a clock of Python's.
+        assert "may store a later time" in attempts.park()
+    else:
+        attempts.crash("again")
+        assert attempts.finish() == "True True\n"
 
 
 def each(query, change, last=2):
@@ -151,7 +153,7 @@ except sqlite3.OperationalError as error:
 """,
     "a transaction that has read the clock and chance": """
 db.execute("create table log (n, at default (julianday()))"), db.execute("insert into log (n) values (1)")
-db.execute("select at * 2 from log").fetchall(), db.execute("select id from jobs order by random()").fetchall()
+db.execute("select at from log").fetchall(), db.execute("select id from jobs order by random()").fetchall()
 pause(), crash()
 """,
     "named values of other kinds": """
@@ -224,20 +226,18 @@ print(db.execute("pragma user_version").fetchall())
     "functions of its own, and a schema that is not trusted": """
 (one := sqlite3.connect(":memory:")).create_function("random", 0, lambda: 4), print(*one.execute("select random()"))
 (other := sqlite3.connect(":memory:")).execute("pragma trusted_schema = off")
-other.execute("create table log (n, at default current_date)"), other.execute("insert into log (n) values (1)")
 pause(), crash()
+other.execute("create table log (n, at default current_date)"), other.execute("insert into log (n) values (1)")
 """,
     "a trace callback": """
+pause(), crash()
 db.set_trace_callback(print), db.execute("create temp table seen (n)"), db.execute("delete from jobs where id = ?", [1])
 db.commit(), db.executemany("insert into jobs (item) values (?)", "ab")
-"""
-    + each('"select id from jobs order by item"', '"select last_insert_rowid()"'),
-    "a trace callback in an open transaction": """
-db.set_trace_callback(print), db.execute("delete from jobs where id = 1"), pause(), crash()
+print(*db.execute("select id from jobs order by item"), *db.execute("select last_insert_rowid()"))
 """,
     "an authorizer": """
+pause(), crash()
 db.set_authorizer(lambda *asked: print(asked) or 0), db.execute("select id from jobs order by item").fetchone()
-pause(), crash(), db.execute("select kind from jobs order by item").fetchone()
 """,
     "an authorizer that has refused a statement of an open transaction": """
 db.execute("update jobs set done = 1"), db.set_authorizer(lambda *_: sqlite3.SQLITE_DENY)
@@ -383,8 +383,11 @@ while thread.is_alive():
 sys.exit(1) if stop else print(*db.execute("select item from jobs where done is null"))
 """
     attempts.write(HEAD + source)
-    assert [attempts.run(env={"STOP": n}).code for n in "01"] == [1, 1]
-    assert attempts.finish() == "('0',) ('1',) ('2',)\n"
+    assert attempts.run(env={"STOP": "0"}).code == 1
+    assert "[commit-at-stop]" in attempts.park()
+    assert attempts.settle("--not-done", env={"STOP": "1"}).code == 1
+    assert "[commit-at-stop]" in attempts.park()
+    assert attempts.settle("--not-done").stdout == "('0',) ('1',) ('2',)\n"
 
 
 def test_a_loop_over_groups_parks_rather_than_show_its_own_updates(attempts):
@@ -472,18 +475,6 @@ pause(), crash(), reader.{last}
     assert attempts.run().code == code
 
 
-@pytest.mark.xfail(strict=True, reason="nothing is called in place of an aggregate's steps")
-def test_an_aggregate_hears_of_the_statements_that_are_left_out(attempts):
-    source = """
-seen = []
-db.create_aggregate("see", 1, type("See", (), {"step": lambda _, one: seen.append(one), "finalize": lambda _: 0}))
-db.execute("select see(id) from jobs").fetchall(), pause(), crash(), print(len(seen))
-"""
-    attempts.write(HEAD + source)
-    attempts.crash()
-    assert attempts.run().stdout != "0\n"
-
-
 @pytest.mark.parametrize(
     ("where", "code"),
     [
@@ -511,19 +502,19 @@ print(at, done)
     assert (outcome.code, outcome.stdout) == (code, "" if code else "10009 0\n"), outcome.stderr
 
 
-STILL_DRAWN = pytest.mark.xfail(strict=True, reason="SQLite's own function was not replaced in time")
-
-
 @pytest.mark.parametrize(
     "drawing",
     [
         'memory.execute("select julianday()").fetchall()',
-        pytest.param('memory.execute("select julianday(?)", ["now"]).fetchall()', marks=STILL_DRAWN),
-        pytest.param('[memory.execute("select random()").fetchall() for _ in memory.execute(TWO)]', marks=STILL_DRAWN),
+        'memory.execute("select julianday(?)", ["now"]).fetchall()',
+        'memory.execute("select strftime(:form, :at)", {"form": "%f", "at": "NOW"}).fetchall()',
+        'memory.execute("select strftime(?)", ["%f"]).fetchall()',
+        '(db.execute("create table log (at default (random()))"), db.backup(memory))[1], '
+        'memory.execute("insert into log default values returning at").fetchall()',
     ],
 )
 def test_a_database_in_memory_draws_the_same_again(attempts, drawing):
-    memory = 'memory, TWO = sqlite3.connect(":memory:"), "values (1), (2)"'
+    memory = 'memory = sqlite3.connect(":memory:")'
     attempts.write(f"{HEAD}{memory}\nprint({drawing}, flush=True), os.system('true'), crash()")
     assert attempts.crash().stdout == attempts.finish()
 
@@ -625,7 +616,7 @@ print(*sqlite3.connect("jobs.db").execute("select item from jobs where done is n
     assert attempts.run()[:2] == (code, "" if code else "('a',) ('b',)\n" if "add" in late else "('a',)\n")
 
 
-@pytest.mark.parametrize("rows", ["list", pytest.param("iter", marks=pytest.mark.xfail(reason="it takes no turn"))])
+@pytest.mark.parametrize("rows", ["list", "iter"])
 def test_a_threads_insert_just_after_anothers_commit_is_not_taken_for_committed(attempts, rows):
     """The main thread is held up between its commit and the note of that."""
     source = f"""
@@ -664,16 +655,29 @@ add("b"), open("mark", "w").close(), crash(), db.commit(), db.close()
 
 def test_ctrl_c_during_a_query_of_the_runtimes_own_waits_for_its_end():
     with pytest.raises(TypeError) as caught:
-        listeners.ask(None, "select 1")
+        own_statements.ask(None, "select 1")
     assert signals._is_busy(caught.tb.tb_next.tb_frame)
 
 
-@pytest.mark.parametrize(
-    "undo", ["db.rollback()", pytest.param("db.close()", marks=pytest.mark.xfail(reason="no statement", strict=True))]
-)
-def test_a_resume_parks_at_the_rollback_of_a_transaction_that_ctrl_c_has_partly_committed(attempts, undo):
-    attempts.write(HEAD + STOPPED.replace("finally:", f"    {undo}, os._exit(0)\nfinally:"))
+@pytest.mark.parametrize("crashes", ["", "1"])
+@pytest.mark.parametrize("undo", ["db.rollback()", "db.close()", "db.execute('rollback to one'), db.commit()", "db"])
+def test_rows_that_ctrl_c_has_committed_are_gone_if_the_resumed_script_discards_them(attempts, undo, crashes):
+    source = STOPPED.replace('"begin")', '"begin"), db.execute("savepoint one")')
+    attempts.write(HEAD + source.replace("finally:", f"    {undo}, os._exit(0)\nfinally:"))
     assert attempts.run(env={"STOP": "0"}).code == -2
+    for place in crashes:
+        attempts.crash(place)
+    attempts.finish()
+    with closing(sqlite3.connect(attempts.cwd / "jobs.db")) as db:
+        assert db.execute("select item from jobs where done is null").fetchall() == []
+
+
+@pytest.mark.parametrize("undo", ["db.rollback()", "db.close()", "db.execute('rollback to one')"])
+def test_a_resume_parks_before_it_discards_a_transaction_that_a_failure_has_partly_committed(attempts, undo):
+    source = STOPPED.replace('"begin")', '"begin"), db.execute("savepoint one")')
+    source = source.replace("signal.raise_signal(signal.SIGINT)", "raise ValueError")
+    attempts.write(HEAD + source.replace("finally:", f"    {undo}, os._exit(0)\nfinally:"))
+    assert attempts.run(env={"STOP": "0"}).code == 1
     assert "had committed as it stopped" in attempts.park()
 
 

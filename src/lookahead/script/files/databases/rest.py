@@ -8,7 +8,7 @@ from collections import Counter
 from contextlib import suppress
 from functools import lru_cache
 
-from lookahead.script.files.databases.listeners import ask
+from lookahead.script.files.databases.own_statements import ask
 
 TYPE_CHECKING = False
 if TYPE_CHECKING:
@@ -132,6 +132,14 @@ def may_have_left(connection: Any, sql: str, changed: set[str]) -> bool:
     if "trigger" in kinds.values() or "view" in map(kinds.get, tables):
         return bool(changed)
     return bool(tables & changed and (words & _FILTERS or changed & {"delete", "replace"}))
+
+
+def touches(connection: Any, sql: str, changed: set[str]) -> bool:
+    """Whether statements with the words `changed` can have written to a table that the query reads."""
+    kinds = {str(name).lower(): kind for name, kind in ask(connection, _SCHEMA)}
+    tables = kinds.keys() & re.findall(r"\w+", sql.lower())
+    is_indirect = "trigger" in kinds.values() or "view" in map(kinds.get, tables)
+    return bool(changed if is_indirect else tables & changed)
 
 
 def may_show(connection: Any, sql: str, changed: set[str]) -> bool:
