@@ -459,7 +459,6 @@ def test_settling_a_connection_does_not_repeat_the_tools_that_sent_on_it(attempt
         assert attempts.settle("--not-done", env=env).code in (0, 75) and heard == ["one"]
 
 
-@pytest.mark.xfail(strict=True, reason="an upload's generator is drawn before the call begins")
 def test_a_grpc_upload_stops_drawing_once_its_call_has_ended(attempts):
     source = """
     import grpc
@@ -475,6 +474,59 @@ def test_a_grpc_upload_stops_drawing_once_its_call_has_ended(attempts):
     attempts.write(HEAD + textwrap.dedent(source))
     with grpc_server() as (port, _):
         assert attempts.finish(env={"PORT": str(port)}) == "True\n"
+
+
+UPLOAD = """
+    import grpc, random
+    join = grpc.insecure_channel(f"127.0.0.1:{PORT}").stream_unary("/test/join")
+    def chunks():
+        for n in range(3):
+            print(random.random() < 2), stop(n)
+            yield os.environ.get("CHUNK", str(n)).encode()
+    print(join(chunks())), stop("sent")
+    """
+
+
+def test_replay_draws_a_grpc_uploads_requests_again(attempts):
+    with grpc_server() as (port, heard):
+        resume(attempts, port, UPLOAD, ["sent"], emptied(heard))
+
+
+def test_it_parks_if_they_differ(attempts):
+    attempts.write(HEAD + textwrap.dedent(UPLOAD))
+    with grpc_server() as (port, heard):
+        assert attempts.run(env={"PORT": str(port), "CRASH": "sent"}).code == -9
+        assert "other requests" in attempts.run(env={"PORT": str(port), "CHUNK": "x"}).stderr and heard == ["012"]
+
+
+@pytest.mark.parametrize(("flag", "sent"), [("--not-done", 1), ("--done", 0)])
+def test_an_upload_that_was_cut_short_is_settled(attempts, flag, sent):
+    attempts.write(HEAD + textwrap.dedent(UPLOAD))
+    with grpc_server() as (port, heard):
+        env = {"PORT": str(port)}
+        assert [attempts.run(env=env | more).code for more in ({"CRASH": "1"}, {})] == [-9, 75]
+        assert attempts.settle(flag, env=env | {"CRASH": "sent"}).code == 130
+        assert attempts.finish(env=env).count("True") == 3 and heard.count("012") == sent
+
+
+def test_an_uploads_generator_may_wait_for_the_server(attempts, tmp_path):
+    source = f"""
+    import grpc
+    def chunks():
+        yield b"first"
+        while not os.path.exists({str(tmp_path / "heard")!r}):
+            time.sleep(0.01)
+    print(grpc.insecure_channel(f"127.0.0.1:{{PORT}}").stream_unary("/test/take")(chunks()))
+    """
+    take = lambda requests, _: b"".join((tmp_path / "heard").touch() or one for one in requests)  # noqa: E731
+    handlers = {"take": grpc.stream_unary_rpc_method_handler(take)}
+    server = grpc.server(ThreadPoolExecutor(1), [grpc.method_handlers_generic_handler("test", handlers)])
+    port = server.add_insecure_port("127.0.0.1:0")
+    server.start(), attempts.write(HEAD + textwrap.dedent(source))
+    try:
+        assert attempts.finish(env={"PORT": str(port)}) == "b'first'\n"
+    finally:
+        server.stop(0).wait()
 
 
 def test_a_grpc_plugin_fetches_a_new_token_after_a_crash(attempts, cache):

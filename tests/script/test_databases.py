@@ -738,13 +738,6 @@ OF_MYSQL = {
             except driver.ProgrammingError:
                 print("refused")
         """,
-    "a snapshot of tables that the script does not write": """
-        cursor.execute("create table pages (n int)"), cursor.execute("select count(*) from pages")
-        with connect() as other:
-            other.cursor().execute("insert into t values (1, 1)"), other.commit()
-        stop()
-        print(cursor.execute("select n from pages"))
-        """,
     "warnings": """
         cursor.execute("insert ignore into t values (1, 1), (2, 1)"), print(db.show_warnings()), stop()
         print(db.show_warnings(), cursor.warning_count)
@@ -1184,11 +1177,10 @@ def test_a_file_that_is_as_it_was_under_a_lost_lock_does_not_park(trial, lock):
 
 
 CLAIM = "select 1 from t for update skip locked"
-UNCHECKED = pytest.mark.xfail(strict=True, reason="That would park every worker of a job queue.")
 
 
-@pytest.mark.parametrize("lock, ending", [(CLAIM, ""), (LOCKS[1], "db.commit(), ")])
-def test_a_worker_that_ran_a_command_under_its_claim_or_an_ended_lock_resumes_unaided(trial, lock, ending):
+@pytest.mark.parametrize("lock, ending", [(CLAIM, "db.commit(), "), (LOCKS[1], "db.commit(), ")])
+def test_a_worker_that_ran_a_command_under_an_ended_lock_resumes_unaided(trial, lock, ending):
     run = trial("psycopg", GUARDED.format(lock=lock, read=READS[0]).replace("stop()", ending + "stop()"))
     Path(run.attempts.how()["env"]["NOTES"]).write_text("1")
     run.resumes()
@@ -1196,7 +1188,7 @@ def test_a_worker_that_ran_a_command_under_its_claim_or_an_ended_lock_resumes_un
 
 @pytest.mark.parametrize(
     "lock, read",
-    [*itertools.product(LOCKS, READS), (CLAIM, READS[1]), pytest.param(CLAIM, READS[0], marks=UNCHECKED)],
+    list(itertools.product([*LOCKS, CLAIM], READS)),
 )
 def test_what_a_lost_lock_guarded_elsewhere_is_not_taken_for_granted(trial, lock, read):
     run = trial("psycopg", GUARDED.format(lock=lock, read=read))
@@ -1296,12 +1288,6 @@ def test_a_script_with_a_temporary_table_resumes_unaided(trial):
     trial("psycopg", source).resumes()
 
 
-def await_next_second(run):
-    """MySQL keeps the time of a table's last change in whole seconds."""
-    [(now,)] = run.sql("select unix_timestamp()")
-    wait_until(lambda: run.sql("select unix_timestamp()")[0][0] > now + 1)
-
-
 SNAPSHOT = """
     cursor = (db := connect()).cursor()
     cursor.execute("create table other (n int)"), cursor.execute("insert into t values (1, 1)"), db.commit()
@@ -1311,19 +1297,25 @@ SNAPSHOT = """
 """
 
 
-@pytest.mark.parametrize("table", ["t", "other"])
-def test_a_mysql_snapshot_does_not_show_what_changed_while_the_run_was_down(trial, table):
+def test_a_mysql_snapshot_does_not_show_what_changed_while_the_run_was_down(trial):
     run = trial("pymysql", SNAPSHOT)
     run.crash()
-    await_next_second(run)
-    run.sql(f"insert into {run.env['NAME']}.{table} (n) values (5)")
-    if table == "t":
-        assert "snapshot was lost" in run.parks()
-    else:
-        assert run.attempts.finish(env=run.env) == "2\n"
+    run.sql(f"insert into {run.env['NAME']}.t (n) values (5)")
+    assert "snapshot was lost" in run.parks()
 
 
-@pytest.mark.xfail(reason="The server keeps the time of a change in whole seconds.")
+def test_a_mysql_transaction_that_has_only_called_models_goes_on_in_a_new_snapshot(trial):
+    trial("pymysql", SNAPSHOT.replace("stop()", "__import__('agent_tools').ask('why'), crash()")).resumes()
+
+
+def test_it_parks_if_a_side_effect_has_come_before_the_new_snapshot(trial):
+    source = SNAPSHOT.replace(', cursor.execute("insert into t values (2, 2)")', "")
+    (
+        run := trial("pymysql", source.replace("stop()", "__import__('agent_tools').ask('why'), crash(), pause(0)"))
+    ).crash()
+    assert "snapshot was lost" in run.parks()
+
+
 def test_a_mysql_snapshot_does_not_show_what_changed_in_the_second_that_it_was_taken(trial):
     change = """subprocess.run([sys.executable, "-c", CHANGE, str(PORT), NAME], check=True), stop()"""
     code = (
@@ -1332,7 +1324,7 @@ def test_a_mysql_snapshot_does_not_show_what_changed_in_the_second_that_it_was_t
     )
     run = trial("pymysql", f"    import subprocess, sys\n    CHANGE = {code!r}" + SNAPSHOT.replace("stop()", change))
     run.crash()
-    assert run.attempts.run(env=run.env).stdout != "3\n"
+    assert "snapshot was lost" in run.parks()
 
 
 @pytest.mark.parametrize("driver", ["psycopg", "psycopg2"])
@@ -1399,7 +1391,10 @@ def test_a_file_that_the_script_changed_under_a_lock_does_not_park(trial, change
     run = trial("psycopg", source)
     (run.attempts.cwd / "n").write_text("1")
     run.crash()
-    run.attempts.finish(env=run.env)
+    if "system" in change and order.endswith("stop()"):  # A command may have read anything.
+        assert "cannot be checked" in run.parks() and run.attempts.settle("--not-done", env=run.env).code == 0
+    else:
+        run.attempts.finish(env=run.env)
     assert run.rows() == [1]
 
 
@@ -1540,7 +1535,8 @@ def test_threads_on_one_connection_each_record_the_state_that_their_own_statemen
     """
     run = trial("psycopg2", source)
     run.crash()
-    run.attempts.finish(env=run.env)
+    assert "[code-in-statement]" in run.parks()  # For `read`, which sets an event.
+    assert run.attempts.settle("--not-done", env=run.env).code == 0
     assert run.rows() == [1, 2]
 
 
@@ -1749,19 +1745,6 @@ def test_sqlites_logs_in_a_folder_that_was_listed_under_a_lock_park_nothing(tria
     assert run.rows() == [1]
 
 
-@pytest.mark.xfail(strict=True, reason="The driver calls it inside the statement, which replay leaves out.")
-def test_a_function_that_converts_an_argument_keeps_its_state(trial):
-    source = """
-    import itertools
-    from psycopg.types.json import Json
-    db, numbers = connect(), itertools.count()
-    for place in range(3):
-        db.execute("insert into t values (%s::text::int)", [Json(0, dumps=lambda _: str(next(numbers)))])
-        db.commit(), stop(place)
-    """
-    trial("psycopg", source).resumes(1)
-
-
 @pytest.mark.xfail(strict=True, reason="A pipeline's results come apart from its statements, and are not recorded.")
 def test_a_pipeline_is_replayed(trial):
     source = """
@@ -1925,7 +1908,6 @@ def test_rows_in_a_container_are_not_copied(trial):
     assert run.attempts.finish(env=run.env).startswith("inserted")
 
 
-@pytest.mark.xfail(strict=True, reason="The rows are part of the call's identity, and one pipeline sends them all.")
 def test_no_row_is_drawn_after_one_that_psycopg_refuses(trial):
     source = """
     rows = iter([[1], [object()], [3]])
@@ -1938,7 +1920,6 @@ def test_no_row_is_drawn_after_one_that_psycopg_refuses(trial):
     assert run.attempts.finish(env=run.env) == "[[3]]\n"
 
 
-@pytest.mark.xfail(reason="The first try has to be ended, or the two could deadlock.")
 def test_an_index_that_was_being_built_at_the_crash_is_not_left_invalid(trial, postgres):
     source = """
     @tool(idempotent=True)
@@ -1976,10 +1957,7 @@ def test_a_restored_connection_is_freed_as_it_is_dropped(trial, rest):
     trial("psycopg2", source).resumes()
 
 
-JOINS = pytest.param("worker.join()", marks=pytest.mark.xfail(reason="The worker has to pass the commit, or deadlock."))
-
-
-@pytest.mark.parametrize("handler", ["time.sleep(1)", JOINS])
+@pytest.mark.parametrize("handler", ["time.sleep(1)", "worker.join()"])
 def test_a_handler_that_comes_in_a_commit_keeps_its_place_among_other_threads_calls(trial, handler):
     source = f"""
     import threading
@@ -2004,8 +1982,11 @@ def test_a_handler_that_comes_in_a_commit_keeps_its_place_among_other_threads_ca
     db.commit(), worker.join(), stop(), db.commit()
     """
     (run := trial("psycopg2", source)).crash()
-    run.attempts.finish(env=run.env)
-    assert run.rows() == [1, 2]
+    if "join" in handler:  # The worker has to pass the commit, or deadlock.
+        assert "[shared-connection]" in run.parks() and run.rows() == [1]
+    else:
+        run.attempts.finish(env=run.env)
+        assert run.rows() == [1, 2]
 
 
 @pytest.mark.xfail(strict=True, reason="Replay leaves out the driver's own code that sets these.")

@@ -1,6 +1,8 @@
 """A thread that a signal has cut short makes up for its work on a resume, and then sums up all of it or parks."""
 
 import os
+import sqlite3
+from contextlib import closing
 
 import pytest
 
@@ -56,6 +58,9 @@ def test_what_it_did_last_is_not_taken_for_done(attempts, name):
     attempts.write(SOURCE.format(each=each, last=last))
     assert attempts.run(env={"STOP": ""}).code == 1
     outcome = attempts.run()
+    if "earlier statements" in name:
+        assert "[commit-at-stop]" in outcome.stderr
+        outcome = attempts.settle("--not-done")
     assert outcome.code == code, outcome.stderr
     assert "when it stopped" in outcome.stderr if code else (attempts.cwd / "out").read_text() == "0123"
 
@@ -105,12 +110,14 @@ def test_a_writer_that_had_nothing_left_at_the_clean_ups_sentinel_goes_on_unaide
     assert ((attempts.cwd / "out").read_text(), attempts.notes()) == ("01234", list("01234"))
 
 
-def test_a_statement_that_another_thread_has_committed_is_not_made_again_unasked(attempts):
+def test_a_statement_that_another_thread_has_committed_is_taken_back(attempts):
     source = SOURCE.format(each="pass", last='shared.execute("insert into sums values (?)", n)')
     opens = 'shared = sqlite3.connect("sums.db", check_same_thread=False)\nshared.execute("create table sums (n)")\n'
     attempts.write(source.replace("(thread :=", opens + "(thread :=").replace("sys.exit", "shared.commit(), sys.exit"))
     assert attempts.run(env={"STOP": ""}).code == 1
-    assert "when it stopped" in attempts.park()
+    attempts.finish()
+    with closing(sqlite3.connect(attempts.cwd / "sums.db")) as db:
+        assert db.execute("select n from sums").fetchall() == [("3",)]
 
 
 @pytest.mark.parametrize(("lines", "code"), [('"0123"[: int(n) + bool(not stop)]', 0), ("n + str(len(stop))", 75)])
@@ -147,10 +154,11 @@ print(*(n for (n,) in sqlite3.connect("rows.db").execute("select n from parts"))
 """
 
 
-def test_a_writer_that_only_committed_at_the_clean_ups_sentinel_goes_on_unaided(attempts):
+def test_a_writer_that_only_committed_at_the_clean_ups_sentinel_goes_on_once_settled(attempts):
     attempts.write(DATABASE_WRITER)
     assert attempts.run(env={"STOP": "1"}).code == -2
-    assert attempts.finish() == "0 1 2 3 4\n"
+    assert "[commit-at-stop]" in attempts.park()
+    assert attempts.settle("--not-done").stdout == "0 1 2 3 4\n"
 
 
 def test_a_thread_does_not_go_on_without_a_file_that_it_put_back_as_it_stopped(attempts):

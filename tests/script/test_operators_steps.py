@@ -276,12 +276,7 @@ def test_a_resume_loses_no_output_unsaid_to_a_full_disk(attempts, room_returns):
     assert room_returns or "could not be kept" in outcome.stderr
 
 
-UNNOTED = pytest.mark.xfail(strict=True, raises=AssertionError, reason="0.2.0 left no word of it, and no later step")
-
-
-@pytest.mark.parametrize(
-    "steps", ['logging.error("before"), tool(note)("step")', pytest.param('logging.error("before")', marks=UNNOTED)]
-)
+@pytest.mark.parametrize("steps", ['logging.error("before"), tool(note)("step")', 'logging.error("before")'])
 def test_a_record_of_the_last_release_has_its_log_requests_left_out(attempts, server, steps):
     attempts.write(f"""
         import logging.handlers
@@ -293,7 +288,10 @@ def test_a_record_of_the_last_release_has_its_log_requests_left_out(attempts, se
         fcntl.flock(lock, fcntl.LOCK_EX)  # The sidecar has ended.
     start, *entries = (entry for entry in spool.read(str(path)) if b"log request" not in entry)
     path.write_bytes(b"".join(map(vault.frame, [trail.encode(trail.decode(start)._replace(version=2)), *entries])))
-    attempts.finish()
+    if "step" in steps:
+        attempts.finish()
+    else:  # That release left no word of it, and no later step.
+        assert "may have sent this log record" in attempts.park() and attempts.settle("--done").code == 0
     assert [b"msg=before" in body for body in server.bodies] == [True, False]
 
 

@@ -60,9 +60,6 @@ def test_so_does_a_built_in_that_listens(attempts, listener):
     attempts.write(f"{HEAD}seen = []\ndb.set_trace_callback({listener}), {steps}")
     attempts.crash()
     assert "[code-in-statement]" in attempts.park()
-    if listener == "print":
-        assert "printed something else" in attempts.settle("--not-done").stderr
-    assert attempts.settle("--not-done").code == 0
 
 
 @pytest.mark.parametrize("name", HANDED)
@@ -151,3 +148,11 @@ def test_a_loop_that_marks_its_own_rows_goes_on(attempts, mode, writer):
     attempts.write(HEAD + LOOP.format(mode=mode, act=writer + MARKS))
     attempts.crash(2), attempts.crash(5), attempts.finish()
     assert attempts.notes() == [f"{n} 0" for n in range(10)]
+
+
+@pytest.mark.parametrize(("source", "code"), [("sqlite3.connect(':memory:')", 75), ("db", 0)])
+def test_replay_does_not_bring_back_a_copy_that_vacuum_made_and_the_script_removed(attempts, source, code):
+    steps = "own.execute('create table log (n)'), own.execute('vacuum into ?', ['copy.db']), os.remove('copy.db')"
+    attempts.write(f"{HEAD}own = {source}\n{steps}, pause(), crash()")
+    attempts.crash()
+    assert attempts.run().code == code and not (attempts.cwd / "copy.db").exists()

@@ -25,11 +25,14 @@ _BUDGET = 6_000  # A look takes up to about 1 ms.
 _ONLY_COMPUTE = frozenset(
     """abc array ast base64 binascii bisect builtins bz2 calendar cmath codecs collections copy dataclasses datetime
     decimal difflib enum fnmatch fractions functools gzip hashlib heapq hmac html io ipaddress itertools json locale
-    lzma marshal math numbers operator pickle re sqlite3 statistics string struct textwrap time types typing
+    lzma marshal math numbers operator pathlib pickle re sqlite3 statistics string struct textwrap time types typing
     unicodedata uuid zlib zoneinfo""".split()
 )
 _HAVE_CONSTANT_OBJECTS = frozenset({"abc", "collections", "json", "operator", "struct"})
-_ACTING_NAMES = frozenset({"connect", "input", "open", "print", "random", "stderr", "stdout"})
+_ACTING_NAMES = frozenset(
+    """chmod connect hardlink_to input mkdir open print random rename rmdir stderr stdout symlink_to touch unlink
+    write_bytes write_text""".split()
+)
 
 
 def is_scripts(code: Any) -> bool:

@@ -11,7 +11,7 @@ from typing import Any
 
 from lookahead.script.boundary.drivers.port import Hook, Port
 
-_SENT = "log request"
+_SENT, _SENT_KEY = "log request", "log.request"
 
 
 def adapt(port: Port, handlers: Any) -> None:
@@ -24,6 +24,19 @@ def adapt(port: Port, handlers: Any) -> None:
     sent = Counter(word[0] for word in port.words_left(_SENT))
     moments = {word[1]: word[0] for word in port.words_left(_SENT)}
 
+    def was_sent_unnoted(handler: Any) -> bool:
+        """Release 0.2.0 left no word of these requests. Past the record's last call, only an operator can tell."""
+        if port.is_replaying or not port.is_resuming:
+            return port.is_replaying
+        if not (port.is_waived(_SENT_KEY) or port.is_allowed(_SENT_KEY)):
+            port.park(
+                f"this run began under an earlier release, which may have sent this log record to {handler.host} just "
+                "before the crash. Settle it as done to leave out such records until the next call, or as not done to "
+                "send them.",
+                _SENT_KEY,
+            )
+        return port.is_waived(_SENT_KEY)
+
     @port.around(handlers.HTTPHandler, "emit")
     def _(real: Hook, handler: Any, record: Any) -> None:
         place = f"{handler.host}{handler.url} {record.name} {record.levelno} {record.funcName}"
@@ -34,6 +47,6 @@ def adapt(port: Port, handlers: Any) -> None:
             sent[moments[moment]] -= 1
         elif port.is_trial or (sent[source] > 0 and (port.is_resuming or port.is_replaying)):
             sent[source] -= 1
-        elif not (port.is_old and port.is_replaying):  # Earlier releases sent these, and left no word.
+        elif not (port.is_old and was_sent_unnoted(handler)):
             port.leave_word(_SENT, (source, moment), at_once=True)
             real(handler, record)

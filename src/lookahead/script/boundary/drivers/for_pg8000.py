@@ -64,6 +64,7 @@ class _Session(sql.Database):
 
 def adapt(port: Port, core: Any) -> None:
     kind, session_of = core.CoreConnection, partial(_Session.of, port)
+    port.follow_converters(kind, of_arguments="register_out_adapter", of_results="register_in_adapter")
 
     @port.around(kind, "__init__")
     def _(real: Hook, connection: Any, *args: Any, **kwargs: Any) -> None:

@@ -45,7 +45,10 @@ class _Results(pickle.Pickler):
 
 
 class _Arguments(_Results):
+    meet: Callable[[Any], object] = bool  # It is told of each object that is not plain data.
+
     def reducer_override(self, thing: Any) -> Any:
+        self.meet(thing)
         if isinstance(thing, type | FunctionType):
             return NotImplemented if _has_name(thing) else (str, (thing.__qualname__,))
         if hasattr(thing, "getquoted") and hasattr(thing, "adapted"):  # psycopg2's adapters.
@@ -108,17 +111,17 @@ def as_loaded(value: Any) -> Any:
     return set(list(value)) if type(value) is set else value
 
 
-def digest(value: Any, is_by_name: Callable[[], bool] = bool) -> bytes:
+def digest(value: Any, is_by_name: Callable[[], bool] = bool, meet: Callable[[Any], object] = bool) -> bytes:
     """Equal for equal content, whichever of its parts are one object. `is_by_name` is asked if that holds a secret."""
-    data = _pickled(value, _Arguments)
+    data = _pickled(value, _Arguments, meet)
     if private.is_in(data) and is_by_name():
         data = _pickled(value, _ByName)
     return blake2b(data, digest_size=16).digest()
 
 
-def _pickled(value: Any, kind: type[_Arguments]) -> bytes:
+def _pickled(value: Any, kind: type[_Arguments], meet: Callable[[Any], object] = bool) -> bytes:
     pickler = kind(file := io.BytesIO(), _PROTOCOL)
-    pickler.fast = True
+    pickler.fast, pickler.meet = True, meet
     try:
         pickler.dump(value)
     except Exception:  # It holds a cycle, or an object that refuses.
