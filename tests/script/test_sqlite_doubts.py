@@ -156,3 +156,20 @@ def test_replay_does_not_bring_back_a_copy_that_vacuum_made_and_the_script_remov
     attempts.write(f"{HEAD}own = {source}\n{steps}, pause(), crash()")
     attempts.crash()
     assert attempts.run().code == code and not (attempts.cwd / "copy.db").exists()
+
+
+@pytest.mark.parametrize("name", ["jobs.db", ":memory:"])
+def test_types_and_warnings_are_those_of_plain_python(attempts, name):
+    attempts.write(f"""
+        import datetime, sqlite3, warnings
+        class Own(sqlite3.Connection):
+            pass
+        sqlite3.register_adapter(complex, lambda _: warnings.warn("old", DeprecationWarning, stacklevel=2) or 0)
+        for db in sqlite3.connect({name!r}), sqlite3.connect({name!r}, factory=Own), sqlite3.Connection({name!r}):
+            print(type(db) is sqlite3.Connection, isinstance(db, sqlite3.Connection), isinstance(db, Own), type(db))
+            db.execute("select ?", [0j])
+            db.execute("select ?, ?", [0j, datetime.date(2020, 1, 1)])
+            db.close()
+    """)
+    plain, outcome = attempts.scripts.plain(attempts.path, cwd=attempts.cwd), attempts.run()
+    assert (outcome.stdout, outcome.stderr) == (plain.stdout, plain.stderr) and plain.stderr.count(": old") == 2

@@ -7,8 +7,9 @@ committed until then. Replay draws as many rows, and keeps them in case the tran
 
 from __future__ import annotations
 
+import marshal
 from collections.abc import Iterable, Iterator
-from contextlib import ExitStack
+from contextlib import ExitStack, suppress
 from hashlib import blake2b
 from itertools import chain
 from typing import Any
@@ -17,6 +18,7 @@ from lookahead.script.boundary.drivers import values
 from lookahead.script.boundary.drivers.port import Hook, Outcome
 from lookahead.script.boundary.drivers.sql import Database
 from lookahead.script.boundary.drivers.statements import Statement
+from lookahead.script.journal import private
 
 _DRAWS = "rows drawn"
 
@@ -33,7 +35,7 @@ class Stream:
         self._failure: Exception | None = None  # The iterator's.
         self._sent: list[Outcome] = []  # That of the live statement, until its step takes it.
         self._news: list[Any] = []
-        self._in_driver = ExitStack()
+        self._switch = session.port.switch()
         self._watch: Any = None
 
     def draw(self, held: ExitStack) -> None:
@@ -49,19 +51,18 @@ class Stream:
             self.kept += map(values.frozen, self._next())
             session.has_unsent_rows = bool(self.kept)
         session.has_unsent_rows, self._watch = False, None
-        session.begin_stream(self._statement, held)
         kept, self.kept = self.kept, []
-        try:
-            self._enter_driver()
-            self._sent.append(Outcome(self._send(chain(kept, self._live_rows()))))
-        except Exception as error:
-            self._sent.append(Outcome(None, error))
-        except BaseException:
-            session.has_unrecorded_rows = session.has_written = not session.commits_at_once(self._statement)
-            raise
-        finally:
-            self._leave_driver()
-            session.streaming = 0
+        with session.sending(self._statement, self._news, held):
+            self._switch.to_library()
+            try:
+                self._sent.append(Outcome(self._send(chain(kept, self._live_rows()))))
+            except Exception as error:
+                self._sent.append(Outcome(None, error))
+            except BaseException:
+                session.has_unrecorded_rows = session.has_written = not session.commits_at_once(self._statement)
+                raise
+            finally:
+                self._leave_driver()
         port.leave_word(kind, self._draws)
 
     def finish(self, kept: list[Any]) -> Any:
@@ -87,10 +88,18 @@ class Stream:
             self._is_exhausted, self._failure = True, None if isinstance(error, StopIteration) else error
             return []
         self.count += 1
-        found = self._port.find_code()
-        self.digest.update(self._port.digest(row, found))
-        self._watch = self._port.watch(found)
+        self.digest.update(self._describe(row))
         return [row]
+
+    def _describe(self, row: Any) -> bytes:
+        """Return bytes that stand for a row, and begin to watch the script's code that the driver may run for it."""
+        if not self._port.converters.code:
+            with suppress(ValueError):  # It is not plain data.
+                if not private.is_in(data := marshal.dumps(row, 2)):
+                    return data
+        digest = self._port.digest(row, found := self._port.find_code())
+        self._watch = self._port.watch(found)
+        return digest
 
     def _live_rows(self) -> Iterator[Any]:
         while not self._is_exhausted:
@@ -98,18 +107,14 @@ class Stream:
             try:
                 rows = self._next()
             finally:
-                self._enter_driver()
+                self._switch.to_library()
             yield from rows
         if self._failure:
             failure, self._failure = self._failure, None
             raise failure
 
-    def _enter_driver(self) -> None:
-        self._in_driver.enter_context(self._port.aside())
-        self._in_driver.enter_context(self._session.listening(self._news))
-
     def _leave_driver(self) -> None:
-        self._in_driver.close()
+        self._switch.to_script()
         if watch := self._watch:
             self._watch = None
             watch.check()
