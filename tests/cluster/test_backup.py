@@ -21,6 +21,7 @@ from lookahead import Client
 from lookahead.cluster import layout
 from lookahead.cluster.backup import backup, restore
 from lookahead.cluster.programs import postgres_folder
+from lookahead.core.api import Conflict
 from lookahead.core.config import load
 from lookahead.core.errors import UsageError
 
@@ -127,7 +128,7 @@ def test_a_lagging_standby_is_not_copied_and_a_restore_runs_nothing_again(script
         client.run(script, [str(tmp_path / "monday")], run_id="reused")
         client.run(script, [str(marks)], run_id="after")
         cluster.command("stop", "gateway1")
-        cluster.command("restore", file, "--replace")
+        cluster.command("restore", file, "--replace", "--backup-only")
         cluster.command("start", "gateway1")
 
         states = {run.id: run.state for run in client.list()}
@@ -136,7 +137,8 @@ def test_a_lagging_standby_is_not_copied_and_a_restore_runs_nothing_again(script
         again = client.run(script, [str(marks)], run_id="after")
         assert again.code == 75 and "lost an earlier run" in again.run.ending.park.reason
         assert marks.read_text() == "ran\n" * 3
-        client.resume("after")
+        assert client.resume("after").state == "parked"
+        client.settle("after", done=False)
         assert client.wait("after").code == client.run(script, [str(marks)], run_id="new").code == 0
         with psycopg.connect(client.config.conninfo(), target_session_attrs="primary") as store:
             assert not store.execute("SELECT id FROM lookahead.runs WHERE owners[epoch] IS NULL").fetchall()
@@ -200,7 +202,8 @@ def test_a_script_that_outlives_a_restore_leaves_no_side_effect_to_be_sent_again
         replicas.sql("DROP SCHEMA lookahead CASCADE", database)
         shutil.rmtree(cluster.dir / "data/gateway1")
         cluster.command("restore", file)
-        replicas.sql("UPDATE runs SET state = 'queued', ending = NULL", database)  # A resume that beats the runner.
+        # A settlement that beats the runner.
+        replicas.sql("UPDATE runs SET state = 'queued', ending = NULL, lost_record = NULL", database)
         cluster.command("start", "gateway1")
         (tmp_path / "after").touch()
         wait_until(lambda: b"adopted" in client.logs("r")[0])
@@ -210,21 +213,30 @@ def test_a_script_that_outlives_a_restore_leaves_no_side_effect_to_be_sent_again
     assert len(scripts.sim.log("outlives")) == 1
 
 
-@pytest.mark.xfail(strict=True, reason="only the store and the gateways' disks know which ids came after a backup")
-def test_an_id_that_ran_after_the_backup_parks_though_every_disk_was_lost(replicas, scripts, tmp_path):
-    script, marks, file = scripts.write(MARKS), tmp_path / "marks", tmp_path / "store.backup"
-    flags = "--gateways=1", "--runners=1", "--postgres", replicas.conninfo(database := replicas.new_database())
-    for is_first in True, False:
-        with running_cluster(tmp_path / "cluster", *flags) as cluster:
-            if is_first:
-                cluster.command("backup", file)
-            Client(cluster.config).run(script, [str(marks)], run_id="later")
-        replicas.sql("DROP SCHEMA lookahead CASCADE", database)
-        cluster.command("restore", file)
+def test_a_settlement_waits_for_a_script_that_has_outlived_a_restore(replicas, scripts, tmp_path):
+    marks, go, file = tmp_path / "marks", tmp_path / "go", tmp_path / "store.backup"
+    source = f"import os, sys\nos.system(f'echo $PPID >> {{sys.argv[1]}}.pids')\n{MARKS}"
+    flags = "--gateways=1", "--runners=1", "--postgres", replicas.conninfo(replicas.new_database())
+    with running_cluster(tmp_path / "cluster", *flags) as cluster:
+        client, runner = Client(cluster.config), cluster.nodes("runner")[0]["pid"]
+        client.submit(scripts.write(source), [str(marks), str(go)], run_id="r")
+        wait_until(lambda: client.logs("r")[0])
+        old_script = psutil.Process(int((tmp_path / "marks.pids").read_text()))
+        cluster.command("backup", file)
+        os.kill(runner, signal.SIGSTOP)
+        os.killpg(cluster.nodes("gateway")[0]["pid"], signal.SIGKILL)
+        cluster.command("stop", "gateway1")
+        cluster.command("restore", file, "--replace")
+        cluster.command("start", "gateway1")
+        with pytest.raises(Conflict, match="cannot be settled yet"):
+            client.settle("r", done=False)
+        os.kill(runner, signal.SIGCONT)
+        wait_until(lambda: not old_script.is_running())
+        go.touch()
+        assert client.wait(client.settle("r", done=False).id).code == 0
     assert marks.read_text() == "ran\n"
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the backup has no record of what came after it")
 def test_a_restored_run_does_not_repeat_what_it_did_after_the_backup(replicas, scripts, tmp_path):
     source = (
         f"import os, sys, time\nprint(flush=True)\nwhile not os.path.exists(sys.argv[2]):\n time.sleep(0.1)\n{MARKS}"
@@ -241,5 +253,5 @@ def test_a_restored_run_does_not_repeat_what_it_did_after_the_backup(replicas, s
         cluster.command("stop", "gateway1")
         cluster.command("restore", file, "--replace")
         cluster.command("start", "gateway1")
-        client.wait(client.resume("r").id)
+        assert client.wait(client.resume("r").id).code == 75
     assert marks.read_text() == "ran\n"

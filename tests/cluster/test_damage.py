@@ -3,7 +3,6 @@
 import asyncio
 import os
 import shutil
-import subprocess
 from contextlib import closing
 from functools import partial
 
@@ -161,6 +160,7 @@ def test_a_gateway_notices_that_two_disks_have_gone_back(start_cluster, scripts,
     cluster.command("up")
     assert client.run(script, [str(marks)], run_id="later").code == 75
     assert "went back in time" in client.wait("unfinished").run.ending.notes["error"]
+    assert client.resume("unfinished").state == "parked"
     assert marks.read_text() == "paid\n" * 2 and client.run(script, [str(marks)]).code == 0
 
 
@@ -205,22 +205,6 @@ async def test_records_are_encrypted_only_once_no_older_gateway_is_left(tmp_path
             await store.close()
 
 
-@pytest.mark.xfail(strict=True, reason="PostgreSQL takes the page for a new one, and so does a standby's replay")
-def test_a_write_into_a_primarys_zeroed_page_leaves_the_standbys_rows():
-    with closing(Replicas()) as replicas:
-        replicas.sql("CREATE TABLE public.filled AS SELECT 'old' AS data")
-        [(path,)] = replicas.sql("SELECT pg_relation_filepath('public.filled')")
-        replicas.sql("CHECKPOINT")
-        replicas.stop("primary")
-        with (replicas.folder / "primary" / path).open("r+b") as file:
-            zero(file)
-        replicas.start("primary")  # This only empties its cache, as other work would.
-        replicas.sql("INSERT INTO public.filled VALUES ('new')")
-        [(position,)] = replicas.sql("SELECT pg_current_wal_lsn()::text")
-        wait_until(lambda: replicas.sql(f"SELECT pg_last_wal_replay_lsn() >= '{position}'", server="standby")[0][0])
-        assert ("old",) in replicas.sql("SELECT data FROM public.filled", server="standby")
-
-
 @pytest.mark.parametrize("table", ["files", "bundles", "runs", "version"])
 async def test_a_backup_passes_over_a_server_that_has_lost_rows(tmp_path, monkeypatch, table):
     with closing(Replicas()) as replicas:
@@ -258,22 +242,6 @@ async def test_a_lost_version_ends_no_gateway_and_is_reported_as_damage():
             assert not opening.done()
             replicas.sql("INSERT INTO version SELECT * FROM public.copy")  # As a replica that takes over would have it.
             await opening
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="no disk that is left has the commit")
-async def test_a_commit_outlasts_a_failover_to_a_standby_that_has_gone_back():
-    with closing(Replicas()) as replicas:
-        async with joined(replicas.conninfo("postgres")) as store:
-            replicas.stop("standby")
-            subprocess.run(["cp", "-a", "standby", "old"], cwd=replicas.folder, check=True)
-            replicas.start("standby")
-            await store.queue.submit("confirmed", JOB, {}, take=False)
-        replicas.stop("primary"), replicas.stop("standby")
-        shutil.rmtree(replicas.folder / "standby")
-        (replicas.folder / "old").rename(replicas.folder / "standby")
-        replicas.start("standby")
-        replicas.promote()
-        assert replicas.sql("SELECT id FROM runs", server="standby") == [("confirmed",)]
 
 
 async def test_nothing_is_encrypted_while_an_older_gateway_that_has_left_may_still_serve_its_clients(tmp_path):

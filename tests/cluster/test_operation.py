@@ -42,7 +42,7 @@ def processes_in(folder):
 def test_each_role_dies_whole_and_starts_again_and_down_leaves_nothing(start_cluster, scripts):
     cluster = start_cluster("--gateways=2", "--runners=1", "--quota=model=4")
     nodes = cluster.nodes()
-    assert [node["role"] for node in nodes] == ["etcd"] * 3 + ["store"] * 3 + ["gateway"] * 2 + ["runner"]
+    assert [node["role"] for node in nodes] == ["etcd"] * 3 + ["store"] * 3 + ["gateway"] * 2 + ["runner", "archive"]
     assert all(os.getpgid(node["pid"]) == node["pid"] and node["ready"] for node in nodes)
     assert sum(node["primary"] for node in nodes) == 1
 
@@ -58,7 +58,7 @@ def test_each_role_dies_whole_and_starts_again_and_down_leaves_nothing(start_clu
     os.killpg(cluster.nodes("store")[2]["pid"], signal.SIGSTOP)
     cluster.command("down")
     assert processes_in(cluster.dir) == []
-    assert [node["pid"] for node in cluster.nodes()] == [None] * 9
+    assert [node["pid"] for node in cluster.nodes()] == [None] * 10
 
     cluster.command("up", "--quota=model=7", "--runners=2")
     assert load(cluster.dir).quotas["model"].slots == 7
@@ -89,6 +89,7 @@ def test_a_rolling_restart_and_a_change_of_runners_lose_no_run(start_cluster, sc
 
     assert cluster.command("add-runners") == "runner2\n"
     cluster.command("restart", "gateway1", "gateway2", "store1", "store2", "store3", "etcd1", "etcd2", "etcd3")
+    cluster.command("restart", "archive1")
     cluster.command("remove", "runner1")
 
     assert waiting.stdout.read().split() == [str(step) for step in range(1, 60)]

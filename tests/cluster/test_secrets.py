@@ -10,17 +10,14 @@ import subprocess
 import textwrap
 import uuid
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import closing, contextmanager
+from contextlib import contextmanager
 from pathlib import Path
 
 import psutil
 import psycopg
 import pytest
 from support.clusters import Cluster, running_cluster
-from support.replicas import Replicas
 from support.scripts import LOOKAHEAD
-from support.stand_in_runner import JOB
-from support.stores import joined
 
 from lookahead import Client
 from lookahead.cluster import layout
@@ -308,13 +305,3 @@ def test_what_a_run_was_given_printed_and_parked_on_is_in_no_backup(cluster, scr
     cluster.command("backup", file)
     dump = subprocess.check_output([postgres_folder() / "pg_restore", "--file=-", file], text=True)
     assert run in dump and word not in dump and word.encode().hex() not in dump
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="every key to what is stored derives from the secret")
-async def test_runs_can_be_read_after_the_secret_is_changed():
-    with closing(Replicas()) as replicas:
-        async with joined(replicas.conninfo("postgres"), key=b"1" * 32) as store:
-            store.cipher.is_on = True
-            await store.queue.submit("run", JOB, {}, take=False)
-        async with joined(replicas.conninfo("postgres"), "b", key=b"2" * 32) as store:
-            assert [run.script for run in await store.runs()] == [JOB.script]

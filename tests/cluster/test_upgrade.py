@@ -97,7 +97,7 @@ def test_a_released_store_opens_whole_and_its_unfinished_runs_go_on(tmp_path, du
             cluster.command("start", "gateway1")
             assert {run.id for run in client.list()} == before.keys()
             assert client.logs("finished")[0] == before["finished"] and client.show("running").state == "parked"
-            client.resume("queued")
+            client.settle("queued", done=False)
             assert client.wait("queued").stdout == b"sealed\nended\n"
         finally:
             cluster.command("down")
@@ -202,7 +202,8 @@ def test_a_store_that_has_lost_every_disk_is_restored_from_a_backup(start_cluste
 
     assert {run.id: run.state for run in client.list()} == {"finished": "finished", "unfinished": "parked"}
     assert client.logs("finished")[0] == b"kept\n" and file.stat().st_mode & 0o077 == 0
-    assert "a resume would do it again" in client.show("unfinished").ending.park.reason
+    assert "going on would do it again" in client.show("unfinished").ending.park.reason
     go.touch()
-    client.resume("unfinished")
+    assert client.resume("unfinished").state == "parked"
+    client.settle("unfinished", done=False)
     assert client.wait("unfinished")[1:3] == (0, b"sealed\n")

@@ -99,6 +99,8 @@ def init(
     unplaced = [node.name for node in config.nodes if is_loopback(node.host)]
     if unplaced and len(unplaced) < len(config.nodes):
         click.echo(f"These are on loopback, which other machines cannot reach: {', '.join(unplaced)}", err=True)
+    if config.postgres is None and not config.of_role("archive"):
+        _tell("A restore will lose what came after its backup, unless you add an archive: see `cluster add-archive`.")
     click.echo(f"Wrote {config.path}. Copy it to each machine, and start its nodes: by systemd, or by `cluster up`.")
 
 
@@ -188,10 +190,23 @@ def down(folder: Path, timeout: float) -> None:
 @click.option("--start/--no-start", default=True, help="--no-start leaves that to systemd.")
 def add_runners(number: int, folder: Path, host: str | None, start: bool) -> None:
     """Add runners to cluster.toml, and start them if they belong on this machine."""
+    _add_nodes(folder, "runner", number, host, start)
+
+
+@cluster.command("add-archive")
+@_folder
+@click.option("--host", metavar="ADDRESS", help="A machine with no store node. Default: this one.")
+@click.option("--start/--no-start", default=True, help="--no-start leaves that to systemd.")
+def add_archive(folder: Path, host: str | None, start: bool) -> None:
+    """Add a node that keeps the store's log, so that a restore loses nothing after its backup."""
+    _add_nodes(folder, "archive", 1, host, start)
+
+
+def _add_nodes(folder: Path, role: str, number: int, host: str | None, start: bool) -> None:
     from lookahead.cluster import control, layout
 
-    config = layout.add_nodes(load(folder), "runner", number, host)
-    added = config.of_role("runner")[-number:]
+    config = layout.add_nodes(load(folder), role, number, host)
+    added = config.of_role(role)[-number:]
     if start and control.is_here(added[0]):
         with _start_errors():
             control.start(config, *(node.name for node in added))
@@ -203,12 +218,12 @@ def add_runners(number: int, folder: Path, host: str | None, start: bool) -> Non
 @_folder
 @_patience
 def remove(names: tuple[str, ...], folder: Path, timeout: float) -> None:
-    """Drain runners, and take them out of cluster.toml."""
+    """Drain runners or stop an archive node, and take them out of cluster.toml."""
     from lookahead.cluster import control, layout
 
     config = load(folder)
     for name in names:
-        if config.node(name).role != "runner":
+        if config.node(name).role not in ("runner", "archive"):
             raise UsageError(f"{name} is not a runner: stop it, edit {config.path} on every machine, and restart them")
     control.stop(config, *names, seconds=timeout, report=_tell)
     layout.remove_nodes(config, list(dict.fromkeys(names)))
@@ -241,14 +256,37 @@ def backup(file: Path, folder: Path) -> None:
 
 
 @cluster.command()
-@click.argument("file", type=click.Path(exists=True, dir_okay=False, path_type=Path))
+@click.argument("file", required=False, type=click.Path(exists=True, dir_okay=False, path_type=Path))
 @_folder
-@click.option("--replace", is_flag=True, help="Delete the runs that the store has now.")
-def restore(file: Path, folder: Path, replace: bool) -> None:
-    """Put a backup into the store, while no gateway runs. Runs that were unfinished are parked."""
-    from lookahead.cluster.backup import restore
+@click.option("--replace", is_flag=True, help="Replace the store though it has runs.")
+@click.option("--backup-only", is_flag=True, help="Go back to FILE, and forget all that came after it.")
+@click.option("--chain", type=click.Path(path_type=Path), help="A chain of the archive to use, in place of the newest.")
+def restore(file: Path | None, folder: Path, replace: bool, backup_only: bool, chain: Path | None) -> None:
+    """Restore the store from the backup FILE and on to the end of its archive, while no gateway runs.
 
-    restore(load(folder), file, replace)
+    Either is enough by itself. If anything may be missing, unfinished runs are parked until they are settled.
+    """
+    from lookahead.cluster import backup, recovery
+
+    if not backup_only:
+        recovery.restore(load(folder), file, replace, chain, click.echo)
+    elif file is None or chain is not None:
+        raise UsageError("--backup-only restores a file alone: name the file, and leave out --chain")
+    else:
+        backup.restore(load(folder), file, replace)
+
+
+@cluster.command()
+@_folder
+def repair(folder: Path) -> None:
+    """Copy back from the archive the rows that every replica has lost. An archive node does this by itself."""
+    from lookahead.cluster.recovery import repair_store
+    from lookahead.report.summary import printable
+
+    repaired, damaged = repair_store(load(folder))
+    click.echo(f"Repaired: {printable(', '.join(repaired)) or 'no run'}")
+    if damaged:
+        raise click.ClickException(f"the archive cannot make these runs whole: {printable(', '.join(damaged))}")
 
 
 @cluster.command("rotate-secret")

@@ -7,4 +7,7 @@ a kind tell each other how they are through `peers`.
 Patroni moves the primary, but it trusts any disk that it is given. So a store node holds its replica at a gate until it
 is known to have every commit that it could have acknowledged, and a promotion needs another replica's vote. `rules` has
 both decisions, with no I/O.
+
+An archive node (`archive`) streams the store's log into `chains` on a disk of its own. `recovery` restores the store to
+the end of that log, and `repair` copies back rows that all replicas have lost. Both read it through a `scratch` server.
 """

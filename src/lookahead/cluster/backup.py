@@ -17,8 +17,9 @@ from collections.abc import Iterator
 from contextlib import contextmanager, suppress
 from io import FileIO
 from pathlib import Path
-from typing import Any
+from typing import Any, NamedTuple
 
+import psycopg
 from psycopg.conninfo import conninfo_to_dict, make_conninfo
 
 from lookahead.cluster import programs
@@ -49,17 +50,19 @@ DO $$ BEGIN
     END IF;
 END $$
 """
-_BEFORE = """
-BEGIN;
-SET LOCAL client_min_messages = warning;
-CREATE TEMPORARY TABLE replaced (id text COLLATE "C", base int) ON COMMIT DROP;
-DO $$ BEGIN
+_REFUSE = """
     IF to_regclass('lookahead.runs') IS NULL THEN RETURN; END IF;
     IF EXISTS (SELECT FROM lookahead.gateways JOIN pg_stat_activity ON application_name = boot) THEN
         RAISE 'a gateway is using the store: stop every gateway, and restore again';
     ELSIF NOT {replace} AND EXISTS (SELECT FROM lookahead.runs) THEN
         RAISE 'the store has runs, which a restore would delete: add --replace to do so';
     END IF;
+"""
+_BEFORE = f"""
+SET LOCAL client_min_messages = warning;
+CREATE TEMPORARY TABLE replaced (id text COLLATE "C", base int) ON COMMIT DROP;
+DO $$ BEGIN
+    {_REFUSE}
     BEGIN
         IF to_regclass('lookahead.deleted') IS NULL THEN
             INSERT INTO replaced SELECT id FROM lookahead.runs;
@@ -82,14 +85,27 @@ DO $$ BEGIN
     END IF;
 END $$;
 """
-# A side effect that was made after the backup would be made twice, so no run goes on by itself.
-_AFTER = f"""
-DELETE FROM gateways;
-{rollback.park_unfinished(_RESTORED)};
-{rollback.remember_lost(_RESTORED, "SELECT * FROM replaced")};
-SELECT barrier();
-COMMIT;
-"""
+
+
+class Login(NamedTuple):
+    """A server, and the programs that fit it: a later version's `pg_restore` writes SQL that an earlier one refuses."""
+
+    folder: Path
+    conninfo: str
+    env: dict[str, str]  # A command line is public, so the password is here.
+
+    @classmethod
+    def of(cls, conninfo: str) -> Login:
+        folder = None
+        with suppress(psycopg.OperationalError), psycopg.connect(conninfo) as server:  # The programs will say why not.
+            folder = programs.postgres_of_version(server.info.server_version // 10000)
+        login = conninfo_to_dict(conninfo)
+        secret = {"PGPASSWORD": str(login.pop("password"))} if "password" in login else {}
+        return cls(folder or programs.postgres_folder(), make_conninfo("", **login), os.environ | secret)
+
+    def start(self, program: str, *arguments: str, **options: Any) -> subprocess.Popen[bytes]:
+        command = [str(self.folder / program), *arguments, "--no-password", f"--dbname={self.conninfo}"]
+        return subprocess.Popen(command, stderr=subprocess.PIPE, env=self.env, **options)
 
 
 def backup(config: Config, path: Path) -> None:
@@ -101,10 +117,10 @@ def backup(config: Config, path: Path) -> None:
             *spares, last = asyncio.run(_complete_servers(config))
             for server in spares:
                 with suppress(UsageError):  # Its disk may be damaged.
-                    _dump(config, server, file)
+                    dump(_login(config, **server), file)
                     break
             else:
-                _dump(config, last, file)
+                dump(_login(config, **last), file)
             trailer = _digest(file, file.seek(0, os.SEEK_END)) + config.data_keys("backup check")[-1] + _MARK
             while trailer:
                 trailer = trailer[file.write(trailer) :]
@@ -112,37 +128,78 @@ def backup(config: Config, path: Path) -> None:
         raise UsageError(f"cannot write {path} ({error.strerror}): choose another file") from None
 
 
-def _dump(config: Config, server: dict[str, str], file: FileIO) -> None:
-    source = _login(config, **server)
-    with _start("psql", *_PSQL, f"--command={_CHECK}", stdout=subprocess.DEVNULL, **source) as check:
-        _finish(check)
+def dump(source: Login, file: FileIO) -> None:
+    """Write a server's store to a file, with no trailer."""
+    with source.start("psql", *_PSQL, f"--command={_CHECK}", stdout=subprocess.DEVNULL) as counting:
+        _finish(counting)
     file.truncate(file.seek(0))
-    with _start("pg_dump", "--format=custom", "--compress=1", "--schema=lookahead", stdout=file, **source) as dump:
-        _finish(dump)
+    with source.start("pg_dump", "--format=custom", "--compress=1", "--schema=lookahead", stdout=file) as dumping:
+        _finish(dumping)
+
+
+def check(config: Config, path: Path) -> str | None:
+    """Raise `UsageError` unless the file is a whole backup of this cluster. Returns its lineage, if it has one."""
+    with FileIO(path) as file:
+        _check_trailer(config, path, file)
+        return _check_tables(_login(config, "read-write").folder, path, file)
+
+
+def check_target(config: Config, replace: bool) -> None:
+    """Raise `UsageError` if the store would refuse a restore, before one has done its slow part."""
+    refusal = f"--command=DO $$ BEGIN {_REFUSE.format(replace=replace)} END $$"
+    with _login(config, "read-write").start("psql", *_PSQL, refusal, stdout=subprocess.DEVNULL) as asking:
+        _finish(asking)
 
 
 def restore(config: Config, path: Path, replace: bool) -> None:
     """The file is proved first, and then loaded in one transaction. Runs that could be resumed are parked."""
+    check(config, path)
     with FileIO(path) as file:
-        has_trailer = _check_trailer(config, path, file)
-        _check_tables(path, file)
-        after = f"SET search_path = lookahead; {'' if has_trailer else _NEEDS_TRAILER} {Schema().program}; "
-        after += f"{memory.await_gateways([node.name for node in config.of_role('gateway')])}; {_AFTER}"
-        login = _login(config, target_session_attrs="read-write")
-        with _start("psql", *_PSQL, stdin=subprocess.PIPE, stdout=subprocess.DEVNULL, bufsize=0, **login) as sql:
-            assert sql.stdin
+        first = "" if _has_trailer(file) else _NEEDS_TRAILER
+        load(config, file, replace, is_whole=False, first=first)
+
+
+def load(config: Config, file: FileIO, replace: bool, is_whole: bool, first: str = "") -> None:
+    """Replace the store with a dump. Unless that `is_whole`, a run may have done more than it says, and is parked.
+
+    The statements `first` see the dump's tables before they are brought up to date.
+    """
+    after = [
+        first,
+        Schema().program,
+        memory.await_gateways([node.name for node in config.of_role("gateway")]),
+        "DELETE FROM gateways",
+        "" if is_whole else rollback.park_unfinished(_RESTORED),
+        "" if is_whole else rollback.stop_batches(_RESTORED),
+        rollback.remember_lost(_RESTORED, "SELECT * FROM replaced"),
+        "SELECT barrier()",
+    ]
+    _load(_login(config, "read-write"), file, _BEFORE.format(replace=replace), after)
+
+
+def load_aside(path: Path, target: Login) -> None:
+    """Load a backup that has been checked into an empty database, and park its unfinished runs."""
+    with FileIO(path) as file:
+        first = "" if _has_trailer(file) else _NEEDS_TRAILER
+        _load(target, file, "CREATE SCHEMA lookahead;", [first, Schema().program, rollback.park_unfinished(_RESTORED)])
+
+
+def _load(target: Login, file: FileIO, before: str, after: list[str]) -> None:
+    """Run `before`, the dump and `after` in one transaction."""
+    with target.start("psql", *_PSQL, stdin=subprocess.PIPE, stdout=subprocess.DEVNULL, bufsize=0) as sql:
+        assert sql.stdin
+        with suppress(BrokenPipeError):
+            sql.stdin.write(f"BEGIN; {before}".encode())
+        with _read(target.folder, file, sql.stdin) as reader:
+            complaint = reader.communicate()[1]
+        if not reader.returncode:
             with suppress(BrokenPipeError):
-                sql.stdin.write(_BEFORE.format(replace=replace).encode())
-            with _read(file, sql.stdin) as reader:
-                complaint = reader.communicate()[1]
-            if not reader.returncode:
-                with suppress(BrokenPipeError):
-                    sql.stdin.write(after.encode())
-            if reader.returncode > 0 and b"Broken pipe" not in complaint:
-                raise _not_whole(path, complaint.decode(errors="replace"))
-            _finish(sql)
-            if reader.returncode:
-                raise UsageError("pg_restore was ended early, so nothing was changed: try again")
+                sql.stdin.write(";\n".join(["SET search_path = lookahead", *after, "COMMIT;"]).encode())
+        if reader.returncode > 0 and b"Broken pipe" not in complaint:
+            raise _not_whole(file.name, complaint.decode(errors="replace"))
+        _finish(sql)
+        if reader.returncode:
+            raise UsageError("pg_restore was ended early, so nothing was changed: try again")
 
 
 @contextmanager
@@ -200,64 +257,64 @@ def _digest(file: FileIO, length: int) -> bytes:
     return digest.digest()
 
 
-def _check_trailer(config: Config, path: Path, file: FileIO) -> bool:
-    """Whether it has one."""
+def _has_trailer(file: FileIO) -> bool:
+    file.seek(max(0, file.seek(0, os.SEEK_END) - len(_MARK)))
+    return file.readall() == _MARK
+
+
+def _check_trailer(config: Config, path: Path, file: FileIO) -> None:
     if not file.seekable():
         raise UsageError(f"{path} is a pipe, and a backup is read twice: save it to a file first")
+    if not _has_trailer(file):
+        return
     length = file.seek(max(0, file.seek(0, os.SEEK_END) - _TRAILER))
     trailer = file.readall()
-    if not trailer.endswith(_MARK):
-        return False
     if trailer[:32] != _digest(file, length):
         raise _not_whole(path, "its checksum is wrong")
     if trailer[32:64] not in config.data_keys("backup check"):
         raise UsageError(
             f"{path} was taken under another secret, so nothing was changed: use the cluster.toml that belongs to it"
         )
-    return True
 
 
-def _check_tables(path: Path, file: FileIO) -> None:
-    """Read it to its end, and see that it has a store's tables, each with its rows."""
+def _check_tables(folder: Path, path: Path, file: FileIO) -> str | None:
+    """Read it to its end, and see that it has a store's tables, each with its rows. Returns the store's lineage."""
+    lineage = None
     seen: dict[bytes, set[bytes]] = {b"CREATE TABLE": set(), b"COPY": set()}
-    with _read(file, subprocess.PIPE) as reader:
+    with _read(folder, file, subprocess.PIPE) as reader:
         assert reader.stdout
         for line in reader.stdout:
             if found := re.match(rb"(CREATE TABLE|COPY) lookahead\.(\w+) ", line):
                 seen[found[1]].add(found[2])
+                if line.startswith(b"COPY lookahead.version "):
+                    uuid = re.search(rb"[0-9a-f-]{36}", next(reader.stdout, b""))
+                    lineage = uuid[0].decode() if uuid else None
         complaint = reader.communicate()[1]
     if reader.returncode:
         raise _not_whole(path, complaint.decode(errors="replace"))
     if lacking := (seen[b"CREATE TABLE"] | _FIRST_TABLES) - seen[b"COPY"]:
         raise _not_whole(path, f"it lacks the store's tables {b', '.join(sorted(lacking)).decode()}")
+    return lineage
 
 
-def _read(file: FileIO, into: Any) -> subprocess.Popen[bytes]:
+def _read(folder: Path, file: FileIO, into: Any) -> subprocess.Popen[bytes]:
     """Turns the part of a dump that is the store's into SQL."""
     file.seek(0)
     options = ["--no-owner", "--no-privileges", "--schema=lookahead", "--file=-"]
-    return _start("pg_restore", *options, stdin=file, stdout=into)
+    return subprocess.Popen([folder / "pg_restore", *options], stdin=file, stdout=into, stderr=subprocess.PIPE)
 
 
-def _not_whole(path: Path, why: str) -> UsageError:
+def _not_whole(path: object, why: str) -> UsageError:
     return UsageError(f"{path} is not a whole backup, so nothing was changed: {why.strip()}")
 
 
-def _login(config: Config, target_session_attrs: str = "any", **server: str) -> dict[str, Any]:
-    """A command line is public, so the password is kept off it."""
+def _login(config: Config, target_session_attrs: str = "any", **server: str) -> Login:
     if config.postgres is None:
         programs.forget_outside_settings()
     login = conninfo_to_dict(config.conninfo())
-    secret = {"PGPASSWORD": str(login.pop("password"))} if "password" in login else {}
     login |= {key: value for key, value in server.items() if value or key in login}
     login |= {"target_session_attrs": target_session_attrs, "connect_timeout": 10}
-    return {"database": make_conninfo("", **login), "env": os.environ | secret}
-
-
-def _start(program: str, *arguments: str | Path, database: str = "", **options: Any) -> subprocess.Popen[bytes]:
-    command = [programs.postgres_folder() / program, *arguments]
-    command += ["--no-password", f"--dbname={database}"] if database else []
-    return subprocess.Popen(command, stderr=subprocess.PIPE, **options)
+    return Login.of(make_conninfo("", **login))
 
 
 def _finish(process: subprocess.Popen[bytes]) -> None:

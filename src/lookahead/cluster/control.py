@@ -93,7 +93,7 @@ def down(config: Config, seconds: float = DRAIN_SECONDS) -> None:
     _stop(config, config.of_role("gateway"), seconds)  # Before the store, to which they give back their shares.
     _stop(config, config.of_role("runner"), 0)
     _stop(config, config.of_role("store"), 15)
-    _stop(config, config.of_role("etcd"), 15)
+    _stop(config, [*config.of_role("etcd"), *config.of_role("archive")], 15)  # The archive gets the log's very end.
 
 
 def restart(config: Config, names: Sequence[str], report: Report, seconds: float) -> None:
@@ -105,7 +105,7 @@ def restart(config: Config, names: Sequence[str], report: Report, seconds: float
     # A runner or a gateway may be being restarted just because it is not ready.
     others = [node for node in running if node not in nodes or "gate" in node.ports]
     health = _wait_until_ready(config, others, dict.fromkeys(node.name for node in others), may_be_blocked=False)
-    order = ["etcd", "store", "gateway", "runner"]
+    order = ["etcd", "store", "archive", "gateway", "runner"]
     for node in sorted(nodes, key=lambda node: (order.index(node.role), health.get(node.name, Health("")).primary)):
         if "gate" in node.ports:
             wait(config, *(peer.name for peer in config.of_role(node.role) if peer != node))
@@ -164,8 +164,9 @@ def _taking_turns(config: Config) -> Iterator[None]:
 def _start_keepers(config: Config, nodes: Sequence[Node]) -> dict[str, subprocess.Popen[bytes]]:
     nodes = [node for node in nodes if pid_of(config, node) is None]
     roles = {node.role for node in nodes}
-    if "store" in roles:
-        programs.postgres_folder()
+    for node in nodes:
+        if node.role in ("store", "archive"):
+            programs.postgres_folder(Path(node.data, "postgres"), *programs.store_disks(config))
     if "etcd" in roles:
         programs.etcd_program()
     for folder in ("logs", "data"):
@@ -239,7 +240,7 @@ def _is_blocked(config: Config, node: Node, health: dict[str, Health]) -> bool:
     state = health[node.name].state
     if node.role == "runner":
         return not serving("gateway") and lacking("gateway", "store", "etcd")
-    if node.role == "gateway":
+    if node.role in ("gateway", "archive"):
         return not serving("store") and lacking("store", "etcd")
     return (
         state.startswith("holds another database")

@@ -36,7 +36,10 @@ def create(
     postgres: str | None = None,
     trust_scripts: bool | None = None,
 ) -> Config:
-    """Write a new cluster.toml with a new secret. `hosts` maps node names to addresses; the rest are on loopback."""
+    """Write a new cluster.toml with a new secret. `hosts` maps node names to addresses; the rest are on loopback.
+
+    A cluster with `hosts` gets an archive node only if they place it, since it needs a disk of its own.
+    """
     path = Path(folder, FILE_NAME).absolute()
     try:
         if not path.parent.is_dir():
@@ -53,7 +56,9 @@ def create(
     document["nodes"] = tomlkit.table(is_super_table=True)
     replicas = 0 if postgres else REPLICAS
     ports = _free_ports(path.parent)
-    for role, number in {"etcd": replicas, "store": replicas, "gateway": gateways, "runner": runners}.items():
+    archives = int(not postgres and (not hosts or "archive1" in hosts))
+    counts = {"etcd": replicas, "store": replicas, "gateway": gateways, "runner": runners, "archive": archives}
+    for role, number in counts.items():
         for _ in range(number):
             _add(document, role, ports)
     for name, host in (hosts or {}).items():

@@ -5,8 +5,6 @@ from __future__ import annotations
 import fcntl
 import importlib.util
 import os
-import pwd
-import shutil
 import struct
 import subprocess
 import sys
@@ -24,7 +22,6 @@ if TYPE_CHECKING:
     from lookahead.gateway.desk import Desk
 
 _FLOCK = struct.Struct("hhqqi4x")  # Linux's struct flock.
-_CAP_DAC_READ_SEARCH = 1 << 2
 
 
 def run_file(config: Config, name: str) -> Path:
@@ -90,6 +87,10 @@ def _supervise(config: Config, node: Node) -> None:
             from lookahead.cluster.store import StoreNode
 
             await StoreNode(config, node).run()
+        elif node.role == "archive":
+            from lookahead.cluster.archive import ArchiveNode
+
+            await ArchiveNode(config, node).run()
         else:
             from lookahead.cluster.etcd import EtcdNode
 
@@ -99,22 +100,14 @@ def _supervise(config: Config, node: Node) -> None:
 
 
 def _leave_root(config: Config, node: Node) -> NoReturn:
-    """PostgreSQL refuses to run as root. Go on as another user, who may still read what lies in root's folders."""
-    if shutil.which("setpriv") is None:
-        raise UsageError("a store node needs setpriv to give up root: install util-linux, or start it as another user")
-    users = {user.pw_name: user for user in pwd.getpwall()}
-    user = users.get("postgres") or users["nobody"]
-    subprocess.run(["chown", "-R", f"{user.pw_uid}:{user.pw_gid}", node.data], check=True)
+    """Go on as another user, since PostgreSQL refuses to run as root."""
+    from lookahead.cluster.programs import leave_root
+
+    as_user = leave_root(node.data)
     _compile_patroni()
-    status = dict(line.split(":", 1) for line in Path("/proc/self/status").read_text().splitlines())
-    # Containers withhold the narrower capability.
-    capability = "+dac_read_search" if int(status["CapEff"], 16) & _CAP_DAC_READ_SEARCH else "+dac_override"
-    identity = [f"--reuid={user.pw_uid}", f"--regid={user.pw_gid}", "--clear-groups"]
-    # Without no_setuid_fixup, access(2) ignores the capability, and PostgreSQL cannot find its own programs.
-    rights = [f"--inh-caps={capability}", f"--ambient-caps={capability}", "--securebits=+no_setuid_fixup"]
     os.environ["HOME"] = node.data
     os.environ.pop("TMPDIR", None)
-    os.execvp("setpriv", ["setpriv", *identity, *rights, sys.executable, "-P", "-m", __name__, config.path, node.name])
+    os.execvp(as_user[0], [*as_user, sys.executable, "-P", "-m", __name__, config.path, node.name])
 
 
 def _compile_patroni() -> None:

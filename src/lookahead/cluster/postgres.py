@@ -39,7 +39,6 @@ class Postgres:
     def __init__(self, config: Config, node: Node, credentials: Path) -> None:
         self.pgdata = Path(node.data, "postgres")
         self._config, self._node, self._credentials = config, node, credentials
-        self._programs = programs.postgres_folder()
         self._fresh = Path(node.data, "postgres.new")
         self._promise = Path(node.data, "promised-timeline")
         self._server: asyncio.subprocess.Process | None = None
@@ -53,6 +52,10 @@ class Postgres:
         # A command line is public. PGPASSWORD would show, masked, in a standby's account of its connection, which
         # Patroni takes for a changed setting: it would reload the server at every loop.
         os.environ["PGPASSFILE"] = str(self._passfile)
+
+    @property
+    def _programs(self) -> Path:
+        return programs.postgres_folder(self.pgdata, *programs.store_disks(self._config))
 
     @property
     def empty(self) -> bool:
@@ -101,12 +104,13 @@ class Postgres:
     async def rewind(self, primary: Node) -> None:
         """Cut off the end of the log that the primary lacks. If that fails or is interrupted, the disk is empty."""
         shutil.rmtree(self._fresh, ignore_errors=True)
+        pg_rewind = self._programs / "pg_rewind"  # While the disk is there to choose the version.
         _put_in_place(self.pgdata, self._fresh)
         with contextlib.suppress(psycopg.Error):  # Until a checkpoint, pg_rewind sees the primary's old timeline.
             async with await psycopg.AsyncConnection.connect(self._login(primary), autocommit=True) as connection:
                 await connection.execute("checkpoint")
         options = ["--no-ensure-shutdown", f"--source-server={self._login(primary)}", f"--target-pgdata={self._fresh}"]
-        if await programs.succeeds(self._programs / "pg_rewind", *options):
+        if await programs.succeeds(pg_rewind, *options):
             self._adopt_fresh()
 
     def discard(self) -> None:
@@ -160,10 +164,8 @@ class Postgres:
             if primary
             else "",
         }
-        quoted = {name: str(value).replace("\\", "\\\\").replace("'", "''") for name, value in parameters.items()}
         write_if_changed(self.pgdata / "pg_hba.conf", "\n".join(settings.access_rules(self._config)) + "\n")
-        text = "".join(f"{name} = '{value}'\n" for name, value in quoted.items())
-        return write_if_changed(self.pgdata / "postgresql.conf", text)
+        return write_if_changed(self.pgdata / "postgresql.conf", settings.as_file(parameters))
 
     async def stop(self, patience: float = 0.0) -> None:
         """Stop every PostgreSQL process on this disk, whoever started it. Cleanly, if that takes under `patience`."""
@@ -187,7 +189,7 @@ class Postgres:
 
     async def inspect(self, others: list[Node], timeline: int, gently: bool) -> str | None:
         """Read the whole disk, and say what is wrong with it."""
-        if await scrub.has_changed_page(self._login(self._node), gently):
+        if await scrub.has_changed_page(self._programs, self._login(self._node), gently):
             return "has a page with a wrong checksum"
         path = await scrub.lost_page(self.pgdata, self._login(self._node), [*map(self._login, others)], timeline)
         return path and f"has lost a page of {path}"

@@ -3,28 +3,91 @@
 from __future__ import annotations
 
 import asyncio
+import functools
 import os
+import pwd
+import re
 import shutil
+import subprocess
 import sys
+from collections.abc import Iterator
 from pathlib import Path
 
+from lookahead.core.config import Config
 from lookahead.core.errors import UsageError
 
 _OLDEST_POSTGRES = 15
+_DEBIAN = Path("/usr/lib/postgresql")
+_CAP_DAC_READ_SEARCH = 1 << 2
 _CONDA = "`micromamba install -c conda-forge postgresql etcd`, and put its bin folder on PATH"
 
 
-def postgres_folder() -> Path:
-    """The folder of PostgreSQL's server programs: the one on PATH, else Debian's newest."""
-    debian = sorted(Path("/usr/lib/postgresql").glob("[0-9][0-9]/bin"), reverse=True)
-    debian = [folder for folder in debian if int(folder.parent.name) >= _OLDEST_POSTGRES]
-    found = shutil.which("initdb", path=os.pathsep.join([_search_path(), *map(str, debian)]))
-    if found is None:
+def postgres_folder(*disks: Path) -> Path:
+    """Find the folder of PostgreSQL's server programs: the first on PATH, else Debian's newest.
+
+    Only the major version that made a disk can open it. So the first of `disks` that is not empty chooses the version.
+    """
+    for pgdata in disks:
+        try:
+            major = int((pgdata / "PG_VERSION").read_text())
+        except (OSError, ValueError):
+            continue
+        if found := postgres_of_version(major):
+            return found
         raise UsageError(
-            f"the store needs PostgreSQL {_OLDEST_POSTGRES} or later, which is not installed: "
-            f"run `sudo apt-get install postgresql`, or {_CONDA}"
+            f"{pgdata} was made by PostgreSQL {major}, which is not installed: run `sudo apt-get install "
+            f"postgresql-{major}`, or put the bin folder of conda-forge's postgresql={major} on PATH"
         )
-    return Path(found).resolve().parent
+    if found := next(_installed(), None):
+        return found
+    raise UsageError(
+        f"the store needs PostgreSQL {_OLDEST_POSTGRES} or later, which is not installed: "
+        f"run `sudo apt-get install postgresql`, or {_CONDA}"
+    )
+
+
+def postgres_of_version(major: int) -> Path | None:
+    return next((folder for folder in _installed() if _major_version(folder) == major), None)
+
+
+def store_disks(config: Config) -> list[Path]:
+    """List the places of the replicas' disks. Those of other machines do not exist here."""
+    return [Path(node.data, "postgres") for node in config.of_role("store")]
+
+
+def _installed() -> Iterator[Path]:
+    debian = sorted(_DEBIAN.glob("[0-9][0-9]/bin"), reverse=True)
+    debian = [folder for folder in debian if int(folder.parent.name) >= _OLDEST_POSTGRES]
+    for folder in [*_search_path().split(os.pathsep), *map(str, debian)]:
+        if found := shutil.which("initdb", path=folder):
+            yield Path(found).resolve().parent
+
+
+@functools.cache
+def _major_version(folder: Path) -> int:
+    said = subprocess.run([folder / "initdb", "--version"], capture_output=True, text=True).stdout
+    return int(found[1]) if (found := re.search(r"\(PostgreSQL\) (\d+)", said)) else 0
+
+
+def leave_root(folder: str | Path) -> list[str]:
+    """Return the start of a command that runs a program as an ordinary user, who is given `folder`.
+
+    PostgreSQL refuses to run as root. That user may still read what lies in root's folders.
+    """
+    if os.geteuid() != 0:
+        return []
+    if shutil.which("setpriv") is None:
+        raise UsageError("PostgreSQL needs setpriv to give up root: install util-linux, or start it as another user")
+    users = {user.pw_name: user for user in pwd.getpwall()}
+    user = users.get("postgres") or users["nobody"]
+    subprocess.run(["chown", "-R", f"{user.pw_uid}:{user.pw_gid}", folder], check=True)
+    status = dict(line.split(":", 1) for line in Path("/proc/self/status").read_text().splitlines())
+    # Containers withhold the narrower capability.
+    capability = "+dac_read_search" if int(status["CapEff"], 16) & _CAP_DAC_READ_SEARCH else "+dac_override"
+    identity = [f"--reuid={user.pw_uid}", f"--regid={user.pw_gid}", "--clear-groups"]
+    # Without no_setuid_fixup, access(2) ignores the capability, and PostgreSQL cannot find its own programs.
+    rights = [f"--inh-caps={capability}", f"--ambient-caps={capability}", "--securebits=+no_setuid_fixup"]
+    return ["setpriv", *identity, *rights]
 
 
 def etcd_program() -> str:

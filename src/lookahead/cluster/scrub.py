@@ -42,11 +42,11 @@ _HEADS = """
 """
 
 
-async def has_changed_page(login: str, gently: bool) -> bool:
-    """A backup to nowhere checks every checksum. It may also fail for a passing reason."""
+async def has_changed_page(folder: Path, login: str, gently: bool) -> bool:
+    """A backup to nowhere checks every checksum. It may also fail for a passing reason. `folder` has the programs."""
     pace = ["--checkpoint=spread", "--max-rate=32M"] if gently else ["--checkpoint=fast"]
     options = ["--target=blackhole", "--wal-method=none", "--no-manifest", "--no-estimate-size", *pace]
-    command = [str(programs.postgres_folder() / "pg_basebackup"), *options, "--dbname", login]
+    command = [str(folder / "pg_basebackup"), *options, "--dbname", login]
     process = await asyncio.create_subprocess_exec(
         *command, env=os.environ | {"LC_ALL": "C"}, stderr=asyncio.subprocess.PIPE
     )
@@ -102,7 +102,7 @@ async def _shortened(pgdata: Path, timeline: int, start: int, end: int) -> set[s
     span = [f"--{name}={at >> 32:X}/{at & 0xFFFFFFFF:X}" for name, at in (("start", start), ("end", end))]
     options = ["--rmgr=Storage", f"--timeline={timeline}", f"--path={pgdata}", *span]
     process = await asyncio.create_subprocess_exec(
-        programs.postgres_folder() / "pg_waldump", *options, stdout=asyncio.subprocess.PIPE
+        programs.postgres_folder(pgdata) / "pg_waldump", *options, stdout=asyncio.subprocess.PIPE
     )
     try:
         records = (await process.communicate())[0].decode()

@@ -4,6 +4,7 @@ from __future__ import annotations
 
 import shlex
 import sys
+from collections.abc import Mapping
 from pathlib import Path
 from typing import Any
 
@@ -55,6 +56,12 @@ def postgres_parameters(config: Config, credentials: Path) -> dict[str, str | in
     return parameters
 
 
+def as_file(parameters: Mapping[str, object]) -> str:
+    """Write parameters as the text of a postgresql.conf."""
+    quoted = {name: str(value).replace("\\", "\\\\").replace("'", "''") for name, value in parameters.items()}
+    return "".join(f"{name} = '{value}'\n" for name, value in quoted.items())
+
+
 def access_rules(config: Config) -> list[str]:
     kind = "hostssl" if config.tls else "host"
     return [f"{kind} {database} all all scram-sha-256" for database in ("all", "replication")]
@@ -103,7 +110,7 @@ def patroni_settings(config: Config, node: Node, pgdata: Path, authority: Path, 
             "listen": join_address(node.listen, node.ports["sql"]),
             "connect_address": node.address("sql"),
             "data_dir": str(pgdata),
-            "bin_dir": str(programs.postgres_folder()),
+            "bin_dir": str(programs.postgres_folder(pgdata)),
             "custom_conf": "/dev/null",
             "pgpass": str(credentials.with_name("pgpass")),
             "authentication": {"superuser": user, "replication": user},

@@ -9,6 +9,7 @@ from typing import Any
 from lookahead.core.api import Conflict
 from lookahead.core.job import Job
 from lookahead.core.messages import Output, Trail
+from lookahead.core.parking import LOST_RECORD
 from lookahead.gateway.batches import Batches
 from lookahead.gateway.bundles import Bundles
 from lookahead.gateway.fleet import Fleet
@@ -155,9 +156,12 @@ class Desk:
         row = None
         if entry is not None and (found.state, found.epoch) == ("parked", epoch):
             await self._outcomes.fence(found, force)
-        if entry is not None:
-            row = trail_row(Trail(len(Record(await self.store.rows(run, [Kind.TRAIL])).trail), (entry,)))
-        await self._queue.reopen(run, epoch, row and self.store.cipher.close_row(run, row), turn, ticket)
+        if entry is not None and found.ending and found.ending.park and found.ending.park.key == LOST_RECORD:
+            await self._queue.accept_lost_record(run, epoch, turn, ticket)  # That doubt is not in the trail.
+        else:
+            if entry is not None:
+                row = trail_row(Trail(len(Record(await self.store.rows(run, [Kind.TRAIL])).trail), (entry,)))
+            await self._queue.reopen(run, epoch, row and self.store.cipher.close_row(run, row), turn, ticket)
         self._peers.hurry()
         if ticket is None or (found := await self.run(run)).turn == ticket.hex():
             return

@@ -61,15 +61,20 @@ def await_gateways(names: Collection[str]) -> str:
     return f"INSERT INTO marks VALUES {rows} ON CONFLICT (gateway) DO UPDATE SET boot = ''" if rows else ""
 
 
+def last_mark(folder: str) -> int:
+    """Read the last mark that the gateway with this folder left in the store. It is 0 if that is not known."""
+    with suppress(OSError, ValueError):
+        return int(Path(folder, "mark").read_text())
+    return 0
+
+
 class Memory:
     def __init__(self, store: PostgresStore, folder: str, boot: str, gateways: Collection[str] = ()) -> None:
         self._store, self._lane = store, Lane(store.primary)
         self._names = {"name": boot.partition("/")[0], "boot": boot}
         self._mark, self._ids, self._older_ids = (Path(folder, name) for name in ("mark", "runs", "runs.1"))
         self._gateways, self._awaited = set(gateways), set[str]()
-        self._last = 0
-        with suppress(OSError, ValueError):
-            self._last = int(self._mark.read_text())
+        self._last = last_mark(folder)
 
     async def begin(self) -> None:
         """Call once the store has its tables, and before anything else uses it."""
@@ -126,13 +131,17 @@ class Memory:
 
     async def _compare(self, execute: Execute) -> None:
         last = self._last
-        [(kept,)] = await execute("SELECT coalesce(max(at), 0) FROM marks WHERE gateway = %(name)s", self._names)
-        if kept >= last:
+        [(kept, is_restored)] = await execute(
+            "SELECT coalesce(max(at), 0), bool_or(boot = '') FROM marks WHERE gateway = %(name)s", self._names
+        )
+        if kept >= last and not is_restored:  # A restore may have the last mark, and lack a submit that followed it.
             return
         bases = await asyncio.to_thread(self._accepted_since, kept)
-        log.warning("the store %s: unfinished runs are stopped, and lost ids will park", _WENT_BACK)
         known, values = "SELECT * FROM unnest(%s::text[], %s::int[])", [list(bases), list(bases.values())]
         await execute(rollback.remember_lost(_WENT_BACK, known), values)
+        if kept >= last:
+            return
+        log.warning("the store %s: unfinished runs are stopped, and lost ids will park", _WENT_BACK)
         await execute(rollback.fail_unfinished(_WENT_BACK, last / 1e6 + _MARK_SECONDS), None)
         await execute(_MARK, self._names | {"last": last})
 

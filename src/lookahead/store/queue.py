@@ -368,6 +368,14 @@ class Queue:
             values |= row._asdict() | {"kind": int(row.kind)}
         await self._lane.run(statement, values)
 
+    async def accept_lost_record(self, run: str, epoch: int, turn: str | None, ticket: bytes | None) -> None:
+        """As `reopen`, for a run that an operator has settled though the store may have lost the end of its record."""
+        await self._lane.run(
+            f"UPDATE runs SET {_OPEN}, lost_record = NULL "
+            f"WHERE id = %(run)s AND epoch = %(epoch)s AND state = 'parked' AND {_IN_TURN}",
+            {"run": run, "epoch": epoch, "turn": turn, "ticket": ticket or os.urandom(16)},
+        )
+
     async def doubts(self) -> list[tuple[str, int, str, int]]:
         """The id, epoch, key and count of rows for each parked run whose side effect has rows not yet looked at."""
         return await self._lane.run(

@@ -1,25 +1,33 @@
-"""What becomes of runs when the store has gone back in time. Any of them may have gone further than its record."""
+"""What becomes of runs when the store has gone back in time. Any of them may have gone further than its record.
+
+Such a run gets a `lost_record`. The store then answers any resume by parking it, until an operator has settled it.
+"""
 
 from __future__ import annotations
 
 from lookahead.core.errors import PARKED
 from lookahead.core.limits import PASSED
 from lookahead.core.messages import Park
+from lookahead.core.parking import LOST_RECORD
 from lookahead.core.wire import pack
 from lookahead.store.base import Ending
 
 # A run that passed a limit counts as finished, but a submit with a higher one continues it.
 PASSED_LIMIT = f"coalesce(position(decode('{pack(PASSED).hex()}', 'hex') IN ending) > 0, false)"
 _MAY_GO_ON = f"(state <> 'finished' OR {PASSED_LIMIT})"
-_MAY_REPEAT = "Whatever this run did after that is not in its record, and a resume would do it again"
+_MAY_REPEAT = "Whatever this run did after that is not in its record, and going on would do it again"
 
 
 def _literal(ending: Ending) -> str:
     return f"decode('{pack(ending).hex()}', 'hex')"
 
 
-def _ending(reason: str) -> str:
-    return _literal(Ending(PARKED, Park(reason, ""), {}))
+def _ending(reason: str, key: str | None = None) -> str:
+    return _literal(Ending(PARKED, Park(reason, "", key), {}))
+
+
+def _doubt(reason: str) -> str:
+    return _ending(f"{reason}. [lost-record]", LOST_RECORD)
 
 
 def fail_unfinished(cause: str, until: float) -> str:
@@ -27,19 +35,28 @@ def fail_unfinished(cause: str, until: float) -> str:
 
     A run that has changed since the Unix time `until` has been dealt with, or is new.
     """
-    ending = _literal(Ending(1, None, {"error": f"the store {cause}. {_MAY_REPEAT}"}))
+    reason = f"the store {cause}. {_MAY_REPEAT}"
+    ending = _literal(Ending(1, None, {"error": f"{reason}. To go on all the same, resume it and then settle it"}))
     return (
-        f"UPDATE runs SET state = 'failed', ended = now(), doubt = NULL, ending = {ending} WHERE {_MAY_GO_ON} "
+        f"UPDATE runs SET state = 'failed', ended = now(), doubt = NULL, ending = {ending}, "
+        f"lost_record = {_doubt(reason)} WHERE {_MAY_GO_ON} AND lost_record IS NULL "
         f"AND greatest((changes -> -1 -> 0)::numeric, extract(epoch FROM greatest(submitted, ended))) <= {until}"
     )
 
 
 def park_unfinished(cause: str) -> str:
     """A statement that parks every run that could be resumed. `cause` completes "the store"."""
-    reason = f"the store {cause}. {_MAY_REPEAT}"
+    ending = _doubt(f"the store {cause}. {_MAY_REPEAT}")
     return (
-        f"UPDATE runs SET state = 'parked', ended = now(), doubt = NULL, ending = {_ending(reason)} WHERE {_MAY_GO_ON}"
+        f"UPDATE runs SET state = 'parked', ended = now(), doubt = NULL, ending = {ending}, lost_record = {ending} "
+        f"WHERE {_MAY_GO_ON}"
     )
+
+
+def stop_batches(cause: str) -> str:
+    """A statement that stops every running batch, since a row that seems to be waiting may have run."""
+    reason = f"the store {cause}, so rows that seem not to have started may have run".replace("'", "''")
+    return f"UPDATE batches SET state = 'stopped', reason = '{reason}', ended = now() WHERE state = 'running'"
 
 
 def remember_lost(cause: str, runs: str) -> str:
@@ -47,13 +64,13 @@ def remember_lost(cause: str, runs: str) -> str:
 
     If it has an older run under such an id, that one is parked, or its answer would pass for the lost one's.
     """
-    lost = f"the store {cause}, and lost an earlier run with this id. A resume would do again whatever that run did"
+    lost = f"the store {cause}, and lost an earlier run with this id. Going on would do again whatever that run did"
     older = f"the store {cause}, and lost a later run with this id. Resume this older one, or delete it to use its id"
     return f"""
         WITH known (id, base) AS ({runs}), older AS (
             UPDATE runs SET state = 'parked', ended = now(), doubt = NULL, ending = {_ending(older)}
             FROM known WHERE runs.id = known.id AND runs.base < known.base AND state = 'finished'
         )
-        INSERT INTO forgotten SELECT id, {_ending(lost)} FROM known
+        INSERT INTO forgotten SELECT id, {_doubt(lost)} FROM known
         WHERE NOT EXISTS (SELECT FROM runs WHERE runs.id = known.id) ON CONFLICT DO NOTHING
     """

@@ -86,7 +86,7 @@ class Metrics(Collector):
             ready.add_metric([node.name, node.role], node.good)
             if node.role == "store":
                 primary.add_metric([node.name], node.primary)
-            elif node.role != "etcd":
+            elif node.role in ("gateway", "runner"):
                 running.add_metric([node.name, node.role], node.running or 0)
         yield from (ready, running, primary)
         sick = sum(not node.good for node in self._states)

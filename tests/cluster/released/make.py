@@ -1,5 +1,7 @@
 """Fills a store with runs in every state, using a released lookahead, and writes it to `RELEASE.sql.gz` here.
 
+From 0.3.0 on, it writes that release's own backup and cluster.toml instead: `RELEASE.backup` and `RELEASE.toml`.
+
 /path/to/that/release/bin/python tests/cluster/released/make.py RELEASE
 """
 
@@ -88,6 +90,12 @@ with tempfile.TemporaryDirectory() as top, Simulator(latency={"ask": 0.2}) as si
         control.up(cluster)
         Path(top, "work").mkdir()
         fill(cluster, Path(top, "work"), simulator)
+        if sys.argv[1] >= "0.3.0":
+            from lookahead.cluster.backup import backup
+
+            backup(cluster, Path(__file__).with_name(f"{sys.argv[1]}.backup"))
+            Path(__file__).with_name(f"{sys.argv[1]}.toml").write_text(path.read_text())
+            sys.exit()
         options = ["--schema=lookahead", "--no-owner", "--inserts", cluster.conninfo()]
         dump = subprocess.check_output([programs.postgres_folder() / "pg_dump", *options])
     finally:

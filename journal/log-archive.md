@@ -1,0 +1,73 @@
+# Archiving the store's log
+
+A restore gave the store as it was at its backup. Later runs were gone, and a plain `resume` of an unfinished run repeated
+the side effects that it had made since. A page that turned to zeros under the primary could take rows from all three replicas,
+and nothing could bring them back. Expected failures in `tests/cluster` showed both.
+
+## Where the log goes
+
+| Option | Why not, or why |
+|---|---|
+| pgBackRest | One more program to install on every machine, and `cluster up` must need nothing new. Not tried. |
+| `archive_command` on each replica | It ships whole files, so a quiet store's last minutes would be missing. It needs a shared file system. A failed command fills the primary's disk. |
+| A fourth standby | It replays a wipe at once, and has no past. |
+| A receiver in each gateway | Every gateway would need a disk twice the store's size. |
+| **A node of its own, with `pg_receivewal --synchronous`** | It can be put on any machine, and its folder is the spool from which an object store can be filled later. |
+
+The log is physical and a backup is a logical dump, so the log cannot be applied to a backup. The archive keeps its own copy of the
+disk. A restore replays that in a scratch server, dumps it, and loads the dump by the old path. That costs one more pass over the data. In
+return there is one way into the store, which is one transaction, migrates old tables, and needs no change to the start gate.
+
+`cluster up`, with one gateway and one runner, took 6.2, 7.3, 7.2 and 6.9 s before, and 9.7, 7.4, 6.9 and 6.2 s with the archive
+(alternately, on four cores of a machine at a load of 60 to 100). The first copy takes 0.5 s and 27 MB. The cost to commits under a full load
+was not measured. The archive takes as much of the primary's link as a standby does.
+
+## No slot
+
+A replication slot would keep the log for an archive that is away, but an unbounded one fills the primary's disk, and on PostgreSQL 15 it does not
+follow a failover. So the archive relies on `wal_keep_size`, as standbys do, and begins a new chain if that was not enough. A bounded slot can be
+added without changing anything else.
+
+## Where to go on from
+
+The first design parsed timelines' history files, and compared system identifiers. It had a hole: if all disks go back, a timeline's number
+can be used twice, and `pg_receivewal` would append one history to another. Comparing bytes covers every case with one rule. The archive goes on
+from its newest file that the primary has too. If that is not its newest file, a new chain shares the earlier ones by hard links, so nothing that
+was archived is ever cut off. If there is none, it takes a new copy.
+
+A store that has lost its disks starts empty, and the archive follows it. That must not push out the chain that the restore needs. So the
+store has a `lineage`, which backups and restores carry along, and chains of other lineages are kept apart, those with runs first.
+
+## When the archive is whole
+
+No commit waits for the archive. If they did, its machine would be a single point of failure. If they waited only while it is in touch, it could not
+tell afterwards whether the store had died or had gone on without it. So only a witness can say. Gateways already keep a mark on their disks. The
+archive is whole if it has seen every gateway leave, and no gateway's disk has a later mark. A restore can read only the disks of its own machine,
+so on several machines every unfinished run has to be settled. Letting gateways vouch as they start would end that, and is not built.
+
+The marks are half a second apart, and the archive lags by less. So the usual case became one that the gateway's check had let through: the store has the last
+mark, and lacks a submit that followed it. After a restore a gateway now reports its ids whatever the marks say.
+
+## The doubt is in the store
+
+The plan was to append a `Doubt` to each run's trail. But a restore is one SQL transaction, and trails are encrypted and of four formats. A run that had only been
+queued has no trail at all, and the row could collide with one from a script that is still alive. A column and a trigger cover all of those, and older gateways too.
+A settlement also waits until the old script is known to be dead, which ends the adoption of a live script after a restore.
+
+## Deleted runs
+
+The archive's end has every deletion, so a restore to it would not undo a mistaken `delete`, as restores used to. Runs that only the backup has are therefore copied in.
+
+## The zeroed page
+
+The wipe is an ordinary `INSERT+INIT` record. PostgreSQL also writes one for each page that vacuum has emptied, so `pg_waldump` cannot pick it out. The repair
+searches by halves instead, with `sizes` as the test.
+
+Stopping at the first place where the counts come out right would be wrong. A run may delete a result that it never used, so an early place can
+have one row too many and lack another. The search goes on until the run's row in `sizes` was last written by the same transaction on both sides. Then
+nothing but the wipe lies between them. For a run that had ended, the first probe after its end is enough.
+
+Rows that the archive's end still has are left to the store nodes. The standbys have them too, and a copy would give them each row twice.
+
+Not covered: a run that was hit twice with writes between, a page of `sizes` itself, and the pages that hold large values apart from their rows. Each probe replays
+a chain from its start, so on a large store a repair takes hours.

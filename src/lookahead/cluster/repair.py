@@ -1,0 +1,133 @@
+"""Puts back the rows that every replica has lost, from the archive.
+
+If a page turns to zeros under the primary, PostgreSQL takes it for a new one. The next write into it then empties it on
+the standbys too, and in any replay of the archive. The table `sizes` tells which runs that has damaged. A replay that
+stops just before that write still has their rows, and a search by halves finds the place.
+"""
+
+from __future__ import annotations
+
+from collections import defaultdict
+from collections.abc import Iterator, Sequence
+from typing import Any, NamedTuple
+
+import psycopg
+
+from lookahead.cluster import scrub
+from lookahead.cluster.chains import Chain
+from lookahead.cluster.run_copies import copy_runs
+from lookahead.cluster.scratch import START, PastTheEnd, replayed
+
+_SMALLEST_RECORD = 24  # Bytes of the log.
+# An index may point at a new row in a lost one's place, so only the tables are believed.
+_NO_INDEXES = (
+    "SET LOCAL enable_indexscan = off; SET LOCAL enable_indexonlyscan = off; SET LOCAL enable_bitmapscan = off"
+)
+_COUNTED = """
+    SELECT run, sizes.xmin::text, rows - coalesce(present, 0), pieces - coalesce(kept, 0), id IS NOT NULL,
+        hash IS NOT NULL
+    FROM lookahead.sizes
+    LEFT JOIN (SELECT run, count(*) AS present FROM lookahead.records GROUP BY run) records USING (run)
+    LEFT JOIN (SELECT run, count(*) AS kept FROM lookahead.files GROUP BY run) files USING (run)
+    LEFT JOIN lookahead.runs ON id = run LEFT JOIN lookahead.bundles ON hash = bundle
+"""
+_DAMAGED = f"{_COUNTED} WHERE rows > coalesce(present, 0) OR pieces > coalesce(kept, 0) OR hash IS NULL"
+_NAMED = f"{_COUNTED} WHERE run = ANY (%s)"
+
+
+class _Count(NamedTuple):
+    """How a run's rows compare with `sizes`."""
+
+    changed_by: str = ""  # The last transaction that added or deleted one of them. Empty if the run is not there.
+    lost_rows: int = 0
+    lost_pieces: int = 0
+    has_run: bool = True
+    has_folder: bool = True
+
+    @property
+    def is_damaged(self) -> bool:
+        return self.lost_rows > 0 or self.lost_pieces > 0 or not self.has_folder
+
+
+class _Probe(NamedTuple):
+    position: int
+    counts: defaultdict[str, _Count]
+
+
+def damaged_runs(store: psycopg.Connection[Any]) -> list[str]:
+    return sorted(_count(store, _DAMAGED))
+
+
+def repair(store: psycopg.Connection[Any], chains: Sequence[Chain]) -> tuple[list[str], list[str]]:
+    """Return the runs that were repaired, and those that are still damaged. `chains` are this store's, newest first."""
+    before = left = damaged_runs(store)
+    if not (before and chains):
+        return [], left
+    # Rows that the archive's end still has are on the standbys too, and the store nodes mend that.
+    end = _probe(chains[0], None, before)
+    if not (runs := [run for run in before if end.counts[run].is_damaged]):
+        return [], left
+    store.execute("REINDEX SCHEMA CONCURRENTLY lookahead")
+    for chain in chains:
+        end = end if chain is chains[0] else _probe(chain, None, runs)
+        start = _probe(chain, START, runs)
+        lost_here = [run for run in runs if end.counts[run].is_damaged and not start.counts[run].is_damaged]
+        for position, found in _last_whole(chain, start, end, lost_here):
+            _copy_back(store, chain, START if position == start.position else position, found)
+        if not (runs := [run for run in runs if start.counts[run].is_damaged]):
+            break
+    store.execute(f"SELECT pg_terminate_backend(pid, 5000) FROM {scrub.REPORTS}")
+    left = damaged_runs(store)
+    return [run for run in before if run not in left], left
+
+
+def _last_whole(chain: Chain, early: _Probe, late: _Probe, runs: list[str]) -> Iterator[tuple[int, list[str]]]:
+    """Yield positions, each with the runs that were whole there and were not written to again before their damage.
+
+    Each of `runs` is whole at `early`, and damaged at `late`.
+    """
+    is_exact = late.position - early.position <= _SMALLEST_RECORD
+    found = [
+        run
+        for run in runs
+        if is_exact or (late.counts[run].has_run and early.counts[run].changed_by == late.counts[run].changed_by)
+    ]
+    if found:
+        yield early.position, found
+    if runs := [run for run in runs if run not in found]:
+        position = (early.position + late.position) // 2
+        try:
+            middle = _probe(chain, position, runs)
+        except PastTheEnd:
+            middle = late._replace(position=position)
+        yield from _last_whole(chain, early, middle, [run for run in runs if middle.counts[run].is_damaged])
+        yield from _last_whole(chain, middle, late, [run for run in runs if not middle.counts[run].is_damaged])
+
+
+def _probe(chain: Chain, until: int | None, runs: list[str]) -> _Probe:
+    with replayed(chain, until) as scratch, scratch.connect() as past:
+        [(reached, has_sizes)] = past.execute(
+            "SELECT (pg_last_wal_replay_lsn() - '0/0')::bigint, to_regproc('lookahead.has_files') IS NOT NULL"
+        )
+        return _Probe(until or reached, defaultdict(_Count, _count(past, _NAMED, runs) if has_sizes else {}))
+
+
+def _copy_back(store: psycopg.Connection[Any], chain: Chain, position: int, runs: list[str]) -> None:
+    """A run keeps the copied rows only if they make its counts right. Otherwise it stays marked as damaged."""
+    with replayed(chain, position) as scratch, scratch.connect() as past:
+        while runs:
+            with store.transaction():
+                store.execute("SELECT FROM lookahead.runs WHERE id = ANY (%s) ORDER BY id FOR NO KEY UPDATE", [runs])
+                copy_runs(past, store, runs)
+                counts = _count(store, _NAMED, runs)
+                right = [run for run, count in counts.items() if count[1:] == _Count()[1:]]
+                if len(right) == len(runs):
+                    return
+                runs = right
+                raise psycopg.Rollback
+
+
+def _count(store: psycopg.Connection[Any], query: str, *values: object) -> dict[str, _Count]:
+    with store.transaction():
+        store.execute(_NO_INDEXES)
+        return {run: _Count(*rest) for run, *rest in store.execute(query.encode(), values).fetchall()}

@@ -1,0 +1,49 @@
+"""Copies the rows of some runs from one store to another, where both have the same tables."""
+
+from __future__ import annotations
+
+from collections.abc import Sequence
+from typing import Any
+
+import psycopg
+from psycopg import sql
+
+# Each table with rows of a run, and its condition for those: tables that refer to `runs`, and those that it refers to.
+_TABLES = """
+    SELECT child.relname::text, format('%I = ANY (%%1$s)', own.attname)
+    FROM pg_constraint JOIN pg_class child ON child.oid = conrelid
+    JOIN pg_attribute own ON (own.attrelid, own.attnum) = (conrelid, conkey[1])
+    WHERE contype = 'f' AND confrelid = 'lookahead.runs'::regclass
+    UNION ALL
+    SELECT parent.relname::text,
+        format('%I IN (SELECT %I FROM lookahead.runs WHERE id = ANY (%%1$s))', theirs.attname, own.attname)
+    FROM pg_constraint JOIN pg_class parent ON parent.oid = confrelid
+    JOIN pg_attribute own ON (own.attrelid, own.attnum) = (conrelid, conkey[1])
+    JOIN pg_attribute theirs ON (theirs.attrelid, theirs.attnum) = (confrelid, confkey[1])
+    WHERE contype = 'f' AND conrelid = 'lookahead.runs'::regclass
+    UNION ALL VALUES ('runs', 'id = ANY (%1$s)'), ('records', 'run = ANY (%1$s)'), ('sizes', 'run = ANY (%1$s)')
+"""
+_COLUMNS = """
+    SELECT array_agg(attname::text ORDER BY attnum) FROM pg_attribute
+    WHERE attrelid = format('lookahead.%%I', %s::text)::regclass AND attnum > 0 AND NOT attisdropped
+"""
+
+
+def copy_runs(source: psycopg.Connection[Any], target: psycopg.Connection[Any], runs: Sequence[str]) -> None:
+    """Add the rows that the target lacks, and change none that it has. Call it inside a transaction of the target.
+
+    No trigger fires, so the counts in `sizes` stay as they are.
+    """
+    target.execute("SET LOCAL session_replication_role = replica")
+    ids = sql.SQL("{}::text[]").format(list(runs)).as_string(source)
+    for name, condition in source.execute(_TABLES).fetchall():
+        [(names,)] = source.execute(_COLUMNS, [name])
+        table, columns = sql.Identifier("lookahead", name), sql.SQL(", ").join(map(sql.Identifier, names))
+        chosen = sql.SQL("SELECT {} FROM {}").format(columns, table)
+        target.execute(sql.SQL("CREATE TEMPORARY TABLE copied AS {} WITH NO DATA").format(chosen))
+        reading = f"COPY ({chosen.as_string(source)} WHERE {condition.replace('%1$s', ids)}) TO STDOUT"
+        with source.cursor().copy(reading.encode()) as rows, target.cursor().copy("COPY copied FROM STDIN") as copied:
+            for data in rows:
+                copied.write(data)
+        target.execute(sql.SQL("INSERT INTO {} ({}) TABLE copied ON CONFLICT DO NOTHING").format(table, columns))
+        target.execute("DROP TABLE copied")
