@@ -10,6 +10,7 @@ from support.waiting import wait_until
 from lookahead import Client
 from lookahead.client import Conflict, UnknownRun, gateways, remote_batches
 from lookahead.client.gateways import Gateways
+from lookahead.cluster.backup import restore
 from lookahead.core.config import load
 from lookahead.gateway.batches import QUEUED_AHEAD
 
@@ -111,6 +112,27 @@ def test_a_batch_outlives_a_runner_and_each_gateway(start_cluster, submit, tmp_p
     os.killpg(second["pid"], signal.SIGKILL)
     assert outputs + [result.stdout for result in results] == [f"{row}\n".encode() for row in rows]
     assert began(tmp_path) == sorted(rows)
+
+
+def test_after_a_restore_a_batch_is_stopped_and_no_row_runs_twice(start_cluster, submit, tmp_path):
+    cluster = start_cluster("--runners=1", "--gateways=1")
+    client, rows = Client(cluster.config), ["a", "wait", "b", "wait2", "c"]
+    submit(client, "restored", rows, max_live=1)
+    wait_until(lambda: began(tmp_path) == ["a", "wait"])
+    cluster.command("backup", file := tmp_path / "store.backup")
+    client.cancel("restored.2")
+    wait_until(lambda: began(tmp_path) == ["a", "b", "wait", "wait2"])
+    for node in cluster.nodes("runner") + cluster.nodes("gateway"):
+        os.killpg(node["pid"], signal.SIGKILL)
+    wait_until(lambda: not sql(cluster, "SELECT FROM pg_stat_activity WHERE application_name LIKE 'gateway%'"))
+    restore(client.config, file, True)  # Without the archive, which would have all that came later.
+    cluster.command("up")
+    batch = client.batch("restored")
+    assert (batch.state, batch.counts) == ("stopped", {"succeeded": 1, "parked": 1, "cancelled": 3})
+    client.resume_batch("restored")
+    client.wait_batch("restored")
+    states = [result.run.state for result in client.results("restored")]
+    assert (states, began(tmp_path)) == (["finished", "parked", "parked", "parked", "finished"], sorted(rows))
 
 
 def test_a_batchs_runs_are_kept_until_it_has_ended_and_then_all_of_it_expires(start_cluster, submit, scripts, tmp_path):

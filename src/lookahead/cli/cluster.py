@@ -109,7 +109,7 @@ def init(
 @click.option("--json", "as_json", is_flag=True, help="Print JSON.")
 def ps(folder: Path, as_json: bool) -> None:
     """List the nodes. A node has a pid while it runs on this machine."""
-    from lookahead.cli.runs import print_table
+    from lookahead.cli.printing import print_table
     from lookahead.client.command import print_json
     from lookahead.cluster import control
 

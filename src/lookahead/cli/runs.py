@@ -12,8 +12,7 @@ from itertools import chain, islice
 import click
 
 from lookahead.cli.batches import list_batches
-from lookahead.cli.printing import cluster_option, date, json_option
-from lookahead.cli.printing import print_table as print_table
+from lookahead.cli.printing import cluster_option, date, json_option, print_table
 from lookahead.client import Client, Conflict, UnknownRun, batch_command, failures
 from lookahead.client.command import attend, output_printer, print_json, print_output
 from lookahead.client.describe import (

@@ -48,6 +48,9 @@ DO $$ BEGIN
     IF to_regproc('lookahead.has_files') IS NOT NULL THEN
         PERFORM lookahead.has_files(id) FROM lookahead.runs;
     END IF;
+    IF to_regproc('lookahead.has_rows') IS NOT NULL THEN
+        PERFORM lookahead.has_rows(name) FROM lookahead.batches;
+    END IF;
 END $$
 """
 _REFUSE = """
