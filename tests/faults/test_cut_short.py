@@ -146,7 +146,8 @@ def test_a_printed_stream_that_is_settled_keeps_what_was_shown_and_prints_its_se
     wait_until(lambda: clustered.cli("logs").stdout == "before\n1.0\n1.1\n")
     kill_all_and_resume(clustered)
     clustered.finish(75)
-    assert clustered.cli("settle", "--not-done", "--wait").stdout == "before\n1.0\n1.1\n2.0\n2.1\n2.2\n"
+    followed = clustered.cli("settle", "--not-done", "--wait").stdout  # It may come too late to be a live reader.
+    assert followed.replace("1.0\n1.1\n", "", 1) == clustered.cli("logs").stdout == "before\n2.0\n2.1\n2.2\n"
     assert clustered.cli("verify").code == 0
 
 
@@ -226,10 +227,10 @@ def test_a_script_that_is_reading_a_stream_lives_through_its_gateways_death(clus
     assert clustered.finish() == "1.0\n1.1\n1.2\n"
 
 
-@pytest.mark.xfail(strict=True, reason="output that was shown is never taken back")
 def test_the_output_of_a_settled_stream_has_only_its_second_answer(clustered, server):
     clustered.start(STREAM.format(url=server.url, use="print(word, flush=True)"))
     wait_until(lambda: "1.1" in clustered.cli("logs").stdout)
     kill_all_and_resume(clustered)
     clustered.finish(75)
-    assert clustered.cli("settle", "--not-done", "--wait").stdout == "2.0\n2.1\n2.2\n"
+    assert clustered.cli("settle", "--not-done", "--wait").code == 0
+    assert clustered.cli("logs").stdout == clustered.cli("logs", "-f").stdout == "2.0\n2.1\n2.2\n"

@@ -69,4 +69,5 @@ def test_other_output_parks_before_a_side_effect_and_settling_leaves_the_last_tr
     assert submit(attempts, cluster).code == 75 and attempts.notes() == []
     flags = "--cluster", cluster.config, attempts.name[-30:]
     assert attempts.cli("settle", *flags, "--not-done", "--wait").code == 0 and attempts.notes() == ["new"]
+    assert attempts.cli("logs", *flags).stdout == submit(attempts, cluster).stdout == "start\nFalse\n"
     assert attempts.cli("verify", *flags).code == 0

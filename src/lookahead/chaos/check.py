@@ -108,15 +108,25 @@ def _plain_replay(scripts: Path, run: Run, whole: list[Received]) -> Iterator[Fi
             f"{_difference(printed, plain.stdout)}; exit code {last.code}, replay's {plain.returncode}; "
             f"stderr {last.stderr[-300:]!r}, replay's {plain.stderr[-300:]!r}",
         )
+    has_cut_stream = any(answer.code == PARKED and _STREAM_CUT in answer.stderr for answer in earlier)
     for answer in earlier:
-        if not last.stdout.startswith(answer.stdout):
+        # A client that comes after the run has finished is not given the start of a stream that was cut off.
+        kept = _without(run.superseded if has_cut_stream else [], answer.stdout)
+        if not last.stdout.startswith((answer.stdout, kept)):
             yield "saved", f"output was shown and then changed: {_difference(answer.stdout, last.stdout)}"
-    if run.reread and (run.reread.stdout, run.reread.code) != (last.stdout, last.code):
-        yield "saved", f"asked again, it exits {run.reread.code}: {_difference(run.reread.stdout, last.stdout)}"
+    if run.reread and (run.reread.stdout, run.reread.code) != (printed, last.code):
+        yield "saved", f"asked again, it exits {run.reread.code}: {_difference(run.reread.stdout, printed)}"
+
+
+def _without(ranges: list[tuple[int, int]], output: str) -> str:
+    data = bytearray(output.encode())
+    for start, end in reversed(ranges):
+        del data[start:end]
+    return data.decode(errors="replace")
 
 
 def _without_cut_lines(output: str, plain: str, earlier: list[Answer]) -> str:
-    """The start of a stream that was printed, cut off and settled stays in the output, on a line of its own."""
+    """The start of a stream that was printed, cut off and settled stays in a live reader's output, on its own line."""
     lines, wanted, removed = output.split("\n"), plain.split("\n"), 0
     for answer in earlier:
         *whole, half = answer.stdout.split("\n")

@@ -23,6 +23,7 @@ from lookahead.chaos.controls import LOOKAHEAD
 from lookahead.chaos.record import Answer, Record, Run, Served
 from lookahead.client import Client, Unreachable
 from lookahead.core.errors import PARKED, UsageError
+from lookahead.core.superseded import SUPERSEDED
 from lookahead.sim.client import SimClient
 
 WORKLOAD = Path(__file__).with_name("workload")
@@ -226,6 +227,7 @@ class Load:
         try:
             client = Client(self._cluster)
             ending, (stdout, stderr) = client.show(name).ending, client.logs(name)
+            run.superseded = [*ending.notes.get(SUPERSEDED, ())] if ending else []
             run.reread = Answer(ending and ending.code, stdout.decode(), stderr.decode(), began, time.time())
         except UsageError as error:
             run.reread = Answer(None, "", str(error), began, time.time())

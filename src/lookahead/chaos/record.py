@@ -58,6 +58,7 @@ class Run(msgspec.Struct):
     reread: Answer | None = None  # The same question, put again after the last fault.
     served: list[Served] = []
     rows: list[tuple[int, int, str]] | None = None  # What it has left in the database, if it uses one.
+    superseded: list[tuple[int, int]] = []  # The ranges of its output that a finished run says do not count.
 
 
 class Fault(msgspec.Struct):

@@ -20,8 +20,9 @@ from lookahead.core.api import Conflict, UnknownRun
 from lookahead.core.errors import UsageError
 from lookahead.core.kept import File, Tally, read_index
 from lookahead.core.messages import Output
-from lookahead.core.parking import LOST_RECORD
+from lookahead.core.parking import LOST_RECORD, OUTPUT
 from lookahead.core.settings import state_folder
+from lookahead.core.superseded import last_try
 from lookahead.script.options import settings_for
 from lookahead.store.base import Kind, Run
 from lookahead.store.endings import ACTIVE, error_of, exit_code, outcome_of, tally_of
@@ -134,12 +135,13 @@ class Client:
         return self._backend.follow(run_id)
 
     def wait(self, run_id: str) -> Result:
-        streams = {1: bytearray(), 2: bytearray()}
+        streams: dict[int, list[Output]] = {1: [], 2: []}
         for item in self.follow(run_id):
             if isinstance(item, Output):
-                streams[item.stream] += item.data
+                streams[item.stream].append(item)
         assert isinstance(item, Run)
-        return Result(item, exit_code(item) or 0, bytes(streams[1]), bytes(streams[2]))
+        stdout = b"".join(last_try(item.ending, piece.data, piece.offset) for piece in streams[1])
+        return Result(item, exit_code(item) or 0, stdout, b"".join(piece.data for piece in streams[2]))
 
     def run(self, script: Path | Shipment, args: Iterable[str] = (), **options: Any) -> Result:
         """`submit`, then `wait`."""
@@ -186,9 +188,10 @@ class Client:
         return timeline_of(self.record(run_id, timeline_rows(self.show(run_id))))
 
     def logs(self, run_id: str) -> tuple[bytes, bytes]:
-        """Standard output and standard error so far."""
+        """Standard output and standard error so far. A finished run has only the last try of a step that was cut."""
         output = self.record(run_id, [Kind.OUTPUT]).output
-        return bytes(output[1]), bytes(output[2])
+        ending = self.show(run_id).ending if isinstance(self._backend, Remote) else None
+        return last_try(ending, bytes(output[1])), bytes(output[2])
 
     def checkout(self, run_id: str, into: Path) -> Origin:
         """The code of a run. A cluster's is unpacked into this empty folder, and a local run's stays where it is."""
@@ -261,7 +264,7 @@ class Client:
         run = self.show(run_id)
         if run.state == "finished":
             raise Conflict(f"run {run_id} has finished: see its output with `lookahead logs`, or use a new run id")
-        if run.state == "parked" and _unknown_call(run) not in (None, LOST_RECORD):  # The store keeps that one parked.
+        if run.state == "parked" and _unknown_call(run) not in (None, OUTPUT, LOST_RECORD):  # The store keeps the last.
             raise Conflict(f"run {run_id} is parked on a call whose outcome is unknown: use `lookahead settle`")
         if run.state not in ACTIVE:
             self._backend.resume(run, None)

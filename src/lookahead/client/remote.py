@@ -65,13 +65,13 @@ class Remote:
 
     def follow(self, run: str) -> Iterator[Output | Run]:
         seen, base = {1: 0, 2: 0}, [-1]
-        for item in self._gateways.stream("follow", lambda: (run, (seen[1], seen[2]), *base)):
+        for item in self._gateways.stream("follow", lambda: (run, (seen[1], seen[2]), *base, True)):
             if type(item) is int:
                 base[0] = item
             elif type(item) is Answer:
                 yield item.value
-            elif data := item.data[seen[item.stream] - item.offset :]:
-                seen[item.stream] += len(data)
+            elif data := item.data[max(0, seen[item.stream] - item.offset) :]:
+                seen[item.stream] = item.offset + len(item.data)
                 yield Output(item.stream, seen[item.stream] - len(data), data)
 
     def pieces(self, run: str, attempt: int, start: int, stop: int) -> Iterator[bytes]:

@@ -22,6 +22,7 @@ from lookahead.core.config import Config
 from lookahead.core.errors import UsageError
 from lookahead.core.job import MIB, Job
 from lookahead.core.messages import Output
+from lookahead.core.superseded import kept_pieces
 from lookahead.gateway.desk import Desk
 from lookahead.store import batches
 from lookahead.store.base import Kind
@@ -65,13 +66,23 @@ class Operations:
     async def now(self, _: str) -> Values:
         yield Answer(await self._desk.cleanup.now())
 
-    async def follow(self, run: str, offsets: tuple[int, int], base: int | None = None) -> Values:
-        """A client that gives a negative `base` is first told the run's."""
+    async def follow(self, run: str, offsets: tuple[int, int], base: int | None = None, skips: bool = False) -> Values:
+        """A client that gives a negative `base` is first told the run's.
+
+        One that `skips` gets a finished run's output without what is superseded, and so with gaps in its offsets.
+        """
+        ending = None
         if base is not None and base < 0:
-            yield (base := (await self._desk.run(run)).base)
+            found = await self._desk.run(run)
+            ending = found.ending if skips else None
+            yield (base := found.base)
         async with aclosing(self._desk.follow(run, offsets, base)) as items:
             async for item in items:
-                yield item if isinstance(item, Output) else Answer(item)
+                if not isinstance(item, Output):
+                    yield Answer(item)
+                    continue
+                for offset, data in kept_pieces(ending if item.stream == 1 else None, item.offset, item.data):
+                    yield Output(item.stream, offset, data)
 
     async def runs(self, limit: int, state: str | None) -> Values:
         if not 0 < limit <= MOST_LISTED:

@@ -14,6 +14,7 @@ from typing import Any, NamedTuple
 
 from lookahead.core.api import Conflict, UnknownRun
 from lookahead.core.errors import UsageError
+from lookahead.core.superseded import last_try
 from lookahead.core.wire import pack, record
 from lookahead.store import endings
 from lookahead.store.base import Run
@@ -101,7 +102,7 @@ def stand_in(batch: BatchStatus, number: int, row: Input | None, state: str, err
 def with_record(result: RowResult, record: Record) -> RowResult:
     """The result with the output, the error and the tokens that are in its run's record."""
     return result._replace(
-        stdout=bytes(record.output[1]),
+        stdout=last_try(result.run.ending, bytes(record.output[1])),
         error=endings.error_of(result.run, bytes(record.output[2][-STDERR_TAIL:])),
         tokens=sum(span.tokens for span in record.timeline),
     )

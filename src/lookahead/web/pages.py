@@ -16,6 +16,7 @@ from aiohttp.typedefs import Handler
 from lookahead.client.describe import STATES, trouble
 from lookahead.core.config import Config, Node
 from lookahead.core.job import Job
+from lookahead.core.superseded import last_try
 from lookahead.gateway.desk import Desk
 from lookahead.report.explain import HEADINGS, findings
 from lookahead.report.life import phases
@@ -113,6 +114,8 @@ class Pages:
         flights = await self._fleet.flights(life.gateways[-1], name) if run.state == "running" else []
         rows = await self._read(store.rows(name, [*timeline_rows(run), Kind.PLACE]))
         tails = [await self._read(store.tail(name, stream, _MOST_OUTPUT)) for stream in (1, 2)]
+        size, tail = tails[0]
+        tails[0] = size, last_try(run.ending, tail, size - len(tail))
         job = await self._read(self._desk.job(name))
         place = await self._read(self._desk.place(name)) if run.state == "queued" else None
         # Drawing must not hold up the gateway's calls.
