@@ -529,6 +529,23 @@ def test_an_uploads_generator_may_wait_for_the_server(attempts, tmp_path):
         server.stop(0).wait()
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the generator runs on the thread that made the call")
+def test_a_grpc_upload_fails_while_its_generator_is_waiting(attempts):
+    source = """
+    import grpc, threading
+    has_failed, waits = threading.Event(), []
+    def chunks():
+        yield waits.append(has_failed.wait(3)) or b""
+    try:
+        grpc.insecure_channel(f"127.0.0.1:{PORT}").stream_unary("/test/join")(chunks(), timeout=1)
+    except grpc.RpcError:
+        print(waits), has_failed.set()
+    """
+    attempts.write(HEAD + textwrap.dedent(source))
+    with grpc_server() as (port, _):
+        assert attempts.finish(env={"PORT": str(port)}) == "[]\n"
+
+
 def test_a_grpc_plugin_fetches_a_new_token_after_a_crash(attempts, cache):
     source = """
     import functools, grpc, redis

@@ -189,3 +189,46 @@ def test_a_lost_lock_parks_after_an_unmarked_request_but_not_after_a_models(tria
     (run := trial("psycopg", source)).crash()
     assert run.attempts.run(env=run.env).code == code
     assert run.rows() == ([] if code else [1])
+
+
+@pytest.mark.parametrize("driver", ["psycopg", "psycopg2"])
+def test_usual_arguments_of_the_scripts_own_classes_park_nothing(trial, driver):
+    source = """
+    import dataclasses, enum, functools, json
+    Json = __import__("psycopg.types.json" if driver.__name__ == "psycopg" else "psycopg2.extras", fromlist="Json").Json
+
+    class Kind(enum.StrEnum):
+        ONE = "1"
+        def __str__(self):
+            return self.value
+
+    @dataclasses.dataclass
+    class Page:
+        n: int
+        def show(self):
+            print(self)
+
+    class Encoder(json.JSONEncoder):
+        def default(self, page):
+            return page.n
+
+    cursor, add = (db := connect()).cursor(), "insert into t values (length(%s::text))"
+    cursor.execute(add, [Kind.ONE])
+    cursor.execute(add, [Json(Page(1), dumps=functools.partial(json.dumps, default=str))])
+    cursor.executemany(add, [[Json(n, dumps=functools.partial(json.dumps, cls=Encoder))] for n in range(1000)])
+    stop("open"), db.commit(), stop("committed")
+    """
+    trial(driver, source).resumes("open", "committed")
+
+
+@pytest.mark.parametrize(("between", "code"), [("os.system('true')", 75), ("pass", 0)])
+def test_an_update_does_not_get_a_snapshot_from_after_a_side_effect_of_the_resume(trial, between, code):
+    source = f"""
+    from agent_tools import ask
+    (db := connect()).isolation_level = driver.IsolationLevel.REPEATABLE_READ
+    db.execute("select 1"), ask("why"), crash()
+    {between}
+    db.execute("update t set n = 1"), db.commit()
+    """
+    (run := trial("psycopg", source)).crash()
+    assert run.attempts.run(env=run.env).code == code

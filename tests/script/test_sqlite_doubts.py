@@ -60,6 +60,34 @@ def test_so_does_a_built_in_that_listens(attempts, listener):
     attempts.write(f"{HEAD}seen = []\ndb.set_trace_callback({listener}), {steps}")
     attempts.crash()
     assert "[code-in-statement]" in attempts.park()
+    if listener == "print":  # Its lines are missing from the output too.
+        assert attempts.settle("--not-done").code == 75
+    assert attempts.settle("--not-done").code == 0
+
+
+@pytest.mark.parametrize(
+    "converter",
+    [
+        "lambda data: datetime.datetime.fromtimestamp(int(data))",
+        "lambda data: numpy.load(io.BytesIO(SAVED)).sum() + decimal.Decimal(data.decode()).is_zero()",
+        "lambda data: Kind(int(data) % 2)",
+        "lambda data: Point(*PATTERN.findall(data.decode()))",
+        "functools.partial(json.loads, parse_int=str)",
+    ],
+)
+def test_nor_does_a_usual_converter(attempts, converter):
+    head = """
+import dataclasses, datetime, decimal, enum, functools, io, json, numpy, re
+numpy.save(buffer := io.BytesIO(), [1]), (SAVED := buffer.getvalue()), (PATTERN := re.compile("[0-9]"))
+class Kind(enum.Enum):
+    A, B = 0, 1
+@dataclasses.dataclass
+class Point:
+    x: str
+"""
+    steps = CONVERTS.replace("lambda data: ({act}, json.loads(data))[1]", converter)
+    attempts.write(f"{HEAD}{head}{steps}pause(), crash()")
+    attempts.crash(), attempts.finish()
 
 
 @pytest.mark.parametrize("name", HANDED)

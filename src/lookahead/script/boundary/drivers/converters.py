@@ -44,6 +44,7 @@ class Found:
             isinstance(member, FunctionType)
             and (self._has_registered or name in _HOOKS or (name.startswith("__") and not name.endswith("init__")))
             and is_users(member.__code__.co_filename)
+            and member.__code__.co_filename != "<string>"  # A library has generated it, as for a dataclass.
             for name, member in members
         )
 
