@@ -17,7 +17,7 @@ from contextlib import suppress
 
 from lookahead.core.errors import Blocked
 from lookahead.script import origin
-from lookahead.script.patches import replace
+from lookahead.script.patches import replace, wrap
 
 TYPE_CHECKING = False
 if TYPE_CHECKING:
@@ -51,7 +51,7 @@ _OTHER = (
 
 
 class Stdin:
-    """Creating it replaces `sys.stdin` with one that reads through the record."""
+    """Creating it replaces `sys.stdin` and `os.read` with ones that read through the record."""
 
     def __init__(self, runtime: Any) -> None:
         self.detached = False
@@ -65,6 +65,9 @@ class Stdin:
         self._lacks = is_withheld
         self._compared: int | None = 0 if is_given_anew else None  # How much of the real input, while that can be.
         self._differs = False
+        # Earlier records have no reads of the descriptor, which must not use up those of `sys.stdin`.
+        self._identity = _identity(0) if runtime.crossings.version >= 4 else None
+        wrap(os, "read")(self._read_descriptor)
         old = self._old = sys.stdin
         if not isinstance(old, io.TextIOWrapper) or old.closed:
             return
@@ -99,6 +102,25 @@ class Stdin:
             self._pass(saved[0])
             self._compare(saved[0], is_last=size < 0 or not saved[0])
         return bytes(saved[0])
+
+    def _read_descriptor(self, plain: Callable[[int, int], bytes], fd: int, size: int, /) -> bytes:
+        if type(fd) is int and fd == 0 and size > 0 and self._is_input(0):
+            return self.read(size)
+        return plain(fd, size)
+
+    def routed(self, file: Any) -> Any:
+        """Return a new file. If it is the input again, as 0 or as `/dev/stdin`, it now reads through the record."""
+        raw = getattr(getattr(file, "buffer", file), "raw", file)
+        fd = raw.fileno()
+        if self._is_input(fd) and raw.readable() and self._is_input(0) and (fd == 0 or _kind() == stat.S_IFIFO):
+            recorded = _File(self.read)
+            recorded.move = self._seek
+            for name in "read", "readall", "readinto", "seek", "tell":
+                setattr(raw, name, getattr(recorded, name))
+        return file
+
+    def _is_input(self, fd: int) -> bool:
+        return self._identity is not None and _identity(fd) == self._identity
 
     def _compare(self, read: bytes, is_last: bool) -> None:
         """A script that reads no more never comes to `_catch_up`. This takes nothing from the real input."""
@@ -169,7 +191,7 @@ class Stdin:
     def _read_on(self, size: int) -> bytes:
         data = bytes(self._ahead[:size])
         del self._ahead[:size]
-        return data or os.read(0, size)
+        return data or posix.read(0, size)
 
     def _catch_up(self, is_needed: bool = True) -> None:
         """Unless it `is_needed`, a doubt is left for whoever reads next."""
@@ -217,7 +239,7 @@ class Stdin:
             if len(ahead) >= end:
                 return True
             same = max(at, len(ahead))
-            if not (more := os.read(0, end - len(ahead))):
+            if not (more := posix.read(0, end - len(ahead))):
                 break
             ahead += more
         return False
@@ -267,6 +289,14 @@ def _kind() -> int:
         return stat.S_IFMT(posix.fstat(0).st_mode)
     except OSError:
         return 0
+
+
+def _identity(fd: int) -> tuple[int, int] | None:
+    try:
+        status = posix.fstat(fd)
+    except OSError:
+        return None
+    return status.st_dev, status.st_ino
 
 
 def _inode() -> int:
