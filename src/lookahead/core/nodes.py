@@ -166,6 +166,7 @@ class Assign(NamedTuple):
     local: bool  # Whether the gateway is on the runner's machine.
     suspect: bool = False  # This script may be what killed its last runner. That holds until `Cleared`.
     cores: float = 0.0  # That it is expected to keep busy.
+    store_time: float | None = None  # By the store's clock, which tells a resumed script how long it was down.
 
 
 @record

@@ -59,6 +59,7 @@ class Attempt:
         self._stopped_at = 0.0
         self._pulled_at = -FINISH_SECONDS
         owner = Owner(claim.job.submitter, claim.job.program, claim.job.priority)
+        self._hub = hub
         self.session = Session(hub, claim.run, claim.epoch, self._send, claim.job.max_waste, orphan, owner, claim.base)
         self.cut: asyncio.Future[Cut] = asyncio.get_running_loop().create_future()
         if claim.job.time_limit:
@@ -95,6 +96,8 @@ class Attempt:
         for stream, data in record.output.items():
             if data:
                 runner.channel.send(Saved(stream, bytes(data), tuple(record.loose)))
+        if (lead := self._hub.store_lead) is not None:
+            assign = assign._replace(store_time=time.monotonic() + lead)
         runner.channel.send(assign._replace(suspect=self.is_suspect, cores=self.witness.program.cores))
 
     async def adopt(self, fleet: Fleet, record: Record, silence: float = 0.0) -> Runner | None:

@@ -71,6 +71,7 @@ class Workshop:
 
     async def start(self, assign: Assign, claimed: Folder, fetch: Fetch, before_fork: Callable[[], None]) -> Process:
         """Raises `CannotStart`, `CannotInstall`, `BadBundle` or `OSError`."""
+        store_lead = None if assign.store_time is None else assign.store_time - time.monotonic()
         folder = claimed.path
         job, env = assign.job, dict(assign.env)
         if env.get("PYTHONHASHSEED") in ("", "random"):  # Every attempt must have the same.
@@ -78,7 +79,7 @@ class Workshop:
         shipped, env, libraries, own = await self._get_ready(job, env, folder, fetch)
         quotas = {name: wire.fit(Quota, fields) for name, fields in assign.quotas.items()}
         settings = job.settings(assign.run, quotas)._replace(
-            loopback_is_remote=not assign.local, private=tuple(assign.env)
+            loopback_is_remote=not assign.local, private=tuple(assign.env), store_lead=store_lead
         )
         with ExitStack() as theirs, ExitStack() as ours:
             place = await self.starts.place(theirs)
