@@ -53,6 +53,13 @@ def test_it_starts_again_if_only_the_script_and_other_commands_had(resume):
     assert outcome[:2] == (0, "finished\n"), outcome.stderr
 
 
+def test_a_run_that_had_signalled_a_child_resumes(resume):
+    outcome = resume(
+        OUTLASTS.format("true", None, 'child = subprocess.Popen(["sleep", "240"]); child.kill(), child.wait()')
+    )
+    assert outcome[:2] == (0, "finished\n"), outcome.stderr
+
+
 @pytest.mark.parametrize(("command", "output"), [("echo begun >> log", None), ("echo begun", 'open("log", "a")')])
 def test_that_park_changes_nothing_and_a_settlement_starts_it_again(attempts, tmp_path, command, output):
     attempts.write(OUTLASTS.format(command, output, ""))

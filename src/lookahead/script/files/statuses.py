@@ -35,7 +35,7 @@ class Statuses:
         self._last_change: dict[str, int] = {}  # By path: the number of the last answer that changed it or its names.
         for key, answer in recorder.earlier.changes:
             if not answer.errno and key[OPERATION] != "sql":
-                paths = [recorder.full(short) for short in key[PATH:] if short]
+                paths = [recorder.full(short) for short in key[PATH:] if short and type(short) is str]
                 is_named_anew = key[OPERATION] != "open" or not (answer.value and answer.value[2])
                 paths += [os.path.dirname(path) for path in paths if is_named_anew]
                 self._last_change.update(dict.fromkeys(paths, answer.number))
