@@ -875,17 +875,18 @@ def test_c_code_may_read_a_file_that_has_not_changed_since(attempts, tmp_path, n
     ends_as_plain(attempts, tmp_path)
 
 
-@pytest.mark.xfail(strict=True, reason="C code's reads are not recorded, so only the time of the next call bounds them")
-def test_c_code_does_not_read_what_another_process_wrote_just_after_it_had_read(attempts):
+@pytest.mark.parametrize("use", ["print(text, flush=True)", "note(text)", "tool(len)(text)"])
+def test_c_code_that_reads_what_another_process_wrote_just_after_it_had_read_parks_if_the_first_had_left(attempts, use):
     (attempts.cwd / "old").write_text("old")
-    source = """
+    source = f"""
 text = c_read("old")
 IS_FIRST and libc.system(b"printf new > old")
+{use}
 call(0), call(1), print(text)
 """
     crashed(attempts, source)
     outcome = attempts.run()
-    assert outcome.code == 75 or outcome.stdout == "old\n"
+    assert outcome.code == 75 or (outcome.stdout.endswith("old\n") and "new" not in attempts.notes())
 
 
 def test_c_code_may_list_folders_above_the_run_whoever_changes_them(attempts, tmp_path):

@@ -1,5 +1,8 @@
 """Replay writes again all that had left the process, on every thread, or parks before it does anything new."""
 
+import sqlite3
+from contextlib import closing
+
 import pytest
 
 from .test_order import PRELUDE, SCRIPTS, crash, env  # noqa: F401
@@ -195,3 +198,31 @@ def test_a_file_that_is_written_and_dropped_in_one_expression_works_among_thread
     attempts.write(PRELUDE + source)
     plain, ours = attempts.scripts.plain(attempts.path, **attempts.how(env)), attempts.run(env=env)
     assert (ours.stdout, ours.stderr) == ("text\n", plain.stderr)
+
+
+BATCHES = """
+import sqlite3
+db = sqlite3.connect("rows.db", check_same_thread=False)
+db.execute("create table rows (n)"), db.commit()
+
+def store():
+    for batch in ([0, 1], [2]) if FIRST else ([0], [1, 2]):
+        {}, db.commit(), crash()
+
+side_by_side(store)
+"""
+
+
+@pytest.mark.parametrize(
+    "insert",
+    [
+        'db.executemany("insert into rows values (?)", zip(batch))',
+        '[db.execute("insert into rows values (?)", [n]) for n in batch]',
+    ],
+)
+def test_a_batch_that_ends_elsewhere_stores_each_row_once_or_parks(attempts, env, insert):  # noqa: F811
+    attempts.write(PRELUDE + BATCHES.format(insert))
+    crash(attempts, env)
+    code = attempts.run(env=env).code
+    with closing(sqlite3.connect(attempts.cwd / "rows.db")) as db:
+        assert (code, [n for (n,) in db.execute("select n from rows")]) in [(0, [0, 1, 2]), (75, [0, 1])]

@@ -45,7 +45,6 @@ def follow(runtime: Runtime, threading: Any) -> None:
 
 
 def stop(runtime: Runtime) -> None:
-    runtime.sums.finish()
     threading: Any = sys.modules.get("threading")
     if not (threading and origin.other_threads()) or are_green():
         return
