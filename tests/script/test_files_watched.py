@@ -127,9 +127,34 @@ def test_a_script_may_keep_a_trace_of_each_attempt_through_posix(attempts, away)
     assert len(os.listdir(away)) == 2
 
 
-def test_c_code_does_not_miss_a_shared_file_that_the_script_went_on_to_remove(attempts, away):
-    crashed(attempts, '(job := AWAY / "job").write_text("1"), print(libc.open(bytes(job), 0) > 0), job.unlink()')
+JOB = '(job := AWAY / "job").mkdir(), (job / "order").write_text("1"), {}, {}'
+LEAVINGS = ["shutil.rmtree(job)", 'job.rename(AWAY / "done")']
+
+
+@pytest.mark.parametrize("leaving", LEAVINGS)
+def test_a_shared_folder_that_the_script_went_on_to_remove_is_not_made_again(attempts, away, leaving):
+    crashed(attempts, JOB.format('print((job / "order").read_text(), os.listdir(job))', leaving))
+    before = away.stat().st_mtime_ns
+    assert attempts.finish() == "1 ['order']\n" and away.stat().st_mtime_ns == before
+
+
+@pytest.mark.parametrize(
+    "source",
+    [
+        '(job := AWAY / "job").write_text("1"), libc.open(bytes(job), 0), job.unlink()',
+        *(JOB.format('libc.open(bytes(job / "order"), 0)', leaving) for leaving in LEAVINGS),
+        JOB.format('io.FileIO(job / "new", "w")', LEAVINGS[1]),
+    ],
+)
+def test_c_code_does_not_miss_a_shared_file_that_the_script_went_on_to_remove(attempts, away, source):
+    crashed(attempts, source)
     assert "went on to remove" in attempts.park()
+
+
+def test_a_database_in_such_a_folder_is_replayed(attempts, away):
+    rows = 'sqlite3.connect(job / "rows.db").execute("select 7").fetchall()'
+    crashed(attempts, "import sqlite3\n" + JOB.format(f"print({rows})", LEAVINGS[0]))
+    assert attempts.finish() == "[(7,)]\n" and not os.listdir(away)
 
 
 def test_entries_of_a_listing_are_as_in_python(attempts):

@@ -9,7 +9,7 @@ import mmap
 import os
 from functools import cache
 
-from lookahead.script.files.earlier import OPERATION, PATH
+from lookahead.script.files.earlier import OPERATION, PATH, REMOVALS
 
 TYPE_CHECKING = False
 if TYPE_CHECKING:
@@ -43,20 +43,22 @@ class Ahead:
                     if key[OPERATION] == "open" and answer.value[0] in earlier.closed:
                         self._closes[answer.value[0]] = place
         self._removals: dict[str, int] = {}  # By path: where its count of removals is.
+        self._removing: dict[int, int] = {}  # The same, by the id of an answer.
         for key, answer in earlier.changes:
-            if answer.errno == 0 and key[OPERATION] == "remove" and not recorder.is_trial:
+            if answer.errno == 0 and key[OPERATION] in REMOVALS and not recorder.is_trial:
                 folder, name = os.path.split(recorder.full(key[PATH]))
                 place = len(self._places) + len(self._removals)
-                self._changes[id(answer)] = self._removals.setdefault(os.path.join(real(folder), name), place)
+                self._removing[id(answer)] = self._removals.setdefault(os.path.join(real(folder), name), place)
         self._counts = memoryview(mmap.mmap(-1, 8 * (len(self._places) + len(self._removals) + 1))).cast("q")
-        for place in *self._changes.values(), *self._closes.values():
+        for place in *self._changes.values(), *self._closes.values(), *self._removing.values():
             self._counts[place] += 1
         self._totals = self._counts.tolist()
 
     def take(self, answer: Answer) -> None:
         """Replay has come to this change."""
-        if (place := self._changes.pop(id(answer), None)) is not None:
-            self._counts[place] -= 1
+        for places in self._changes, self._removing:
+            if (place := places.pop(id(answer), None)) is not None:
+                self._counts[place] -= 1
 
     def close(self, handle: int) -> None:
         if (place := self._closes.pop(handle, None)) is not None:
@@ -66,10 +68,17 @@ class Ahead:
         return path in self._places and self._counts[self._places[path]] > 0
 
     def is_missing(self, path: str) -> bool:
-        """Return whether a file that is not there would have been at this point: written, and not yet removed."""
+        """Return whether a file, or a folder above it, is gone though the script has not come to removing it yet."""
         place = self._places.get(path := os.path.realpath(path))
-        is_written = place is not None and self._counts[place] < self._totals[place]
-        return is_written and path in self._removals and self._counts[self._removals[path]] > 0
+        if place is not None and self._counts[place] < self._totals[place] and self._is_to_go(path):
+            return True
+        while not os.path.lexists(path := os.path.dirname(path)):
+            if self._is_to_go(path):
+                return True
+        return False
+
+    def _is_to_go(self, path: str) -> bool:
+        return path in self._removals and self._counts[self._removals[path]] > 0
 
     def is_level(self, path: str, found: os.stat_result) -> bool:
         """Whether the file is just as the script had written it by the point to which replay has come."""
