@@ -1,0 +1,92 @@
+# Ending the known wrong answers of files
+
+Ten known issues, a new find and two limits let a resume repeat, lose or misread a file with exit code 0. Each had a failing test,
+or got one. The aim was the documented promise: right, or parked before anything has changed. No script that only makes calls,
+prints, appends to its own files and runs commands in its own folder may need an operator.
+
+One line runs through most of the fixes. The run's folder and its temporary files are *private*, and replay may rebuild things
+there. Anyone may be watching any other place, so replay changes nothing there that the run had changed.
+
+## Why these are not doubts
+
+The plan was a doubt for each, saved live. It was not used, for two reasons. A resume already has the facts in its notes, so a
+doubt would add a saved write to a live run and tell nothing new. And a doubt that is withdrawn when a lock is released is wrong
+after Ctrl-C: the clean-up releases the lock, the resume forgets the clean-up, and the script goes on as if it had held the lock throughout.
+
+## Names that hold the process id
+
+A model that ran public programs found that a resume delivered a Maildir's messages twice. Any name that held the process id or the
+thread's id was taken for a temporary one. In a container, where the id is small, that would also cover `row-7.json`.
+
+| Option | Outcome |
+|---|---|
+| Park at every name that the record lacks | Breaks the usual atomic save through `out.<pid>`, and a log named after the process. |
+| Map the new id to the old one, and leave the change out | The script then holds a name that no file has. Reasoned only. |
+| Rename the old file to the new name | A watcher sees a new message. Reasoned only. |
+| Allow a name only where the record shows what it stands for | Chosen: `substitutes.py`. |
+
+Threads needed more, since nothing tells a thread that it is behind. A new name now parks if the same strand has an unreached change of
+that kind in that folder. A substitute is removed if replay parks, or a Maildir would keep a stray file in `tmp`.
+
+## C code
+
+Replay used to let C code overwrite a file, and put a copy back afterwards. A consumer could take the file in between, and a cluster had no
+copies. Now the tracer parks at any such change outside the private folders. All files share one settlement: with one for each path, a
+settlement is spent before the next file parks the run, and two files could never both be passed.
+
+The first version also parked at `posix.open`, which the fault checks use for a trace of each attempt. It would have parked all their
+resumes. That call comes from Python and has an audit event, so it stays the documented way to make a file that is not recorded.
+
+A shared folder that the run had made and removed is no longer made again. If C code misses it, the run parks. Temporary folders are still made
+again. Parking at each would stop every script that uses `TemporaryDirectory` with C code, and nobody else has a reason to know its name.
+
+## Another writer's equal line
+
+Lines past the last mark are matched by their text, so an equal line of another writer's cost the run one.
+
+| Option | Outcome |
+|---|---|
+| Note each append's offset, and treat the rest as others' | A write that passes no hook would count as another's, and be repeated. Reasoned only. |
+| Park whenever the tail has a line that replay would add | Parks every script that is killed between an append and its next call. |
+| Keep a count of the bytes, ahead of each append, and park if more match | Chosen. A count that is missing can only cause a park. |
+
+Locally the count is one `pwrite` to a file in the state folder. A mapping would be cheaper, but Python's `mmap` keeps a low descriptor
+of its own. On a cluster it is a note, for 4,096 appends and then within 2% of the time. The count is an upper bound. A script that is
+killed between the count and its write can still lose that line to an equal one. Telling that apart would park about every second script that
+is killed in a burst of appends, since the signal mostly arrives in the write itself.
+
+`appenders.py` and `repeats.py` therefore stay. Without them an ordinary script that shares a log would park.
+
+## Credentials
+
+An outline of a credential, less its secrets, cannot tell a rotated token from a `page_token.txt`. It is deleted with its patterns. A changed
+credential parks, unless it is in a login folder or declared in `secret_files`. The name still decides that a file is not stored, which can only cause a park.
+
+## Copies
+
+Every copy is sealed. A removed file was kept as a hard link, which cost nothing, and now costs a copy within the same 1 GiB. It comes back
+with another inode, which the notes already allowed for.
+
+## A frozen script
+
+One that shares our boot and process namespace is killed, whether or not it is stopped, and the resume waits until it is gone. Host names do not
+decide that, since containers may share one and differ in the other. One out of reach parks the run only if it had a shared change under way.
+An open file that was quiet at its last mark is none, because its next append waits for the store. So a crash in a call still needs no operator.
+
+## A thread's changes after a signal
+
+A doubt at every such change would park each pool whose jobs save their results after Ctrl-C, which is ordinary. So `last_words.py` stays, and the run parks only
+when a new look or a new command could see a late change that replay has not come to. The first version parked `shutil.copyfile`, which looks at its
+target just before it writes it. A thread now keeps its recorded "not found" for a file that it went on to make.
+
+## Smaller ones
+
+- **A burst on a cluster.** A file that changed inside the window was taken for the run's own. Now it must equal what replay writes, and a rename onto it parks.
+- **Rebuilt files** get their recorded time when replay is told it. Remembering the real time instead would miss a change in the same tick of the file clock.
+  Inodes are translated one to one, since ext4 soon gives a recorded number to another file.
+- **A lost file lock** counts however it was taken, on any thread, and so does a command's answer under it. A lock that only keeps a second copy from
+  starting now parks too, if the script read a server under it. The two cannot be told apart.
+- **A reboot after a stop** parks if a command ended in the run's last minute. Syncing the disk at each stop was the alternative, and would hold up Ctrl-C.
+  A finished run's replay does not park, since the check waits for new work.
+- **A command's edit to a file that a thread has open** is found by a checksum of what the file held as the command began. That misses an edit to what the thread wrote
+  meanwhile, and one to a database. inotify would see both, but cannot tell the command's close from the script's.
