@@ -570,15 +570,12 @@ def test_a_grpc_plugin_fetches_a_new_token_after_a_crash(attempts, cache):
             server.stop(0).wait()
 
 
-POLLED = pytest.mark.xfail(strict=True, reason="It looks like a lock that only keeps a second copy from starting.")
-
-
 @pytest.mark.parametrize(
     ("mode", "ending", "code"),
     [
         ("fcntl.LOCK_EX", "pass", 75),
         ("fcntl.LOCK_EX", "lock.close()", 0),
-        pytest.param("fcntl.LOCK_EX | fcntl.LOCK_NB", "pass", 75, marks=POLLED),
+        ("fcntl.LOCK_EX | fcntl.LOCK_NB", "pass", 75),
     ],
     ids=["it waits its turn", "it has let go", "it polls"],
 )

@@ -15,17 +15,6 @@ def crashed(attempts, source):
         pytest.fail("the first attempt was not killed")
 
 
-@known("once the run has begun to append, the lines past its last call are matched by their text")
-def test_another_writers_equal_line_just_after_the_runs_own_costs_it_none(attempts):
-    source = """
-print("yes", file=(file := open("out", "a")), flush=True)
-IS_FIRST and (libc.system(b"echo yes >> out"), libc.kill(os.getpid(), 9))
-print("yes", file=file)
-"""
-    crashed(attempts, source)
-    assert attempts.run().code == 75 or (attempts.cwd / "out").read_text() == "yes\n" * 3
-
-
 @known("a temporary folder is made again, since C code may need it")
 def test_replay_does_not_make_a_temporary_folder_again(attempts):
     source = """

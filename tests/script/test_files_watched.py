@@ -1,6 +1,7 @@
 """Others may be watching the files outside a run's own folder. Replay repeats no change there, under any name."""
 
 import os
+import re
 from contextlib import closing
 from pathlib import Path
 
@@ -51,7 +52,7 @@ def test_a_change_under_a_name_with_the_process_id_is_not_made_again(attempts, a
     crashed(attempts, NEW_NAMES[name])
     before = contents(away, attempts.cwd)
     for _ in range(2):
-        assert "which the run had not done" in attempts.park()
+        assert re.search("which the run had not done|writes something else", attempts.park())
         assert contents(away, attempts.cwd) == before
     assert attempts.settle("--not-done").code == 0
 

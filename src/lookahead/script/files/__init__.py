@@ -20,6 +20,8 @@ Nothing is undone or overwritten without proof that it is the run's own, and unt
   `backups` takes the folder back for a command that runs again.
 * `accounts` checks that replay has come to every recorded change. `vanished` knows what is missing, `appenders` what
   others have appended, and `power` what a power cut has taken. `substitutes` is for names that differ in each attempt.
+* `locks` and `leases` tell whether others may have come between: by a lock that the crash freed, or as a frozen script.
+  `statuses` makes a cluster run's rebuilt files look as they did.
 * `foreign` watches what C code opens, with the help of `ahead`, and `overwrites` takes back what it destroys.
 
 The rest of the runtime calls `tracker.Files`.

@@ -3,15 +3,24 @@
 Neither has a note, and they may be equal. So the first append after each mark is announced: without that note, nothing
 past the mark is the run's. A local script also lists the files that it appends to, and when it ends, its sidecar writes
 down their lengths.
+
+What is left is matched by its text, but only up to the number of bytes that the script itself had appended. That count
+is kept ahead of each append. If replay's lines match more than that, one may be another writer's, and the run parks.
 """
 
 from __future__ import annotations
 
 import _signal
 import os
+import posix
+from _struct import Struct
+from collections import deque
 from contextlib import suppress
+from time import monotonic
 
+from lookahead.core import descriptors
 from lookahead.script.files import notes, raw
+from lookahead.script.files.recorder import Allowance
 from lookahead.script.journal import trail
 
 TYPE_CHECKING = False
@@ -20,6 +29,9 @@ if TYPE_CHECKING:
 
     from lookahead.script.files.handle import Handle
     from lookahead.script.files.recorder import Recorder
+
+_COUNT = Struct("qq")  # A handle's number and its count, in a local run's file of counts.
+_SLOTS = 4096
 
 
 class Appenders:
@@ -31,6 +43,53 @@ class Appenders:
         woken = {number for (number,) in recorder.earlier.rest.get(notes.WAKES, ())}
         last = {handle: number for handle, number in recorder.earlier.rest.get(notes.QUIET, ())}
         self.quiet = {handle: number for handle, number in last.items() if number not in woken}
+        self._counts: dict[int, int] = {}  # By handle, from earlier attempts.
+        for handle, total in recorder.earlier.rest.get(notes.APPENDED, ()):
+            self._counts[handle] = max(total, self._counts.get(handle, 0))
+        self._file, self._free = -1, deque(range(_SLOTS))  # A write to that file is far cheaper than a note.
+        self._time = Allowance(_SLOTS, 0.02)
+
+    def count(self, handle: Handle, size: int) -> None:
+        """Call before the script appends that many bytes."""
+        handle.total += size
+        if handle.scratch < 0 and not (handle.is_rebuilt and self._recorder.is_fresh):
+            self.keep_count(handle)
+
+    def keep_count(self, handle: Handle) -> None:
+        """Put the handle's count where a resume will find it. If that fails, the worst outcome is a park."""
+        if self._file >= 0 and (handle.slot >= 0 or self._take_slot(handle)):
+            try:  # noqa: SIM105  # This is a hot path.
+                posix.pwrite(self._file, _COUNT.pack(handle.number, handle.total), handle.slot * _COUNT.size)
+            except OSError:
+                pass
+        elif self._time:
+            began, runtime = monotonic(), self._recorder.runtime
+            runtime.journal.add(trail.Files([(notes.APPENDED, handle.number, handle.total)]))
+            runtime.release()
+            self._time.spend(began)
+
+    def release(self, handle: Handle) -> None:
+        """The script has closed it. Its count stays as long as it can, since a resume forgets a clean-up's closes."""
+        if handle.slot >= 0:
+            self._free.append(handle.slot)
+            handle.slot = -1
+
+    def check_matches(self, handle: Handle, has_rebooted: bool) -> None:
+        """Park if replay has found more of its bytes in the file than the run had appended."""
+        recorder, own = self._recorder, self._counts.get(handle.number, 0) - handle.total_at_mark
+        if handle.is_log or handle.matched <= max(own, 0):
+            return
+        may_lack_count = has_rebooted or recorder.runtime.crossings.version < 4
+        if not (may_lack_count and handle.path.startswith(recorder.root)):
+            recorder.refuse(
+                f"leave out lines that {handle.path} has near its end already, though another writer may have added "
+                "those. If so, add them to the file once more"
+            )
+
+    def _take_slot(self, handle: Handle) -> bool:
+        with suppress(IndexError):
+            handle.slot = self._free.popleft()
+        return handle.slot >= 0
 
     def rest(self, writers: Iterable[Handle]) -> None:
         """Call after a mark that has the size of each."""
@@ -53,6 +112,12 @@ class Appenders:
     def note_others(self, was_end_seen: bool) -> None:
         """Call before replay appends anything."""
         with suppress(OSError):
+            counts = b"".join(raw.read_file(f"{self.home}/append-counts")) if self.home else b""
+            for handle, total in _COUNT.iter_unpack(counts[: len(counts) - len(counts) % _COUNT.size]):
+                if total > self._counts.get(handle, 0):
+                    self._counts[handle] = total
+                    self._recorder.add(notes.APPENDED, handle, total)
+        with suppress(OSError):
             rows = (
                 b"".join(raw.read_file(f"{self.home}/lengths")).split(b"\0")[:-1] if self.home and was_end_seen else ()
             )
@@ -70,6 +135,10 @@ class Appenders:
             self._listed = set(map(os.fsdecode, b"".join(raw.read_file(f"{self.home}/appended-to")).split(b"\0")))
 
     def add(self, path: str) -> None:
+        if self.home and self._file < 0:
+            with suppress(OSError):
+                flags = os.O_WRONLY | os.O_CREAT | raw.OURS
+                self._file = descriptors.keep(posix.open(f"{self.home}/append-counts", flags, 0o600))
         if self.home and path not in self._listed:
             self._listed.add(path)
             with (

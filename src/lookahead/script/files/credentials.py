@@ -8,9 +8,6 @@ be rotated.
 from __future__ import annotations
 
 import os
-from contextlib import suppress
-from functools import reduce
-from zlib import crc32
 
 from lookahead.script.files import raw
 
@@ -40,11 +37,7 @@ def is_credential(path: str) -> bool:
 
 def checksum(path: str) -> tuple[int, ...]:
     """Return what tells a resume that the file is unchanged. It is empty for a login, where any content will do."""
-    if _is_login(path):
-        return ()
-    with suppress(OSError):
-        return (reduce(lambda value, data: crc32(data, value), raw.read_file(path), 0),)
-    return (-1,)
+    return () if _is_login(path) else (raw.checksum(path),)
 
 
 def may_rotate(path: str, declared: Iterable[str]) -> bool:

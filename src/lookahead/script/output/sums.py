@@ -157,6 +157,8 @@ class Sums:
 
     def add_block(self, target: Target, data: Any) -> None:
         """These bytes are about to leave a file's buffer."""
+        if target.handle and target.handle.appends:
+            self._runtime.files.handles.appenders.count(target.handle, len(data))
         key = target.number, target.owner, self._blocks
         if not self.is_mixed or key in self._due:
             self._add(target, key, data if len(data) > 1 << 16 else bytes(data))
