@@ -27,7 +27,6 @@ os.system("true"), crash()
     assert "it is there again" not in attempts.run().stderr
 
 
-@known("an open file is not compared in a script with threads")
 def test_a_difference_in_an_open_file_parks_a_script_with_threads(attempts):
     source = """
 (thread := threading.Thread(target=tool(lambda: os.system("true")))).start(), thread.join()

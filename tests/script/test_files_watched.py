@@ -166,7 +166,7 @@ gone, new = sorted(os.scandir("d"), key=os.fspath)
 os.remove("a"), os.mkdir("b")
 print(gone.is_file(), new.is_dir(), new.is_dir(follow_symlinks=False), gone.is_symlink())
 for entry in gone, next(os.scandir("/dev")):
-    print(os.DirEntry is entry.__class__, type(entry))
+    print(type(entry) is os.DirEntry is entry.__class__, type(entry))
 print(isinstance(next(posix.scandir("d")), os.DirEntry), isinstance("d", os.DirEntry))
 tool(note)(1), crash()
 """)

@@ -63,7 +63,6 @@ class DirEntry(metaclass=_EntryType):
 
     __module__ = "posix"
     __slots__ = ("_fd", "_inode", "_kind", "_statuses", "name", "path")
-    __class__ = _PLAIN  # type: ignore[assignment]
     __class_getitem__ = classmethod(GenericAlias)  # type: ignore[var-annotated]
 
     def __init__(self, prefix: Any, fd: int | None, name: Any, inode: int, kind: int) -> None:
