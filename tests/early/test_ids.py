@@ -74,3 +74,15 @@ def test_a_traced_request_whose_id_is_not_echoed_is_sent_once_and_early(world):
     traced = "tool(prefetch=True, quota='model')(http)('/page', 1, {'traceparent': os.urandom(16).hex()})"
     world.run(f"ask('first')\n{traced}")
     assert len(world.sent("/page")) == 1
+
+
+def test_a_stream_echoes_the_scripts_tracing_id(world):
+    world.awaits = lambda: world.sent("/events")
+    world.same("""
+        ask("first")
+        own = os.urandom(16).hex()
+        request = urllib.request.Request(URL + "/events", headers={"traceparent": own})
+        events = tool(prefetch=True)(urllib.request.urlopen)(request)
+        events.readline(), http("/act")
+        print(events.read().decode() == own)
+    """)

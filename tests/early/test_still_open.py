@@ -3,22 +3,11 @@
 import subprocess
 import sys
 
-import cffi
 import pytest
 from support.scripts import LOOKAHEAD
 
 pytestmark = pytest.mark.xfail(raises=AssertionError)
 
-C_CODE = """
-import ctypes
-libc = ctypes.CDLL(None)
-
-def read():
-    return libc.read(libc.open(b"pipe", 2048), ctypes.create_string_buffer(99), 99)
-
-def wait():
-    libc.usleep(1000)
-"""
 REFUSED = """
 import httpx, traceback
 try:
@@ -26,22 +15,6 @@ try:
 except httpx.ConnectError as error:
     print([frame.name for frame in traceback.extract_tb(error.__traceback__)], type(error.__cause__.__context__))
 """
-
-
-@pytest.fixture
-def package(scripts):
-    return f"sys.path.append({str(scripts.write(C_CODE, 'site-packages/c_code.py').parent)!r})\nimport c_code\n"
-
-
-def test_a_lookup_waits_for_a_wait_in_c_that_is_over_at_once(world, package):
-    world.answer = lambda request: request.path == "/state" and world.state.get("first", "too early")
-    world.awaits = lambda: world.sent("/state")
-    world.same(package + "ask('first')\nc_code.wait()\nprint(look('/state'))")
-
-
-def test_the_shadow_leaves_a_named_pipe_that_a_package_finds_by_itself(world, package):
-    head = "os.mkfifo('pipe')\nos.write(os.open('pipe', os.O_RDWR), b'text')\n"
-    world.same(package + head + "ask('first')\nprint(c_code.read())")
 
 
 def test_lookups_keep_to_a_sleep_in_a_side_effects_bounded_poll(world):
@@ -99,18 +72,6 @@ def test_a_profilers_hook_is_not_called_in_a_snapshot(world):
     world.same(hook + "ask('first')\nprint(os.path.exists('seen'))")
 
 
-def test_a_lookup_sees_a_change_that_something_else_has_made(world):
-    world.answer = lambda request: request.path == "/state" and world.state.get("first", "too early")
-    world.awaits = lambda: world.sent("/state")
-    world.same("ask('first')\nprint(look('/state'))")
-
-
-def test_a_lookup_sees_a_change_that_a_tools_mark_leaves_out(world):
-    world.answer = lambda request: request.path == "/state" and str(len(world.sent("/act")))
-    world.awaits = lambda: world.sent("/state")
-    world.same("ask('first')\ntool(writes='other')(http)('/act', 1)\nprint(look('/state'))")
-
-
 def test_a_resume_does_not_ask_again_what_a_tools_worker_has_consumed(scripts, tmp_path):
     script = scripts.write("""
         import os
@@ -130,43 +91,6 @@ def test_a_resume_does_not_ask_again_what_a_tools_worker_has_consumed(scripts, t
     first = scripts.ahead(script, options=["--run-id", "r"], env={"CRASH": ""})
     scripts.ahead(script, options=["--run-id", "r"], run=first.run, cwd=first.cwd)
     assert len(scripts.sim.log(first.run)) == 1
-
-
-BY_CFFI = """
-import socket, struct
-from declared import ffi
-libc = ffi.dlopen(None)
-
-def send(port):
-    fd = libc.socket(socket.AF_INET, socket.SOCK_STREAM, 0)
-    libc.connect(fd, struct.pack("=H", socket.AF_INET) + struct.pack("!H4B8x", port, 127, 0, 0, 1), 16)
-    libc.write(fd, b"GET /act HTTP/1.0\\r\\n\\r\\n", 21)
-    libc.read(fd, ffi.new("char[9]"), 9)
-    libc.close(fd)
-"""
-
-
-def test_a_lookup_waits_for_a_brief_connection_through_a_module_that_cffi_has_compiled(world, scripts):
-    (ffi := cffi.FFI()).cdef("int socket(int, int, int), connect(int, char *, int), write(int, char *, size_t);")
-    ffi.cdef("int read(int, char *, size_t), close(int);")
-    ffi.set_source("declared", None)
-    ffi.emit_python_code(str(scripts.write("", "site-packages/declared.py")))
-    world.answer = lambda request: request.path == "/state" and str(len(world.sent("/act")))
-    world.awaits = lambda: world.sent("/state")
-    head = f"sys.path.append({str(scripts.write(BY_CFFI, 'site-packages/native.py').parent)!r})\nimport native\n"
-    world.same(head + "native.send(int(URL.split(':')[2]) + 0 * len(ask('first')))\nprint(look('/state'))")
-
-
-def test_a_stream_echoes_the_scripts_tracing_id(world):
-    world.awaits = lambda: world.sent("/events")
-    world.same("""
-        ask("first")
-        own = os.urandom(16).hex()
-        request = urllib.request.Request(URL + "/events", headers={"traceparent": own})
-        events = tool(prefetch=True)(urllib.request.urlopen)(request)
-        events.readline(), http("/act")
-        print(events.read().decode() == own)
-    """)
 
 
 def test_a_script_that_adopts_orphans_has_no_child_of_the_runtimes(world):

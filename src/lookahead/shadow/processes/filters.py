@@ -2,6 +2,7 @@
 
 from __future__ import annotations
 
+import contextlib
 import errno
 import fcntl
 import functools
@@ -47,15 +48,24 @@ def compile_filters() -> Filters:
         rules.add_rule(seccomp.ERRNO(errno.ENOSYS), "clone3")
         if "ioctl" not in names:
             rules.add_rule(seccomp.ERRNO(errno.ENOTTY), "ioctl")
+        return export(rules)
+
+    def export(rules: seccomp.SyscallFilter) -> bytes:
         source, sink = os.pipe()
         with open(sink, "wb") as file:
             rules.export_bpf(file)
         with open(source, "rb") as file:
             return file.read()
 
-    refuse = seccomp.ERRNO(errno.EPERM)
+    refuse, opens = seccomp.ERRNO(errno.EPERM), seccomp.SyscallFilter(seccomp.ALLOW)
+    with contextlib.suppress(OSError):  # A kernel before 5.0 has no listeners, and loading this then fails too.
+        for name in "openat", "open":
+            opens.add_rule(seccomp.NOTIFY, name)
     return Filters(
-        snapshot=program(refuse, [*_COMPUTING, *_NETWORK, "kill"]),
+        snapshot=program(refuse, [*_COMPUTING, *_NETWORK, "kill", "seccomp"]),
         passes=program(refuse, _COMPUTING),
         closed=program(seccomp.KILL_PROCESS, [*_COMPUTING, *_NETWORK]),  # A refusal must not shape its result.
+        opens=export(opens),
+        seccomp_number=seccomp.resolve_syscall(seccomp.Arch.NATIVE, "seccomp"),
+        openat_number=seccomp.resolve_syscall(seccomp.Arch.NATIVE, "openat"),
     )

@@ -3,7 +3,7 @@
 from __future__ import annotations
 
 import os
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from typing import Any
 
 from lookahead.core import wire
@@ -15,9 +15,14 @@ def send(link: int, message: object) -> None:
         data = data[os.write(link, data) :]
 
 
-def receive(link: int) -> Iterator[Any]:
+def receive(link: int, before_read: Callable[[int], None] | None = None) -> Iterator[Any]:
+    """`before_read` is given the link, and may do other work until that has something to read."""
     reader = wire.reader()
-    while data := os.read(link, 1 << 16):
+    while True:
+        if before_read:
+            before_read(link)
+        if not (data := os.read(link, 1 << 16)):
+            return
         reader.feed(data)
         yield from reader
 

@@ -8,22 +8,25 @@ import contextlib
 import functools
 import threading
 from collections.abc import Callable
-from typing import Any
+from typing import Any, TypeGuard
 
 from lookahead.core import locks
 from lookahead.core.marks import set_fields
 from lookahead.shadow import tracebacks
 from lookahead.shadow.calls import call_at
+from lookahead.shadow.errors import UnknownError
 from lookahead.shadow.heap import get_attribute
 from lookahead.shadow.loops import Block
+from lookahead.shadow.processes.links import describe
 from lookahead.shadow.shapes import may_try_again
 from lookahead.shadow.source import has_own, is_packaged
 from lookahead.shadow.state import SCRIPT_ERRORS, Frame, S, Site
 from lookahead.shadow.syntax.bindings import Bindings
 from lookahead.shadow.syntax.variables import Store
-from lookahead.shadow.values import ABSTRACT, Unknown
+from lookahead.shadow.values import ABSTRACT, NEVER, Unknown
 
 _LOCKS = (locks.Lock, _thread.LockType, _thread.RLock, threading.Semaphore, threading.Condition)
+_JUMPS_AND_SCOPES = ast.Return, ast.Break, ast.Continue, ast.FunctionDef, ast.AsyncFunctionDef, ast.ClassDef
 _MOST_CALLS_RETRIED = 4
 Handler = tuple[Any, Store | Any, Block]
 
@@ -63,7 +66,10 @@ class Unwinding(Bindings):
             if not produce:
                 raise
             error = produce(f)
-            error = RuntimeError() if type(error) in ABSTRACT else error() if isinstance(error, type) else error
+            if type(error) in ABSTRACT:
+                error = UnknownError(Unknown(error.deps))
+            elif isinstance(error, type):
+                error = error()
             tracebacks.note(error, 0, routine, node)
             raise error
 
@@ -79,7 +85,7 @@ class Unwinding(Bindings):
         ]
         handle = _handle if type(node) is ast.Try else _handle_group
         recovers = any(not isinstance(h.body[-1], ast.Raise) or len(h.body) > 1 for h in node.handlers)
-        tries_again = recovers and may_try_again(node)
+        tries_again, skip_rest = recovers and may_try_again(node), self._skipping([*node.body, *node.orelse])
 
         def run(f: Frame) -> None:
             entered, before, traced = S.guard, len(S.raised), len(S.trace)
@@ -92,7 +98,11 @@ class Unwinding(Bindings):
                 orelse(f)
             going_on = S.guard
             for S.guard, error in caught:
-                handle(f, error, handlers)
+                if _is_caught(f, handlers, error) and S.is_own(error, not _is_caught(f, handlers, Exception())):
+                    S.stop(f"the shadow met {describe(error)}")
+                    skip_rest(f)
+                else:
+                    handle(f, error, handlers)
                 going_on |= S.guard
             S.guard = entered
             if final:
@@ -102,6 +112,22 @@ class Unwinding(Bindings):
         return run
 
     _TryStar = _Try
+
+    def _skipping(self, statements: list[ast.stmt]) -> Block:
+        """Go on as if these had run, with all that they assign unknown. If they may jump, the worlds end instead."""
+        nodes = [inner for statement in statements for inner in ast.walk(statement)]
+        may_jump = any(isinstance(inner, _JUMPS_AND_SCOPES) for inner in nodes)
+        assigned = (target for inner in nodes if isinstance(inner, ast.Assign) for target in inner.targets)
+        names = {one.id for target in assigned for one in ast.walk(target) if _is_stored_name(one)}
+        stores = [] if may_jump else list(map(self.store_name, names))
+
+        def run(f: Frame) -> None:
+            if may_jump:
+                S.guard = 0
+            for store in stores:
+                store(f, Unknown(NEVER))
+
+        return run
 
     def _With(self, node: ast.With) -> Block:
         item, *others = node.items
@@ -141,6 +167,10 @@ class Unwinding(Bindings):
         return run
 
     _AsyncWith = _With
+
+
+def _is_stored_name(node: ast.AST) -> TypeGuard[ast.Name]:
+    return isinstance(node, ast.Name) and isinstance(node.ctx, ast.Store)
 
 
 def _step(site: Site, manager: Any, method: str, args: tuple[Any, ...]) -> Any:
@@ -196,7 +226,7 @@ def _handle(f: Frame, error: BaseException, handlers: list[Handler]) -> None:
             except SCRIPT_ERRORS:  # So that `raise` and `traceback.format_exc` find it.
                 set_fields(error, __traceback__=tracebacks.restore(error))
                 if store:
-                    store(f, error)
+                    store(f, error.args[0] if type(error) is UnknownError else error)
                 return body(f)
     S.throw(error)
 

@@ -1,0 +1,86 @@
+"""What a package's C code does unseen: it waits, sends on a connection of its own, or opens a named pipe."""
+
+import cffi
+import pytest
+from support.waiting import wait_until
+
+from lookahead.core import proc
+
+C_CODE = """
+import ctypes
+libc = ctypes.CDLL(None)
+
+def read():
+    return libc.read(libc.open(b"pipe", 2048), ctypes.create_string_buffer(99), 99)
+
+def read_in_folder():
+    return libc.read(libc.openat(libc.open(b".", 0), b"link", 2048), ctypes.create_string_buffer(99), 99)
+
+def read_file():
+    return libc.read(libc.open(b"file", 0), ctypes.create_string_buffer(99), 99)
+
+def wait():
+    libc.usleep(5000)
+"""
+BY_CFFI = """
+import os, socket, struct
+from declared import ffi
+libc = ffi.dlopen(None)
+
+def send(port):
+    fd = libc.socket(socket.AF_INET, socket.SOCK_STREAM, 0)
+    libc.connect(fd, struct.pack("=H", socket.AF_INET) + struct.pack("!H4B8x", port, 127, 0, 0, 1), 16)
+    request = b"GET /act/%d HTTP/1.0\\r\\n\\r\\n" % os.getpid()
+    libc.write(fd, request, len(request))
+    libc.read(fd, ffi.new("char[9]"), 9)
+    libc.close(fd)
+"""
+PIPE = "os.mkfifo('pipe'), os.symlink('pipe', 'link')\nos.write(os.open('pipe', os.O_RDWR), b'text')\n"
+
+
+@pytest.fixture
+def package(scripts):
+    return f"sys.path.append({str(scripts.write(C_CODE, 'site-packages/c_code.py').parent)!r})\nimport c_code\n"
+
+
+def answer_by_first(world):
+    world.answer = lambda request: request.path == "/state" and world.state.get("first", "too early")
+    world.awaits = lambda: world.sent("/state")
+
+
+def test_a_lookup_waits_for_a_wait_in_c_that_is_over_at_once(world, package):
+    answer_by_first(world)
+    world.same(package + "ask('first')\nc_code.wait()\nprint(look('/state'))")
+
+
+@pytest.mark.xfail(raises=AssertionError, reason="another thread's hold on the GIL looks just like a wait")
+def test_a_lookup_waits_for_a_brief_wait_in_c_beside_another_thread(world, package):
+    answer_by_first(world)
+    thread = "threading.Thread(target=time.sleep, args=[999], daemon=True).start()\n"
+    world.same(package + thread + "ask('first')\nc_code.wait()\nprint(look('/state'))")
+
+
+def test_a_lookup_waits_for_a_brief_connection_through_a_module_that_cffi_has_compiled(world, scripts):
+    def answer(request):
+        if request.path.startswith("/act/"):  # A server takes some time, in which its client sleeps.
+            wait_until(lambda: proc.status(int(request.path[5:]))[0] == b"S")
+        return request.path == "/state" and str(len(world.sent("/act")))
+
+    (ffi := cffi.FFI()).cdef("int socket(int, int, int), connect(int, char *, int), write(int, char *, size_t);")
+    ffi.cdef("int read(int, char *, size_t), close(int);")
+    ffi.set_source("declared", None)
+    ffi.emit_python_code(str(scripts.write("", "site-packages/declared.py")))
+    world.answer, world.awaits = answer, lambda: world.sent("/state")
+    head = f"sys.path.append({str(scripts.write(BY_CFFI, 'site-packages/native.py').parent)!r})\nimport native\n"
+    world.same(head + "native.send(int(URL.split(':')[2]) + 0 * len(ask('first')))\nprint(look('/state'))")
+
+
+@pytest.mark.parametrize("reader", ["read", "read_in_folder"])
+def test_the_shadow_leaves_a_named_pipe_that_a_package_finds_by_itself(world, package, reader):
+    assert world.same(package + PIPE + f"ask('first')\nprint(c_code.{reader}())") == "4\n"
+
+
+def test_the_shadows_c_code_still_reads_files(world, package):
+    world.awaits = lambda: any(request.body == "4 bytes" for request in world.sent("/ask"))
+    head = "with open('file', 'w') as file:\n    file.write('text')\n"
+    world.same(package + head + "ask('first')\nask(f'{c_code.read_file()} bytes')")
