@@ -4,6 +4,8 @@ import pytest
 from support.mock_provider import MockProvider
 from support.waiting import wait_until
 
+from lookahead.agent.eras import Eras
+from lookahead.core.identity import Ledger, models_at
 from lookahead.core.messages import Request
 from lookahead.dialects import looked_up
 
@@ -12,6 +14,8 @@ LOADS = {
     "a tool with no writes": "tool(post)('/load', {'weights': step})",
     "another name for the host": "post('/load', {'weights': step}, url=URL.replace('127.0.0.1', 'localhost'))",
     "a thread": "job = threading.Thread(target=post, args=('/load', {'weights': step})); job.start(); job.join()",
+    "http.client": "own = HTTPConnection(URL[7:]); own.request('POST', '/load', json.dumps({'weights': step}))"
+    "; own.getresponse().read(); own.close()",
     "a request that the shadow cannot build": "post('/load', {'weights': step, 'after': answers})",
 }
 ASKS = {"route": "ask", "tool": "tool(prefetch=True, quota='model')(lambda text: post('/generate', {'input': text}))"}
@@ -41,6 +45,7 @@ def serve_weights(provider):
 def test_answers_come_from_the_weights_that_were_loaded(provider, load, asks):
     serve_weights(provider)
     outcome = provider.run(f"""
+        from http.client import HTTPConnection
         model, answers = {ASKS[asks]}, []
         for step in "abc":
             {LOADS[load]}
@@ -111,3 +116,22 @@ def test_a_prompt_that_names_a_file_waits_for_its_deletion(provider):
 def test_a_prompt_looks_up_the_state_that_it_names(path, field, held):
     request = Request("POST", "https://api.test" + path, (), b'{"model": "m", %s}' % field.encode())
     assert looked_up(request, "model") == (request.url, "https://api.test" + held)
+
+
+def test_a_shadow_that_has_miscounted_the_eras_starts_no_call():
+    def keys(prompts):
+        ledger, made = Ledger(), {}
+        for prompt in prompts:
+            if prompt == "write":
+                ledger.touch(0, server, "")
+            else:
+                made[prompt] = ledger.next_key(prompt, (server,))
+        return made
+
+    server, eras = models_at("http://model.test/v1"), Eras({})
+    real, astray = keys(["write", "a", "b", "write", "c", "d"]), keys(["write", "x", "write", "a", "b"])
+    assert not eras.is_current(real["b"])
+    eras.reach(real["a"])
+    assert eras.is_current(real["b"]) and not eras.is_current(real["d"])
+    eras.reach(real["c"])
+    assert eras.is_current(real["d"]) and not eras.is_current(real["b"]) and not eras.is_current(astray["b"])

@@ -241,7 +241,7 @@ class Guesses:
         """Whatever the shadow says, nothing starts before the write or the sleep that its key says it follows."""
         asked, write, round_ = fences_of(key)
         is_due = write <= self.written and round_ <= self._rounds.get(_pace(asked, write), 0)
-        return is_due and self._eras.has_begun(key) and asked in self.recipes
+        return is_due and self._eras.is_current(key) and asked in self.recipes
 
     def _start(self, key: str, call: Call, odds: float) -> Guess | None:
         if key in self.started or key in self._taken or not self._may_start(key):
