@@ -495,23 +495,22 @@ def test_a_scripts_own_timeout_runs_out_for_a_server_that_is_silent(clustered):
     assert "no result for \n" not in runs["asyncio"].cli("verify").stdout  # Its question to the gateway is no call.
 
 
-@pytest.mark.xfail(reason="the clocks run on through a stall")
-def test_a_deadline_by_the_clock_does_not_pass_while_the_cluster_holds_the_answer(clustered):
+def test_a_deadline_by_the_clock_that_passes_while_the_cluster_holds_the_answer_parks_the_run(clustered):
     gateways = clustered.nodes.named("gateway")
     clustered.steps("hold")
-    clustered.start(IMPATIENT.format(call="polled()", seconds=8))
+    clustered.start(IMPATIENT.format(call="polled()", seconds=8) + "notify('something else')")
     clustered.await_call("pay")
     clustered.nodes.signal(gateways, signal.SIGSTOP)
     clustered.scripts.sim.release()
     time.sleep(9)
     clustered.nodes.signal(gateways, signal.SIGCONT)
-    assert clustered.finish() == "200\n"
+    clustered.finish(PARKED)
+    assert "a stall of the cluster" in clustered.stderr and len(clustered.calls()) == 1
 
 
 RETRIED = """
 import threading, time
 from concurrent.futures import ThreadPoolExecutor
-from lookahead.core import marks
 
 URL, HEADERS = os.environ["AGENT_URL"] + "/tools/notify", {{"Authorization": "Bearer " + os.environ["AGENT_RUN"]}}
 pool = ThreadPoolExecutor()
@@ -551,15 +550,8 @@ def by_trio():
 
     trio.run(main)
 
-def tell_once_asking():
-    while not any(key.startswith("calm") for key in list(marks.runtime.link.inboxes)):
-        select.poll().poll(10)
-    seen("retrying")
-
 by_{timer}()
-if not posix.fstat(traces.fileno()).st_size:
-    import _thread, select
-    _thread.start_new_thread(tell_once_asking, ())
+seen("retrying")
 print(pay())
 """
 

@@ -7,7 +7,7 @@ from unittest.mock import Mock
 import pytest
 
 from lookahead.core.messages import Granted, Part
-from lookahead.script.boundary import retries, stalls
+from lookahead.script.boundary import stalls
 
 
 @pytest.fixture(params=[0, 7], ids=["calm", "after a stall"])
@@ -20,7 +20,7 @@ def runtime(request, monkeypatch):
     monkeypatch.setattr(stalls, "_calm", (float("-inf"), 0))
     monkeypatch.setattr(stalls, "_unanswered_at", float("-inf"))
     monkeypatch.setattr(stalls, "_signal", Mock())
-    return SimpleNamespace(link=link, local=False, detached=False, owed=request.param)
+    return SimpleNamespace(link=link, local=False, detached=False, owed=request.param, overdue=Mock())
 
 
 def test_an_alarm_rings_or_is_set_again_before_the_script_goes_on(runtime):
@@ -50,7 +50,7 @@ def test_a_spent_deadline_does_not_wait_for_an_earlier_timeout(runtime):
             return timeout > 0
 
     waits = []
-    stalls.hold_threads(runtime, SimpleNamespace(Condition=Condition, Thread=Mock()))
+    stalls.hold_threads(runtime, Mock(Condition=Condition, Timer=threading.Timer))
     assert [Condition().wait(seconds) for seconds in (600, -1)] == [True, False]
     assert waits == [600, -1] and not runtime.link.send.called
 
@@ -61,41 +61,13 @@ def test_a_timers_thread_is_not_held(runtime):
     timer = threading.Timer(0.01, act := Mock())
     timer.daemon, timer.finished._cond = True, condition()
     timer.start(), timer.join(60)
-    assert act.called and not runtime.link.send.called
+    assert act.called and runtime.overdue.timer_rang.called and not runtime.link.send.called
 
 
-@pytest.mark.xfail(strict=True, reason="a wait does not show whether it is for a call or for something else")
-def test_a_wait_for_something_other_than_a_call_is_not_drawn_out():
+def test_any_wait_beside_a_call_is_drawn_out_by_the_time_that_it_is_owed():
     def wait(*_):
         for key, inbox in link.inboxes.items():
             inbox.append(Part(key, 0, b"7", True))
 
     link = Mock(inboxes={}, waiting=[0], wait=wait)  # Another thread has a call in flight.
-    assert not stalls.outwait(SimpleNamespace(link=link, local=False, detached=False), 1e5, lambda more: True)
-
-
-RETRIES = "in flight", "given up", "in an equal call", "given up in a pool"
-OTHERS = "answered", "timed out in a calm", "just sent", "in the same call", "in a pool"
-OTHERS += "timed out before the stall", "given up and sent again"
-
-
-@pytest.mark.parametrize("case", [*RETRIES, *OTHERS])
-def test_an_equal_request_is_taken_for_a_retry_only_if_a_stall_explains_it(runtime, monkeypatch, case):
-    clock = Mock(return_value=1.0)
-    monkeypatch.setattr(retries, "_unanswered", set())
-    monkeypatch.setattr(stalls, "_timed_out_at", 9.5 if case.startswith("timed out") else float("-inf"))
-    for module in retries, stalls:
-        monkeypatch.setattr(module, "monotonic", clock)
-    (first := retries.Try("pay", (1, "tool"))).begin()
-    if "pool" in case:
-        retries.Try("pay", None).begin()
-    clock.return_value = 1.5 if case == "just sent" else 10.0
-    if case.startswith(("given up", "answered", "timed out before")):
-        first.end(is_answered=case == "answered")
-    if "sent again" in case:
-        (again := retries.Try("pay", None)).begin()
-        again.end(is_answered=True)
-    if "before the stall" in case:
-        monkeypatch.setattr(stalls, "_ask", lambda runtime, seconds: seconds if runtime.owed else 0)
-    second = retries.Try("new id", (1 + ("equal" in case), "tool")) if "call" in case else retries.Try("pay", None)
-    assert second.is_owed_to_stall(runtime) == (bool(runtime.owed) and case in RETRIES)
+    assert stalls.outwait(SimpleNamespace(link=link, local=False, detached=False), 1e5, lambda more: more == 7)

@@ -31,7 +31,7 @@ from lookahead.core.messages import (
 )
 from lookahead.core.threads import RLock, get_ident
 from lookahead.script import origin
-from lookahead.script.boundary import repeats, retries
+from lookahead.script.boundary import repeats
 from lookahead.script.boundary.own_responses import OwnResponse
 from lookahead.script.calls import idle_slots
 from lookahead.script.calls.interrupts import PART
@@ -62,8 +62,8 @@ _HANGS_UP_AT_LAST = 8.0  # Seconds that the script is taken to have waited, if t
 _LOOK_SECONDS = 0.05
 _LONGEST_BATCH = 0.6  # Seconds for which the gateway may hold data that has come.
 _RETRY = (
-    "has not been sent. An equal request had no answer yet when the cluster stalled, so this may be a retry that "
-    "would repeat it. If so, settle this one as the first turned out"
+    "has not been sent. The script went on while a stall of the cluster held up an earlier side effect, so this may be "
+    "a retry that would repeat it. If so, settle this one as the first turned out"
 )
 _LOOPBACK = ("localhost", "127.", "[::1]", "0.0.0.0")
 _OPTIONAL_CODINGS = {"br": "brotli", "zstd": "zstandard"}  # And the package that a client needs for each.
@@ -135,7 +135,6 @@ class Response:
         self._is_first = True
         self._direct: Exchange | None = None
         self._fetch: Fetch | None = None
-        self._try: retries.Try | None = None
         self._inbox: deque[Any] = deque()
         self._kept = self._repeats = self._size = 0
         self._start: list[Part] | None = None  # Of an answer whose id a follow-up may name.
@@ -169,26 +168,20 @@ class Response:
         if part:
             self._inbox.append(part)
         else:
-            if step.write and not (runtime.local or self._may_repeat or self._request.method in _POLLS):
-                tool = next((body for body in runtime.bodies() if not body.tool.prefetch), None)
-                this = retries.Try(step.asked, (tool.scope.number, tool.asked) if tool else None)
-                if step is self._step:  # Otherwise an operator has asked for it.
-                    self._refuse_retry(this)
-                with self._lock:
-                    if not self._is_given_up:
-                        self._try = this
-                        this.begin()
+            is_harmless = self._may_repeat or self._request.method in _POLLS
+            if step.write and step is self._step and not is_harmless:  # A new step is one that an operator asked for.
+                self._refuse_retry()
             self._ask(call, direct)
             while self._may_repeat and self._inbox and _is_our_fault(self._inbox[0]):
                 self._repeat(call, direct)
 
-    def _refuse_retry(self, this: retries.Try) -> None:
+    def _refuse_retry(self) -> None:
         runtime, kind = self._runtime, f"retry {self._step.key}"
         if self._is_replayed:
             is_retry = bool(runtime.root.earlier and runtime.root.earlier.inputs.get((-1, kind)))
         else:
             try:
-                is_retry = this.is_owed_to_stall(runtime)
+                is_retry = runtime.overdue.blames()
             except BaseException:
                 self._end_unsent()
                 raise
@@ -229,8 +222,6 @@ class Response:
             self._end()
             self._is_passing = framing.is_cut_for_size(part)
         if self._is_first:
-            if self._try:
-                self._try.end(is_answered=True)
             self._keep_the_time()
         self._size += len(part.data)
         if runtime.order.has_others or origin.other_threads():
@@ -281,8 +272,6 @@ class Response:
         if runtime.detached:
             return
         with self._lock:
-            if self._try:
-                self._try.end(is_answered=False)
             if self._is_needed:
                 runtime.link.send(Leave(key))
                 self._end()
@@ -296,6 +285,7 @@ class Response:
         with self._lock:
             if self._is_given_up or self._is_over or runtime.detached:
                 return
+            runtime.overdue.gave_up(self._step)
             self._is_given_up = True
             is_awaited = not self._taken or (self._reader and not (self._line and self._line.is_read_ahead))
             if self._effect and is_awaited and self._request.method not in _POLLS:

@@ -31,7 +31,7 @@ _TIMEOUTS = frozenset({"Timeout._on_timeout", "_release_waiter", "TimeoutHandle.
 _MOMENT, _POLL_SECONDS = 0.001, 0.01
 _LOOPS_PATIENCE = 1.0
 _TRUSTED_SECONDS = 0.5  # For so long an answer holds for other timers too, so a loop of short waits seldom asks.
-SHORTEST_STALL = 1.0
+_SHORTEST_STALL = 1.0
 _NEVER = float("inf")
 _numbers = count()
 _calm = -_NEVER, 0.0  # When the gateway last answered, and for how many seconds it vouched.
@@ -54,9 +54,11 @@ def is_in_doubt(runtime: Any, seconds: float) -> bool:
     return bool(link.waiting or runtime.in_flight) or link.waited_long_at > now - seconds
 
 
-class _Question:
+class Question:
+    """Asks the gateway whether the run has been served without a break for the last so many seconds."""
+
     def __init__(self, runtime: Any, seconds: float) -> None:
-        self._runtime, self._seconds = runtime, seconds
+        self._runtime, self.asked_at = runtime, monotonic()
         self._key = f"{CALM}{round(min(seconds, 1e6) * 1000)}.{next(_numbers)}"
         self._inbox: deque[Any] = deque()
         runtime.link.inboxes[self._key] = self._inbox
@@ -66,45 +68,40 @@ class _Question:
         return bool(self._inbox or self._runtime.detached)
 
     def close(self) -> float:
-        """Gives the time that is owed."""
-        global _calm, _timed_out_at
+        """Return the time that is owed, which is 0 unless there was a stall."""
         link = self._runtime.link
         del link.inboxes[self._key]
         link.awaited.discard(self._key)
         if not self._runtime.detached:
             link.send(Leave(self._key))
-        if self._inbox and type(self._inbox[0]) is Part:
-            return float(self._inbox[0].data)
-        if self._inbox:
-            _calm = monotonic(), self._seconds
-            if self._seconds >= SHORTEST_STALL:
-                _timed_out_at = _calm[0]
-        return 0.0
+        return float(self._inbox[0].data) if self._inbox and type(self._inbox[0]) is Part else 0.0
+
+
+def _close(question: Question, seconds: float) -> float:
+    """Close a question about a timer of this length, and remember a calm for the timers that follow."""
+    global _calm, _timed_out_at
+    if not (owed := question.close()) and question.is_answered():
+        _calm = monotonic(), seconds
+        if seconds >= _SHORTEST_STALL:
+            _timed_out_at = _calm[0]
+    return owed
 
 
 def time_owed(runtime: Any, seconds: float) -> float:
     """For how much longer a timer of this length has to run, now that it has run out. It waits out any stall."""
-    return _ask(runtime, seconds) if is_in_doubt(runtime, seconds) else 0.0
-
-
-def _ask(runtime: Any, seconds: float) -> float:
-    question = _Question(runtime, seconds)
+    if not is_in_doubt(runtime, seconds):
+        return 0.0
+    question = Question(runtime, seconds)
     try:
         runtime.link.wait(question.is_answered)
     finally:
-        owed = question.close()
+        owed = _close(question, seconds)
     return owed
 
 
-def was_held_up(runtime: Any, seconds: float) -> bool:
-    """Whether the last so many seconds had a stall, and no timer that is held has run its whole length since."""
-    owed = _ask(runtime, seconds)
-    return bool(owed) and _timed_out_at < monotonic() - (seconds - owed)
-
-
-def has_just_timed_out() -> bool:
-    """Whether a timer that is held has just gone off, with no stall in its whole length."""
-    return monotonic() - _timed_out_at < 2 * _TRUSTED_SECONDS
+def last_timeout() -> float:
+    """Return when a timer that is held last went off, with no stall in its whole length."""
+    return _timed_out_at
 
 
 def go_off(runtime: Any, loop: Any, seconds: float, is_off: Callable[[], bool], act: Callable[[], object]) -> None:
@@ -114,7 +111,7 @@ def go_off(runtime: Any, loop: Any, seconds: float, is_off: Callable[[], bool], 
     if not is_in_doubt(runtime, seconds):
         act()
         return
-    question = _Question(runtime, seconds)
+    question = Question(runtime, seconds)
 
     def look() -> None:
         global _unanswered_at
@@ -122,7 +119,7 @@ def go_off(runtime: Any, loop: Any, seconds: float, is_off: Callable[[], bool], 
             _unanswered_at = monotonic()
             runtime.link.poll()
             loop.call_later(_POLL_SECONDS, look)
-        elif owed := question.close():
+        elif owed := _close(question, seconds):
             loop.call_later(owed, go_off, runtime, loop, seconds, is_off, act)
         elif not is_off():
             act()
@@ -152,10 +149,11 @@ def hold_threads(runtime: Any, threading: Any) -> None:
             return wait(condition, left)  # It is the rest of the same deadline, as in `pool.map`.
         if (is_notified := wait(condition, timeout)) or not timeout:
             return is_notified
+        if isinstance(threading._active.get(get_ident()), threading.Timer):
+            runtime.overdue.timer_rang()
+            return False  # It is mostly the watchdog of a command, which no stall holds up.
         if are_green() or not is_in_doubt(runtime, timeout):
             return False
-        if isinstance(threading._active.get(get_ident()), threading.Timer):
-            return False  # It is mostly the watchdog of a command, which no stall holds up.
         (waiter := allocate_lock()).acquire()  # Between two calls of `wait`, a notice could be lost.
         condition._waiters.append(waiter)
         state = condition._release_save()

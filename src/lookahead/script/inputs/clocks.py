@@ -17,6 +17,7 @@ from itertools import repeat, starmap
 
 from lookahead.core.built_ins import target_of
 from lookahead.core.threads import RLock, get_ident
+from lookahead.script.boundary import overdue
 from lookahead.script.inputs import calendar_functions
 from lookahead.script.inputs.hooks import RUNTIME, SCRIPT, package_of
 from lookahead.script.patches import replace
@@ -37,6 +38,7 @@ _WAITERS = frozenset({
 })  # fmt: skip
 # These read the time to sign a request. On a thread, one that a resume sends again needs a fresh signature.
 _SIGNERS = frozenset({"aiobotocore", "authlib", "azure", "botocore", "google", "jose", "jwt", "minio", "oauthlib"})
+_CPU_CLOCKS = "cpu", "thread"
 _LOOP = "asyncio.BaseEventLoop.time"
 _SINGLE_READINGS = 1000
 _BLOCK_READINGS = 1 << 14
@@ -120,6 +122,8 @@ class _Clock:
             return self._real()
         if series is self._loop and not _is_scripts(sys._getframe(depth).f_back):
             return self._real() + self._offset  # The loop's deadlines have to go by the clock that the script sees.
+        if overdue.waiting and series in (self._script, self._loop) and self._name not in _CPU_CLOCKS:
+            self._recorder.overdue.read_clock()
         if get_ident() != self.thread:
             return self._read_elsewhere(series)
         if series.count == _SINGLE_READINGS:
@@ -141,7 +145,7 @@ class _Clock:
             return series.saved.pop()
         if len(series.unsaved) >= _BLOCK_READINGS:
             self.save_block(series)
-        if series is self._script and (caller is None or caller is self._users):
+        if series is self._script and (caller is None or caller is self._users) and not overdue.waiting:
             self._busy_caller = caller
         series.unsaved.append(now := self._real() + self._offset)
         return now
@@ -279,6 +283,11 @@ class Clocks:
                 clock.save_block(series)
             for series in list(clock.elsewhere.values()) if clock.elsewhere and clock.thread else ():
                 clock.save_block(series)
+
+    def watch(self) -> None:
+        """Have a busy loop's next reading take the slow way, on which `overdue` hears of it."""
+        for clock in self._all:
+            clock._busy_caller = _NOBODY
 
     def let_go(self) -> None:
         for clock in self._all:

@@ -31,6 +31,7 @@ class Journal:
         self.lock = RLock()
         self._link, self._spool, self._length, self._fail = link, spool, length, fail
         self._pending: list[bytes] = []
+        self.await_cluster: Callable[[Callable[[], object]], None] = link.wait
 
     def add(self, entry: object) -> None:
         with self.lock:
@@ -65,7 +66,7 @@ class Journal:
             length = self._length = first + len(entries)
             if self._link.trail_kept < length:
                 self._link.send(Trail(first, tuple(entries), True))
-        self._link.wait(lambda: self._link.trail_kept >= length)
+        self.await_cluster(lambda: self._link.trail_kept >= length)
 
     def pause(self) -> None:
         if not self.ledger.is_paused:

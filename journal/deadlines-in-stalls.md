@@ -1,0 +1,28 @@
+# Timeouts and deadlines while the cluster stalls
+
+## A request's timeout
+
+A fault campaign saw a request with `timeout=0.5` get an answer after 2.5 s, in 5 of 384 runs. A gateway took silence from the store
+for its own absence, and held every timeout. But the store is not on a request's way. Runners' beats now show too that a gateway is in
+touch. They come twice a second, which is too slow for such a timeout, so a gateway whose timeout is due asks two runners for one.
+
+## A deadline by the clock
+
+The earlier guard parked a request that equalled one with no answer. It missed a retry with other arguments, one after the first answer,
+and a command. A guard on what the script could know covers those. These were weighed, by reasoning:
+
+| Park after | Fault |
+|---|---|
+| Any clock reading during a stalled side effect | A pool whose workers time their calls parks, and so does any SDK that logs. |
+| The script's own readings, checked when the next side effect comes | The gateway knows only when a stall ended, so a reading before the stall counts too. |
+| Clock readings and timers alone | A loop that counts its sleeps reads no clock. |
+| Nothing; stop the clock | Requests carry the time to their servers. |
+
+`script/boundary/overdue.py` asks the gateway at the moment of the reading, and does not wait. Only a strand that supervises the side
+effect counts for the whole run, and only after half a second with no answer. To move on to another side effect, or to hang up, counts
+like a reading, which covers timers of any kind without naming them.
+
+A request parks at its own step and not on the doubt, because `settle --done` can then leave the retry out.
+
+A script that polls the clock through a stall parks even if its deadline was far off. One that has no further side effect ends with
+what it printed, as a paused process would.

@@ -1,0 +1,196 @@
+"""Notices a cluster's script that may have given up on a side effect only because the cluster held it up.
+
+Most timers are held through a stall: see `stalls`. A deadline by the clock cannot be, nor a timer of any other kind.
+But a script can act on one only through a strand that goes on while another waits for the side effect. So when such a
+strand reads a clock, has a timer go off, hangs up, or moves on to another side effect, the gateway is asked whether the
+run was stalled. If it was, the run parks before its next side effect.
+
+That goes for the strands that supervise the side effect: the main one, and those that started the one that waits. What
+any other does, such as a heartbeat or the next worker of a pool, counts only against its own side effects.
+"""
+
+from __future__ import annotations
+
+from _contextvars import ContextVar
+from time import monotonic
+
+from lookahead.core.threads import RLock
+from lookahead.script.boundary import stalls
+from lookahead.script.journal import trail
+
+TYPE_CHECKING = False
+if TYPE_CHECKING:
+    from collections.abc import Callable
+    from typing import Any
+
+    from lookahead.script.interfaces import Runtime
+    from lookahead.script.threads.strands import Strand
+
+_KIND = "stalled-deadline"
+_REASON = (
+    "The cluster stalled while a side effect of this script had no answer, and the script looked at the time or went "
+    "on meanwhile. It may have given up on that side effect, and be about to repeat or undo it. Check what the server "
+    "has before you let it go on. A timeout of the HTTP client's, asyncio's or a future's is held through a stall."
+)
+_MAIN = 0  # The name of the main strand.
+_QUIET = 0.5  # Seconds with no answer, after which a strand that is awake was not woken by one.
+_ASK_EVERY = 0.25
+_PATIENCE = 120.0
+_NEVER = float("inf")
+
+_current: ContextVar[_Effect | None] = ContextVar("lookahead.effect", default=None)
+"""The step that this thread or task has last come to, if that is a new side effect."""
+
+waiting: set[_Effect] = set()
+"""The side effects that are waiting for the cluster. While there is none, a clock need not say who reads it."""
+
+
+class _Effect:
+    def __init__(self, step: trail.Step, tool: str, strand: Strand) -> None:
+        self.step, self.tool, self.strand = step, tool, strand
+        self.began = 0.0  # Its present wait.
+        self.supervisors = {_MAIN, strand.name, *strand.lineage}
+        self.first_looks: dict[int, float] = {}  # When each other strand first read a clock.
+        self.has_company = False  # An equal one was in flight beside it before any stall, as in a pool.
+
+
+class Overdue:
+    def __init__(self, runtime: Runtime, watch_clocks: Callable[[], None]) -> None:
+        """`watch_clocks` makes the clocks call `read_clock` again, if a busy loop has had them stop."""
+        self._runtime, self._watch_clocks, self._lock = runtime, watch_clocks, RLock()
+        self._answered_at = -_NEVER
+        # These are by the name of the strand whose side effects are in doubt. The main one stands for all.
+        self._questions: dict[int, list[tuple[stalls.Question, _Effect]]] = {}
+        self._stalled: dict[int, _Effect] = {}
+        self._has_doubted, self._doubt = False, 0
+
+    def wait(self, block: Callable[..., None], *args: Any) -> None:
+        """Call a function that waits for the cluster."""
+        effect, began = _current.get(), monotonic()
+        if effect:
+            effect.began = began
+            waiting.add(effect)
+            self._watch_clocks()
+        try:
+            block(*args)
+        except BaseException:  # A signal's handler, or a timeout of gevent's.
+            if effect:
+                self.gave_up(effect.step)
+            raise
+        finally:
+            if effect:
+                waiting.discard(effect)
+            if (now := monotonic()) - began > _QUIET:
+                self._answered_at = now
+        if effect and self._questions:
+            self._take_answers()
+
+    # What may follow from a deadline.
+
+    def read_clock(self) -> None:
+        """The script's own code has read a clock. A worker that times its own call does not keep looking."""
+        strand, now = self._runtime.strands.current(), monotonic()
+        for effect in self._unanswered():
+            if strand.name in effect.supervisors:
+                return self._ask(_MAIN, effect)
+            if now - effect.first_looks.setdefault(strand.name, now) >= _QUIET:
+                return self._ask(strand.name, effect)
+        return None
+
+    def timer_rang(self) -> None:
+        """This thread is a `threading.Timer`'s, and is about to call its function."""
+        timer = self._runtime.strands.current()
+        for effect in self._unanswered():
+            is_for_supervisor = not (effect.supervisors - {effect.strand.name}).isdisjoint(timer.lineage[-1:])
+            self._ask(_MAIN if is_for_supervisor else timer.name, effect)
+
+    def gave_up(self, request: trail.Step) -> None:
+        """The script has stopped waiting for this step."""
+        for effect in self._unanswered():
+            if effect.step.asked == request.asked:
+                self._ask(_MAIN, effect)
+
+    def reach(self, step: trail.Step, is_new: bool) -> None:
+        """Call at each step. Park before a side effect that a stall may have led to, or leave that to `blames`."""
+        runtime = self._runtime
+        if runtime.local:
+            return
+        if not (step.write and is_new):
+            _current.set(None)
+            return
+        tool = next((body.tool.name for body in runtime.bodies() if not body.tool.prefetch), "")
+        _current.set(this := _Effect(step, tool, strand := runtime.strands.current()))
+        if not (waiting or self._questions or self._stalled):
+            return
+        for effect in self._unanswered():
+            is_sent_on = strand.began > effect.began + _QUIET and not effect.supervisors.isdisjoint(strand.lineage[-1:])
+            is_repeat = step.asked == effect.step.asked and not effect.has_company
+            if strand.name in effect.supervisors or is_sent_on or is_repeat:
+                self._ask(strand.name, effect)
+        for effect in waiting.copy():
+            if step.asked == effect.step.asked:
+                this.has_company = effect.has_company = True
+        if stalled := self._stalled_for(strand):
+            # A park at a request is the better one, since it can be settled as done.
+            will_be_request = stalled.step.kind == trail.HTTP and step.kind == trail.TOOL and step.name == stalled.tool
+            if not (step.kind == trail.HTTP or will_be_request):
+                self._let_it_end(stalled)
+                runtime.doubts.hold_effects(_KIND, _REASON)
+
+    def blames(self) -> bool:
+        """Tell whether a stall may have led to the request that this strand is at. If so, the caller parks."""
+        if not (self._stalled and (stalled := self._stalled_for(self._runtime.strands.current()))):
+            return False
+        self._let_it_end(stalled)
+        self._runtime.doubts.withdraw(self._doubt)
+        return True
+
+    # Asking the gateway.
+
+    def _unanswered(self) -> list[_Effect]:
+        if self._runtime.detached:  # A fork has none of the threads that wait.
+            return []
+        now = monotonic()
+        return [effect for effect in waiting.copy() if now - self._quiet_since(effect) >= _QUIET]
+
+    def _quiet_since(self, effect: _Effect) -> float:
+        """A timer that is held goes off only after a calm of its whole length, so no earlier stall explains it."""
+        return max(effect.began, self._answered_at, stalls.last_timeout())
+
+    def _ask(self, name: int, effect: _Effect) -> None:
+        """This never blocks. In a stall, the answer comes when that is over."""
+        with self._lock:
+            if name in self._stalled:
+                return
+            asked = self._questions.setdefault(name, [])
+            last = asked[-1][0] if asked else None
+            if last is None or (last.is_answered() and monotonic() - last.asked_at >= _ASK_EVERY):
+                asked.append((stalls.Question(self._runtime, monotonic() - self._quiet_since(effect)), effect))
+
+    def _take_answers(self) -> None:
+        with self._lock:
+            for name, asked in list(self._questions.items()):
+                while asked and asked[0][0].is_answered():
+                    question, effect = asked.pop(0)
+                    if question.close():
+                        self._stalled.setdefault(name, effect)
+                if not asked:
+                    del self._questions[name]
+            is_new_doubt = _MAIN in self._stalled and not self._has_doubted
+            self._has_doubted |= is_new_doubt
+        if is_new_doubt:  # A resume would replay the script's way to its next side effect, with no stall to see.
+            self._doubt = self._runtime.doubts.add(_KIND, _REASON)
+
+    def _stalled_for(self, strand: Strand) -> _Effect | None:
+        """Return the side effect whose stall this strand may be acting on, once the gateway has answered."""
+        names = _MAIN, strand.name, *strand.lineage
+        with self._lock:
+            questions = [question for name in names for question, _ in self._questions.get(name, ())]
+        self._runtime.link.wait(lambda: all(question.is_answered() for question in questions))
+        self._take_answers()
+        return next((self._stalled[name] for name in names if name in self._stalled), None)
+
+    def _let_it_end(self, stalled: _Effect) -> None:
+        """If it has not left yet, it would go on the resume, after an operator has looked for its effect."""
+        until = monotonic() + _PATIENCE
+        self._runtime.link.wait(lambda: stalled not in waiting, until)
