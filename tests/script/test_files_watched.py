@@ -152,6 +152,26 @@ def test_c_code_does_not_miss_a_shared_file_that_the_script_went_on_to_remove(at
     assert "went on to remove" in attempts.park()
 
 
+@pytest.mark.parametrize(
+    "source",
+    [
+        'with tempfile.TemporaryDirectory(dir=AWAY) as top:\n    Path(top, "part").write_text("1"), tool(note)(0)',
+        'with tempfile.NamedTemporaryFile("w", dir=AWAY, delete=False) as file:\n    file.write("1")\n'
+        'os.replace(file.name, AWAY / "out")',
+    ],
+)
+def test_nor_is_a_temporary_one_in_a_shared_folder(attempts, away, source):
+    crashed(attempts, source)
+    before = tree(away), away.stat().st_mtime_ns
+    attempts.finish()
+    assert (tree(away), away.stat().st_mtime_ns) == before
+
+
+def test_one_in_the_runs_own_folder_is_there_again_for_c_code(attempts):
+    crashed(attempts, 'with tempfile.TemporaryDirectory(dir=".") as top:\n    print(libc.access(top.encode(), 0))')
+    assert attempts.finish() == "0\n" and not os.listdir(attempts.cwd)
+
+
 def test_a_database_in_such_a_folder_is_replayed(attempts, away):
     rows = 'sqlite3.connect(job / "rows.db").execute("select 7").fetchall()'
     crashed(attempts, "import sqlite3\n" + JOB.format(f"print({rows})", LEAVINGS[0]))

@@ -32,7 +32,7 @@ class LastWords:
         self._recorder, self._earlier, self._zones = recorder, recorder.earlier, zones
         # The late changes that replay has not come to. It may never, if only the signal had led to them.
         late = ((key, one) for key, one in self._earlier.changes if one.is_late and not one.errno)
-        self._unreached = [(key, one) for key, one in late if key[OPERATION] != "sql"]
+        self._unreached = [(key, one) for key, one in late if key[PATH] and key[OPERATION] != "sql"]
         self._gone_on: set[object] = set()
         self._whole: set[str] = set()  # The files that were begun after the signal.
 
