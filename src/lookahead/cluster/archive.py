@@ -63,7 +63,8 @@ class ArchiveNode(Supervisor[Health]):
         os.environ["PGPASSWORD"] = str(conninfo_to_dict(config.conninfo())["password"])  # A command line is public.
 
     def write_credentials(self) -> None:
-        """Write nothing, since no program of this node needs a certificate."""
+        """No program here needs a certificate. But runners hide a node's folder from scripts if it has `settings`."""
+        self.authority.parent.mkdir(exist_ok=True)
 
     async def status(self) -> Health:
         return Health(self.state, ready=self.state == "archiving" and programs.is_running(self._receiver))

@@ -44,7 +44,7 @@ def create(
     try:
         if not path.parent.is_dir():
             path.parent.mkdir(mode=0o700, parents=True, exist_ok=True)
-            path.with_name(".gitignore").write_text(KEPT_OUT_OF_GIT)
+            path.with_name(".gitignore").write_text(f"{KEPT_OUT_OF_GIT}/{FILE_NAME}.next\n")
     except OSError as error:
         raise UsageError(f"cannot make the folder {path.parent} ({error.strerror}): choose another --dir") from None
     document: Any = tomlkit.document()

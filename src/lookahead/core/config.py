@@ -17,7 +17,7 @@ if TYPE_CHECKING:
 
 VERSION = 1
 FILE_NAME = "cluster.toml"
-KEPT_OUT_OF_GIT = f"/.gitignore\n/{FILE_NAME}*\n/data/\n/logs/\n/run/\n"  # In a folder made for a cluster.
+KEPT_OUT_OF_GIT = f"/.gitignore\n/{FILE_NAME}\n/data/\n/logs/\n/run/\n"  # In a folder made for a cluster.
 REPLICAS = 3
 PORTS = {
     "gateway": ("api", "channel"),
