@@ -290,20 +290,20 @@ async def test_a_submit_that_followed_the_last_archived_mark_parks(tmp_path):
 
 
 def test_a_batch_starts_no_row_again_after_a_restore(scripts, tmp_path):
-    with closing(Replicas()) as replicas:
-        with running_cluster(
-            tmp_path / "cluster", *ONE_OF_EACH, "--postgres", replicas.conninfo("postgres")
-        ) as cluster:
-            client, file = Client(cluster.config), tmp_path / "store.backup"
-            client.submit_batch(scripts.write(PAYS), [str(tmp_path)], each=["one", "two"], name="b", max_live=1)
-            wait_until(lambda: client.list(state="running"))
-            cluster.command("backup", file)
-            (tmp_path / "one").touch(), (tmp_path / "two").touch()
-            assert client.wait_batch("b").state == "finished"
-            cluster.command("stop", "gateway1")
-            replicas.sql("DROP SCHEMA lookahead CASCADE")
-            empty_disks(cluster, "gateway1")
-            cluster.command("restore", file)
-            cluster.command("start", "gateway1")
-            assert client.wait_batch("b").state == "stopped"
+    with (
+        closing(Replicas()) as replicas,
+        running_cluster(tmp_path / "cluster", *ONE_OF_EACH, "--postgres", replicas.conninfo("postgres")) as cluster,
+    ):
+        client, file = Client(cluster.config), tmp_path / "store.backup"
+        client.submit_batch(scripts.write(PAYS), [str(tmp_path)], each=["one", "two"], name="b", max_live=1)
+        wait_until(lambda: client.list(state="running"))
+        cluster.command("backup", file)
+        (tmp_path / "one").touch(), (tmp_path / "two").touch()
+        assert client.wait_batch("b").state == "finished"
+        cluster.command("stop", "gateway1")
+        replicas.sql("DROP SCHEMA lookahead CASCADE")
+        empty_disks(cluster, "gateway1")
+        cluster.command("restore", file)
+        cluster.command("start", "gateway1")
+        assert client.wait_batch("b").state == "stopped"
     assert (tmp_path / "paid").read_text() == "one\ntwo\n"
