@@ -122,7 +122,7 @@ class Flaky:
             with connection, connection.makefile("rb") as request:
                 request.readline()
                 length = http.client.parse_headers(request)["Content-Length"]
-                _, (start, _), _ = wire.unpack(request.read(int(length)))
+                _, (start, _), *_ = wire.unpack(request.read(int(length)))
                 pieces = [Output(1, at, self.text[at : at + 7]) for at in range(max(start - 3, 0), len(self.text), 7)]
                 reply = b"HTTP/1.0 200 OK\r\n\r\n" + b"".join(map(wire.pack, [*pieces, None, Answer(FINISHED)]))
                 cut = self.cuts.pop() if self.cuts else None

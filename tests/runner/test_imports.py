@@ -1,6 +1,7 @@
 import pytest
 
-from lookahead.runner.dependencies import CannotInstall, declared
+from lookahead.core.job import CannotInstall
+from lookahead.runner.dependencies import declared
 from lookahead.runner.imports import plan
 
 

@@ -3,6 +3,7 @@
 from __future__ import annotations
 
 import json
+import os
 import sys
 import tempfile
 
@@ -29,6 +30,8 @@ def verify(client: Client, run_id: str, as_json: bool) -> None:
         raise UsageError(f"run {run_id} is {run.state}, and only a finished run can be verified: resume it first")
     with tempfile.TemporaryDirectory(prefix="lookahead-verify-") as folder:
         script, args, settings = client.checkout(run_id, folder)
+        if search_path := [os.path.join(folder, place) for place in settings.search_path]:
+            os.environ["PYTHONPATH"] = os.pathsep.join(filter(None, [os.environ.get("PYTHONPATH"), *search_path]))
         pinned = folder if script.startswith(folder) else None
         stdout, _ = client.logs(run_id)
         verdict = replay.verify(script, args, settings, client.record(run_id), run.ending.code, stdout, pinned)

@@ -80,10 +80,14 @@ class Client:
         else:
             self._backend = Remote(self.config)
 
-    def pack(self, script: Path) -> Shipment:
-        """Read a script's folder now, to submit it many times. The cluster's own files are left out."""
+    def pack(self, script: Path, args: Iterable[str] = (), project: bool | None = None) -> Shipment:
+        """Read a script's folder or project now, to submit it many times. The cluster's own files are left out.
+
+        `script` may also be a console script's name, or "-m" with the module as the first of `args`.
+        `project` says whether to ship the project that it belongs to. By default that goes by what it needs.
+        """
         salt = self.config.data_keys("folder names")[0][:16] if self.config else b""
-        return folder.pack(script, self._private(), salt)
+        return folder.pack(script, self._private(), salt, args=_texts(args), use_project=project)
 
     def _private(self) -> Sequence[str]:
         private = [state_folder()]
@@ -118,7 +122,8 @@ class Client:
         """
         if not isinstance(self._backend, Remote):
             raise UsageError("submitting needs a cluster: name its cluster.toml, or use `lookahead run` without one")
-        shipment = script if isinstance(script, Shipment) else self.pack(script)
+        args = _texts(args)
+        shipment = script if isinstance(script, Shipment) else self.pack(script, args)
         run_id, env = os.urandom(6).hex() if run_id is None else run_id, dict(env or {})
         asked = _job(shipment, args, **options)
         job.check(run_id, asked, env)
@@ -327,8 +332,9 @@ class Client:
         inputs = rows.read(each, template, format)
         batches.check(name, len(inputs), max_live, max_failures)
         if isinstance(self._backend, Remote):
-            shipment, env = script if isinstance(script, Shipment) else self.pack(script), options.pop("env", None)
-            asked, env = _job(shipment, template, **options), dict(env or {})
+            shipment = script if isinstance(script, Shipment) else self.pack(script, inputs[0].fill(template))
+            env = dict(options.pop("env", None) or {})
+            asked = _job(shipment, template, **options)
             job.check(name, asked, env)
             self._backend.batches().submit(name, asked, env, shipment, inputs, (max_live, max_failures))
             return name
@@ -443,6 +449,8 @@ def _job(
         code=shipment.code,
         submitter=default_submitter() if submitter is None else submitter,
         priority=priority,
+        project=shipment.project,
+        search_path=shipment.search_path,
     )
 
 

@@ -35,13 +35,16 @@ def submit(
     memory_limit: str | None = None,
     as_json: bool = False,
     batch: dict[str, Any] | None = None,
+    project: bool | None = None,
     **options: Any,
 ) -> int:
     """Takes the options as they were typed, and returns the exit code. `batch` has those that go with --each."""
     if not (cluster := cluster or os.environ.get("LOOKAHEAD_CLUSTER")):
         raise UsageError("submit needs --cluster DIR/cluster.toml: use `lookahead run` to run a script without one")
     client = Client(cluster)
-    shipment, variables = client.pack(script), _environment(env)
+    shipment, variables = client.pack(script, args, project), _environment(env)
+    if shipment.remark:
+        say(shipment.remark)
     options["env"] = variables
     options["time_limit"] = None if time_limit is None else limits.seconds(time_limit, "--time-limit")
     options["memory_limit"] = None if memory_limit is None else limits.size(memory_limit, "--memory-limit")
@@ -82,7 +85,7 @@ def _environment(settings: Sequence[str]) -> dict[str, str]:
 def _standard_input(wanted: bool | None, shipment: Shipment, words: Sequence[str]) -> bytes:
     """By default it is read only for a script that would read it: a pipe may never close, or feed a shell's loop."""
     if wanted is None and sys.stdin is not None:
-        wanted = not stat.S_ISCHR(os.fstat(0).st_mode) and (any(map(names_stdin, words)) or shipment.reads_stdin())
+        wanted = not stat.S_ISCHR(os.fstat(0).st_mode) and (any(map(names_stdin, words)) or shipment.reads_stdin(words))
     return sys.stdin.buffer.read(MAX_STDIN + 1) if wanted and sys.stdin else b""
 
 

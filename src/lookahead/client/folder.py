@@ -6,16 +6,18 @@ import itertools
 import os
 import re
 import stat
-from collections.abc import Collection, Iterator
+from collections.abc import Collection, Iterator, Sequence
 from typing import NamedTuple
 
-from lookahead.client import ignores
+from lookahead.client import ignores, projects
 from lookahead.client.stdin_use import reads_stdin
 from lookahead.core import bundle
 from lookahead.core.api import Refused
 from lookahead.core.bundle import MAX_CONTENT, MAX_FILES, Entry
 from lookahead.core.errors import UsageError
 from lookahead.core.job import MIB
+from lookahead.core.project import ADDED
+from lookahead.core.settings import MODULE
 
 _REPOSITORIES = frozenset({".git", ".hg", ".svn"})  # Shipped only if a .lookaheadignore says so, and then whole.
 _DOTENV = re.compile(rb"(^|/)(\.env(rc|\.(?!example$|sample$|template$)[^/]+)?|[^/]+\.env)$")
@@ -32,10 +34,10 @@ class Shipment(NamedTuple):
     code: str  # The hash of its Python files alone.
     entries: tuple[Entry, ...]
     salt: bytes = b""
-
-    @property
-    def script(self) -> str:
-        return os.path.basename(self.path)
+    script: str = ""  # These three are as in `Job`.
+    project: str = ""
+    search_path: tuple[str, ...] = ()
+    remark: str = ""  # What the user should know about what was chosen.
 
     def __repr__(self) -> str:
         return f"<Shipment of {self.script}, {len(self.entries)} files>"
@@ -46,11 +48,13 @@ class Shipment(NamedTuple):
     def dotenv_files(self) -> list[str]:
         return [os.fsdecode(entry.path) for entry in self.entries if entry.data and _DOTENV.search(entry.path)]
 
-    def reads_stdin(self) -> bool:
+    def reads_stdin(self, args: Sequence[str] = ()) -> bool:
         """Whether the script, or a module of its folder that it names, may read standard input."""
         unseen = {path: data for path, data, *_ in self.entries if data and path.endswith(b".py")}
         sources = [data or b"" for path, data, *_ in self.entries if path == os.fsencode(self.script)]
-        searched = {b"src"}  # The names of folders that may be on the search path.
+        if self.script == MODULE:
+            sources = [os.fsencode(f"import {word}") for word in args[:1]]
+        searched = {b"src", *os.fsencode(self.script).split(b"/")[:-1]}  # Folders that may be on the search path.
         for source in sources:
             if reads_stdin(source):
                 return True
@@ -72,16 +76,32 @@ def _is_named(path: bytes, imported: set[bytes], searched: set[bytes]) -> bool:
 
 
 def pack(
-    script: str | os.PathLike[str], private: Collection[str] = (), salt: bytes = b"", as_0_2_0: bool = False
+    script: str | os.PathLike[str],
+    private: Collection[str] = (),
+    salt: bytes = b"",
+    as_0_2_0: bool = False,
+    args: Sequence[str] = (),
+    use_project: bool | None = None,
 ) -> Shipment:
-    """Read a script's folder, but for the `private` paths. A link to what is not shipped is replaced by that.
+    """Read a script's folder or project, as `projects` chooses, but for the `private` paths.
 
-    Up to 0.2.0, so was a link that is absolute or leads through another, and a dangling one was left out.
+    A link to what is not shipped is replaced by that. Up to 0.2.0, so was a link that is absolute or leads through
+    another, and a dangling one was left out.
     """
-    script = os.path.realpath(script)
-    if not os.path.isfile(script):
-        raise UsageError(f"{script} is not a file: give the path of a Python script")
-    root, name = os.path.split(script)
+    *preferred, last = dict.fromkeys(projects.layouts(os.fspath(script), args, use_project))
+    remark = ""
+    for layout in preferred:
+        try:
+            return _pack(layout, private, salt, as_0_2_0)
+        except UsageError as error:
+            remark = f"only the script's own folder is shipped, and not its project: {error}"
+    shipment = _pack(last, private, salt, as_0_2_0)
+    return shipment._replace(remark=remark or shipment.remark)
+
+
+def _pack(layout: projects.Layout, private: Collection[str], salt: bytes, as_0_2_0: bool) -> Shipment:
+    root, name = layout.root, layout.script
+    script = os.path.join(root, name)
     try:
         found, size = [], 0
         for path, status in _Walk(script, private).everything(root, as_0_2_0):
@@ -96,8 +116,26 @@ def pack(
             f"cannot ship {error.filename} ({error.strerror}): make it readable, or list it in {root}/.lookaheadignore"
         ) from None
     _check_pointers(root, entries)
+    entries += _added(layout)
+    if name != MODULE and "/" in name and os.fsencode(name) not in (entry.path for entry in entries):
+        raise Refused(f"the project in {root} ignores the folder of {name}: bring it back in .lookaheadignore")
     code = [entry for entry in entries if entry.path.endswith(b".py") or entry.path == os.fsencode(name)]
-    return Shipment(script, bundle.hash_of(bundle.serialise(entries, salt)), bundle.code_hash(code), entries, salt)
+    hashes = bundle.hash_of(bundle.serialise(entries, salt)), bundle.code_hash(code)
+    here = os.getcwd()
+    is_below = layout.project == "." and here.startswith(root + "/")
+    remark = f"the run starts in {root}, the top of its project, and not in {here}" if is_below else ""
+    return Shipment(script, *hashes, entries, salt, name, layout.project, layout.search_path, remark)
+
+
+def _added(layout: projects.Layout) -> tuple[Entry, ...]:
+    """The entries of the files that the client adds, and of their folders."""
+    entries = {}
+    for path, data in layout.added:
+        parts = os.fsencode(f"{ADDED}/{path}").split(b"/")
+        for end in range(1, len(parts) + 1):
+            name = b"/".join(parts[:end])
+            entries[name] = Entry(name, data if end == len(parts) else None, modified=0)
+    return tuple(entries.values())
 
 
 class _Place(NamedTuple):
@@ -165,7 +203,7 @@ class _Walk:
     def _stays_behind(self, path: str, status: os.stat_result, place: _Place) -> bool:
         folder, name = os.path.split(path)
         is_folder = stat.S_ISDIR(status.st_mode)
-        if _inode(status) in self._private or name == "__pycache__":
+        if _inode(status) in self._private or name in ("__pycache__", ADDED):
             return True
         if place.in_repository:  # Through `worktrees`, git would act on the user's other checkouts.
             return name == "worktrees" and os.path.exists(os.path.join(folder, "HEAD"))

@@ -22,12 +22,16 @@ MAX_PRIORITY = 1000
 CANNOT_INSTALL = "the script's dependencies could not be installed"  # Begins the reason, and stops a batch.
 
 
+class CannotInstall(Exception):
+    """A script's dependencies cannot be had. The message is for whoever submitted it."""
+
+
 @record
 class Job(NamedTuple):
     """Everything about a submitted run but its environment, which is kept apart because it holds secrets."""
 
     bundle: str  # The hash of the script's folder.
-    script: str  # A file in that folder.
+    script: str  # The path of a file in that folder, or `MODULE`.
     args: tuple[str, ...] = ()
     sequential: bool = False
     routes: tuple[str, ...] = ()
@@ -44,6 +48,8 @@ class Job(NamedTuple):
         str, ...
     ] = ()  # Learnt from earlier runs, and fixed by the gateway so that all attempts start alike.
     batch: str = ""  # The same for all the runs of one batch, and for no others.
+    project: str = ""  # The folder of the bundle whose declarations say what to install, if any does.
+    search_path: tuple[str, ...] = ()  # Folders of the bundle in which modules are looked for.
 
     @property
     def program(self) -> str:
@@ -65,12 +71,14 @@ class Job(NamedTuple):
             routes=self.routes,
             volatile_headers=self.volatile_headers,
             max_waste=self.max_waste,
+            search_path=self.search_path,
         )
 
 
 def check(run: str, job: Job, env: dict[str, str]) -> None:
     """Raise `UsageError` if a runner could not start this. Clients call it to fail early, and gateways to be sure."""
     texts = (run, job.script, *job.args, *job.routes, *job.volatile_headers, *job.imports, *env, *env.values())
+    texts += (job.batch, job.project, *job.search_path)
     if not all(type(text) is str and "\0" not in text for text in texts):
         raise UsageError("the run id, arguments and environment must be text with no NUL character")
     if not 0 < len(run) <= MAX_RUN_ID or not run.isprintable():
@@ -87,8 +95,9 @@ def check(run: str, job: Job, env: dict[str, str]) -> None:
         raise UsageError(f"standard input passes {MAX_STDIN // MIB} MiB: put the data in a file beside the script")
     if any(not name or "=" in name for name in env):
         raise UsageError("the name of an environment variable cannot be empty or contain '='")
-    if not re.fullmatch(r"[0-9a-f]{64}", job.bundle) or "/" in job.script or job.script in ("", ".", ".."):
-        raise UsageError("a job names a bundle by its hash, and a file at the top of that bundle")
+    paths = (job.script, *(path for path in (job.project, *job.search_path) if path not in ("", ".")))
+    if not re.fullmatch(r"[0-9a-f]{64}", job.bundle) or any({"", ".", ".."} & {*path.split("/")} for path in paths):
+        raise UsageError("a job names a bundle by its hash, and files by their paths from the top of that bundle")
     for name, unit, limit in (("time", "seconds", job.time_limit), ("memory", "bytes", job.memory_limit)):
         if limit is not None and not (isinstance(limit, int | float) and limit > 0):
             raise UsageError(f"a {name} limit must be more than 0 {unit}, not {limit!r}: leave it out for no limit")

@@ -30,6 +30,7 @@ class Settings(NamedTuple):
     install: bool = False  # A local script gets its PEP 723 dependencies.
     private: tuple[str, ...] = ()  # The names of a cluster run's --env variables.
     in_batch: bool = False  # A local script sends no read by itself, since its batch's driver counts them all.
+    search_path: tuple[str, ...] = ()  # As in a cluster run's `Job`, for `verify`.
     store_lead: float | None = None  # Of the store's wall clock over this machine's monotonic one, in seconds.
 
 

@@ -8,6 +8,7 @@ from __future__ import annotations
 
 import asyncio
 import logging
+import os
 import time
 from collections.abc import Sequence
 
@@ -74,7 +75,7 @@ class Batches:
         cancelled = []
         for going in await self.store.going():
             batch = await self.store.status(going.name)
-            is_chosen = submitter in (None, batch.submitter) and script in (None, batch.script)
+            is_chosen = submitter in (None, batch.submitter) and script in (None, os.path.basename(batch.script))
             if is_chosen and going.has_waiting and (asked is None or batch.submitted <= asked):
                 cancelled += await self.store.stop(batch, "stopped", "its queued runs were cancelled")
         return cancelled

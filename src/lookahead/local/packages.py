@@ -54,7 +54,8 @@ def _install(script: str) -> dict[str, str] | str:
     import asyncio
     from pathlib import Path
 
-    from lookahead.runner.dependencies import CannotInstall, Installer, declared, environment
+    from lookahead.core.job import CannotInstall
+    from lookahead.runner.dependencies import Installer, declared, environment
 
     env = dict(os.environ)
     try:
@@ -68,4 +69,4 @@ def _install(script: str) -> dict[str, str] | str:
         return "--install needs two more packages: run `pip install uv packaging`"
     except (CannotInstall, OSError) as error:
         return str(error)
-    return environment(packages, env)
+    return environment(packages, env) if packages else {}

@@ -1,4 +1,4 @@
-"""The packages that a script declares in its PEP 723 block, installed once for each list."""
+"""The packages that a script's PEP 723 block or its project declares, installed once for each list."""
 
 from __future__ import annotations
 
@@ -12,26 +12,26 @@ import sys
 import tempfile
 import time
 import tomllib
-from collections import defaultdict
-from collections.abc import Callable
+from collections.abc import Awaitable, Callable
 from contextlib import suppress
+from functools import partial
 from pathlib import Path
+from typing import Any
+from weakref import WeakValueDictionary
 
 from lookahead.core import disk
-from lookahead.core.job import CANNOT_INSTALL
+from lookahead.core.job import CANNOT_INSTALL, CannotInstall
 from lookahead.runner import sources
 from lookahead.runner.launch import search_path
+from lookahead.runner.projects import Project, RunUv, are_installed
 
 INSTALL_SECONDS = 600.0
 UNUSED_SECONDS = 7 * 24 * 3600.0  # What no script has used for this long is deleted.
-_OCCASIONS = 10_000  # So many are remembered.
+_ANSWERS = 10_000  # So many are remembered.
+_NOWHERE = "/"  # Where uv takes no settings from a project around the cluster's folder.
 _LIBRARIES = "site-packages"  # By this name the runtime tells libraries from the user's code.
 _BLOCK = re.compile(r"(?m)^# /// script$\s(?P<content>(^#(| .*)$\s)+)^# ///$")  # As PEP 723 gives it.
 _INSTALLER_VARIABLES = ("UV_", "SSL_CERT_", "HTTP_PROXY", "HTTPS_PROXY", "NO_PROXY")
-
-
-class CannotInstall(Exception):
-    """The message is for whoever submitted the script."""
 
 
 def declared(source: bytes) -> list[str]:
@@ -73,64 +73,79 @@ class Installer:
     def __init__(self, folder: Path, base_env: dict[str, str], confine: Callable[[], None] | None = None) -> None:
         """`confine` is called in uv's process, which runs a package's own code if it has to build it."""
         self._folder, self._base_env, self._confine = folder, base_env, confine
-        self._locks: defaultdict[str, asyncio.Lock] = defaultdict(asyncio.Lock)
-        self._chosen: dict[tuple[str, str], Path] = {}  # By what was asked, and on which occasion.
+        self._locks: WeakValueDictionary[str, asyncio.Lock] = WeakValueDictionary()
+        self._answers: dict[tuple[str, str], Any] = {}  # By the question, and the occasion on which it was asked.
 
-    async def install(self, requirements: list[str], env: dict[str, str], occasion: str = "") -> Path:
-        """A folder for PYTHONPATH that holds these packages. uv's own settings are taken from `env`.
+    async def install(
+        self, requirements: list[str], env: dict[str, str], occasion: str = "", project: Project | None = None
+    ) -> Path | None:
+        """A folder for PYTHONPATH with these packages and the project's, or None if there is nothing to install.
 
         An install is named by its requirements, and by the content of those that are given as addresses. Calls with
-        the same `occasion` look at that content only once, so that the runs of a batch do not each ask a server.
+        the same `occasion` look at that content only once, and fail only once, as the runs of a batch should.
+        uv's own settings are taken from `env`.
         """
         settings = {name: env[name] for name in sorted(env) if name.startswith(_INSTALLER_VARIABLES)}
-        asked = repr((sys.version, requirements, settings))
-        async with self._locks[asked]:
-            target = self._chosen.get((asked, occasion))
-            if target is None or not target.exists():
-                target = await self._provide(asked, requirements, self._base_env | settings)
-            if occasion:
-                self._chosen[asked, occasion] = target
-                if len(self._chosen) > _OCCASIONS:
-                    del self._chosen[next(iter(self._chosen))]
+        uv = partial(_run_uv, self._base_env | settings, self._confine)
+        if project:
+            question = repr((project.declarations(), settings))
+            listed = await self._once(question, "always" if project.is_locked else occasion, project.requirements, uv)
+            requirements = [*requirements, *listed]
+            if await self._once(
+                question + repr(requirements), occasion, asyncio.to_thread, are_installed, requirements
+            ):
+                return None
+        if not requirements:
+            return None
+        asked = repr((sys.version, requirements, settings)) + (project.content(requirements) if project else "")
+        target: Path = await self._once(asked, occasion, self._provide, asked, requirements, project, uv)
+        if not target.exists():  # It has been pruned since.
+            target = await self._once(asked, "", self._provide, asked, requirements, project, uv)
         os.utime(target)
         return target / _LIBRARIES
 
-    async def _provide(self, asked: str, requirements: list[str], env: dict[str, str]) -> Path:
-        contents = await self._contents(requirements, env)
+    async def _once(self, question: str, occasion: str, work: Callable[..., Awaitable[Any]], *args: Any) -> Any:
+        """Do `work` for one caller with this question at a time, and only for the first on any one occasion."""
+        key = hashlib.sha256(question.encode()).hexdigest(), occasion
+        async with self._locks.setdefault(key[0], asyncio.Lock()):
+            if (answer := self._answers.get(key)) is None:
+                try:
+                    answer = await work(*args)
+                except CannotInstall as error:
+                    answer = CannotInstall(*error.args)
+            if occasion and not (occasion == "always" and isinstance(answer, CannotInstall)):
+                self._answers[key] = answer
+                if len(self._answers) > _ANSWERS:
+                    del self._answers[next(iter(self._answers))]
+        if isinstance(answer, CannotInstall):
+            raise CannotInstall(*answer.args)
+        return answer
+
+    async def _provide(self, asked: str, requirements: list[str], project: Project | None, uv: RunUv) -> Path:
+        contents = await _contents(requirements, uv)
         target = self._folder / hashlib.sha256((asked + contents).encode()).hexdigest()[:32]
         if target.exists():
             return target
         self._folder.mkdir(0o700, exist_ok=True)
-        partial = tempfile.mkdtemp(prefix="partial-", dir=self._folder)
+        unfinished = tempfile.mkdtemp(prefix="partial-", dir=self._folder)
         try:
             # uv's own cache would give the last build of a folder whose pyproject.toml has not changed.
-            afresh = [f"--reinstall-package={name}" for name, _ in filter(None, map(sources.address_of, requirements))]
-            options = ["--compile-bytecode", "--link-mode=copy", f"--target={os.path.join(partial, _LIBRARIES)}"]
-            await _run_uv(["install", *options, *afresh, "--", *requirements], env, self._confine)
-            if await self._contents(requirements, env) != contents:  # It is not known which of the two was installed.
+            options = _afresh("--reinstall", [text for text in requirements if sources.address_of(text)])
+            options += ["--compile-bytecode", "--link-mode=copy", f"--target={os.path.join(unfinished, _LIBRARIES)}"]
+            if project:
+                await project.install(requirements, options, uv)
+            else:
+                await uv(["pip", "install", *options, "--", *requirements], _NOWHERE)
+            if await _contents(requirements, uv) != contents:  # It is not known which of the two was installed.
                 target = self._folder / os.urandom(16).hex()
-            await asyncio.to_thread(disk.sync_tree, Path(partial))  # Or a power cut could leave empty files.
-            os.rename(partial, target)
+            await asyncio.to_thread(disk.sync_tree, Path(unfinished))  # Or a power cut could leave empty files.
+            os.rename(unfinished, target)
         except OSError:
             if not target.exists():  # Or another process has installed the same meanwhile.
                 raise
         finally:
-            shutil.rmtree(partial, ignore_errors=True)
+            shutil.rmtree(unfinished, ignore_errors=True)
         return target
-
-    async def _contents(self, requirements: list[str], env: dict[str, str]) -> str:
-        """Text that changes with whatever is behind the requirements' addresses."""
-        addressed = {text: found for text in requirements if (found := sources.address_of(text))}
-        paths = filter(None, (sources.local_path(address) for _, address in addressed.values()))
-        contents = "".join([await asyncio.to_thread(sources.content_hash, path) for path in paths])
-        if moving := {text: name for text, (name, address) in addressed.items() if sources.can_move(address)}:
-            options = ["--no-deps", "--no-header", "--no-annotate", "--generate-hashes"]
-            options += [f"--upgrade-package={name}" for name in moving.values()]
-            with tempfile.TemporaryDirectory() as folder:
-                Path(folder, "asked").write_text("\n".join(moving), "utf-8")
-                await _run_uv(["compile", *options, f"-o{folder}/pinned", f"{folder}/asked"], env, self._confine)
-                contents += Path(folder, "pinned").read_text("utf-8")
-        return contents
 
     def prune(self) -> None:
         """It blocks."""
@@ -140,16 +155,37 @@ class Installer:
                     shutil.rmtree(path.rename(path.with_name(f"old-{path.name}")), ignore_errors=True)
 
 
-async def _run_uv(words: list[str], env: dict[str, str], confine: Callable[[], None] | None) -> None:
-    """Run the command `uv pip WORDS` for this Python."""
+async def _contents(requirements: list[str], uv: RunUv) -> str:
+    """Text that changes with whatever is behind the requirements' addresses."""
+    addresses = {text: found[1] for text in requirements if (found := sources.address_of(text))}
+    paths = filter(None, map(sources.local_path, addresses.values()))
+    contents = "".join([await asyncio.to_thread(sources.content_hash, path) for path in paths])
+    if moving := [text for text, address in addresses.items() if sources.can_move(address)]:
+        options = ["--no-deps", "--no-header", "--no-annotate", "--generate-hashes", *_afresh("--upgrade", moving)]
+        with tempfile.TemporaryDirectory() as folder:
+            Path(folder, "asked").write_text("\n".join(moving), "utf-8")
+            await uv(["pip", "compile", *options, f"-o{folder}/pinned", f"{folder}/asked"], _NOWHERE)
+            contents += Path(folder, "pinned").read_text("utf-8")
+    return contents
+
+
+def _afresh(option: str, addressed: list[str]) -> list[str]:
+    """An option of uv's for each of these requirements, or for all packages if one of them has no name."""
+    names = [found[0] for found in map(sources.address_of, addressed) if found]
+    return [f"{option}-package={name}" for name in names] if all(names) else [option]
+
+
+async def _run_uv(env: dict[str, str], confine: Callable[[], None] | None, words: list[str], folder: str) -> None:
+    """Run the command `uv WORDS` in a folder, for this Python."""
     import uv
 
+    command = words[: 1 + (words[0] == "pip")]
     process = await asyncio.create_subprocess_exec(
-        *(uv.find_uv_bin(), "pip", words[0], "--quiet", "--python", sys.executable, *words[1:]),
+        *(uv.find_uv_bin(), *command, "--quiet", "--python", sys.executable, *words[len(command) :]),
         stdin=asyncio.subprocess.DEVNULL,
         stdout=asyncio.subprocess.DEVNULL,
         stderr=asyncio.subprocess.PIPE,
-        cwd="/",  # Otherwise uv would take its settings from a project around the cluster's folder.
+        cwd=folder,
         env=env,
         preexec_fn=confine,
     )

@@ -52,11 +52,14 @@ class Plan(NamedTuple):
     watched: tuple[str, ...]  # Others that could be, if the script turns out to import them.
 
 
-def plan(script: str, search_path: list[str], learnt: Collection[str] = ()) -> Plan:
-    """`search_path` holds the user's own modules, and `learnt` what earlier runs have imported."""
-    sure = set(_Walk(search_path, _steps).through(script))
+def plan(script: str, search_path: list[str], learnt: Collection[str] = (), module: str = "") -> Plan:
+    """`search_path` holds the user's own modules, and `learnt` what earlier runs have imported.
+
+    With a `module`, that is run in place of the script, as by `python -m`.
+    """
+    sure = set(_Walk(search_path, _steps).from_start(script, module))
     everywhere = _Walk(search_path, _all_imports)
-    possible = set(everywhere.through(script)) - sure
+    possible = set(everywhere.from_start(script, module)) - sure
     if everywhere.is_wary:  # Nothing says whether the change comes before such an import or after it.
         possible.clear()
     found = sure | possible.intersection(learnt)
@@ -81,6 +84,12 @@ class _Walk:
     @property
     def is_wary(self) -> bool:
         return self._wary or self._stopped
+
+    def from_start(self, script: str, module: str) -> Iterator[str]:
+        if not module:
+            return self.through(script)
+        is_own = any(_provides(folder, module.partition(".")[0]) for folder in self._search_path)
+        return self._follow(_Import(module, 0, ("__main__",)), "") if is_own else iter(())
 
     def through(self, path: str) -> Iterator[str]:
         if path in self._seen:

@@ -14,9 +14,9 @@ _MADE_BY_TOOLS = re.compile(r"\.git|\.hg|__pycache__|\.\w+_cache|.*\.egg-info")
 
 
 def address_of(requirement: str) -> tuple[str, str] | None:
-    """The name and the address of a requirement of the form `NAME @ ADDRESS`."""
-    found = re.match(r"([\w.-]+)\s*(?:\[[^\]]*\])?\s*@\s*(\S+)", requirement)
-    return (found[1], found[2]) if found else None
+    """The name and the address of a requirement of the form `NAME @ ADDRESS`. The name may be missing."""
+    found = re.match(r"(?:([\w.-]+)\s*(?:\[[^\]]*\])?\s*@\s*)?((?:[\w+]+:)?/\S+)", requirement)
+    return (found[1] or "", found[2]) if found else None
 
 
 def local_path(address: str) -> str | None:

@@ -15,13 +15,15 @@ from typing import NamedTuple
 
 from lookahead.core import bundle, memory_files, wire
 from lookahead.core.config import Config, Node, Quota
-from lookahead.core.job import MIB, Job
+from lookahead.core.job import MIB, CannotInstall, Job
 from lookahead.core.nodes import Assign, Prepare
 from lookahead.core.sealing import Seal
+from lookahead.core.settings import MODULE
 from lookahead.runner import dependencies, harvest, hiding, imports
 from lookahead.runner.folders import Folder, Folders
 from lookahead.runner.launch import Descriptors, Launch, search_path
 from lookahead.runner.pressure import Pressure
+from lookahead.runner.projects import Project
 from lookahead.runner.starts import Starts
 from lookahead.runner.warm import CannotStart, Interpreters
 
@@ -110,7 +112,7 @@ class Workshop:
 
     async def prepare(self, asked: Prepare, fetch: Fetch) -> None:
         """A failure is left for a real attempt to report."""
-        with suppress(CannotStart, dependencies.CannotInstall, bundle.BadBundle, OSError):
+        with suppress(CannotStart, CannotInstall, bundle.BadBundle, OSError):
             claimed = await self.folders.claim(os.urandom(16).hex(), 0)
             try:
                 await self._get_ready(asked.job, asked.env, claimed.path, fetch)
@@ -120,13 +122,19 @@ class Workshop:
     async def _get_ready(self, job: Job, env: dict[str, str], folder: Path, fetch: Fetch) -> _Ready:
         """All that takes long, and so must not hold a place among the scripts that are starting."""
         env, script = env | {"PWD": str(folder)}, folder / job.script
-        shipped = await self._unpack(job, folder, fetch)
-        own_path = [str(folder / entry) for entry in (".", *search_path(self._base_env | env))]
-        if requirements := dependencies.declared(script.read_bytes()):
-            packages = await self._installer.install(requirements, env, job.batch)
+        shipped, entries = await self._unpack(job, folder, fetch)
+        module = "".join(job.args[:1]) if job.script == MODULE else ""
+        places = (*search_path(self._base_env | env), *job.search_path)
+        own_path = [str(script.parent), *(str(folder / entry) for entry in places)]
+        requirements = [] if module else dependencies.declared(script.read_bytes())
+        project = await asyncio.to_thread(Project, entries, job.project) if job.project else None
+        # The top of a project may hold folders that are named like libraries, so it comes after those.
+        env |= _searching([place for place in job.search_path if place != "."], self._base_env | env)
+        if packages := await self._installer.install(requirements, env, job.batch, project):
             env |= dependencies.environment(packages, self._base_env | env)
+        env |= _searching([place for place in job.search_path if place == "."], self._base_env | env)
         own = {name for path in own_path if Path(path).is_relative_to(folder) for name in _modules_in(path)}
-        libraries = await asyncio.to_thread(imports.plan, str(script), own_path, job.imports)
+        libraries = await asyncio.to_thread(imports.plan, str(script), own_path, job.imports, module)
         await self.interpreters.pick(libraries.warm, env, own)
         return _Ready(shipped, env, libraries, own)
 
@@ -140,7 +148,7 @@ class Workshop:
                 path.unlink(missing_ok=True)
         self._installer.prune()
 
-    async def _unpack(self, job: Job, folder: Path, fetch: Fetch) -> harvest.Inventory:
+    async def _unpack(self, job: Job, folder: Path, fetch: Fetch) -> tuple[harvest.Inventory, list[bundle.Entry]]:
         name, cached = job.bundle, self._bundles / job.bundle
         try:
             entries = await asyncio.to_thread(lambda: self._read(cached.read_bytes(), name))
@@ -151,16 +159,22 @@ class Workshop:
             entries = await asyncio.to_thread(self._read, data, name)
             with suppress(OSError):
                 await asyncio.to_thread(cached.write_bytes, data)
-        if (os.fsencode(job.script), True) not in ((entry.path, entry.data is not None) for entry in entries):
+        files = (entry.path for entry in entries if entry.data is not None)
+        if job.script != MODULE and os.fsencode(job.script) not in files:
             raise CannotStart(f"{job.script} is not in the folder that was shipped")
         writing = asyncio.ensure_future(asyncio.to_thread(_write, entries, folder))
         try:
-            return await asyncio.shield(writing)
+            return await asyncio.shield(writing), entries
         finally:
             await asyncio.wait([writing])  # If this is cancelled, the folder is deleted next.
 
     def _read(self, stored: bytes, name: str) -> list[bundle.Entry]:
         return bundle.read(self.seal.open_bundle(name, stored), name)
+
+
+def _searching(places: list[str], env: dict[str, str]) -> dict[str, str]:
+    """The change to `env` that adds these to the search path. They are relative, so runs can share a warm Python."""
+    return {"PYTHONPATH": os.pathsep.join([*search_path(env), *places])} if places else {}
 
 
 def _write(entries: list[bundle.Entry], folder: Path) -> harvest.Inventory:

@@ -142,6 +142,7 @@ class Memory:
         if kept >= last:
             return
         log.warning("the store %s: unfinished runs are stopped, and lost ids will park", _WENT_BACK)
+        await execute(rollback.stop_batches(_WENT_BACK), None)
         await execute(rollback.fail_unfinished(_WENT_BACK, last / 1e6 + _MARK_SECONDS), None)
         await execute(_MARK, self._names | {"last": last})
 

@@ -89,7 +89,13 @@ class Superseded(Exception):
 def essence(job: Job) -> Job:
     """What has to be equal in two tries at one submit. A folder's other files often change, as when it holds a log."""
     return job._replace(
-        bundle="" if job.code else job.bundle, line_buffered=False, submitter="", priority=0, imports=()
+        bundle="" if job.code else job.bundle,
+        line_buffered=False,
+        submitter="",
+        priority=0,
+        imports=(),
+        project="",
+        search_path=(),
     )
 
 
@@ -324,7 +330,7 @@ class Queue:
             barrier=False,
         )
         chosen, cancelled = (
-            [run for run, title in found if script is None or self._cipher.title(run, title)[0] == script],
+            [run for run, title in found if script in (None, os.path.basename(self._cipher.title(run, title)[0]))],
             [],
         )
         for start in range(0, len(chosen), _CANCEL_PAGE):

@@ -1,0 +1,132 @@
+"""What a shipped project asks to have installed, as the lines of one requirements file.
+
+The project itself is never built or installed. Its source is on the script's search path, so an edit installs nothing.
+"""
+
+from __future__ import annotations
+
+import hashlib
+import os
+import re
+import tempfile
+import tomllib
+from collections.abc import Awaitable, Callable, Iterator, Sequence
+from contextlib import contextmanager
+from importlib import metadata
+from pathlib import Path
+from typing import Any
+
+from lookahead.core import bundle, project
+from lookahead.core.bundle import Entry
+from lookahead.core.job import CANNOT_INSTALL, CannotInstall
+from lookahead.core.project import OWN_NAME
+
+RunUv = Callable[[list[str], str], Awaitable[None]]
+"""Runs uv with these words, in this folder."""
+
+_OVERRIDES = "--overrides=../never"
+
+
+class Project:
+    def __init__(self, entries: Sequence[Entry], folder: str) -> None:
+        """`folder` is where the declarations are, among a bundle's entries."""
+        top = b"" if folder == "." else os.fsencode(folder) + b"/"
+        self._entries = [it._replace(path=it.path.removeprefix(top)) for it in entries if it.path.startswith(top)]
+        self._files = {os.fsdecode(it.path): it.data for it in self._entries if it.data is not None and not it.is_link}
+        for link in (it for it in self._entries if it.is_link):
+            path = os.fsdecode(link.path)
+            target = os.path.normpath(os.path.join(os.path.dirname(path), os.fsdecode(link.data or b"")))
+            self._files |= {path: self._files[target]} if target in self._files else {}
+        try:
+            self._toml = tomllib.loads(self._files.get("pyproject.toml", b"").decode("utf-8-sig"))
+        except ValueError as error:
+            raise CannotInstall(f"{CANNOT_INSTALL}: pyproject.toml is not valid TOML: {error}") from None
+        self._metadata: dict[str, Any] = self._toml.get("project", {})
+        self._uv: dict[str, Any] = self._toml.get("tool", {}).get("uv", {})
+        self._provided = sorted({OWN_NAME, project.canonical(self._metadata.get("name", OWN_NAME))})  # Never installed.
+        self.is_locked = "uv.lock" in self._files
+
+    def declarations(self) -> str:
+        """A hash of all that `requirements` goes by, if there is a lock."""
+        return self._hash(lambda path: path in (*project.DECLARATIONS, *project.SETTINGS))
+
+    async def requirements(self, run_uv: RunUv) -> list[str]:
+        """Those of uv.lock, or else of requirements.txt, and those of pyproject.toml or setup.py."""
+        listed = [] if self.is_locked else list(project.requirement_lines(self._files.get))
+        is_static = bool(self._metadata) and "dependencies" not in self._metadata.get("dynamic", ())
+        declared = self._metadata.get("dependencies", ())
+        sourced = {*map(project.canonical, self._uv.get("sources", ()))} & {*map(project.canonical, declared)}
+        sourced.discard(OWN_NAME)
+        static = [text for text in declared if project.canonical(text) not in sourced]
+        names_itself = any(project.local_path(line) == "." for line in listed)
+        if self.is_locked:
+            unwanted = ["--no-dev", "--no-emit-project", f"--no-emit-package={OWN_NAME}"]
+            listed = await self._ask(["export", "--frozen", "--no-hashes", *unwanted], run_uv)
+        elif sourced if is_static else (names_itself or not listed):
+            is_in_toml = self._metadata or "poetry" in self._toml.get("tool", {})
+            if is_in_toml or "setup.py" in self._files:
+                listed += await self._ask(["pip", "compile", "pyproject.toml" if is_in_toml else "setup.py"], run_uv)
+        for line in listed:  # As in `-e .[server]`.
+            for extra in re.findall(r"[\w.-]+", line.partition("[")[2]) if project.local_path(line) == "." else ():
+                static += self._metadata.get("optional-dependencies", {}).get(extra, [])
+        wanted = (line for line in (*listed, *static) if project.local_path(line) != ".")
+        # An editable install would point into a folder that is deleted.
+        return [_not_editable(line) for line in dict.fromkeys(wanted) if project.canonical(line) not in self._provided]
+
+    async def install(self, requirements: Sequence[str], options: list[str], run_uv: RunUv) -> None:
+        """Run uv inside a copy of the project, so that its paths and its settings for uv apply."""
+        with self._unpacked() as folder:
+            Path(folder, listed := ".lookahead-requirements.txt").write_text("\n".join(requirements), "utf-8")
+            await run_uv(["pip", "install", *options, _OVERRIDES, "-r", listed], folder)
+
+    async def _ask(self, words: list[str], run_uv: RunUv) -> list[str]:
+        with self._unpacked() as folder:
+            more = [_OVERRIDES] if words[0] == "pip" else []
+            await run_uv([*words, *more, "--no-header", "--output-file=../listed"], folder)
+            return list(project.requirement_lines(lambda _: Path(folder, "..", "listed").read_bytes()))
+
+    def content(self, requirements: Sequence[str]) -> str:
+        """Text that changes with uv's settings, and with those files of the project that the requirements name."""
+        named = [project.local_path(line) for line in requirements]
+        named += [os.path.normpath(found[1]) for line in requirements if (found := re.match(r"-\S+[\s=]+(\S+)", line))]
+        tops = tuple(f"{path}/" for path in ("uv.toml", *named) if path)
+        return repr((self._uv, self._provided)) + self._hash(lambda path: f"{path}/".startswith(tops))
+
+    def _hash(self, is_wanted: Callable[[str], bool]) -> str:
+        wanted = [(path, hashlib.sha256(data).digest()) for path, data in self._files.items() if is_wanted(path)]
+        return hashlib.sha256(ascii(wanted).encode()).hexdigest()
+
+    @contextmanager
+    def _unpacked(self) -> Iterator[str]:
+        """A copy for uv to work in, since a build leaves files behind."""
+        with tempfile.TemporaryDirectory(prefix="lookahead-install-") as scratch:
+            bundle.unpack(self._entries, folder := os.path.join(scratch, "project"))
+            Path(scratch, "never").write_text("".join(f"{name}; sys_platform == 'none'\n" for name in self._provided))
+            yield folder
+
+
+def _not_editable(line: str) -> str:
+    bare = re.sub(r"^(-e\s*|--editable[\s=]+)", "", line)
+    return f"./{bare}" if bare != line and project.local_path(line) and not bare.startswith(".") else bare
+
+
+def are_installed(requirements: Sequence[str]) -> bool:
+    """Whether this Python has all of these already, as when an operator has installed private packages."""
+    from packaging.requirements import InvalidRequirement, Requirement
+
+    pending, seen = [(text.partition(" --hash")[0], "") for text in requirements if text[0] != "-"], set()
+    if any(re.match(r"-[rc]", text) for text in requirements):
+        return False
+    try:
+        for text, extra in pending:
+            wanted = Requirement(text)
+            if (text, extra) in seen or (wanted.marker and not wanted.marker.evaluate({"extra": extra})):
+                continue
+            seen.add((text, extra))
+            found = metadata.distribution(wanted.name)
+            if wanted.url or not wanted.specifier.contains(found.version, prereleases=True):
+                return False
+            pending += [(each, more) for more in wanted.extras for each in found.requires or ()]
+    except (InvalidRequirement, metadata.PackageNotFoundError):
+        return False
+    return True
