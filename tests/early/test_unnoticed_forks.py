@@ -172,3 +172,18 @@ def test_a_package_is_not_given_a_named_pipe_in_another_form(world, scripts, giv
     head = f"sys.path.append({str(scripts.write(source, 'site-packages/reader.py').parent)!r})\nimport reader\n"
     head += "os.mkfifo('pipe')\nos.write(os.open('pipe', os.O_RDWR), b'text')\n"
     world.same(f"{head}ask('first')\nprint(reader.read({given}))")
+
+
+@pytest.mark.parametrize("kind", ["profile", "trace"])
+def test_a_profilers_hook_is_not_called_in_a_snapshot(world, kind):
+    world.awaits = lambda: world.sent("/page")
+    world.same(f"""
+        def hook(*_, me=os.getpid()):
+            if os.getpid() != me:
+                open("seen", "w").close()
+            return hook
+
+        sys.set{kind}(hook)
+        ask("first"), look("/page")
+        print(os.path.exists("seen"), sys.get{kind}() is hook)
+    """)

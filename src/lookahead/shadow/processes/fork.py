@@ -11,6 +11,8 @@ import os
 import stat
 import sys
 from _thread import get_ident
+from functools import partial
+from types import FunctionType, MethodType
 
 from lookahead.core import forks, wire
 from lookahead.core.identity import Ledger
@@ -22,6 +24,7 @@ if TYPE_CHECKING:
     from collections.abc import Callable
     from typing import Any
 
+_IN_PYTHON = FunctionType, MethodType, partial
 _QUIET: Any = ("ignore", None, DeprecationWarning, None, 0)  # Python warns of a fork in a process with threads.
 
 
@@ -96,7 +99,12 @@ def _fork_quietly(interrupts: list[BaseException]) -> int:
     filters = getattr(sys.modules.get("warnings"), "filters", [])
     filters.insert(0, _QUIET)
     child, collects = -1, gc.isenabled()
+    # A hook of the script's would run in the fork before the sandbox is up. One in C could not be put back.
+    hooks = (sys.setprofile, sys.getprofile()), (sys.settrace, sys.gettrace())
+    watchers = [(install, watcher) for install, watcher in hooks if isinstance(watcher, _IN_PYTHON)]
     try:
+        for install, _ in watchers:
+            install(None)
         gc.disable()  # Else the fork could finalize the script's garbage too, with no sandbox yet.
         sys.unraisablehook = hook
         return (child := forking.fork())
@@ -105,6 +113,8 @@ def _fork_quietly(interrupts: list[BaseException]) -> int:
             gc.enable()
         sys.unraisablehook = plain_hook
         filters.remove(_QUIET)
+        for install, watcher in watchers if child else ():
+            install(watcher)
 
 
 def _is_from_signal(error: BaseException) -> bool:
