@@ -248,3 +248,35 @@ if __name__ == "__main__":
 """
     )
     assert scripts.same(path, method, options=["--quota", "model=1"]).code == 0
+
+
+WORKER_ASKS = """
+    import multiprocessing
+    from agent_tools import ask
+
+    answers = []
+
+    @tool(prefetch=True)
+    def fetch():
+        with multiprocessing.get_context("METHOD").Pool(1) as pool:
+            answers.append(pool.apply(JOB, ["a question"]))
+
+    if __name__ == "__main__":
+        fetch(), tool(int)(), crash()
+        print(len(answers))
+"""
+
+
+@pytest.mark.parametrize("method", ["fork", "spawn"])
+def test_what_the_worker_of_a_finished_tool_has_asked_is_not_asked_again_unasked(attempts, method):
+    attempts.write(WORKER_ASKS.replace("METHOD", method).replace("JOB", "ask"))
+    attempts.crash()
+    assert "fetch() has already run" in attempts.park()
+    assert len(attempts.calls("ask")) == 1
+    assert attempts.settle("--not-done").stdout == "1\n"
+
+
+def test_a_finished_tool_whose_fork_only_computed_runs_again(attempts):
+    attempts.write(WORKER_ASKS.replace("METHOD", "fork").replace("JOB", "len"))
+    attempts.crash()
+    assert attempts.finish() == "1\n"

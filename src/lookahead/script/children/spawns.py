@@ -8,6 +8,7 @@ import sys
 from functools import wraps
 
 from lookahead.core.threads import RLock, get_ident
+from lookahead.script.calls import workers
 from lookahead.transport.imports import when_imported
 
 TYPE_CHECKING = False
@@ -39,6 +40,8 @@ def install(stand_ins: Callable[[], dict[int, int]], in_child: Callable[[], None
         def spawnv_passfds(path: Any, args: Any, passfds: Any) -> Any:
             with lock:
                 fds = {} if "resource_tracker" in str(args) else stand_ins()
+                if "resource_tracker" not in str(args):
+                    workers.may_send()
                 saved = {target: posix.dup(target) for target in fds}
                 try:
                     for target, fd in fds.items():

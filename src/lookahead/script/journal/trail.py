@@ -92,6 +92,7 @@ class End(NamedTuple):
     added: int = 0  # A digest of the values that it added to that data.
     arguments: int = 0  # A digest of their content, or 0.
     interrupted: bool = False  # By Ctrl-C, or by a signal's handler that exits.
+    has_asked: bool = False  # Its workers may have made calls, which running it again would repeat.
 
 
 class Piece(NamedTuple):
