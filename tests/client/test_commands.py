@@ -151,7 +151,7 @@ def test_cluster_commands_that_would_do_nothing_are_refused(scripts, tmp_path):
 def test_a_new_cluster_is_kept_out_of_git_and_found_by_its_variable(scripts, tmp_path):
     named = {"LOOKAHEAD_CLUSTER": str(tmp_path / "new" / "cluster.toml")}
     assert scripts.cli("cluster", "init", env=named).code == 0
-    assert "/cluster.toml*" in (tmp_path / "new" / ".gitignore").read_text().split()
+    assert "/cluster.toml" in (tmp_path / "new" / ".gitignore").read_text().split()
     assert "gateway1" in scripts.cli("cluster", "ps", env=named).stdout
     assert scripts.cli("cluster", "init", "--dir", scripts.folder).code == 0
     assert not (scripts.folder / ".gitignore").exists()
