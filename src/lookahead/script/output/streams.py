@@ -143,7 +143,8 @@ class Streams:
         """Keep it for the tool calls in progress, in case replay has to skip one."""
         if self.before_write:
             self.before_write()
-        if (-index if index < 0 else index % 2 + 1) not in self._runtime.files.handles.by_fd:
+        fd = -index if index < 0 else index % 2 + 1
+        if self._watchers > self._is_mixed and fd not in self._runtime.files.handles.by_fd:
             for body in self._runtime.bodies():
                 body.printed(index, data)
 

@@ -21,8 +21,9 @@ from lookahead.script import origin
 from lookahead.script.calls.wrappers import sit_out
 from lookahead.script.files import pids
 from lookahead.script.files.earlier import OPERATION, PATH
+from lookahead.script.files.recorder import Allowance
 from lookahead.script.journal import trail
-from lookahead.script.output.accounts import NOTHING, Account, without_ids
+from lookahead.script.output.accounts import NOTHING, Account
 
 TYPE_CHECKING = False
 if TYPE_CHECKING:
@@ -40,6 +41,7 @@ STDOUT = 0
 """The target that is no file. A file's is the number of its handle."""
 
 _SUMS, _START = "sums", "sums start"  # The kinds of input.
+_MOST_HELD, _LONGEST_HELD = 256, 1 << 12  # Writes, and bytes in one.
 _PATIENCE = 10.0  # Seconds for which the process may stand idle before a write that is due is given up.
 _LONGEST_WAIT = 600.0  # The same, while it computes or sleeps.
 
@@ -64,7 +66,9 @@ class Sums:
         self._start = next(iter(past.root.inputs.get((-1, _START), ())), None)
         self._has_started = False  # The main thread's accounts have begun.
         self._has_ended = False  # The script has.
-        self._unsaved: dict[Key, Sum] = {}
+        # An account of blocks holds only what has left the process, so its sum is worked out when it is saved.
+        self._unsaved: dict[Key, Sum | Account] = {}
+        self._time = Allowance(64, 0.01)  # For notes of the appends of a script that has no threads.
         self.is_settled = OUTPUT in past.settled and not past.settled[OUTPUT].done
         self._is_unspent = self.is_settled
         self._due: dict[Key, Account] = {}
@@ -99,7 +103,7 @@ class Sums:
             else:  # A file that was written whole has a checksum of its own.
                 comes_again = target in opened and earlier.checksums.get(target, [-1])[0] < 0
             if total[0] and comes_again and step in steps and not recorder.is_trial:
-                self._earlier.setdefault(target, {})[key] = account = Account(total)
+                self._earlier.setdefault(target, {})[key] = account = Account(target != STDOUT, total)
                 if target == STDOUT or (opened[target] and type(writer) is int):
                     self._due[key] = account
             elif total[0]:
@@ -157,16 +161,25 @@ class Sums:
 
     def add_block(self, target: Target, data: Any) -> None:
         """These bytes are about to leave a file's buffer."""
-        if target.handle and target.handle.appends:
-            self._runtime.files.handles.appenders.count(target.handle, len(data))
-        key = target.number, target.owner, self._blocks
+        handle, key = target.handle, (target.number, target.owner, self._blocks)
+        if appends := handle and handle.appends:
+            self._runtime.files.handles.appenders.count(handle, len(data))
         if not self.is_mixed or key in self._due:
-            self._add(target, key, data if len(data) > 1 << 16 else bytes(data))
-        left = self.leave(target)
-        # An append cannot be taken back, so among threads its note does not wait for the next step.
-        is_urgent = left and self.is_mixed and target.handle and target.handle.appends and not target.handle.is_rebuilt
-        if is_urgent and not self._is_cut_short() and self._save([key for key in left if type(key[2]) is int]):
-            self._runtime.release()
+            self._add(target, key, bytes(data))
+        is_real = handle and handle.scratch < 0 and not handle.is_rebuilt
+        if appends and is_real and (self.is_mixed or self._time) and not self._is_cut_short():
+            self._save_at_once(target, key)
+        elif self.is_mixed or key not in self._unsaved:
+            self.leave(target)
+
+    def _save_at_once(self, target: Target, blocks: Key) -> None:
+        """An append cannot be taken back. Without this, a replay that appends something else would leave both."""
+        began = monotonic()
+        with self._runtime.journal.lock:
+            keys = [key for key in self.leave(target) if type(key[2]) is int]
+            self._save(keys if self.is_mixed or target.owner != self._step() else [blocks])
+        self._runtime.release()
+        self._time.spend(began)
 
     def leave(self, target: Target) -> list[Key]:
         """What has been written to `target` is about to leave the process. Return the accounts that this bears on."""
@@ -177,7 +190,7 @@ class Sums:
             changed, target.changed = target.changed, {}
             keys = list(changed)
             for key in keys:
-                self._unsaved[key] = changed[key].now
+                self._unsaved[key] = changed[key].total() if type(key[2]) is int else changed[key]
         return keys
 
     def close(self, target: Target) -> None:
@@ -198,22 +211,26 @@ class Sums:
 
     def _add(self, target: Target, key: Key, data: bytes) -> None:
         if (account := target.accounts.get(key)) is None:
-            account = target.accounts[key] = self._due.get(key) or Account()
-        was_due = account.due
-        if not account.add(data, without_ids(data) if target.handle else data):
-            self._differ(target, key)
+            account = target.accounts[key] = self._due.get(key) or Account(target.number != STDOUT)
         if account.due is None:
-            target.changed[key] = account
-            if was_due:
-                self._due.pop(key, None)
+            account.held.append(data)
+            if len(account.held) > _MOST_HELD or len(data) > _LONGEST_HELD:
+                with self._runtime.journal.lock:
+                    account.total()
+        elif not account.compare(data):
+            self._differ(target, key)
+        elif account.due is None:
+            self._due.pop(key, None)
+        else:
+            return
+        target.changed[key] = account
 
     def _step(self) -> int:
         """That of the innermost tool call for which this thread is working, or 0."""
         runtime = self._runtime
         if (scope := runtime.scope.get()) is not runtime.root:
             return scope.number
-        employers = runtime.strands.current().employers
-        bodies = runtime.employers(scope) if employers or employers is None else None
+        bodies = None if runtime.strands.current().employers == () else runtime.employers(scope)
         return bodies[-1].scope.number if bodies else 0
 
     # Saving.
@@ -225,21 +242,23 @@ class Sums:
             self._runtime.journal.add(trail.Spent(OUTPUT))
         if self._unsaved and not self._runtime.last_steps.may_be_stopping():
             # Inside a tool call, a block may hold what that call has written, and replay may come to skip it.
-            self._save([key for key in self._unsaved if type(key[2]) is int or key[1] == step.parent])
+            owner = None if step.employers else step.parent
+            self._save([key for key in self._unsaved if type(key[2]) is int or key[1] == owner])
 
-    def _save(self, keys: list[Key]) -> bool:
-        """Add to the trail those of these sums that are unsaved. Return whether there were any."""
+    def _save(self, keys: list[Key]) -> None:
+        """Add to the trail those of these sums that are unsaved."""
         runtime = self._runtime
         with runtime.journal.lock:
-            if rows := [(*key, *self._unsaved.pop(key)) for key in keys if key in self._unsaved]:
+            if rows := [(*key, *_total(self._unsaved.pop(key))) for key in keys if key in self._unsaved]:
                 runtime.observe()
                 runtime.journal.add(trail.Input(0, -1, _SUMS, (runtime.prefix.medium, rows)))
-        return bool(rows)
 
     def _is_cut_short(self) -> bool:
         """Whether the script may be on its way out, by an exception or a signal."""
         runtime = self._runtime
-        return bool(sys.exception() or self._has_ended or runtime.last_steps.may_be_stopping())
+        return bool(
+            sys.exception() or hasattr(sys, "last_value") or self._has_ended or runtime.last_steps.may_be_stopping()
+        )
 
     # Differences.
 
@@ -302,3 +321,7 @@ class Sums:
         with self._runtime.journal.lock:
             if account := self._due.pop(key, None):
                 account.due, self._unsaved[key] = None, NOTHING
+
+
+def _total(unsaved: Sum | Account) -> Sum:
+    return unsaved.total() if isinstance(unsaved, Account) else unsaved
