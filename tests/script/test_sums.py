@@ -229,9 +229,8 @@ def test_a_batch_that_ends_elsewhere_stores_each_row_once_or_parks(attempts, env
 
 
 def test_a_line_that_differs_after_the_last_call_is_not_appended_beside_the_first(attempts, env):  # noqa: F811
-    attempts.write(
-        f"{PRELUDE}out = open('out', 'a')\ntool(os.getpid)()\nprint(FIRST, file=out, flush=True)\nFIRST and signal.raise_signal(9)"
-    )
+    append = "print(FIRST, file=out, flush=True), FIRST and signal.raise_signal(signal.SIGKILL)"
+    attempts.write(f"{PRELUDE}out = open('out', 'a')\ntool(os.getpid)()\n{append}")
     crash(attempts, env)
     code = attempts.run(env=env).code
     assert (code, (attempts.cwd / "out").read_text()) in [(0, "False\n"), (75, "True\n")]
