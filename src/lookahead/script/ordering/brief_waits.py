@@ -31,3 +31,11 @@ def has_waited_since(before: Reading, link: Link) -> bool:
     """The disk, the saving of the trail and the GIL also take a thread's core, so with those it cannot be told."""
     thread, switches, harmless = read(link)
     return thread == before[0] and switches > before[1] and harmless == before[2] and not origin.other_threads()
+
+
+def has_kept_core_since(before: Reading) -> bool:
+    """Whether the thread has surely not waited. Any time that it has lost was then taken by a virtual machine's host.
+
+    A kernel that keeps no such count gives 0.
+    """
+    return get_ident() == before[0] and 0 < before[1] == getrusage(_THIS_THREAD).ru_nvcsw
