@@ -1,0 +1,44 @@
+# Only a whole success is kept from an early call
+
+A model that tested the connectors ran small agents against mock providers, which behaved as providers' docs say. With exit code 0, a script
+got 4 whole answers where Python got 16, since an overloaded server ended the rest with status 200 and `insufficient_system_resource`. Others died
+of a 402 that only our burst had earned, and of a 404 from before a model was pulled. The gateway listed the failures, and took all else for the result.
+
+## What was chosen
+
+The lists are now of successes: statuses, and each API's reasons for ending, checked against the openai and anthropic packages, botocore's model and
+Google's reference. A stream on a known route must also say that it has ended. An unknown ending costs a second request.
+
+A guess is only half of it. The script's own try can meet the same 400 or 402 beside other guesses.
+
+| Option for such a try | Result |
+|---|---|
+| Count every 4xx as a sign of load | Not built. One script's 48 malformed requests would stop the guesses of a whole cluster. |
+| Stop all of the quota's guesses, and try again | Not built, for the same reason. |
+| Stop the run's own guesses, let them end, and try once more | Chosen. A true 400 costs one more request and at most one call's wait. 404 and 410 are exempt, since crawlers meet them all the time. |
+
+## Streams
+
+Keeping a streamed guess from the script hides its failure, and the gateway kept it for as long as its head start. A script that allowed 1.5 s
+for a first token then waited 3 s or more, and took its fallback. The two rules conflict, since what the script has read cannot be taken back.
+
+| Option | Why not |
+|---|---|
+| Hold the script's timers meanwhile | A script that reads the clock still sees the wait. |
+| Ask again whenever a stream has not ended | The longest stream so far never has, so a loop would lose much of its overlap. |
+| Hand it over at once | Guesses that began together fail together, within milliseconds of the script's reaching them. |
+| Keep all streams back while the provider is under strain, as before | One 429 then delayed every first byte. |
+
+A guess is now kept for its own time to a first byte, or 0.25 s. That floor is the one case in which a calm run waits longer than under Python, and only
+at a server that begins sooner than any model does. After one of the run's streams has broken, the others are kept for longer: late is better than cut.
+A stream that is cut silently after its start has been read parks the run. A loud error does not, since SDKs raise it, and scripts retry.
+
+A stream of a lookup may echo the shadow's tracing id at any point, so an unfinished one that has such an id is asked for again.
+
+| Script | Python | Before | After |
+|---|---|---|---|
+| 16 calls at a server that cuts answers beyond 4 at once | 16 whole, 9.7 s | 4 whole | 16 whole, 5.4 s |
+| The same with 402 | 9.7 s | exit 1 | 4.6 s |
+| Three streams under a watchdog | 14.5 s | "stalled" | right, 8.6 s |
+
+Times are single runs on a loaded machine.

@@ -1,0 +1,34 @@
+# The shadow's own errors, brief waits in C, and named pipes
+
+## Errors
+
+A public program tested its model's code in a subclass of `Thread`. The shadow never called `run`, met an `AttributeError`, and the script's
+`except Exception` sent 12 paid prompts that quoted it. Calling `run` fixes that script alone: a side effect that sets a global does the same.
+
+Hiding every error from broad handlers would lose the retries after a parse fails, which are worth guessing. So an error is the shadow's own if it tells
+of missing state, the script did not raise it, and the pass has left out a thread or a side effect that changes the heap. A handler that names `KeyError`
+or `TypeError` is probing, and still sees those. The first version ended the worlds that had such an error, and lost all calls after the `try`. They
+now go on with its names unknown, unless it may jump: a retry loop would otherwise guess another turn. The program now wastes no call, at 5.2x.
+
+## Brief waits
+
+A thread whose count of voluntary switches has risen between two calls has waited. The disk, the trail and the GIL raise that count too.
+
+A first version counted switches only if a loaded library named a function that sleeps or connects. That test was always true. Libraries in Rust
+all name `poll`, C++ brings `sleep`, and the runtime's own `cryptography` passes a narrower test too. It was removed, and the harmless causes are
+told by their own counters. At a load average of 65, there was no false wait in 3,351 gaps of the twelve workloads, nor in 119 of a loop that prints, logs,
+appends, commits to SQLite and uses pandas.
+
+The converse is used too: a thread that never gave up its core has not waited, however much time its host took.
+
+What stays open: nothing that the kernel counts tells a wait for the GIL from a wait in C, and an event loop sleeps at every turn. Counting those would
+put the lookups of every threaded or async script in order. A write whose reply is there before its thread asks for it causes no switch at all.
+So the list of native clients stays: those still make lookups run in order.
+
+## Named pipes
+
+C code in a pass could open a named pipe and drain it. A seccomp filter cannot see a path, and Landlock does not tell files by type.
+A low limit on descriptors would refuse plain files too. A `SIGSYS` handler would run Python inside `malloc` and the loader.
+
+Seccomp's notification is unfit for a live run, because a signal can break the waiting call, but that is harmless in a shadow. The snapshot answers for its
+passes. In a prototype an `open` took 16 µs in place of 3, and importing the openai package took 0.62 to 0.82 s against 0.61 to 0.78 s, in three runs each.
