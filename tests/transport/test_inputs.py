@@ -4,10 +4,14 @@ import os
 import pty
 import subprocess
 import sys
+from types import SimpleNamespace
+from unittest import mock
 
 import pytest
 
 from lookahead.core import vault
+from lookahead.core.settings import Settings
+from lookahead.script.inputs import downtime
 from lookahead.script.journal import trail
 
 AGAIN = ["--run-id", "again"]
@@ -80,7 +84,6 @@ def test_monotonic_clocks_carry_on_after_a_crash(scripts, shift):
     assert scripts.ahead(path, options=AGAIN, env=_on_another_machine(scripts, 0, shift)).stdout == "True True\n"
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only wall clocks tell how long a run was down")
 def test_a_machine_whose_wall_clock_is_ahead_ends_no_monotonic_deadline(scripts):
     path = scripts.write("""
         import os, time
@@ -92,6 +95,43 @@ def test_a_machine_whose_wall_clock_is_ahead_ends_no_monotonic_deadline(scripts)
     """)
     scripts.ahead(path, options=AGAIN, env={"CRASH": "1"})
     assert scripts.ahead(path, options=AGAIN, env=_on_another_machine(scripts, 7200, 0)).stdout == "begun\nTrue\n"
+
+
+def _downtime(first, later):
+    """Each attempt is its monotonic clock, its wall clock and the store's clock in seconds, and its host and boot."""
+    saved = {}
+    for monotonic, wall, store, (host, boot) in first, later:
+        settings = Settings("r", store_lead=store and store - monotonic)
+        recorder = SimpleNamespace(settings=settings, recorded=lambda kind, produce: saved.setdefault(kind, produce()))
+        with (
+            mock.patch.object(downtime, "_boot", return_value=boot),
+            mock.patch.object(downtime.posix, "uname", return_value=SimpleNamespace(nodename=host)),
+        ):
+            offset = downtime.offset(recorder, "monotonic", monotonic * 10**9, wall * 10**9, monotonic * 10**9)
+    return monotonic + offset / 1e9 - first[0]
+
+
+@pytest.mark.parametrize(
+    ("first", "later", "down"),
+    [
+        ((100, 5000, 9000, "a1"), (7, 99_000, 9060, "b2"), 60),
+        ((100, 5000, 9000, "a1"), (99_000, 1, 9060, "b2"), 60),
+        ((100, 5000, None, "a1"), (160, 99_000, None, "a1"), 60),
+        ((100, 5000, None, "a1"), (7, 5060, None, "a2"), 60),
+        ((100, 5000, None, "a1"), (99_000, 99_000, None, "b2"), 0),
+    ],
+)
+def test_downtime_goes_by_the_stores_clock_or_by_one_machines(first, later, down):
+    assert _downtime(first, later) == down
+
+
+def test_a_cluster_run_is_told_the_stores_time(scripts, cluster):
+    path = scripts.write("""
+        import time
+        from lookahead.core import marks
+        print(abs(time.monotonic() + marks.runtime.settings.store_lead - time.time()) < 120)
+    """)
+    assert scripts.submit(cluster, path).stdout == "True\n"
 
 
 def test_clock_gettime_takes_no_reading_from_a_record_of_the_last_release(scripts):

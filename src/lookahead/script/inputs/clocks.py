@@ -5,7 +5,7 @@ more or less often on replay shifts nothing else. A series that runs out goes on
 readings between two calls are saved one by one, and the rest in compressed blocks.
 
 To a monotonic clock, a crash is a pause: it counts the time for which the run was down, so that whatever the script
-expects to expire does. It is tied to the wall clock once, which carries it from one machine to another.
+expects to expire does. `downtime` says how that is measured.
 """
 
 from __future__ import annotations
@@ -18,7 +18,7 @@ from itertools import repeat, starmap
 from lookahead.core.built_ins import target_of
 from lookahead.core.threads import RLock, get_ident
 from lookahead.script.boundary import overdue
-from lookahead.script.inputs import calendar_functions
+from lookahead.script.inputs import calendar_functions, downtime
 from lookahead.script.inputs.hooks import RUNTIME, SCRIPT, package_of
 from lookahead.script.patches import replace
 from lookahead.transport import in_own_transport
@@ -91,9 +91,9 @@ class _Clock:
         self._busy_caller: object = _NOBODY  # Whose readings go straight into the script's next block.
         self.used: list[_Series] = []
 
-    def tie_to(self, wall: _Clock) -> None:
-        lead = self._real() - wall._real()
-        self._offset = self._recorder.recorded(f"clock.{self._name}.lead", lambda: lead) - lead
+    def carry_on(self) -> None:
+        """Make a monotonic clock go on from where an earlier attempt's was. Call before `time` is changed."""
+        self._offset = downtime.offset(self._recorder, self._name, self._real(), time.time_ns(), time.monotonic_ns())
 
     def reader(self, depth: int, unit: float = 0) -> Callable[..., Any]:
         """A function that gives the time to the code `depth` frames above it: in nanoseconds, or in `unit`s of them.
@@ -248,10 +248,10 @@ class Clocks:
         """A run that began before 0.3.0 has no readings of `clock_gettime`, which must not use up the others."""
         wall = self._wall = _Clock("wall", "time", recorder, steady=False)
         monotonic = counter = _Clock("monotonic", "monotonic", recorder, steady=True)
-        monotonic.tie_to(wall)
+        monotonic.carry_on()
         if time.get_clock_info("perf_counter").implementation != time.get_clock_info("monotonic").implementation:
             counter = _Clock("counter", "perf_counter", recorder, steady=True)
-            counter.tie_to(wall)
+            counter.carry_on()
         cpu = _Clock("cpu", "process_time", recorder, steady=True)
         thread = _Clock("thread", "thread_time", recorder, steady=True)
         calendar = _Clock("calendar", "time", recorder, steady=False)
