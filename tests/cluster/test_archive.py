@@ -218,8 +218,8 @@ def test_the_chain_of_a_lost_store_outlasts_those_of_empty_ones(tmp_path):
     assert [int(chain.folder.name) for chain in chains.newest_first()] == [8, 7, 5, 2]
 
 
-@pytest.mark.parametrize("table", ["records", "runs"])
-def test_rows_that_a_zeroed_page_took_from_every_replica_come_back(scripts, tmp_path, table):
+@pytest.mark.parametrize(("table", "by"), [("records", "itself"), ("runs", "repair"), ("records", "restore")])
+def test_rows_that_a_zeroed_page_took_from_every_replica_come_back(scripts, tmp_path, table, by):
     with running_cluster(tmp_path / "cluster", *ONE_OF_EACH) as cluster:
         client = pay_after_a_backup(cluster, scripts, tmp_path)
         client.cancel("r")
@@ -248,8 +248,11 @@ def test_rows_that_a_zeroed_page_took_from_every_replica_come_back(scripts, tmp_
             store.execute(f"DELETE FROM lookahead.{table} WHERE ctid = '(0,1)'")
         with pytest.raises(AssertionError, match="lost a part of run r"):
             cluster.command("backup", tmp_path / "store.backup")
-        if table == "runs":
+        wait_for_archive(client.config)
+        if by == "repair":
             assert cluster.command("repair") == "Repaired: r\n"
+        elif by == "restore":
+            assert "Nothing is missing" in cluster.command("restore", tmp_path / "store.backup", "--replace")
         cluster.command("start", "gateway1")
         (tmp_path / "two").touch()
         assert client.logs("r")[0] == b"before one\nbefore two\n"  # This waits for the archive node's own repair.
