@@ -22,6 +22,8 @@ return there is one way into the store, which is one transaction, migrates old t
 (alternately, on four cores of a machine at a load of 60 to 100). The first copy takes 0.5 s and 27 MB. The cost to commits under a full load
 was not measured. The archive takes as much of the primary's link as a standby does.
 
+The archive's tests also pass on PostgreSQL 18 (three of them were run), and a cluster on disks of 15 starts and restores with 18 first on `PATH`.
+
 ## No slot
 
 A replication slot would keep the log for an archive that is away, but an unbounded one fills the primary's disk, and on PostgreSQL 15 it does not
@@ -57,6 +59,9 @@ A settlement also waits until the old script is known to be dead, which ends the
 ## Deleted runs
 
 The archive's end has every deletion, so a restore to it would not undo a mistaken `delete`, as restores used to. Runs that only the backup has are therefore copied in.
+
+The first version always preferred the archive's copy of a run. Reading it again showed the hole: if the archive node was down when the backup was taken, that
+threw away what the backup had. The later of the two now wins, by the gateways' marks.
 
 ## The zeroed page
 

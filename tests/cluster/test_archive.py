@@ -133,6 +133,20 @@ def test_an_archive_that_was_down_while_the_cluster_went_on_is_not_taken_for_who
         assert (tmp_path / "paid").read_text() == "one\ntwo\n"
 
 
+def test_a_backup_that_is_later_than_the_archives_end_loses_nothing_to_it(scripts, tmp_path):
+    with running_cluster(tmp_path / "cluster", *ONE_OF_EACH) as cluster:
+        client = pay_after_a_backup(cluster, scripts, tmp_path)
+        wait_for_archive(client.config)
+        cluster.command("stop", "archive1")
+        (tmp_path / "two").touch()
+        assert client.wait("r").code == 0
+        cluster.command("backup", tmp_path / "store.backup")
+        cluster.command("stop", "gateway1")
+        assert "No archive has what came after" in cluster.command("restore", tmp_path / "store.backup", "--replace")
+        cluster.command("start", "gateway1")
+        assert client.show("r").state == "finished"
+
+
 def test_a_restore_brings_back_a_deleted_run_and_keeps_the_later_ones(scripts, tmp_path):
     with running_cluster(tmp_path / "cluster", *ONE_OF_EACH) as cluster:
         client, file, odd = Client(cluster.config), tmp_path / "store.backup", "it's %s, %1$s"

@@ -31,6 +31,7 @@ from lookahead.store.primary import Lane, Primary, Rows
 
 LONGEST_LOG_BYTES = 4 << 30  # For a small store. A copy forces a checkpoint, which is due by then anyway.
 _FREE_SHARE = 10  # On a small disk, a chain's log takes no more than a tenth of the room that is left.
+_MOST_OVERGROWTH = 4  # If copies keep failing, a log stops at so many times its limit.
 _QUERY_SECONDS = 5.0
 _COMPARED_FILES = 64  # A failover drops only commits that no standby had, which is far less.
 _FAILED_STREAMS = 3
@@ -177,7 +178,12 @@ class ArchiveNode(Supervisor[Health]):
             await asyncio.to_thread(self._chains.prune)
             self._seen = None
             longest = min(LONGEST_LOG_BYTES, shutil.disk_usage(chain.folder).free // _FREE_SHARE)
-            if await asyncio.to_thread(chain.log_bytes) > max(longest, chain.base.stat().st_size):
+            overgrowth = await asyncio.to_thread(chain.log_bytes) / max(longest, chain.base.stat().st_size)
+            if overgrowth > _MOST_OVERGROWTH:
+                self.say("stopped until the store can be copied")
+                self._failed_streams = _FAILED_STREAMS
+                await programs.kill(self._receiver)
+            elif overgrowth > 1:
                 await self._begin_copy()
             else:
                 self._copy_at = self._copy_wait = 0.0

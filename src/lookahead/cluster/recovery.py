@@ -31,6 +31,9 @@ from lookahead.store import memory
 from lookahead.store.schema import Schema
 
 _LINEAGE = "SELECT to_jsonb(v) ->> 'lineage' FROM lookahead.version v"
+_LAST_MARK = "SELECT coalesce(max(at), 0) FROM marks"
+_PROGRESS = "SELECT id, epoch, coalesce(rows, 0), state = 'finished' FROM runs LEFT JOIN sizes ON run = id"
+_BACKUP = "backup"  # The scratch server's second database.
 _SETTLE = "Unfinished runs are parked until you settle them."
 
 
@@ -45,9 +48,16 @@ def restore(config: Config, file: Path | None, replace: bool, source: Path | Non
         chains = []
     for chain in chains:
         with _replayed_store(chain, None if source else lineage) as scratch:
-            if scratch is not None:
-                return _restore_from(config, chain, scratch, file, replace, report)
-    if file is None or source:
+            if scratch is None:
+                continue
+            with scratch.connect() as past:
+                past.execute(Schema().program.encode())
+            if file:
+                _load_beside(file, scratch)
+                if _backup_is_later(scratch):
+                    break
+            return _restore_from(config, chain, scratch, file is not None, replace, report)
+    if file is None:
         raise UsageError("the archive has no store with runs, so nothing was changed: give a backup's file alone")
     backup.restore(config, file, replace)
     report(f"Restored {file}. No archive has what came after it. {_SETTLE}")
@@ -101,11 +111,27 @@ def _replayed_store(chain: Chain, lineage: str | None) -> Iterator[Scratch | Non
         yield scratch if fits else None
 
 
+def _load_beside(file: Path, scratch: Scratch) -> None:
+    """Load a backup into a second database of the scratch server."""
+    with scratch.connect() as past:
+        past.execute(f"CREATE DATABASE {_BACKUP} TEMPLATE template0")
+    backup.load_aside(file, backup.Login.of(scratch.conninfo(_BACKUP)))
+
+
+def _backup_is_later(scratch: Scratch) -> bool:
+    """Tell whether the backup was taken after the archive's end, as it is if the archive node was down by then."""
+    with scratch.connect() as past, scratch.connect(_BACKUP) as saved:
+        archived, backed_up = (store.execute(_LAST_MARK).fetchall() for store in (past, saved))
+        if archived != backed_up:
+            return backed_up > archived
+        reached = {run: progress for run, *progress in past.execute(_PROGRESS)}  # Marks are half a second apart.
+        return any(progress > reached.get(run, progress) for run, *progress in saved.execute(_PROGRESS))
+
+
 def _restore_from(
-    config: Config, chain: Chain, scratch: Scratch, file: Path | None, replace: bool, report: Report
+    config: Config, chain: Chain, scratch: Scratch, has_backup: bool, replace: bool, report: Report
 ) -> None:
     with scratch.connect() as past:
-        past.execute(Schema().program.encode())
         [(ended,)] = past.execute("SELECT extract(epoch FROM pg_last_xact_replay_timestamp())::float8")
         is_whole = _is_whole(config, past)
         beside, lineage = chains_in(chain.folder.parent), chain.about().lineage
@@ -115,8 +141,8 @@ def _restore_from(
                 f"the archive has lost a part of {', '.join(damaged[:10])}, so nothing was changed: "
                 "restore a backup with --backup-only"
             )
-        if file:
-            _add_deleted_runs(file, scratch, past)
+        if has_backup:
+            _add_deleted_runs(scratch, past)
     with tempfile.TemporaryFile(dir=chain.folder.parent, buffering=0) as dumped:
         assert isinstance(dumped, FileIO)
         backup.dump(backup.Login.of(scratch.conninfo()), dumped)
@@ -134,10 +160,8 @@ def _is_whole(config: Config, past: psycopg.Connection[Any]) -> bool:
     return all(0 < mark <= archived.get(name, 0) for name, mark in on_disk.items())
 
 
-def _add_deleted_runs(file: Path, scratch: Scratch, past: psycopg.Connection[Any]) -> None:
-    past.execute("CREATE DATABASE backup TEMPLATE template0")
-    backup.load_aside(file, backup.Login.of(scratch.conninfo("backup")))
-    with scratch.connect("backup") as older, past.transaction():
+def _add_deleted_runs(scratch: Scratch, past: psycopg.Connection[Any]) -> None:
+    with scratch.connect(_BACKUP) as older, past.transaction():
         older.execute("UPDATE runs SET batch = NULL, batch_row = NULL WHERE batch IS NOT NULL")  # Their rows are gone.
         present = {run for (run,) in past.execute("SELECT id FROM runs")}
         copy_runs(older, past, [run for (run,) in older.execute("SELECT id FROM runs") if run not in present])
