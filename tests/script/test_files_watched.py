@@ -122,6 +122,13 @@ def test_c_code_may_change_the_runs_private_folders_again(attempts, source):
     attempts.finish()
 
 
+def test_one_settlement_gets_past_all_that_c_code_does_with_files(attempts, away):
+    (away / "old").write_text("1")
+    crashed(attempts, 'io.FileIO(AWAY / "log", "a").write(b"1"), io.FileIO(AWAY / "old", "w"), tool(note)(0)')
+    attempts.park()
+    assert attempts.settle("--not-done").code == 0
+
+
 def test_a_script_may_keep_a_trace_of_each_attempt_through_posix(attempts, away):
     crashed(attempts, 'posix.open(AWAY / f"trace-{os.getpid()}", os.O_WRONLY | os.O_CREAT | os.O_TRUNC)')
     attempts.finish()

@@ -39,6 +39,7 @@ EVENTS = {
 
 _ACCEPTED, _NATIVE, _KEPT = "accepted", "native", "kept"  # Facts about a whole run, kept among its inputs.
 _LOOK_SECONDS = 0.1
+_OF_FILES = "change a file", "use /", "read the", "list the", "destroy the", "overwrite /", "rename /", "write to /"
 
 
 class _Permit:
@@ -250,8 +251,11 @@ class Fence:
 
 
 def _key(action: str) -> str:
-    """To allow a connection is to allow the sends on it. One settlement covers all changes to shared files."""
-    if action.startswith("change a file"):
+    """To allow a connection is to allow the sends on it.
+
+    One settlement covers all files. It lasts for one attempt, so with one for each, no attempt could pass two of them.
+    """
+    if action.startswith(_OF_FILES):
         return f"{_NATIVE}.files"
     return f"{_NATIVE}.{digest(action.split(' to ', 1)[-1].encode(errors='replace'))}"
 
