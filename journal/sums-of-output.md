@@ -30,6 +30,22 @@ died in one parks nothing.
 An append's sum is saved before the bytes go. With sums only at steps, a line that differed after the last call was taken for another writer's,
 and the file got both. A script without threads pays for that out of 1% of its time.
 
+## Cost
+
+Microseconds of CPU for a line of 40 bytes, from one run each on a busy machine. Holding writes and counting them in batches gave the last column.
+
+| | Before | Counted one by one | In batches |
+|---|---|---|---|
+| No threads: a buffered `write` | 0.1 | 0.2 | 0.2 |
+| No threads: `write` and `flush` | 2.0 | 6.9 | 4.0 |
+| No threads: `print` | 0.3 | 0.5 | 0.3 |
+| After a thread: a buffered `write` | 0.1 | 3.3 | 1.9 |
+| After a thread: `write` and `flush` | 1.9 | 19 | 17 |
+| After a thread: `print` | 0.4 | 8.1 | 4.4 |
+
+Both rows with a flush also include the count of appended bytes that `files/appenders.py` keeps. Of the 27 scripts of `benchmarks/resume`
+that use threads or tasks, 23 resume right locally and 4 park, none of them for its output.
+
 ## What the tests found
 
 - Workers that share out a list may swap jobs on replay. Inside a tool, the account belongs to the call's recorded thread.
