@@ -140,6 +140,15 @@ def test_a_limited_batch_is_cancelled_resumed_and_deleted(place):
     assert place.scripts.cli(*place.words(["new"])).stdout == "row new\n"
 
 
+def test_cancelling_a_scripts_runs_stops_its_batch(place):
+    place.script = place.scripts.write(MARKS, "doomed.py")
+    waiting = place.scripts.start(*place.words(["wait", "a"], "--max-live=1"))
+    wait_until(lambda: place.began() and place.client.logs(f"{place.name}.1")[0])
+    assert place.cli("cancel", "--script=doomed.py").code == 0
+    assert waiting.wait(60) == 1
+    assert ([result["state"] for result in place.results()], place.began()) == (["cancelled"] * 2, ["wait"])
+
+
 def test_a_batch_stops_after_so_many_failures(place):
     rows = ["bad1", "a", "bad2", "b", "bad3", "c"]
     outcome = place.scripts.cli(*place.words(rows, "--max-live=1", "--max-failures=2"))
@@ -205,6 +214,17 @@ def test_a_local_batch_that_was_killed_goes_on_when_it_is_repeated(here, victim)
     second = here.scripts.cli(*words)
     assert (second.code, second.stdout) == (0, "".join(f"row {row}\n" for row in rows)), second.stderr
     assert here.began() == sorted(rows)
+
+
+def test_a_local_run_that_was_killed_alone_waits_for_a_resume(here):
+    here.scripts.write("import os, sys\nif not os.path.exists(f'{sys.argv[1]}/go'): os.kill(os.getpid(), 9)")
+    for _ in range(2):
+        assert here.scripts.cli(*here.words("a")).code == 1
+        assert [(result["state"], result["error"]) for result in here.results()] == [
+            ("interrupted", "its process was killed")
+        ]
+    here.go()
+    assert here.cli("resume", "--wait", "--batch", here.name).code == 0
 
 
 def test_a_local_batch_is_encrypted_and_expires_after_its_runs(here):

@@ -233,7 +233,10 @@ class Client:
         """Cancel every queued, running or parked run that matches what is given, and return their ids."""
         if state not in (None, *STOPPABLE):
             raise UsageError(f"runs that are {state} cannot be cancelled: use one of {', '.join(STOPPABLE)}")
-        return [*self._backend.cancel_all(state, submitter, None if script is None else os.path.basename(script))]
+        name = None if script is None else os.path.basename(script)
+        if not self.config and state in (None, "queued") and submitter is None:  # A gateway does the same.
+            self._local_batches().stop_matching(name)
+        return [*self._backend.cancel_all(state, submitter, name)]
 
     def delete(self, run_id: str, force: bool = False) -> None:
         """Delete a run with its record, output and files. One that could be resumed needs `force`."""

@@ -167,6 +167,13 @@ class LocalBatches:
                     if self._runs.run(run := batches.run_id(batch.name, row.number)).state != "finished":
                         self._runs.cancel(run)
 
+    def stop_matching(self, script: str | None) -> None:
+        """Stop the batches whose runs are to be cancelled, or their next rows would take their place."""
+        for batch in self.newest(sys.maxsize):
+            if batch.count("queued") and script in (None, os.path.basename(batch.script)):
+                with _opened(batch.name) as file:
+                    file.end("stopped", "its queued runs were cancelled")
+
     def resume(self, batch: BatchStatus) -> None:
         with _opened(batch.name) as file:
             for row in () if file.has_driver() else file.rows(UNSETTLED):

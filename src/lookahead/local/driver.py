@@ -74,9 +74,10 @@ class Driver:
                 kill_family(script.pid)
 
     async def run(self) -> None:
+        to_resume = ("running", "interrupted") if self._batch.state().state == "running" else ()
         for row in self._batch.rows(UNSETTLED):
             outcome = present_outcome(self._plan.name, row.number)
-            self._batch.set_outcome(row.number, "waiting" if outcome in ("running", "interrupted") else outcome)
+            self._batch.set_outcome(row.number, "waiting" if outcome in to_resume else outcome)
         while self._look():
             done, self._rows = await asyncio.wait(self._rows, timeout=_LOOK_SECONDS, return_when="FIRST_COMPLETED")
             for task in done:

@@ -169,10 +169,10 @@ class BatchFile:
         )
 
     def reopen(self) -> None:
-        """Let the rows that were cancelled, or could not start, wait for their turn again."""
+        """Let the rows that were cancelled or killed, or could not start, wait for their turn again."""
         self._db.executescript("""
             BEGIN IMMEDIATE;
-            UPDATE rows SET outcome = 'waiting', error = NULL WHERE outcome IN ('cancelled', 'failed');
+            UPDATE rows SET outcome = 'waiting', error = NULL WHERE outcome IN ('cancelled', 'failed', 'interrupted');
             UPDATE batch SET state = 'running', reason = '', ended = NULL,
                 forgiven = (SELECT count(*) FROM rows WHERE outcome IN ('errored', 'parked'));
             COMMIT;
