@@ -44,6 +44,15 @@ os.write(sink, b"head\\nbody\\n"), os.close(sink)
 (first := Popen(["sh", "-c", "read line"], stdin=source, stdout=PIPE)).stdout.read()
 print(Popen(["cat"], stdin=source, stdout=PIPE).communicate()[0], first.wait())
 """,
+    "the script gets what a child has left before it waits": """
+source = Popen(["seq", "5"], stdout=PIPE)
+(first := Popen(["sh", "-c", "read line"], stdin=source.stdout, stdout=PIPE)).stdout.read()
+print(source.stdout.read(), first.wait(), source.wait())
+""",
+    "a pipeline's pipe may stay open": """
+source = Popen(["seq", "5"], stdout=PIPE)
+print(list((last := Popen(["tac"], stdin=source.stdout, stdout=PIPE)).stdout), last.wait(), source.wait())
+""",
     "waitid finds a child": """
 child = Popen(["sh", "-c", "read line; exit 3"], stdin=PIPE)
 print(os.waitid(os.P_PID, child.pid, os.WEXITED | os.WNOHANG)), child.stdin.close()
@@ -105,7 +114,6 @@ def test_output_to_a_file_in_memory_is_not_taken_for_empty(attempts):
     assert "subprocess" in attempts.park()
 
 
-@pytest.mark.xfail(strict=True, reason="unread input is given back only at a wait, or as another child starts")
 def test_the_script_gets_what_a_child_has_left_before_it_waits(attempts):
     source = """
 from subprocess import PIPE, Popen
@@ -116,6 +124,39 @@ print(os.read(source, 100))
 """
     attempts.write(source)
     assert attempts.finish() == "b'body\\n'\n"
+
+
+PIPES = {
+    "a descriptor": "source, sink = os.pipe(); os.write(sink, b'1\\n2\\n3\\n'), os.close(sink); read = lambda: os.read(source, 9)",
+    "a command's output": "source = (seq := Popen(['seq', '3'], stdout=PIPE)).stdout; read = source.read",
+    "a long one with no buffer": "source = (seq := Popen(['seq', '99999'], stdout=PIPE, bufsize=0)).stdout; read = source.readall",
+}
+READERS = {"the script": "read()", "another child": "run(['cat'], stdin=source, stdout=PIPE).stdout"}
+READS_ON = """
+from subprocess import PIPE, Popen, run
+{}
+first = Popen(["sh", "-c", "read line; echo $line; {}"], stdin=source, stdout=PIPE)
+print(first.stdout.{}(), len({}), flush=True)
+first.kill(), first.wait(), "seq" in globals() and seq.wait()
+os.system("true"), crash()
+"""
+
+
+@pytest.mark.parametrize("reader", READERS)
+@pytest.mark.parametrize("pipe", PIPES)
+def test_a_pipe_is_shared_with_a_child_that_still_runs_and_a_resume_then_parks(attempts, pipe, reader):
+    attempts.write(READS_ON.format(PIPES[pipe], "exec sleep 240", "readline", READERS[reader]))
+    assert attempts.crash().stdout == attempts.scripts.plain(attempts.path, **attempts.how()).stdout
+    assert "[shared-pipe]" in attempts.park()
+
+
+@pytest.mark.parametrize("pipe", PIPES)
+def test_a_settlement_gets_past_that_park(attempts, pipe):
+    attempts.write(READS_ON.format(PIPES[pipe], "exec sleep 240", "readline", "read()"))
+    printed = attempts.crash().stdout
+    attempts.park()
+    outcome = attempts.settle("--not-done")
+    assert outcome[:2] == (0, printed), outcome.stderr
 
 
 def test_a_globals_destructor_may_end_its_child(attempts):

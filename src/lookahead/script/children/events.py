@@ -32,6 +32,7 @@ TAKEN = 11  # How much of its input it had read, where the script has kept that 
 TAKEN_AT_EXIT = 12  # The same, in case the crash comes before the rest is given back.
 BEGAN = 13  # When a command in an idempotent tool was started, by the clock that stamps files.
 SPAN = 14  # When it began and ended, if it ran beside such a command.
+SHARED = 15  # How much of its input it had read when another reader began to share that pipe.
 
 Gate = tuple[int, int]
 

@@ -1,0 +1,72 @@
+"""Pipes that the script has given a child as its input, and that the script or another child then reads too.
+
+A thread of ours reads ahead for the child. If the child has ended, what it has left is given back. If it still runs,
+the newcomer gets the child's own end of our pipe, and they share that as they would have shared the script's. Replay
+cannot tell which of them got what, so that raises a doubt.
+"""
+
+from __future__ import annotations
+
+import os
+from contextlib import suppress
+from functools import partial
+from io import FileIO
+from weakref import ref
+
+from lookahead.script.files import raw
+from lookahead.script.patches import wrap
+
+TYPE_CHECKING = False
+if TYPE_CHECKING:
+    from typing import Any
+
+    from lookahead.script.children.process import Process
+    from lookahead.script.interfaces import Runtime
+
+_REASON = (
+    "A pipe was read, by the script or by another child, while a child that had it as its input was still running. "
+    "Replay cannot tell which of them got what. To avoid this, wait for that child first."
+)
+
+
+class LentPipes:
+    def __init__(self, runtime: Runtime) -> None:
+        self._runtime = runtime
+        self._readers: dict[int, Process] = {}  # By the script's descriptor.
+        self._shared: set[int] = set()  # Inodes.
+        self._is_hooked = False
+
+    def lend(self, fd: int, process: Process) -> None:
+        """Note that a process has started with this descriptor of the script's as its input."""
+        self._readers[fd] = process
+        if not self._is_hooked:
+            self._is_hooked = True
+            wrap(os, "read")(self._read_descriptor)
+
+    def watch(self, given: Any) -> None:
+        """Have the reads of a file object that is given to `Popen` as `stdin` call `claim` first."""
+        file = getattr(given, "raw", given)
+        if type(file) is FileIO and not (file.closed or file.seekable() or "readinto" in vars(file)):
+            for name in "read", "readall", "readinto":
+                vars(file)[name] = partial(self._read_file, getattr(FileIO, name), ref(file))
+
+    def claim(self, fd: int) -> bool:
+        """Get a descriptor ready for another reader. Returns whether a running child has been reading it too."""
+        process = self._readers.pop(fd, None)
+        if process and process.pipes.reads(fd) and self._runtime.files.stand_ins.is_on and not process.is_reaped:
+            if self._runtime.files.operations.ask("has left its input", None, process.is_ending)[1]:
+                process.leave_input()
+            elif process.pipes.share_input(partial(self._runtime.doubts.add, "shared-pipe", _REASON)):
+                self._shared.update(raw.stamp(raw.status(fd))[:1])
+        return bool(self._shared) and not self._shared.isdisjoint(raw.stamp(raw.status(fd))[:1])
+
+    def _read_descriptor(self, plain: Any, /, *args: Any) -> Any:
+        if args and type(args[0]) is int and args[0] in self._readers:
+            self.claim(args[0])
+        return plain(*args)
+
+    def _read_file(self, plain: Any, file: Any, /, *args: Any) -> Any:
+        with suppress(ValueError):  # It is closed, as the read will say.
+            if file().fileno() in self._readers:
+                self.claim(file().fileno())
+        return plain(file(), *args)
