@@ -127,16 +127,21 @@ print(os.read(source, 100))
 
 
 PIPES = {
-    "a descriptor": "source, sink = os.pipe(); os.write(sink, b'1\\n2\\n3\\n'), os.close(sink); read = lambda: os.read(source, 9)",
+    "a descriptor": """
+source, sink = os.pipe()
+os.write(sink, b"1\\n2\\n3\\n"), os.close(sink)
+read = lambda: os.read(source, 9)""",
     "a command's output": "source = (seq := Popen(['seq', '3'], stdout=PIPE)).stdout; read = source.read",
-    "a long one with no buffer": "source = (seq := Popen(['seq', '99999'], stdout=PIPE, bufsize=0)).stdout; read = source.readall",
+    "a long one with no buffer": """
+source = (seq := Popen(["seq", "99999"], stdout=PIPE, bufsize=0)).stdout
+read = lambda: source.read()""",
 }
 READERS = {"the script": "read()", "another child": "run(['cat'], stdin=source, stdout=PIPE).stdout"}
 READS_ON = """
 from subprocess import PIPE, Popen, run
 {}
-first = Popen(["sh", "-c", "read line; echo $line; {}"], stdin=source, stdout=PIPE)
-print(first.stdout.{}(), len({}), flush=True)
+first = Popen(["sh", "-c", "read line; echo $line; exec sleep 240"], stdin=source, stdout=PIPE)
+print(first.stdout.readline(), len({}), flush=True)
 first.kill(), first.wait(), "seq" in globals() and seq.wait()
 os.system("true"), crash()
 """
@@ -145,18 +150,24 @@ os.system("true"), crash()
 @pytest.mark.parametrize("reader", READERS)
 @pytest.mark.parametrize("pipe", PIPES)
 def test_a_pipe_is_shared_with_a_child_that_still_runs_and_a_resume_then_parks(attempts, pipe, reader):
-    attempts.write(READS_ON.format(PIPES[pipe], "exec sleep 240", "readline", READERS[reader]))
+    attempts.write(READS_ON.format(PIPES[pipe], READERS[reader]))
     assert attempts.crash().stdout == attempts.scripts.plain(attempts.path, **attempts.how()).stdout
     assert "[shared-pipe]" in attempts.park()
 
 
 @pytest.mark.parametrize("pipe", PIPES)
 def test_a_settlement_gets_past_that_park(attempts, pipe):
-    attempts.write(READS_ON.format(PIPES[pipe], "exec sleep 240", "readline", "read()"))
+    attempts.write(READS_ON.format(PIPES[pipe], "read()"))
     printed = attempts.crash().stdout
     attempts.park()
     outcome = attempts.settle("--not-done")
     assert outcome[:2] == (0, printed), outcome.stderr
+
+
+@pytest.mark.xfail(raises=AssertionError, reason="only os.read, and the file that the child was given, are watched")
+def test_a_pipe_that_is_read_in_another_way_is_shared_too(attempts):
+    attempts.write(READS_ON.format(PIPES["a descriptor"], "open(source).read()"))
+    assert attempts.finish() == "b'1\\n' 4\n"
 
 
 def test_a_globals_destructor_may_end_its_child(attempts):
