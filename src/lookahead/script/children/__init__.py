@@ -8,6 +8,10 @@ Its start is a crossing. Then `process` sits between it and the script and notes
 the exit. On replay, `player` starts an idle shell in its place, plays the output through the same pipes, and has the
 shell exit as the process did. A process with no recorded exit is lost, which parks the run unless it may start again.
 
+`lent_pipes` is for input that others read too, and `restarts` says whether a process may start again unaided. Replay
+leaves a command out only if its `environment` is the same, and on another machine only if it changed nothing
+`elsewhere`.
+
 `relay` passes on what children print to the script's own stdout and stderr. `leftovers` finds the daemons that a
 command leaves behind. `child`, `spawned` and `programs` make children that run Python keep to the run's quotas.
 """
