@@ -27,7 +27,7 @@ Run ids are `NAME.NUMBER`, and not random. After a restore that has lost a batch
 those that had run. The price is a check that no other run has such an id.
 
 The first `results` read "the next 200 rows" with a `LIMIT`. Straight after a submit that took 16 s for 100,000 rows, and 3.5 s later on, presumably because
-PostgreSQL had no statistics yet. Pages are now ranges of numbers.
+PostgreSQL had no statistics yet. Pages are now ranges of numbers, and two runs took 5.3 and 6.0 s on a busier machine, where the submits took 5.8 and 7.7 s.
 
 `cancel --all` would have cancelled 200 queued runs, and the feeder would have replaced them. It now stops the matching batches first.
 
