@@ -10,7 +10,7 @@ from contextlib import closing
 import psutil
 import psycopg
 import pytest
-from support.clusters import running_cluster
+from support.clusters import discard_disks, running_cluster
 from support.replicas import Replicas
 from support.stand_in_runner import JOB
 from support.store_nodes import STORES, StoreNodes
@@ -18,7 +18,7 @@ from support.stores import joined
 from support.waiting import wait_until
 
 from lookahead import Client
-from lookahead.cluster import control, programs
+from lookahead.cluster import control, layout, programs
 from lookahead.cluster.chains import About, Chain, Chains
 from lookahead.cluster.node import pid_of
 from lookahead.cluster.scratch import replayed
@@ -273,6 +273,19 @@ def test_rows_that_a_zeroed_page_took_from_every_replica_come_back(scripts, tmp_
         assert client.wait(client.resume("r").id).code == 0
         assert (tmp_path / "paid").read_text() == "one\ntwo\n"
         cluster.command("backup", tmp_path / "store.backup")
+
+
+def test_a_cluster_starts_though_its_archive_cannot_write(tmp_path, monkeypatch):
+    monkeypatch.setattr(control, "_ARCHIVE_SECONDS", 0)
+    config = layout.create(tmp_path / "cluster", runners=1, gateways=1)
+    (chains := Chains(config.node("archive1")).folder).parent.mkdir(parents=True)
+    chains.touch()
+    try:
+        control.up(config)
+        assert [node["name"] for node in control.ps(config) if not node["ready"]] == ["archive1"]
+    finally:
+        control.down(config)
+        discard_disks(tmp_path / "cluster")
 
 
 def test_the_programs_are_those_of_the_disks_version(tmp_path, monkeypatch):

@@ -33,6 +33,7 @@ DRAIN_SECONDS = 10.0
 _REPORT_SECONDS = (3.0, 30.0)  # The first word of what holds up a stop, and the time between later ones.
 _POLL = 0.05
 _BLOCKED_SECONDS = 3.0
+_ARCHIVE_SECONDS = 60.0  # Its first copy may take hours, or its disk be full. The cluster works without it.
 
 Report = Callable[[str], None]
 
@@ -209,6 +210,8 @@ def _wait_until_ready(
                 waited = time.monotonic() - began
                 if may_be_blocked and waited > _BLOCKED_SECONDS:
                     late = [node for node in late if not _is_blocked(config, node, health)]
+                if keepers is not None and waited > _ARCHIVE_SECONDS:
+                    late = [node for node in late if node.role != "archive" or health[node.name] == SILENT]
                 if not late:
                     return {node.name: health[node.name] for node in nodes}
                 for node in late:
