@@ -25,3 +25,5 @@ seldom any privilege, so the kernel will not say who wrote a file: inotify gives
 | **Park if another program was in the folder at the backup, and has run since** | Chosen. Its CPU time tells a shell that waited at its prompt from one that did something. |
 
 It misses a program that works in another folder, or that both starts and ends while the command runs. Its files are still kept in `displaced`.
+
+The run's own sidecar once parked a script of `benchmarks/resume`, since it starts in the same folder. Sidecars no longer count.

@@ -90,6 +90,14 @@ def test_a_rollback_parks_if_another_program_was_at_work_in_the_folder(attempts,
     assert attempts.settle("--not-done").code == 0 and (attempts.cwd / place / "theirs").read_text() == "result\n"
 
 
+def test_a_sidecar_that_is_starting_there_does_not_hold_it_up(attempts):
+    attempts.write(BUILD)
+    sidecar = ["sh", "-c", "read line", attempts.scripts.state / "runs" / "r"]
+    with subprocess.Popen(sidecar, cwd=attempts.cwd, stdin=-1):
+        assert attempts.run(env={"CRASH": "1", "MEANWHILE": "true"}).code == -9
+    attempts.finish()
+
+
 def test_a_shell_that_only_waited_there_does_not_hold_it_up(attempts):
     attempts.write(BUILD)
     with subprocess.Popen(["sh", "-c", "echo; read line"], cwd=attempts.cwd, stdin=-1, stdout=-1) as shell:

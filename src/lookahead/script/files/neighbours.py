@@ -9,6 +9,7 @@ import sys
 from contextlib import suppress
 
 from lookahead.core import proc
+from lookahead.core.settings import state_folder
 from lookahead.script.files import raw
 
 _RLIMIT_LOCKS = 10
@@ -26,7 +27,7 @@ def in_folder(root: str) -> list[Neighbour]:
         with suppress(OSError):
             if pid in family or not (posix.readlink(f"/proc/{pid}/cwd") + "/").startswith(root):
                 continue
-            is_runs = resource.prlimit(pid, _RLIMIT_LOCKS)[0] >> 40 == 1 or _command_line(pid) == _command_line(ours)
+            is_runs = resource.prlimit(pid, _RLIMIT_LOCKS)[0] >> 40 == 1 or _is_helper(pid, ours)
             if not (is_runs or ours in proc.ancestors(pid) or _reads_our_output(pid)):
                 found.append(_state(pid))
     return found
@@ -45,9 +46,13 @@ def _state(pid: int) -> Neighbour:
     return *proc.identity(pid), sum(proc.cpu_seconds(f"{pid}/task/{thread}")[0] for thread in threads)
 
 
-def _command_line(pid: int) -> bytes:
-    """The run's helper process and its shadows are forks, and so have the script's."""
-    return b"".join(raw.read_file(f"/proc/{pid}/cmdline"))
+def _is_helper(pid: int, script: int) -> bool:
+    """Whether it is a fork of the script, or a sidecar, which is given a run's state folder as an argument.
+
+    Either has no command line for a moment as it starts or ends.
+    """
+    command, scripts = (b"".join(raw.read_file(f"/proc/{one}/cmdline")) for one in (pid, script))
+    return command in (b"", scripts) or b"\0" + os.fsencode(os.path.join(state_folder(), "runs", "")) in command
 
 
 def _reads_our_output(pid: int) -> bool:
