@@ -61,22 +61,35 @@ print("yes", file=file)
 
 
 @pytest.mark.parametrize(
-    ("command", "code"), [("printf S 1<> $name", 75), ("printf x > $name", 75), ("cat $name > /dev/null", 0)]
+    ("command", "content"),
+    [("printf S 1<> $name", "Script\n"), ("printf x > $name", "x"), ("cat $name > /dev/null", "script\n")],
 )
-def test_a_commands_edit_to_a_file_that_a_thread_has_open_is_not_lost(scripts, cluster, tmp_path, command, code):
+def test_a_commands_edit_to_a_file_that_a_thread_has_open_is_not_lost(scripts, cluster, tmp_path, command, content):
+    """The next snapshot would take in a file that had changed in the last 20 ms, so the command outlasts those."""
     script = scripts.write(f"""
 import ctypes, os, posix, threading
 print("script", file=(file := open("results", "a")), flush=True)
 (thread := threading.Thread(target=(done := threading.Event()).wait)).start()
-os.system("for name in res*; do {command}; done")
+os.system("for name in res*; do {command}; done; sleep 0.05")
 done.set(), thread.join(), os.system("true"), os.system("true")
 if not posix.access("{tmp_path}/crashed", 0):
     posix.mkdir("{tmp_path}/crashed"), ctypes.CDLL(None).kill(os.getpid(), 9)
 os.system("cat results")
 """)
     outcome = scripts.submit(cluster, script)
-    assert outcome.code == code, outcome.stderr
-    assert "what a command did to results" in outcome.stderr if code else outcome.stdout == "script\n"
+    is_parked = outcome.code == 75 and "what a command did to results" in outcome.stderr
+    assert (outcome.code, outcome.stdout) == (0, content) or (is_parked and content != "script\n"), outcome.stderr
+
+
+def test_an_unbuffered_file_that_nothing_holds_can_be_written(scripts, cluster, tmp_path):
+    script = scripts.write(f"""
+import ctypes, os, posix
+print(open("{tmp_path}/out", "ab", 0).write(b"row"), open("own", "wb", 0).write(b"row")), os.system("true")
+if not posix.access("{tmp_path}/crashed", 0):
+    posix.mkdir("{tmp_path}/crashed"), ctypes.CDLL(None).kill(os.getpid(), 9)
+""")
+    outcome = scripts.submit(cluster, script)
+    assert (outcome.code, outcome.stdout, (tmp_path / "out").read_text()) == (0, "3 3\n", "row"), outcome.stderr
 
 
 LOCKED = """

@@ -57,11 +57,17 @@ def guard(recorder: Recorder, handle: Handle, file: Any, is_on: Callable[[], boo
         try:
             return plain(data)
         except OSError as error:
-            if error.errno in _FULL and is_on() and _is_replayed(recorder, handle):
-                _park(recorder)
+            if is_on():
+                after_failure(recorder, handle, error)
             raise
 
     vars(file)["write"] = write
+
+
+def after_failure(recorder: Recorder, handle: Handle, error: OSError) -> None:
+    """Park if a write has failed for want of room that only replay needs."""
+    if error.errno in _FULL and _is_replayed(recorder, handle):
+        _park(recorder)
 
 
 def _is_replayed(recorder: Recorder, handle: Handle) -> bool:

@@ -12,6 +12,7 @@ from _weakref import ref
 from functools import partial
 
 from lookahead.core.marks import hide_runtime_frames
+from lookahead.script.files import leases, room
 from lookahead.script.patches import replace
 from lookahead.transport.imports import when_imported
 
@@ -101,6 +102,8 @@ class Taps:
             try:
                 if (known := files.get(id(file))) and len(data) == 1:
                     add(known[0], data[0], is_block, kind is TextIOWrapper)
+                    if is_block and known[0].handle:
+                        return self._write_unbuffered(known[0].handle, file, data[0])
                 return plain(file, *data)
             except BaseException as error:
                 hide_runtime_frames(error)
@@ -110,6 +113,18 @@ class Taps:
         self._hooked.add(kind)
         with self._runtime.audit:
             _set_write(kind, write)
+
+    def _write_unbuffered(self, handle: Handle, file: FileIO, data: Any) -> Any:
+        """Make the checks that a buffered file has on its raw one."""
+        files = self._runtime.files
+        if files.stand_ins.is_recording():
+            leases.before_write(files.recorder, handle)
+        try:
+            return _PLAIN[FileIO](file, data)
+        except OSError as error:
+            if files.stand_ins.is_on:
+                room.after_failure(files.recorder, handle, error)
+            raise
 
     def _add(self, target: Target, data: Any, is_block: bool, is_text: bool = False) -> None:
         sums = self._sums
