@@ -55,3 +55,12 @@ until its first answer. To assume more would slow every script that sets no limi
 A guess that had ended was counted as waste when its attempt stopped, and never as used when the next attempt took it. Spans were saved
 only when a later span came, so a gateway's death lost the last ones. A row of its own for each span would have doubled the store's
 rows. The span now rides in the row of its result, and the next attempt copies it to the timeline if it is missing there.
+
+## What it costs
+
+`benchmarks/congestion.py --seeds 5` gives the same figures before and after. Parsing a request takes the gateway 14 µs more for a short
+prompt, 45 µs for 8 KB and 230 µs for 60 KB, on a loaded machine.
+
+The twelve workloads gave 4.55x before and 4.06x after, in one run each on three cores at a load average of 70. Two scripts made the gap,
+and neither gap came back as this change's. `rag_eval` gave 1.8x, and then 7.4x and 7.6x alone. `screening` gave 4.3x to 5.8x in four runs of commits just
+before these changes, and 4.3x to 6.9x in four just after.
