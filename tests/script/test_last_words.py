@@ -133,13 +133,13 @@ def test_its_last_lines_are_not_left_out_of_a_file_that_has_grown_since(attempts
 DATABASE_WRITER = """
 import queue, sqlite3, threading
 signal.signal(signal.SIGINT, signal.default_int_handler)
-items = queue.Queue()
+items, stored = queue.Queue(), []
 
 def write():
     db = sqlite3.connect("rows.db", isolation_level=None)
     db.execute("create table parts (n)"), db.execute("BEGIN")
     for n in iter(items.get, None):
-        db.execute("insert into parts values (?)", n)
+        db.execute("insert into parts values (?)", n), stored.append(n)
     db.execute("COMMIT;")
 
 (writer := threading.Thread(target=write)).start()
@@ -147,6 +147,8 @@ try:
     for n in "01234":
         tool(note)(n), items.put(n)
         if n == os.environ.get("STOP"):
+            while n not in stored:  # Its transaction has to have rows from before the signal.
+                os.sched_yield()
             signal.raise_signal(signal.SIGINT)
 finally:
     items.put(None), writer.join()
