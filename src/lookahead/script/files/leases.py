@@ -49,16 +49,20 @@ def take_deaths(saved: list[Note]) -> tuple[list[Note], dict[int, int]]:
 def outlive(operations: Operations, dead: Container[int]) -> None:
     """Make sure that no earlier script can still change a shared file. One may be frozen just after its check.
 
-    One on this machine is killed. If one is out of reach, and had such a change under way, the run parks. A runner has
-    seen the `dead` attempts end.
+    One on this host is killed. So is one under another host name that had such a change under way, and if that one is
+    out of reach, the run parks. A runner has seen the `dead` attempts end.
     """
     recorder, earlier = operations.recorder, operations.earlier
     recorder.add(notes.NAMESPACE, len(earlier.attempts), _namespace())
     gone = {attempt for (attempt,) in earlier.rest.get(notes.GONE, ())}
     for attempt in range(len(earlier.attempts)) if earlier.disks else ():
-        if attempt in gone or attempt in dead or _end(earlier, attempt) or attempt != earlier.last_writer:
+        if attempt in gone or attempt in dead:
             continue
-        if path := _being_changed(operations, attempt):
+        path = _being_changed(operations, attempt) if attempt == earlier.last_writer else None
+        is_same_host = earlier.attempts[attempt][1] == machine()[1]
+        if ((path or is_same_host) and _end(earlier, attempt)) or attempt != earlier.last_writer:
+            continue
+        if path:
             recorder.refuse(
                 f"go on though the run's script on {earlier.attempts[attempt][1]} was changing {path}, and is not "
                 "known to be dead. If it is only frozen, it may make that change when it wakes"
