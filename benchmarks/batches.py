@@ -40,7 +40,8 @@ def main(rows=100_000, run=2000):
     assert holds_within(3600, lambda: client.batch(name).count("succeeded") >= run, 1)
     print(f"running: {client.batch(name).count('succeeded') / (time.monotonic() - began):.0f} rows a second")
     timed("list --batches", "list", "--batches")
-    timed("cancel", "cancel", "--batch", name)
+    if run < rows:
+        timed("cancel", "cancel", "--batch", name)
     timed("results", "results", name, "--json")
     for result in client.results(name):
         if result.run.state == "finished":

@@ -27,7 +27,7 @@ WITH_NODES_OF_THEIR_OWN = {
     "lost_time.py": "--scripts 2 --calls 4 --seconds 0.2",
     "store_load.py": "--rate 100 --writers 1 --seconds 2 --runs 5",
 }
-ON_A_CLUSTER = {"runner_costs.py": "2", "search.py": "100", "warm_start.py": "1"}
+ON_A_CLUSTER = {"batches.py": "4 4", "runner_costs.py": "2", "search.py": "100", "warm_start.py": "1"}
 ELSEWHERE = {
     "dependence.py": "speedup.py uses it",
     "frameworks/run.py": "tests/frameworks uses it",
@@ -60,4 +60,4 @@ def test_one_that_starts_nodes(scripts, name):
 
 @pytest.mark.parametrize("name", ON_A_CLUSTER)
 def test_one_that_is_given_a_cluster(scripts, start_cluster, name):
-    run(scripts, name, start_cluster("--runners=1", "--gateways=1").config, ON_A_CLUSTER[name])
+    run(scripts, name, start_cluster("--runners=1", "--gateways=1").config, *ON_A_CLUSTER[name].split())

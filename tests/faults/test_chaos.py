@@ -21,8 +21,8 @@ BUGS = {
         "gateway/recorder.py",
         "class Recorder:",
         "def _at_once(save):\n"
-        "    def part(self, part, effect, whole, then):\n"
-        "        save(self, part, effect, whole, None)\n"
+        "    def part(self, part, effect, whole, then, *rest):\n"
+        "        save(self, part, effect, whole, None, *rest)\n"
         "        then and asyncio.get_running_loop().call_soon(then)\n"
         "    return part\n\n"
         "@lambda cls: setattr(cls, 'part', _at_once(cls.part)) or cls\n"

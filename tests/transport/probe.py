@@ -9,6 +9,8 @@ import ssl
 import sys
 
 library, url, closed, tls, ca_file = sys.argv[1:]
+# Under another name, since a refusal at a host that has had guesses is rightly not shown to the script.
+limited = url.replace("127.0.0.1", "localhost") + "/limited"
 GETS = "echo?q=%20&r=/ plain gzip redirect empty unchanged limited continue chunks big until-close then-close".split()
 BROKEN = ["drop", "cut", "cut-chunks", "reset"]
 SLOW = ["silent", "stall"]
@@ -33,7 +35,7 @@ def upload():
 
 def everything(fetch, **ways_to_trust):
     for path in GETS + BROKEN:
-        show(path, fetch, "GET", f"{url}/{path}")
+        show(path, fetch, "GET", limited if path == "limited" else f"{url}/{path}")
     for path in SLOW:
         show(path, fetch, "GET", f"{url}/{path}", timeout=2)  # Connecting and the head must fit in it.
     show("head", fetch, "HEAD", f"{url}/plain")
@@ -121,7 +123,7 @@ def probe_requests():
     show("generator", fetch, "POST", f"{url}/echo", data=upload())
     show("file", fetch, "POST", f"{url}/keep-method", data=io.BytesIO(b"from a file"))
     show("proxy", fetch, "GET", f"{closed}/echo", proxies={"http": url})
-    show("retries", fetch, "GET", f"{url}/limited", retrying)
+    show("retries", fetch, "GET", limited, retrying)
     show("pieces", streamed, "chunks", 9)
     show("early close", streamed, "endless", 3)
 

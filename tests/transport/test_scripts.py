@@ -249,7 +249,6 @@ def test_a_clients_connection_limit_holds_for_tasks_and_threads(scripts):
 def test_every_odd_response_through_the_whole_product(scripts, server, tls_server, library):
     probe = Path(__file__).with_name("probe.py")
     arguments = library, server.url, tls_server.url.replace("https", "gopher"), tls_server.url, str(tls_server.ca_file)
-    # If a slow start has brought on guesses, a marked call's refusal is rightly hidden for a minute.
     paths = [*KEPT_OPEN.keys() - {"limited"}, *CLOSED, "echo", "sum", "reset", "endless", "silent", "stall"]
     options = [*(f"--prefetch=* */{path}" for path in sorted(paths)), "--run-id", "r"]
     first = scripts.same(probe, *arguments, options=options)
