@@ -1,26 +1,19 @@
 """The web page in a real browser. Set SCREENSHOTS to a folder to keep a picture of each page."""
 
-import os
 import re
-import shutil
-import signal
 import uuid
-from pathlib import Path
 from urllib.parse import urlencode
 
 import pytest
-from selenium import webdriver
 from selenium.webdriver.common.by import By
 from selenium.webdriver.support.wait import WebDriverWait
 from support.clusters import running_cluster
-from support.scripts import TOOLS
+from support.pages import MARKUP, follow, kill, listed, part, sign_in, submit, text, until_shown, visit
 from support.waiting import wait_until
 
 from lookahead.client import Client
 from lookahead.core.config import load
 from lookahead.web.pages import PAGE_SIZE
-
-MARKUP = "<img src=x onerror=\"document.title='run'\"></pre><b id=bold>&amp;"
 
 
 @pytest.fixture(scope="module")
@@ -28,73 +21,6 @@ def cluster(tmp_path_factory):
     flags = ["--runners=2", "--gateways=2", "--quota=model=12,6000rpm"]
     with running_cluster(tmp_path_factory.mktemp("web"), *flags) as running:
         yield running
-
-
-@pytest.fixture
-def browser(tmp_path):
-    chromium, driver = shutil.which("chromium"), shutil.which("chromedriver")
-    if not (chromium and driver):
-        pytest.skip("needs `apt-get install chromium chromium-driver`")
-    options = webdriver.ChromeOptions()
-    options.binary_location = chromium
-    quiet = ["background-networking", "component-update", "sync", "gpu", "quic"]
-    for flag in ["headless", "no-first-run", "window-size=1200,1100", *(f"disable-{name}" for name in quiet)]:
-        options.add_argument(f"--{flag}")
-    options.add_argument("--host-resolver-rules=MAP * ~NOTFOUND, EXCLUDE 127.0.0.1")
-    options.add_argument(f"--user-data-dir={tmp_path / 'profile'}")
-    if os.geteuid() == 0:
-        options.add_argument("--no-sandbox")
-    with webdriver.Chrome(options, webdriver.ChromeService(driver)) as chrome:
-        yield chrome
-        assert not [entry for entry in chrome.get_log("browser") if entry["source"] in ("security", "javascript")]
-
-
-def text(browser, picture=None):
-    if picture and "SCREENSHOTS" in os.environ:
-        browser.save_screenshot(f"{os.environ['SCREENSHOTS']}/{picture}.png")
-    return browser.execute_script("return document.body.innerText")
-
-
-def part(browser, selector):
-    return browser.execute_script("return document.querySelector(arguments[0])?.innerText ?? ''", selector)
-
-
-def until_shown(browser, selector, words):
-    """It waits for the page to refresh itself."""
-    WebDriverWait(browser, 60).until(lambda _: words in part(browser, selector), f"{selector} never said {words!r}")
-
-
-def listed(browser):
-    return browser.execute_script("return [...document.querySelectorAll('td:first-child')].map(td => td.innerText)")
-
-
-def follow(browser, words):
-    browser.get(browser.find_element(By.LINK_TEXT, words).get_attribute("href"))
-
-
-def submit(scripts, cluster, key, script, *options):
-    """It does not wait for the run."""
-    shutil.copy(TOOLS, Path(script).parent)
-    shipped = [f"--env={variable}={value}" for variable, value in scripts.sim.env(key).items()]
-    assert scripts.cli("submit", "--cluster", cluster.config, *options, *shipped, script).code == 0
-
-
-def kill(cluster, *names):
-    for node in cluster.nodes():
-        if node["name"] in names:
-            os.kill(node["pid"], signal.SIGKILL)
-
-
-def sign_in(browser, secret):
-    browser.find_element(By.NAME, "secret").send_keys(secret + "\n")
-
-
-def visit(browser, cluster, path):
-    config = load(cluster.dir)
-    browser.get(config.api_url(config.node("gateway1")) + path)
-    if browser.title.startswith("Sign in"):
-        sign_in(browser, config.secret)
-        WebDriverWait(browser, 30).until(lambda _: not browser.title.startswith("Sign in"))
 
 
 def test_the_form_takes_only_the_secret_and_leads_to_the_page_asked_for(browser, cluster):

@@ -5,6 +5,7 @@ from __future__ import annotations
 from collections.abc import Mapping
 from typing import NamedTuple
 
+from lookahead.report.summary import limit_passed
 from lookahead.store.base import Ending
 from lookahead.store.history import Change, Life
 from lookahead.store.record import Place
@@ -31,6 +32,8 @@ def _why_it_stopped(change: Change, ending: Ending | None, gateway: str) -> str:
         return f"{gateway} died or fell silent"
     if change.cause == "released":
         return f"{gateway} gave it up: it was stopping or full, or no runner had room"
+    if change.state == "finished" and (limit := limit_passed(ending)):
+        return f"the script passed {limit}"
     if change.state == "finished" and ending:
         how = f"exited with code {ending.code}" if ending.code >= 0 else f"was killed by signal {-ending.code}"
         return f"the script {how}{_reason(ending)}"

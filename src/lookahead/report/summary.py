@@ -7,10 +7,11 @@ from collections import defaultdict
 from collections.abc import Sequence
 from typing import TYPE_CHECKING, NamedTuple
 
+from lookahead.core.limits import PASSED
 from lookahead.store.base import Kind
 
 if TYPE_CHECKING:
-    from lookahead.store.base import Run
+    from lookahead.store.base import Ending, Run
     from lookahead.store.record import Record, Span
 
 
@@ -61,6 +62,11 @@ def blocked(span: Span) -> float:
 
 def plural(count: int, noun: str) -> str:
     return f"{count} {noun}" + ("" if count == 1 else "es" if noun.endswith("s") else "s")
+
+
+def limit_passed(ending: Ending | None) -> str:
+    """Name the limit at which a script was stopped, as in "its time limit", or return nothing."""
+    return f"its {ending.notes[PASSED]} limit" if ending and ending.has_passed_limit else ""
 
 
 def printable(text: str) -> str:

@@ -4,6 +4,7 @@ from __future__ import annotations
 
 import re
 from collections.abc import Sequence
+from itertools import product
 from typing import Any, NamedTuple
 
 from lookahead.store.base import Run
@@ -32,9 +33,13 @@ class Cursor(NamedTuple):
 class Query(NamedTuple):
     text: str = ""  # Each of its words must begin a word of the run.
     field: str = ""  # One of FIELDS, or any.
-    state: str = ""
+    state: str = ""  # Or several, as in "failed or cancelled".
     order: str = "newest"
     after: Cursor | None = None
+
+    @property
+    def states(self) -> list[str]:
+        return self.state.split(" or ") if self.state else []
 
 
 def _words(text: str) -> list[str]:
@@ -76,8 +81,9 @@ def _ordered(query: Query, source: str, limit: int) -> str:
         parts = {"ended - submitted": "ended IS NOT NULL", f"{now} - submitted": "state IN ('queued', 'running')"}
         origin = ""
     selects, start = [], origin + _MICROSECONDS.format("%(value)s::bigint")
-    for value, where in parts.items():
-        where += " AND state = %(state)s" * bool(query.state)
+    states = [f" AND state = %(state{number})s" for number in range(len(query.states))] or [""]
+    for (value, where), state in product(parts.items(), states):  # Each part can then follow an index.
+        where += state
         if query.after:
             where += f" AND {value} {sign}= {start} AND ({value}, id) {sign} ({start}, %(run)s)"
         order = f"ORDER BY value {way}, id {way} LIMIT {limit}"
@@ -120,7 +126,8 @@ class Search:
 
     async def _read(self, query: Query, ordered: str, size: int) -> list[Any]:
         way = "DESC" if query.order in ("newest", "longest") else "ASC"
-        values = {"wanted": _wanted(query, self._cipher), "state": query.state, "now": None}
+        values = {"wanted": _wanted(query, self._cipher), "now": None}
+        values |= {f"state{number}": state for number, state in enumerate(query.states)}
         return await self._lane.run(
             f"""
             SELECT {RUN_COLUMNS}, (extract(epoch FROM now()) * 1e6)::bigint, (extract(epoch FROM value) * 1e6)::bigint

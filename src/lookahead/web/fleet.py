@@ -72,6 +72,20 @@ class Pool(NamedTuple):
     holders: list[tuple[str, str, dict[str, int]]]  # The run, its gateway and its calls, the largest first.
     waiters: list[tuple[str, str, dict[str, int]]]
 
+    @property
+    def busy(self) -> int:
+        return sum(use.busy for use in self.uses.values())
+
+    @property
+    def longest_wait(self) -> float:
+        return max((use.waited for use in self.uses.values()), default=0.0)
+
+    @property
+    def is_full(self) -> bool:
+        """Whether nothing is left of it. A call under a limit on tokens may find too few while some are left."""
+        left = self.limit - self.busy - sum(held.amount for held in self.held_back)
+        return left <= 0 or (self.kind == "tokens" and self.longest_wait > 0 and left < self.limit / 10)
+
 
 class Fleet:
     def __init__(self, config: Config, desk: Desk, session: aiohttp.ClientSession) -> None:

@@ -1,4 +1,4 @@
-"""The web page: the fleet, its runs, one run, nodes and quotas. It only shows; changes are made with commands."""
+"""The web page: the fleet, its runs and batches, nodes and quotas. It only shows; changes are made with commands."""
 
 from __future__ import annotations
 
@@ -13,7 +13,10 @@ from urllib.parse import urlencode
 from aiohttp import web
 from aiohttp.typedefs import Handler
 
-from lookahead.client.describe import STATES, trouble
+from lookahead.client.batch_command import tally
+from lookahead.client.describe import STATES, flags_for, trouble
+from lookahead.client.failures import group
+from lookahead.core.api import UnknownRun
 from lookahead.core.config import Config, Node
 from lookahead.core.job import Job
 from lookahead.core.superseded import last_try
@@ -23,23 +26,27 @@ from lookahead.report.life import phases
 from lookahead.report.picture import svg
 from lookahead.report.summary import summarise, timeline_of, timeline_rows
 from lookahead.store.base import Kind, Row
-from lookahead.store.endings import ACTIVE, exit_code
+from lookahead.store.endings import ACTIVE, error_of, exit_code
 from lookahead.store.history import History, Life
+from lookahead.store.recent import Recent
 from lookahead.store.record import Record, Span
 from lookahead.store.search import FIELDS, ORDERS, Cursor, Query, Search
 from lookahead.web import plots
 from lookahead.web.fleet import Fleet
 from lookahead.web.overview import WINDOWS, plots_of, starts_of
+from lookahead.web.progress import MOST_FAILURES, MOST_RUNS, Follower
 from lookahead.web.render import page
 
 _T = TypeVar("_T")
 PAGE_SIZE = 100
+_MOST_BATCHES = 20
 _MOST_CALLS = 1000
 _MOST_HOLDERS = 500
 _MOST_OUTPUT = 100_000
 _STORE_SECONDS, _LOST_STORE_SECONDS = 10.0, 1.0
 _LATEST_TIME = 1 << 53  # In microseconds. No cursor that a page made is larger.
 _STATES = [name for name in STATES if name != "interrupted"]  # Only local runs are left interrupted.
+_STATES += ["failed or cancelled"]
 
 
 class StoreIsDown(Exception):
@@ -52,26 +59,35 @@ class Pages:
     ) -> None:
         self._config, self._gateway, self._desk = config, gateway, desk
         self._fleet, self._history, self._search = fleet, history, search
+        self._recent = Recent(desk.store)
+        self._follower = Follower(desk, self._recent)
 
     def routes(self) -> dict[str, Handler]:
         handlers = {"/": self.overview, "/runs": self.runs, "/run": self.run, "/nodes": self.nodes}
-        return {path: _or_notice(handler) for path, handler in (handlers | {"/quotas": self.quotas}).items()}
+        handlers |= {"/batches": self.batches, "/batch": self.batch, "/failures": self.failures, "/quotas": self.quotas}
+        return {path: _or_notice(handler) for path, handler in handlers.items()}
 
     async def overview(self, request: web.Request) -> web.Response:
         if "state" in request.query:  # Links from 0.1.0 expect the list of runs here.
             raise web.HTTPMovedPermanently(request.rel_url.with_path("/runs").with_query(request.query))
         starts = starts_of(window := _choice(request, "window", list(WINDOWS), "1h"), time.time())
-        backlog, drawn = None, []
+        backlog, drawn, batches, series = None, [], [], []
         nodes = await self._fleet.nodes()
         with suppress(StoreIsDown):
             backlog = await self._read(self._history.backlog())
             drawn = plots_of(await self._read(self._history.activity(starts.start, starts.step)), starts)
+            batches = await self._read(self._follower.batches(_MOST_BATCHES))
+            series = await self._read(self._follower.series())
         return page(
             "overview",
             window=window,
             windows=WINDOWS,
             starts=starts,
             backlog=backlog,
+            batches=batches,
+            series=series,
+            most=_MOST_BATCHES,
+            now=time.time(),
             plots=drawn,
             frame=(plots.WIDTH, plots.HEIGHT),
             nodes=nodes,
@@ -89,7 +105,7 @@ class Pages:
         runs, following = await self._read(self._search.page(query, PAGE_SIZE))
         if query.text and query.text.isprintable() and query.field in ("", "id") and not query.after:
             exact = await self._read(self._desk.store.run(query.text))  # It leads, however many others match.
-            if exact and query.state in ("", exact.state):
+            if exact and (not query.state or exact.state in query.states):
                 runs = [exact, *(run for run in runs if run.id != exact.id)]
 
         def link(**changes: str) -> str:
@@ -109,7 +125,7 @@ class Pages:
     async def run(self, request: web.Request) -> web.Response:
         name, store = request.query.get("id", ""), self._desk.store
         if not (name.isprintable() and (life := await self._read(self._history.life(name)))):
-            return page("missing", status=404, name=name)
+            return page("missing", status=404, what="run", name=name)
         run = life.run
         flights = await self._fleet.flights(life.gateways[-1], name) if run.state == "running" else []
         rows = await self._read(store.rows(name, [*timeline_rows(run), Kind.PLACE]))
@@ -121,12 +137,57 @@ class Pages:
         # Drawing must not hold up the gateway's calls.
         return await asyncio.to_thread(self._run_page, life, job, rows, flights, tails, place)
 
+    async def batches(self, request: web.Request) -> web.Response:
+        return page(
+            "batches",
+            batches=await self._read(self._follower.batches(_MOST_BATCHES)),
+            series=await self._read(self._follower.series()),
+            most=_MOST_BATCHES,
+            most_runs=MOST_RUNS,
+            now=time.time(),
+        )
+
+    async def batch(self, request: web.Request) -> web.Response:
+        name, batch = request.query.get("name", ""), None
+        with suppress(UnknownRun):
+            batch = await self._read(self._desk.batches.store.status(name)) if name.isprintable() else None
+        if batch is None:
+            return page("missing", status=404, what="batch", name=name)
+        [progress] = await self._read(self._follower.progress_of([batch]))
+        failures = await self._read(self._follower.failures(name))
+        return page(
+            "batch",
+            batch=batch,
+            progress=progress,
+            tally=tally(batch),
+            failures=failures,
+            groups=group(failures),
+            most=MOST_FAILURES,
+            now=time.time(),
+        )
+
+    async def failures(self, request: web.Request) -> web.Response:
+        failures = await self._read(self._follower.failures(None))
+        return page(
+            "failures",
+            batches=[batch for batch in await self._read(self._follower.batches(_MOST_BATCHES)) if batch.failures],
+            failures=failures,
+            groups=group(failures),
+            most=MOST_FAILURES,
+            most_runs=MOST_RUNS,
+            now=time.time(),
+        )
+
     async def nodes(self, request: web.Request) -> web.Response:
         return page("nodes", nodes=await self._fleet.nodes(), gateway=self._gateway.name)
 
     async def quotas(self, request: web.Request) -> web.Response:
         pools, silent = await self._fleet.pools()
-        return page("quotas", pools=pools, silent=silent, most=_MOST_HOLDERS, now=time.time())
+        listed = {run for pool in pools for rows in (pool.holders, pool.waiters) for run, *_ in rows[:_MOST_HOLDERS]}
+        known = {}
+        with suppress(StoreIsDown):
+            known = {run.id: run for run in await self._read(self._recent.named(listed))} if listed else {}
+        return page("quotas", pools=pools, known=known, silent=silent, most=_MOST_HOLDERS, now=time.time())
 
     def _run_page(
         self,
@@ -155,9 +216,10 @@ class Pages:
             "run",
             run=run,
             place=place,
-            trouble=trouble(run, "--cluster cluster.toml"),
+            trouble=trouble(run, flags_for(self._config)) or error_of(run, tails[1][1]),
+            gateway=self._gateway.name,
             summary=str(summary) if ended else "",
-            findings=[(HEADINGS[kind], list(group)) for kind, group in groupby(found, lambda finding: finding.kind)],
+            findings=[(HEADINGS[kind], list(alike)) for kind, alike in groupby(found, lambda finding: finding.kind)],
             picture=svg(spans, run.submitted, run.script, "so far" * (run.state in ACTIVE), lived),
             phases=lived,
             spans=spans,

@@ -10,6 +10,7 @@ from typing import Any
 import jinja2
 from aiohttp import web
 
+from lookahead.report.summary import limit_passed
 from lookahead.store.base import Run
 from lookahead.store.endings import exit_code
 
@@ -38,7 +39,11 @@ def duration(seconds: float) -> str:
 
 
 def _outcome(run: Run) -> str:
-    return f"finished with exit code {exit_code(run)}" if run.state == "finished" else run.state
+    if run.state != "finished":
+        return run.state
+    if limit := limit_passed(run.ending):
+        return f"passed {limit} (exit code {exit_code(run)})"
+    return f"finished with exit code {exit_code(run)}"
 
 
 def _colour(run: Run) -> str:

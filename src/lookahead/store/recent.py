@@ -1,0 +1,47 @@
+"""What the web page reads to follow many runs at once: the latest runs, a batch's failures, and how fast runs end."""
+
+from __future__ import annotations
+
+import asyncio
+from collections.abc import Collection
+
+from lookahead.store.base import Run
+from lookahead.store.postgres import RUN_COLUMNS, PostgresStore, run_of
+from lookahead.store.primary import Lane
+
+_MOST_PASSED = 20_000  # So many of the newest runs are looked through for those outside a batch.
+
+
+class Recent:
+    """It has a connection of its own, so that pages never hold up the saving of runs."""
+
+    def __init__(self, store: PostgresStore) -> None:
+        self._lane, self._cipher = Lane(store.primary), store.cipher
+
+    async def named(self, runs: Collection[str]) -> list[Run]:
+        return await self._runs("runs WHERE id = ANY (%b)", [list(runs)])
+
+    async def outside_batches(self, limit: int) -> list[Run]:
+        """Return the newest runs that belong to no batch, the newest first."""
+        newest = f"SELECT * FROM runs ORDER BY submitted DESC LIMIT {_MOST_PASSED}"
+        return await self._runs(f"({newest}) runs WHERE batch IS NULL ORDER BY submitted DESC LIMIT %s", [limit])
+
+    async def failed_in(self, batch: str, limit: int) -> list[Run]:
+        """Return the first runs of a batch that exited with an error, failed or are parked."""
+        rows = """
+            SELECT run AS id, number AS place FROM batch_rows
+            WHERE batch = %s AND state IN ('errored', 'failed', 'parked') ORDER BY number LIMIT %s
+        """
+        return await self._runs(f"({rows}) chosen JOIN runs USING (id) ORDER BY place", [batch, limit])
+
+    async def ended_by_batch(self, seconds: float) -> dict[str, int]:
+        """Count the runs of each batch that have finished or failed in the last so many seconds."""
+        statement = """
+            SELECT batch, count(*) FROM runs WHERE state IN ('finished', 'failed') AND batch IS NOT NULL
+                AND ended > now() - make_interval(secs => %s) GROUP BY batch
+        """
+        return {batch: count for batch, count in await self._lane.run(statement, [seconds], barrier=False)}
+
+    async def _runs(self, source: str, values: list[object]) -> list[Run]:
+        found = await self._lane.run(f"SELECT {RUN_COLUMNS} FROM {source}", values, barrier=False)
+        return await asyncio.to_thread(lambda: [run_of(row, self._cipher) for row in found])
