@@ -35,8 +35,8 @@ PATHS = [
     "/runs",
     "/flights",
     "/metrics",
-    "/healthz",
-    "/readyz",
+    "/v1/openapi.json",
+    "/v1/runs",
     "/api/v4/runs",
 ]
 
@@ -102,7 +102,7 @@ async def test_gateways_need_the_secret(cluster):
         with pytest.raises(OSError):
             await channel.connect(node.host, node.ports["channel"], "another cluster's secret")
         with socket.create_connection((node.host, node.ports["api"])) as relay:
-            relay.sendall(f"GET {config.api_url(node)}/healthz HTTP/1.1\r\nHost: x\r\n\r\n".encode())
+            relay.sendall(f"GET {config.api_url(node)}/metrics HTTP/1.1\r\nHost: x\r\n\r\n".encode())
             assert b" 401 " in relay.recv(100)
 
 

@@ -22,7 +22,7 @@ class Access:
 
     def guard(self, handler: Handler) -> Handler:
         async def guarded(request: web.Request) -> web.StreamResponse:
-            if self._has_secret(request) or self._has_session(request):
+            if self.has_secret(request) or self._has_session(request):
                 return await handler(request)
             return _form(request.path_qs, wrong=False)
 
@@ -43,7 +43,7 @@ class Access:
         response.set_cookie(self._cookie, ticket, httponly=True, samesite="Strict", secure=self._config.tls)
         return response
 
-    def _has_secret(self, request: web.Request) -> bool:
+    def has_secret(self, request: web.Request) -> bool:
         return _equal(request.headers.get("Authorization", ""), f"Bearer {self._config.secret}")
 
     def _has_session(self, request: web.Request) -> bool:

@@ -1,4 +1,4 @@
-"""Adds the web page, metrics and health checks to a gateway's HTTP port."""
+"""Adds the web page, the HTTP API, metrics and health checks to a gateway's HTTP port."""
 
 from __future__ import annotations
 
@@ -18,6 +18,7 @@ from lookahead.store.record import Span
 from lookahead.store.search import Search
 from lookahead.web.access import Access
 from lookahead.web.activity import Activity
+from lookahead.web.api import server
 from lookahead.web.fleet import Fleet
 from lookahead.web.metrics import Metrics
 from lookahead.web.pages import Pages
@@ -51,7 +52,8 @@ def mounter(config: Config, gateway: Node) -> Callable[[web.Application, Desk], 
             return web.Response(text="ok\n")
 
         async def ready(request: web.Request) -> web.Response:
-            runners = {node["name"]: node["state"] for node in desk.nodes() if node["role"] == "runner"}
+            nodes = desk.nodes() if access.has_secret(request) else []  # A load balancer learns no names.
+            runners = {node["name"]: node["state"] for node in nodes if node["role"] == "runner"}
             response = answer(Readiness(desk.ready, runners))
             response.set_status(200 if desk.ready else 503)
             return response
@@ -68,11 +70,12 @@ def mounter(config: Config, gateway: Node) -> Callable[[web.Application, Desk], 
 
         desk.hub.on_span = observe
         app.cleanup_ctx.append(lifetime)
+        server.mount(app, config, desk, access.has_secret)
+        app.router.add_get("/healthz", alive)
+        app.router.add_get("/readyz", ready)
         app.router.add_post("/login", access.log_in)
         app.router.add_get("/static/{name}", static)
         for path, handler in {
-            "/healthz": alive,
-            "/readyz": ready,
             "/metrics": metrics.serve,
             "/holders": fleet.serve_holders,
             "/flights": fleet.serve_flights,

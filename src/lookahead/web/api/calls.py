@@ -1,0 +1,77 @@
+"""One request as its handler sees it, and the ways in which a handler has it carried out."""
+
+from __future__ import annotations
+
+import asyncio
+import json
+import pickle
+import sys
+import tempfile
+import threading
+from collections.abc import Callable
+from concurrent.futures import Future
+from subprocess import PIPE
+from typing import Any, NamedTuple, TypeVar
+
+from lookahead.client.client import Client
+from lookahead.core.config import Config
+from lookahead.gateway.api import Operations
+from lookahead.gateway.desk import Desk
+from lookahead.web.api.errors import Rejection
+from lookahead.web.api.submitter import Upload
+
+_T = TypeVar("_T")
+_THREADS, _PROCESSES = 64, 4
+_SUBMITTER = "-P", "-c", "from lookahead.web.api.submitter import main; main()"
+
+
+class Service:
+    """What all the requests to one gateway share."""
+
+    def __init__(self, config: Config, desk: Desk) -> None:
+        self.desk, self.operations = desk, Operations(desk)
+        self._config, self._client = config, Client(config)
+        self._threads, self._processes = asyncio.Semaphore(_THREADS), asyncio.Semaphore(_PROCESSES)
+
+    async def ask(self, work: Callable[[Client], _T]) -> _T:
+        """Call the client in a thread. It is a daemon, so one that waits for the store cannot hold up a shutdown."""
+        outcome: Future[_T] = Future()
+
+        def run() -> None:
+            try:
+                outcome.set_result(work(self._client))
+            except Exception as error:
+                outcome.set_exception(error)
+
+        await self._threads.acquire()
+        outcome.set_running_or_notify_cancel()
+        ended = asyncio.wrap_future(outcome)
+        ended.add_done_callback(lambda _: self._threads.release())
+        threading.Thread(target=run, daemon=True).start()
+        return await asyncio.shield(ended)
+
+    async def ship(self, upload: Upload) -> Any:
+        """Have a `submitter` process carry out a request that has code, and return its answer."""
+        async with self._processes:
+            with tempfile.TemporaryDirectory(prefix="lookahead-upload-") as folder:
+                process = await asyncio.create_subprocess_exec(
+                    sys.executable, *_SUBMITTER, cwd=folder, stdin=PIPE, stdout=PIPE
+                )
+                try:
+                    printed, _ = await process.communicate(pickle.dumps((self._config, upload)))
+                finally:
+                    if process.returncode is None:
+                        process.kill()
+                        await process.wait()
+        status, answer = json.loads(printed)
+        if status != 200:
+            raise Rejection(status, answer)
+        return answer
+
+
+class Call(NamedTuple):
+    service: Service
+    subject: str  # The run or batch that the path names.
+    path: str  # The file that it names.
+    query: Any  # Of the route's `query` type.
+    body: Any  # Of its `body` type, or an `Upload` if that type has code.

@@ -1,0 +1,110 @@
+"""The process that carries out one request that ships code. It works in the uploaded folder, as `submit` would.
+
+It reads a pickled `Upload` from the gateway on standard input, and prints the status and the answer in JSON.
+"""
+
+from __future__ import annotations
+
+import json
+import os
+import pickle
+import sys
+from collections.abc import Callable
+from typing import Any, NamedTuple
+
+import msgspec
+
+from lookahead.client.client import Client
+from lookahead.client.describe import describe, describe_batch
+from lookahead.core.config import Config
+from lookahead.core.errors import UsageError
+from lookahead.core.settings import MODULE
+from lookahead.web.api import shapes, uploads
+from lookahead.web.api.errors import status_of
+
+_FOLDER, _ROWS = "folder", "rows"
+
+
+class Upload(NamedTuple):
+    """A request as it came. The last three fields are the parts of a form."""
+
+    shape: type[shapes.Code]
+    subject: str  # The run or batch that its path names, if any.
+    request: bytes  # JSON.
+    files: dict[str, bytes]
+    archive: bytes = b""
+    each: tuple[str, bytes] | None = None  # The name and content of a file of rows.
+
+
+def _options(asked: shapes.Submission) -> dict[str, Any]:
+    """The arguments that `Client.submit` and `Client.submit_batch` share."""
+    names = set(shapes.Submission.__struct_fields__) - set(shapes.Code.__struct_fields__)
+    return {name: getattr(asked, name) for name in names} | {"stdin": asked.stdin.encode()}
+
+
+def _submit_run(client: Client, asked: shapes.NewRun, upload: Upload) -> object:
+    shipment = client.pack(_script(asked, upload), asked.args, asked.project)
+    return describe(client.show(client.submit(shipment, run_id=asked.id, **_options(asked))))
+
+
+def _submit_batch(client: Client, asked: shapes.NewBatch, upload: Upload) -> object:
+    script = _script(asked, upload)
+    each: str | list[Any] = asked.rows
+    if upload.each:
+        if asked.rows:
+            raise UsageError("give the rows once: as `rows`, or as the form's `each` file")
+        each = f"../{_ROWS}{os.path.splitext(upload.each[0].replace(chr(0), ''))[1][:10]}"
+        with open(each, "wb") as file:
+            file.write(upload.each[1])
+    name = client.submit_batch(
+        script if asked.project is None else client.pack(script, asked.args, asked.project),
+        each=each,
+        name=asked.name,
+        format=asked.format,
+        max_live=asked.max_live,
+        max_failures=asked.max_failures,
+        **_options(asked),
+    )
+    return describe_batch(client.batch(name))
+
+
+_ACTIONS: dict[type[shapes.Code], Callable[[Client, Any, Upload], object]] = {
+    shapes.NewRun: _submit_run,
+    shapes.NewBatch: _submit_batch,
+}
+
+
+def _script(asked: shapes.Code, upload: Upload) -> str:
+    """Write the folder, go into it, and return the script's path there. A single file needs no `script`."""
+    files = {path: text.encode() for path, text in asked.files.items()} | upload.files
+    archive = upload.archive or asked.archive
+    if not (files or archive):
+        raise UsageError("the request has no code: send `files` or an `archive`, or in a form a `file`")
+    if not asked.script and (archive or len(files) > 1):
+        raise UsageError("say which file to run, as `script`")
+    os.mkdir(".git")  # The search for the script's project, and for rules on what to ship, ends here.
+    uploads.write(os.path.realpath(_FOLDER), archive, files)
+    os.chdir(_FOLDER)
+    script = asked.script or next(iter(files))
+    return MODULE if script == MODULE else os.fsdecode(uploads.inside(script))
+
+
+def _answer(config: Config, upload: Upload) -> tuple[int, object]:
+    top = os.getcwd()
+    try:
+        try:
+            asked = msgspec.json.decode(upload.request, type=upload.shape)
+        except (msgspec.DecodeError, UnicodeError, RecursionError) as error:
+            raise UsageError(f"the request's JSON does not fit: {error}") from None
+        if upload.each and upload.shape is not shapes.NewBatch:
+            raise UsageError("only a new batch takes `each`: post it to /v1/batches")
+        return 200, _ACTIONS[upload.shape](Client(config), asked, upload)
+    except UsageError as error:
+        return status_of(error), str(error).replace(f"{top}/{_FOLDER}", ".").replace(f"../{_ROWS}", "each")
+
+
+def main() -> None:
+    config, upload = pickle.load(sys.stdin.buffer)
+    # The gateway's own programs and settings must not be shipped, or decide what is.
+    os.environ.update(PATH="", HOME=os.getcwd(), XDG_CONFIG_HOME=os.getcwd())
+    print(json.dumps(_answer(config, upload)))
