@@ -99,7 +99,8 @@ def test_a_batch_outlives_a_runner_and_each_gateway(start_cluster, submit, tmp_p
     cluster = start_cluster("--runners=2", "--gateways=2")
     client, rows = Client(cluster.config), [f"wait{number}" for number in range(4)] + list(map(str, range(500)))
     submit(client, "hardy", rows, max_live=4)
-    wait_until(lambda: all(run.state == "running" and client.logs(run.id)[0] for run in client.list(4, batch="hardy")))
+    wait_until(lambda: began(tmp_path) == rows[:4])
+    wait_until(lambda: all(client.logs(f"hardy.{number + 1}")[0] for number in range(4)))
     first, second = cluster.nodes("gateway")
     for node in cluster.nodes("runner")[0], first:
         os.killpg(node["pid"], signal.SIGKILL)

@@ -148,15 +148,34 @@ class Spoiler:
         self.half_printed_stream()
         self.run.answers[0].stdout += "\nhalf"
 
+    def half_line_superseded(self):
+        self.half_line_withdrawn()
+        shown = len(self.run.answers[0].stdout.encode())
+        self.run.superseded = [(shown - len("half"), shown + 1)]
+
+    def superseded_with_no_cut_stream(self):
+        self.half_line_superseded()
+        self.run.answers[0].stderr = ""
+
+    def more_withdrawn_than_superseded(self):
+        self.half_line_superseded()
+        self.run.superseded = [(start + 1, end) for start, end in self.run.superseded]
+        self.run.answers[0].stdout = self.run.answers[0].stdout.replace("\nhalf", "\n?alf")
+
+    def half_line_kept_after_the_end(self):
+        self.half_printed_stream()
+        self.run.reread = self.answer
+
 
 BROKEN = {
     None: "nothing parked_by_a_gateway half_printed_stream parked_at_its_gateways_death "
-    "asked_again_by_a_gateway_that_was_cut_off",
+    "asked_again_by_a_gateway_that_was_cut_off half_line_superseded",
     "sequential": "repeated_output other_exit_code one_answer_for_two_votes stale_read",
     "effects": "repeated_effect lost_effect swapped_effects overlapping_effects",
     "saved": "changed_result asked_again lost_output other_half_line other_line_before_a_stream "
     "half_line_withdrawn asked_again_at_a_later_fault asked_again_while_another_was_cut_off "
-    "asked_again_by_a_gateway_that_was_killed",
+    "asked_again_by_a_gateway_that_was_killed superseded_with_no_cut_stream more_withdrawn_than_superseded "
+    "half_line_kept_after_the_end",
     "quota": "over_quota refusal",
     "recovery": "never_ended parked_by_a_runner parked_long_after_a_gateways_fault "
     "parked_at_another_gateways_death parked_as_a_clock_jumped",

@@ -142,12 +142,19 @@ def test_a_run_that_had_acted_on_a_cut_stream_can_be_finished_with_an_answer_tha
 
 
 def test_a_printed_stream_that_is_settled_keeps_what_was_shown_and_prints_its_second_answer(clustered, server):
-    clustered.start("print('before', flush=True)" + STREAM.format(url=server.url, use="print(word, flush=True)"))
+    """The script's last call is held until the reader has begun, since one that comes after the end is not live."""
+    clustered.steps("hold", match="last")
+    stream = STREAM.format(url=server.url, use="print(word, flush=True)")
+    clustered.start(f"print('before', flush=True){stream}notify('last')")
     wait_until(lambda: clustered.cli("logs").stdout == "before\n1.0\n1.1\n")
     kill_all_and_resume(clustered)
     clustered.finish(75)
-    followed = clustered.cli("settle", "--not-done", "--wait").stdout  # It may come too late to be a live reader.
-    assert followed.replace("1.0\n1.1\n", "", 1) == clustered.cli("logs").stdout == "before\n2.0\n2.1\n2.2\n"
+    reader = clustered.scripts.start("settle", *clustered.flags, clustered.run, "--not-done", "--wait")
+    assert [reader.stdout.readline() for _ in range(4)] == ["before\n", "1.0\n", "1.1\n", "2.0\n"]
+    clustered.await_call("last")
+    clustered.scripts.sim.release()
+    assert (reader.stdout.read(), reader.wait(200)) == ("2.1\n2.2\n", 0)
+    assert clustered.cli("logs").stdout == "before\n2.0\n2.1\n2.2\n"
     assert clustered.cli("verify").code == 0
 
 

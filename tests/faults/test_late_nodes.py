@@ -1,5 +1,6 @@
 """Real scripts whose earlier attempt may still be alive, or had got part of the way through a step."""
 
+import os
 import signal
 import socket
 import threading
@@ -496,11 +497,12 @@ def test_a_scripts_own_timeout_runs_out_for_a_server_that_is_silent(clustered):
 
 
 def test_a_deadline_by_the_clock_that_passes_while_the_cluster_holds_the_answer_parks_the_run(clustered):
-    gateways = clustered.nodes.named("gateway")
+    gateways, nodes = clustered.nodes.named("gateway"), clustered.nodes.nodes()
     clustered.steps("hold")
     clustered.start(IMPATIENT.format(call="polled()", seconds=8) + "notify('something else')")
     clustered.await_call("pay")
-    clustered.nodes.signal(gateways, signal.SIGSTOP)
+    for name in gateways:  # To look them up now could take until after the deadline.
+        os.killpg(nodes[name]["pid"], signal.SIGSTOP)
     clustered.scripts.sim.release()
     time.sleep(9)
     clustered.nodes.signal(gateways, signal.SIGCONT)

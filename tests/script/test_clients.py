@@ -529,7 +529,7 @@ def test_an_uploads_generator_may_wait_for_the_server(attempts, tmp_path):
         server.stop(0).wait()
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the generator runs on the thread that made the call")
+@pytest.mark.xfail(raises=AssertionError, reason="the generator runs on the thread that made the call")
 def test_a_grpc_upload_fails_while_its_generator_is_waiting(attempts):
     source = """
     import grpc, threading

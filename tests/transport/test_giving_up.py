@@ -3,6 +3,7 @@
 import textwrap
 
 import pytest
+from support.waiting import wait_until
 from transport.holding_server import HoldingServer
 
 from lookahead.core.errors import PARKED
@@ -445,6 +446,7 @@ def test_the_retry_of_a_side_effect_that_has_timed_out_is_sent_as_under_python(r
         post("note")
     """)
     assert "note" in server.events
+    wait_until(lambda: server.events.count("hold/pay") == 2)
 
 
 QUEUED = """
