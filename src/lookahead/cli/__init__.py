@@ -23,6 +23,7 @@ _COMMANDS = {
     "files": "runs:files",
     "cancel": "runs:cancel",
     "resume": "runs:resume",
+    "retry": "runs:retry",
     "settle": "runs:settle",
     "delete": "runs:delete",
     "prune": "runs:prune",

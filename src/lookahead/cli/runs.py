@@ -14,7 +14,7 @@ import click
 from lookahead.cli.batches import list_batches
 from lookahead.cli.printing import cluster_option, date, json_option, print_table
 from lookahead.client import Client, Conflict, UnknownRun, batch_command, failures
-from lookahead.client.command import attend, output_printer, print_json, print_output
+from lookahead.client.command import attend, environment_of, output_printer, print_json, print_output
 from lookahead.client.describe import (
     STATES,
     STOPPABLE,
@@ -277,6 +277,43 @@ def resume(client: Client, run_id: str | None, wait: bool, batch: str | None, as
     if wait:
         sys.exit(batch_command.report(client, batch, True, as_json))
     _report_batch(resumed, as_json)
+
+
+@click.command()
+@cluster_option
+@wait_option
+@batch_option
+@click.option("--script", metavar="SCRIPT", help="Edited code, in place of what the run had.")
+@click.option("--env", "variables", multiple=True, metavar="NAME[=VALUE]", help="On a cluster: change a variable.")
+@click.option("--repeat-effects", is_flag=True, help="Make side effects that cannot be replayed again, without asking.")
+@json_option
+@click.argument("run_id", metavar="[RUN]", required=False)
+def retry(
+    client: Client,
+    run_id: str | None,
+    wait: bool,
+    batch: str | None,
+    script: str | None,
+    variables: tuple[str, ...],
+    repeat_effects: bool,
+    as_json: bool,
+) -> None:
+    """Start a run, or a batch's failed runs, again, with the results that were paid for.
+
+    It prints the new run's id. No side effect is repeated unless you say so.
+    """
+    env = environment_of(variables)
+    if batch is not None and run_id is None:
+        client.retry_batch(batch, script, env=env, repeat_effects=repeat_effects)
+        sys.exit(batch_command.report(client, batch, wait, as_json))
+    if batch is not None or run_id is None:
+        raise UsageError("name the RUN to retry, or else a batch with --batch")
+    new = client.retry(run_id, script, env=env, repeat_effects=repeat_effects)
+    if wait:
+        say(f"this is run {printable(new)}")
+    if wait or as_json:
+        return _report(client, client.show(new), wait, as_json)
+    click.echo(new)
 
 
 @click.command()

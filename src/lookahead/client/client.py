@@ -21,7 +21,7 @@ from lookahead.core.errors import UsageError
 from lookahead.core.kept import File, Tally, read_index
 from lookahead.core.messages import Output
 from lookahead.core.parking import LOST_RECORD, OUTPUT
-from lookahead.core.settings import state_folder
+from lookahead.core.settings import MODULE, state_folder
 from lookahead.core.superseded import last_try
 from lookahead.script.options import settings_for
 from lookahead.store.base import Kind, Run
@@ -294,6 +294,43 @@ class Client:
         self._backend.resume(run, settlement(key, done, value, status), force)
         return self.show(run_id)
 
+    def retry(
+        self,
+        run_id: str,
+        script: Path | Shipment | None = None,
+        *,
+        env: Mapping[str, str] | None = None,
+        repeat_effects: bool = False,
+    ) -> str:
+        """Start a stopped run again under a new id, with the results that it paid for, and return that id.
+
+        `script` is edited code, and `env` changes a cluster run's variables. The same again is the same retry.
+        With `repeat_effects`, a side effect that cannot be replayed is made again, and does not park the run.
+        """
+        code = self._code_to_retry(script, env, self.show(run_id).args if script == MODULE else ())
+        new = self._prepare_retry(run_id, code, env, repeat_effects, waits=False)
+        if self.config is None and (run := self.show(new)).state == "interrupted":
+            self._backend.resume(run, None)
+        return new
+
+    def _code_to_retry(
+        self, script: Path | Shipment | None, env: Mapping[str, str] | None, args: Sequence[str]
+    ) -> Shipment | str | None:
+        if self.config:
+            return script if script is None or isinstance(script, Shipment) else self.pack(script, args)
+        if env:
+            raise UsageError("a local retry has this process's environment, so export the variable")
+        return script.path if isinstance(script, Shipment) else (script and os.path.abspath(script)) or None
+
+    def _prepare_retry(
+        self, run_id: str, code: Any, env: Mapping[str, str] | None, repeat_effects: bool, waits: bool
+    ) -> str:
+        if isinstance(self._backend, Remote):
+            return self._backend.retry(run_id, code, dict(env or {}), bool(repeat_effects), waits)
+        from lookahead.client import local_retry
+
+        return local_retry.prepare(run_id, code, bool(repeat_effects))
+
     # Batches.
 
     @cached_property
@@ -394,6 +431,33 @@ class Client:
         self._batches.resume(_if_whole(self.batch(name)))
         return self.batch(name)
 
+    def retry_batch(
+        self,
+        name: str,
+        script: Path | Shipment | None = None,
+        *,
+        env: Mapping[str, str] | None = None,
+        repeat_effects: bool = False,
+    ) -> BatchStatus:
+        """As `retry` for each failed run of a batch, whose results then show the new runs. It resumes the batch too."""
+        from lookahead.store.batches import FAILURES
+
+        batch = _if_whole(self.batch(name))
+        code = self._code_to_retry(script, env, batch.args)
+        if self.config is None and batch.is_active:
+            raise Conflict(f"batch {name} is running: wait for its end or cancel it, and then retry it")
+        if isinstance(code, str):
+            self._local_batches().change_script(name, code)
+        elif isinstance(self._backend, Remote) and (code or env):
+            self._backend.change_batch(batch, code, dict(env or {}))
+        for result in self._batches.results(batch, FAILURES, False):
+            has_run = result.run.turn or result.run.epoch  # Resuming the batch starts or resumes the others.
+            if has_run and result.run.state != "interrupted":
+                new = self._prepare_retry(result.run.id, code, env, repeat_effects, waits=True)
+                if self.config is None:
+                    self._local_batches().replace_run(name, result.number, new)
+        return self.resume_batch(name)
+
     def delete_batch(self, name: str, force: bool = False) -> None:
         """Delete a batch with its rows and its runs. One that could be resumed needs `force`."""
         batch = self.batch(name)
@@ -402,6 +466,13 @@ class Client:
         left = batch.count("failed", "parked", "interrupted", "cancelled")
         if left and not force and batch.state != "deleting":
             raise Conflict(f"{left:,} rows of batch {name} could be resumed: to delete it anyway, add --force")
+        from lookahead.script.bequest import ids_before
+        from lookahead.store.batches import OUTCOMES, run_id
+
+        for result in self._batches.results(batch, OUTCOMES, False) if batch.state != "incomplete" else ():
+            for earlier in ids_before(result.run.id) if result.run.id != run_id(name, result.number) else ():
+                with suppress(UnknownRun):
+                    self.delete(earlier, force=True)
         self._batches.delete(batch)
 
 

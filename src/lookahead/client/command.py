@@ -42,7 +42,7 @@ def submit(
     if not (cluster := cluster or os.environ.get("LOOKAHEAD_CLUSTER")):
         raise UsageError("submit needs --cluster DIR/cluster.toml: use `lookahead run` to run a script without one")
     client = Client(cluster)
-    shipment, variables = client.pack(script, args, project), _environment(env)
+    shipment, variables = client.pack(script, args, project), environment_of(env)
     if shipment.remark:
         say(shipment.remark)
     options["env"] = variables
@@ -74,7 +74,7 @@ def _name_dotenv_files(shipment: Shipment) -> None:
         say(f"shipped {', '.join(map(repr, names))}, stored encrypted: list it in .lookaheadignore to keep it here")
 
 
-def _environment(settings: Sequence[str]) -> dict[str, str]:
+def environment_of(settings: Sequence[str]) -> dict[str, str]:
     """A name with no value here is left out, so one command line serves scripts with optional variables."""
     pairs = [setting.partition("=") for setting in settings]
     if os.isatty(2) and (unset := [name for name, given, _ in pairs if not given and name not in os.environ]):

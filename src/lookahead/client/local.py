@@ -149,7 +149,7 @@ class Local:
 
     def resume(self, run: Run, entry: bytes | None, force: bool = False) -> None:
         """The new process has this one's environment, since a run's own is never stored."""
-        with _locked(_file(run.id, "resuming")):
+        with locked(_file(run.id, "resuming")):
             if self.run(run.id).epoch != run.epoch:
                 if entry is not None:
                     raise Conflict(f"run {run.id} has been settled or resumed meanwhile: see `lookahead show`")
@@ -185,14 +185,14 @@ class Local:
                 f"the command that parked run {run.id} is still running, as process {', '.join(map(str, pids))}: wait "
                 "for it or end it, and look again at what it did. If that is another process, add --force"
             )
-        with _locked(_file(run.id, "lock")):  # No attempt writes the trail meanwhile.
+        with locked(_file(run.id, "lock")):  # No attempt writes the trail meanwhile.
             if len(spool.read(spool.trail_of(run.id))) != len(saved):
                 raise Conflict(f"run {run.id} has been started again meanwhile: see `lookahead show`")
             spool.append(run.id, entry)
 
 
 @contextmanager
-def _locked(path: Path) -> Iterator[None]:
+def locked(path: Path) -> Iterator[None]:
     with open(os.open(path, os.O_RDONLY | os.O_CREAT, 0o600), "rb") as file:
         fcntl.flock(file, fcntl.LOCK_EX)
         yield

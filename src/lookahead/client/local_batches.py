@@ -26,9 +26,8 @@ _LOCK_SECONDS = 1.0  # A driver that is ending, or a reader, has let go of the l
 _STOP_SECONDS = 30.0
 
 
-def present_outcome(name: str, number: int) -> str:
+def present_outcome(run: str) -> str:
     """That of a row whose run has been started, by the run's own record."""
-    run = batches.run_id(name, number)
     try:
         return endings.outcome_of(Local().run(run))
     except UnknownRun:
@@ -117,7 +116,7 @@ class LocalBatches:
         if not has_driver:
             for row in file.rows(UNSETTLED):
                 counts[row.outcome] -= 1
-                counts[present_outcome(plan.name, row.number)] += 1
+                counts[present_outcome(row.run)] += 1
         if state == "running" and not has_driver:
             state, reason = "interrupted", f"its driver has ended: see {os.path.join(file.folder, LOG)}"
         counts[_waiting_as(state)] += counts.pop("waiting", 0)
@@ -145,6 +144,7 @@ class LocalBatches:
     def _result(self, batch: BatchStatus, row: StoredRow, whole: bool) -> RowResult:
         shown = _waiting_as(batch.state) if row.outcome == "waiting" else row.outcome
         result = batches.stand_in(batch, row.number, row.input, shown, row.error)
+        result = result._replace(run=result.run._replace(id=row.run))
         if row.outcome in ("waiting", "failed"):
             return result
         try:
@@ -164,7 +164,7 @@ class LocalBatches:
                 raise Conflict(f"batch {batch.name} is cancelled, and a run still has a side effect in flight")
             for row in file.rows(UNSETTLED):
                 with suppress(UnknownRun):
-                    if self._runs.run(run := batches.run_id(batch.name, row.number)).state != "finished":
+                    if self._runs.run(run := row.run).state != "finished":
                         self._runs.cancel(run)
 
     def stop_matching(self, script: str | None) -> None:
@@ -177,9 +177,22 @@ class LocalBatches:
     def resume(self, batch: BatchStatus) -> None:
         with _opened(batch.name) as file:
             for row in () if file.has_driver() else file.rows(UNSETTLED):
-                file.set_outcome(row.number, present_outcome(batch.name, row.number))
+                file.set_outcome(row.number, present_outcome(row.run))
             file.reopen()
         self.start(batch.name)
+
+    def change_script(self, name: str, script: str) -> None:
+        """Have the rows that start from now on run this script."""
+        if not os.access(script, os.R_OK):
+            raise UsageError(f"cannot open the script {script}: give the path of a file that you can read")
+        with _opened(name) as file:
+            if file.plan.script == MODULE:
+                raise UsageError(f"batch {name} runs a module: edit that where it is, and leave out --script")
+            file.replace_plan(file.plan._replace(script=script))
+
+    def replace_run(self, name: str, number: int, run: str) -> None:
+        with _opened(name) as file:
+            file.replace_run(number, run)
 
     def delete(self, batch: BatchStatus) -> None:
         with _opened(batch.name) as file:
@@ -188,7 +201,7 @@ class LocalBatches:
                     f"batch {batch.name} is running: stop it with `lookahead cancel --batch`, then delete it"
                 )
             file.end("cancelled")
-            for number in range(1, batch.size + 1):
-                if os.path.exists(run_folder(run := batches.run_id(batch.name, number))):
-                    self._runs.delete(run)
+            for row in file.rows():
+                if os.path.exists(run_folder(row.run)):
+                    self._runs.delete(row.run)
             file.remove()

@@ -18,6 +18,7 @@ from lookahead.store.base import Kind, Row, Run
 
 if TYPE_CHECKING:
     from lookahead.client.remote_batches import RemoteBatches
+    from lookahead.store.batches import BatchStatus
     from lookahead.store.record import Record
 
 
@@ -99,6 +100,25 @@ class Remote:
 
     def resume(self, run: Run, entry: bytes | None, force: bool = False) -> None:
         self._gateways.ask("resume", run.id, run.epoch, entry, force, run.turn, os.urandom(16))
+
+    def retry(self, run: str, code: Shipment | None, env: dict[str, str], may_repeat: bool, waits: bool) -> str:
+        return cast(str, self._ask_with_code(code, "retry", (run,), (env, may_repeat, waits)))
+
+    def change_batch(self, batch: BatchStatus, code: Shipment | None, env: dict[str, str]) -> None:
+        self._ask_with_code(code, "change_batch", (batch.name, batch.ticket, batch.turn), (env,))
+
+    def _ask_with_code(
+        self, code: Shipment | None, name: str, first: tuple[object, ...], last: tuple[object, ...]
+    ) -> object:
+        """Ask with a job that stands for this code between the other arguments. The code is uploaded if need be."""
+        job = code and Job(code.hash, code.script, code=code.code, project=code.project, search_path=code.search_path)
+        try:
+            return self._gateways.ask(name, *first, job, *last)
+        except NoBundle:
+            if code is None:
+                raise
+            self._gateways.ask("upload", code.hash, code.bundle())
+            return self._gateways.ask(name, *first, job, *last)
 
     def _now(self) -> float:
         return cast(float, self._gateways.ask("now", ""))

@@ -6,7 +6,7 @@ import re
 from typing import TYPE_CHECKING, NamedTuple
 
 from lookahead.core.errors import UsageError
-from lookahead.core.settings import Settings
+from lookahead.core.settings import MODULE, Settings
 from lookahead.core.wire import record
 
 if TYPE_CHECKING:
@@ -50,6 +50,7 @@ class Job(NamedTuple):
     batch: str = ""  # The same for all the runs of one batch, and for no others.
     project: str = ""  # The folder of the bundle whose declarations say what to install, if any does.
     search_path: tuple[str, ...] = ()  # Folders of the bundle in which modules are looked for.
+    is_retry: bool = False  # Its record is not empty at its first attempt.
 
     @property
     def program(self) -> str:
@@ -73,6 +74,16 @@ class Job(NamedTuple):
             max_waste=self.max_waste,
             search_path=self.search_path,
         )
+
+
+def with_code(job: Job, code: Job | None) -> Job:
+    """The job with the folder and script of another, if one is given."""
+    if code is None:
+        return job
+    if (job.script == MODULE) != (code.script == MODULE):
+        raise UsageError("new code has to start as the old did: give --script=-m for a module, and otherwise a script")
+    job = job._replace(bundle=code.bundle, script=code.script, code=code.code)
+    return job._replace(project=code.project, search_path=code.search_path)
 
 
 def check(run: str, job: Job, env: dict[str, str]) -> None:

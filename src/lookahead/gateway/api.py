@@ -150,6 +150,9 @@ class Operations:
         await self._desk.resume(run, epoch, entry, force, turn, ticket)
         yield Answer(None)
 
+    async def retry(self, run: str, code: Job | None, env: dict[str, str], may_repeat: bool, waits: bool) -> Values:
+        yield Answer(await self._desk.retry(run, code, env, may_repeat, waits))
+
     async def open_batch(
         self,
         name: str,
@@ -185,6 +188,10 @@ class Operations:
 
     async def cancel_batch(self, name: str, ticket: bytes, turn: int) -> Values:
         await self._desk.batches.cancel(await self._desk.batches.named(name, ticket, turn))
+        yield Answer(None)
+
+    async def change_batch(self, name: str, ticket: bytes, turn: int, code: Job | None, env: dict[str, str]) -> Values:
+        await self._desk.batches.change_code(await self._desk.batches.named(name, ticket, turn), code, env)
         yield Answer(None)
 
     async def resume_batch(self, name: str, ticket: bytes, turn: int) -> Values:

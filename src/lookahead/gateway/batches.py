@@ -41,7 +41,7 @@ class Batches:
         self.store, self.results = ClusterBatches(store, queue), BatchResults(store)
         self._peers, self._host, self._outcomes, self._cleanup = peers, host, outcomes, cleanup
         self._asked = asyncio.Event()  # A client of this gateway has just started a batch.
-        self._plans: dict[bytes, Plan | None] = {}  # Of the running batches, by ticket.
+        self._plans: dict[tuple[bytes, int], Plan | None] = {}  # Of the running batches, by ticket and turn.
 
     async def add(self, name: str, ticket: bytes, loaded: int, rows: Sequence[Input]) -> int:
         """Check some rows, and do as `ClusterBatches.add`."""
@@ -79,6 +79,14 @@ class Batches:
             if is_chosen and going.has_waiting and (asked is None or batch.submitted <= asked):
                 cancelled += await self.store.stop(batch, "stopped", "its queued runs were cancelled")
         return cancelled
+
+    async def change_code(self, batch: BatchStatus, code: job.Job | None, env: dict[str, str]) -> None:
+        """Give the rows that have not begun the folder and script of `code`, and these variables."""
+        if (plan := await self.store.plan(batch.name, batch.ticket)) is None:
+            raise batches.unknown(batch.name)
+        plan = plan._replace(job=job.with_code(plan.job, code), env=plan.env | env)
+        job.check(batch.name, plan.job, plan.env)
+        await self.store.replace_plan(batch, plan)
 
     async def resume(self, batch: BatchStatus) -> None:
         await self.store.resume(batch)
@@ -123,7 +131,7 @@ class Batches:
         judged = await self.store.judge()
         reasons = {name: endings.reason_of(run) or "" for name, run in judged if run.state == "failed"}
         going = await self.store.going()
-        self._plans = {batch.ticket: plan for batch in going if (plan := self._plans.get(batch.ticket))}
+        self._plans = {batch[1:3]: plan for batch in going if (plan := self._plans.get(batch[1:3]))}
         for batch in going:
             if not (batch.has_waiting or batch.queued):
                 await self.store.finish(batch)
@@ -141,7 +149,7 @@ class Batches:
             room = min(room, batch.max_live - batch.queued - batch.running)
         if room <= 0:
             return
-        plan = self._plans[batch.ticket] = self._plans.get(batch.ticket) or await self.store.plan(*batch[:2])
+        plan = self._plans[batch[1:3]] = self._plans.get(batch[1:3]) or await self.store.plan(*batch[:2])
         if plan is None:
             await self.store.stop(batch, "stopped", "it was encrypted under another secret")
             return

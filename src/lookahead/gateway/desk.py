@@ -17,6 +17,7 @@ from lookahead.gateway.follow import Followers, unknown
 from lookahead.gateway.host import Host
 from lookahead.gateway.outcomes import Outcomes
 from lookahead.gateway.peers import Peers
+from lookahead.gateway.reruns import Reruns
 from lookahead.gateway.shares import want_of
 from lookahead.store.base import Kind, Run
 from lookahead.store.cleanup import STOPPING_SECONDS, Cleanup
@@ -50,6 +51,7 @@ class Desk:
         self.boot = peers.boot
         self.cleanup = Cleanup(store, self._stopping)
         self.batches = Batches(store, queue, peers, host, outcomes, self.cleanup)
+        self._reruns = Reruns(store, queue, host)
 
     @property
     def ready(self) -> bool:
@@ -167,6 +169,12 @@ class Desk:
             return
         if entry is not None or found.state not in ("queued", "running", "finished") or found.base > epoch:
             raise _overtaken(run, "resumed" if entry is None else "settled")
+
+    async def retry(self, run: str, code: Job | None, env: Mapping[str, str], may_repeat: bool, waits: bool) -> str:
+        """As `Reruns.retry`. It is safe to repeat, at any gateway."""
+        new = await self._reruns.retry(run, code, env, may_repeat, waits)
+        self._peers.hurry()
+        return new
 
     def nodes(self) -> list[dict[str, Any]]:
         """The gateways as the store last listed them, and the runners that this gateway hears from."""

@@ -298,7 +298,7 @@ class Host:
             return "its environment was encrypted under another secret: restore the cluster's secret, and resume it"
         self._unplaced += 1
         try:
-            record = await attempt.session.open(fresh=claim.epoch == claim.base + 1)
+            record = await attempt.session.open(fresh=claim.epoch == claim.base + 1 and not claim.job.is_retry)
             attempt.witness.resume_from(record.trail)
             lost = owned.runner if owned.runner and owned.runner.channel.closed.done() else None
             if alive_on := await attempt.adopt(self._fleet, record, lost.silence if lost else 0.0):

@@ -76,7 +76,7 @@ class Driver:
     async def run(self) -> None:
         to_resume = ("running", "interrupted") if self._batch.state().state == "running" else ()
         for row in self._batch.rows(UNSETTLED):
-            outcome = present_outcome(self._plan.name, row.number)
+            outcome = present_outcome(row.run)
             self._batch.set_outcome(row.number, "waiting" if outcome in to_resume else outcome)
         while self._look():
             done, self._rows = await asyncio.wait(self._rows, timeout=_LOOK_SECONDS, return_when="FIRST_COMPLETED")
@@ -97,7 +97,7 @@ class Driver:
                 batch.end("stopped", batches.too_many_failures(plan.max_failures))
                 break
             # From here on, a row with no folder is one whose run has been deleted.
-            folder = run_folder(batches.run_id(plan.name, row.number))
+            folder = run_folder(row.run)
             for level in os.path.dirname(folder), folder:
                 os.makedirs(level, 0o700, exist_ok=True)
             batch.set_outcome(row.number, "running")
@@ -108,15 +108,15 @@ class Driver:
         return bool(self._rows)
 
     async def _run_row(self, row: StoredRow) -> None:
-        name, complaint = self._plan.name, None
-        while (outcome := await asyncio.to_thread(present_outcome, name, row.number)) == "running":
+        complaint = None
+        while (outcome := await asyncio.to_thread(present_outcome, row.run)) == "running":
             if self._is_halting:
                 return
             await asyncio.sleep(_LOOK_SECONDS)  # An operator has resumed it.
         if outcome in ("interrupted", "cancelled") and not self._is_halting:
-            settings = self._plan.settings._replace(run_id=batches.run_id(name, row.number), in_batch=True)
+            settings = self._plan.settings._replace(run_id=row.run, in_batch=True)
             complaint = await self._attempt(settings, row.input.fill(self._plan.args))
-            outcome = await asyncio.to_thread(present_outcome, name, row.number)
+            outcome = await asyncio.to_thread(present_outcome, row.run)
         if complaint and not self._is_halting:
             self._batch.set_outcome(row.number, "failed", complaint)
             if complaint.startswith(CANNOT_INSTALL):

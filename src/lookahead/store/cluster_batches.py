@@ -309,6 +309,17 @@ class ClusterBatches:
             _named(batch),
         )
 
+    async def replace_plan(self, batch: BatchStatus, plan: Plan) -> None:
+        """Rows get it once the batch has been resumed."""
+        values = {"plan": self._cipher.pack(_plan_name(batch.name), tuple(plan)), "bundle": plan.job.bundle}
+        try:
+            await self._lane.run(
+                f"UPDATE batches SET plan = %(plan)b, bundle = %(bundle)s WHERE {_OWN} AND turn = %(turn)s",
+                _named(batch) | values,
+            )
+        except psycopg.errors.ForeignKeyViolation:
+            raise NoBundle(f"the store has no folder with hash {plan.job.bundle}: upload it first") from None
+
     async def begin_deleting(self, batch: BatchStatus) -> bool:
         """Whether the batch is now closed to all but `remove`. It is not if it has been resumed, or is active."""
         is_idle = (

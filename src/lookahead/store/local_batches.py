@@ -29,7 +29,7 @@ _FILE, _PAGE = "batch.db", 200
 _TABLES = f"""
     PRAGMA user_version = {VERSION};
     CREATE TABLE batch (plan BLOB, state TEXT, reason TEXT, forgiven INT, submitted REAL, ended REAL);
-    CREATE TABLE rows (number INTEGER PRIMARY KEY, outcome TEXT, data BLOB, error BLOB);
+    CREATE TABLE rows (number INTEGER PRIMARY KEY, outcome TEXT, data BLOB, error BLOB, run TEXT);
     CREATE INDEX by_outcome ON rows (outcome, number);
 """
 
@@ -61,6 +61,7 @@ class StoredRow(NamedTuple):
     outcome: str  # One of `batches.OUTCOMES`, or "waiting" in place of "queued".
     input: Input
     error: str | None  # Why its script could not be started.
+    run: str  # The id of its present run.
 
 
 def folder_of(name: str) -> str:
@@ -114,7 +115,7 @@ def expire(seconds: float) -> None:
                 shutil.rmtree(folder)
                 continue
             with closing(BatchFile(folder)) as batch:
-                runs = (batches.run_id(batch.plan.name, number + 1) for number in range(batch.plan.size))
+                runs = (row.run for row in batch.rows())
                 if batch.state().state == "finished" and not any(os.path.exists(run_folder(run)) for run in runs):
                     batch.remove()
 
@@ -153,8 +154,13 @@ class BatchFile:
         number, wanted = 0, "true" if outcomes is None else _among(outcomes)
         query = f"SELECT * FROM rows WHERE number > ? AND {wanted} ORDER BY number LIMIT {_PAGE}"
         while page := self._db.execute(query, (number, *(outcomes or ()))).fetchall():
-            for number, outcome, data, error in page:
-                yield StoredRow(number, outcome, Input(*self._open(data)), error and self._open(error))
+            for number, outcome, data, error, retry in page:
+                run = retry or batches.run_id(self.plan.name, number)
+                yield StoredRow(number, outcome, Input(*self._open(data)), error and self._open(error), run)
+
+    def replace_run(self, number: int, run: str) -> None:
+        """Give a row a retry as its run, which waits for the batch to be resumed."""
+        self._db.execute("UPDATE rows SET outcome = 'waiting', error = NULL, run = ? WHERE number = ?", (run, number))
 
     def set_outcome(self, number: int, outcome: str, error: str | None = None) -> None:
         sealed = error and self._vault.close(pack(error))

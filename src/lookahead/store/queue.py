@@ -23,7 +23,7 @@ from lookahead.core.job import Job
 from lookahead.core.limits import PASSED
 from lookahead.core.sealing import Seal
 from lookahead.core.wire import pack, record, unpack
-from lookahead.store.base import UNFENCED, Ending, Row
+from lookahead.store.base import UNFENCED, Ending, Row, Run
 from lookahead.store.cipher import UNREADABLE, Cipher
 from lookahead.store.postgres import TURN
 from lookahead.store.primary import Lane, Primary
@@ -187,6 +187,49 @@ class Queue:
         self.on_submitted(run, base)
         taken = new and take and (state, epoch) == ("running", base + 1)
         return new, Claim(run, epoch, job, dict(env), Crashes(), base) if taken else None
+
+    async def retry(
+        self,
+        earlier: Run,
+        warning: Row | None,
+        run: str,
+        job: Job,
+        env: Mapping[str, str],
+        rows: Sequence[Row],
+        waits: bool,
+    ) -> None:
+        """Make a run whose record begins with `rows`, unless its id is taken or `earlier` has changed meanwhile.
+
+        It takes the place of `earlier` in its batch. One that `waits` is left cancelled.
+        `earlier` gets the `warning` in its trail, and is cancelled if it is parked.
+        """
+        if self.before_submit:
+            await self.before_submit()
+        values = self.columns(run, job, env) | {"ticket": os.urandom(16), "state": "cancelled" if waits else "queued"}
+        values |= {"earlier": earlier.id, "turn": earlier.turn, "epoch": earlier.epoch}
+        values |= {"place": warning and warning.number}
+        values |= {"warning": warning and self._cipher.close_row(earlier.id, warning).data}
+        values |= {"kinds": [int(row.kind) for row in rows], "keys": [row.key for row in rows]}
+        values |= {
+            "numbers": [row.number for row in rows],
+            "datas": [self._cipher.close_row(run, row).data for row in rows],
+        }
+        try:
+            made = await self._submits.run(
+                "SELECT * FROM retry_run(%(earlier)s, %(turn)s, %(epoch)s, %(run)s, %(ticket)b, %(state)s, %(title)b, "
+                "%(job)b, %(env)b, %(bundle)s, %(program)s, %(words)b::text[], %(kinds)b::smallint[], "
+                "%(keys)b::text[], %(numbers)b::bigint[], %(datas)b::bytea[], %(place)b::bigint, %(warning)b::bytea)",
+                values,
+                barrier=False,
+            )
+        except psycopg.errors.ForeignKeyViolation:
+            raise NoBundle(f"the store has no folder with hash {job.bundle}: upload it, then retry again") from None
+        for (base,) in made:
+            self.on_submitted(run, base)
+
+    async def env(self, run: str) -> dict[str, str] | None:
+        found = await self._lane.run("SELECT env FROM runs WHERE id = %s", [run], barrier=False)
+        return self._unseal(run, found[0][0]) if found else None
 
     async def lines(self) -> list[Line]:
         return [Line(*row) for row in await self._lane.run(_LINES, barrier=False)]

@@ -68,8 +68,9 @@ def _rows(db: sqlite3.Connection, kinds: Collection[Kind]) -> list[Row]:
 class SqliteStore:
     """One run's store. A commit survives the death of any process. One with an intent survives a power cut too."""
 
-    def __init__(self, run_id: str) -> None:
-        self._folder = run_folder(run_id)
+    def __init__(self, run_id: str, folder: str = "") -> None:
+        """`folder` is where a run's folder is being made, to be moved into place."""
+        self._folder = folder or run_folder(run_id)
         self._id, self._vault = run_id, vault.current()
         path = os.path.join(self._folder, _FILE)
         os.makedirs(self._folder, 0o700, exist_ok=True)

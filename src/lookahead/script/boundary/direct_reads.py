@@ -55,7 +55,13 @@ class Alone:
             self.close_idle()
         if need.request is None or not self.is_allowed or _may_be_bound(need.request):
             return None
-        if need.effect or need.call.quota in runtime.tools.limited or get_ident() != runtime.main_thread:
+        is_inherited = runtime.heir and need.key in runtime.heir.keys
+        if (
+            need.effect
+            or is_inherited
+            or need.call.quota in runtime.tools.limited
+            or get_ident() != runtime.main_thread
+        ):
             self.end()
             return None
         if self._sender is None:

@@ -163,7 +163,9 @@ class Response:
 
     def _begin(self, call: Call, direct: Callable[[], Exchange]) -> None:
         runtime, step = self._runtime, self._step
-        part = runtime.alone.fetched.pop(step.key, None) or self._settled()
+        if part := runtime.heir and runtime.heir.response_to(step, self._scope, self._request):
+            self._end_unsent() if step.write else None
+        part = part or runtime.alone.fetched.pop(step.key, None) or self._settled()
         self._hold_as_recorded()
         if part:
             self._inbox.append(part)

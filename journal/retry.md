@@ -1,0 +1,35 @@
+# Retrying without paying again
+
+## The problem
+
+A user who tried a batch of 10,000 inputs mended a bug in the last line of the script, and paid for every call of the 20 failed runs again.
+Their side effects were repeated too. A resume cannot help: it parks at the first difference, even in printed text.
+
+## Options
+
+These three were weighed on paper, and only the last was built.
+
+| Design | Why not, or why |
+|---|---|
+| Resume a copy of the whole trail, and cut it where replay diverges | A cut needs a restart of the process, and leaves the disk ahead of the record. Replay also shows the script its files as they were, so a mended input would be ignored. |
+| Resume a copy that is cut after the last side effect | It needs no new code in the script's process. But one added `print` parks it, and no settlement gets past without the cut above. |
+| **A fresh run that inherits a list** | Each step is live, and looks in the list. The code that replays files, output and threads is not involved, so an edit cannot upset it. |
+
+## How it reuses the record
+
+Successful model results are copied into the new run's rows under their keys. So the gateway serves needs and guesses as on a resume, with no change.
+Equal calls are numbered anew, or an SDK's first try would meet a gap where its 429 had been, and pay for the answer that followed.
+
+Lookups and side effects cannot go by key, since their keys count the writes before them. They are items at the start of the trail, and each choice about one is
+an entry too. A resume therefore needs no other state, and the next retry can tell what all the runs before it did. The shadow stays off while lookups are being
+replayed: it would ask them afresh, and pay for model calls built on the new answers.
+
+A side effect that parks is recorded first. It is then exactly a step that a crash cut short, and `settle` needed no change.
+
+## What is not replayed
+
+A command's outcome is replayed only if the earlier script changed no file. Otherwise the retry would make a temporary folder anew, skip the command that fills it,
+and fail on a missing file. A database session has state that its statements share, and an append has no boundary at which to compare. All of these park.
+
+The seed is inherited, so that a body with a `uuid4` agrees. Call ids are not derived from it alone: steps are numbered otherwise once errors drop out, so a new side effect
+could have got an earlier one's idempotency key, and been dropped by its server. A tool that agrees is handed its old id instead.

@@ -1,0 +1,67 @@
+"""Makes the retry of a cluster's run: a new run whose record begins with what `script.bequest` takes from the old."""
+
+from __future__ import annotations
+
+import asyncio
+from collections.abc import Mapping
+
+from lookahead.core import job
+from lookahead.core.api import Conflict
+from lookahead.core.identity import digest
+from lookahead.core.job import Job
+from lookahead.core.messages import Trail
+from lookahead.core.wire import pack
+from lookahead.gateway.follow import unknown
+from lookahead.gateway.host import Host
+from lookahead.script import bequest
+from lookahead.store.base import Kind
+from lookahead.store.postgres import PostgresStore
+from lookahead.store.queue import Queue
+from lookahead.store.record import Record, trail_row
+
+_KINDS = Kind.TRAIL, Kind.RESULT, Kind.INTENT, Kind.OUTCOME, Kind.UNSENT
+_ENTRIES_A_ROW = 64
+
+
+class Reruns:
+    def __init__(self, store: PostgresStore, queue: Queue, host: Host) -> None:
+        self._store, self._queue, self._host = store, queue, host
+
+    async def retry(self, run: str, code: Job | None, env: Mapping[str, str], may_repeat: bool, waits: bool) -> str:
+        """Return the id of the run's retry with this code, which is made unless it is there.
+
+        Only the folder and script of `code` are used. `env` is added to the run's own. A retry that `waits` is left
+        cancelled, for its batch to resume.
+        """
+        code_name = code and (code.script, code.code)
+        request = digest(pack((code_name, sorted(env.items()), may_repeat)))
+        while True:
+            if await self._store.run(new := bequest.next_id(run)) is None:
+                await self._make(run, new, code, env, request, may_repeat, waits)
+            if await self._store.run(new) is None:
+                raise Conflict(f"run {run} was not retried, since another command changed it first")
+            heading = bequest.heading_of(Record(await self._store.rows(new, [Kind.TRAIL])).trail)
+            if heading is None or heading.earlier != run:
+                raise Conflict(f"the retry of run {run} needs the id {new}, which another run has: delete that")
+            if heading.request == request:
+                return new
+            run = new
+
+    async def _make(
+        self, run: str, new: str, code: Job | None, env: Mapping[str, str], request: str, may_repeat: bool, waits: bool
+    ) -> None:
+        found, asked, given = await self._store.run(run), await self._queue.job(run), await self._queue.env(run)
+        if found is None:
+            raise unknown(run)
+        bequest.refuse_active(found)
+        if asked is None or given is None:
+            raise Conflict(f"run {run} was encrypted under another secret: restore that secret, and retry it")
+        asked, given = self._host.with_imports(job.with_code(asked, code))._replace(is_retry=True), {**given, **env}
+        job.check(new, asked, given)
+        record = await asyncio.to_thread(Record, await self._store.rows(run, _KINDS))
+        entries, rows = await asyncio.to_thread(bequest.make, found, record, request, may_repeat)
+        for first in range(0, len(entries), _ENTRIES_A_ROW):
+            rows.append(trail_row(Trail(first, tuple(entries[first : first + _ENTRIES_A_ROW]))))
+        warning = bequest.warning(found) if record.trail else None
+        last_row = trail_row(Trail(len(record.trail), (warning,))) if warning else None
+        await self._queue.retry(found, last_row, new, asked, given, rows, waits)

@@ -1,0 +1,318 @@
+"""Makes the beginning of a retry's record from the record of the run before it.
+
+Everything is copied, so the retry never reads the earlier run again. No script's process loads this module.
+"""
+
+from __future__ import annotations
+
+import os
+import re
+from collections import defaultdict
+from collections.abc import Iterator, Sequence
+from typing import Any, NamedTuple
+
+from lookahead.core.api import Conflict
+from lookahead.core.identity import fences_of, is_lookup_key, may_be_early
+from lookahead.core.messages import UNSENT, Part
+from lookahead.core.parking import LOST_RECORD
+from lookahead.dialects.reader import Reader
+from lookahead.script.children import events
+from lookahead.script.files import notes
+from lookahead.script.files.earlier import OPERATION, PATH, REMOVALS
+from lookahead.script.journal import legacy, private, trail, values
+from lookahead.script.journal.doubts import OpenDoubts
+from lookahead.script.journal.legacy import CALL, EFFECT, LOOKUP, MODEL, Choice, Heading, Item
+from lookahead.script.journal.trail import End, Input, Leg, Step
+from lookahead.store.base import Row, Run
+from lookahead.store.endings import ACTIVE
+from lookahead.store.record import Record, part_row
+
+_SUFFIX = re.compile(r"(.+)-retry([1-9][0-9]{0,8})", re.DOTALL)
+_AGAIN = 10**9  # As in `boundary.responses`, for the key of a request that was settled as not done.
+_PLAIN_EVENTS = events.OUTPUT, events.PRINTED, events.EXIT
+_UNKNOWN = Item(EFFECT, "", "", "one that its record may lack", None)
+
+
+class Bequest(NamedTuple):
+    entries: list[bytes]  # The beginning of the trail.
+    rows: list[Row]  # The results of model calls.
+
+
+def next_id(run: str) -> str:
+    """The id of a run's retry: `a-retry1` for `a`, and `a-retry2` for that."""
+    found = _SUFFIX.fullmatch(run)
+    return f"{found[1]}-retry{int(found[2]) + 1}" if found else f"{run}-retry1"
+
+
+def ids_before(run: str) -> list[str]:
+    """The ids of the runs that a retry follows."""
+    found = _SUFFIX.fullmatch(run)
+    return [found[1], *(f"{found[1]}-retry{n}" for n in range(1, int(found[2])))] if found else []
+
+
+def heading_of(entries: Sequence[bytes]) -> Heading | None:
+    """That of a retry, from its trail."""
+    entry = trail.decode(entries[1]) if len(entries) > 1 else None
+    return Heading(*entry.value) if type(entry) is Input and entry.kind == legacy.HEADING else None  # type: ignore[misc]
+
+
+def refuse_active(run: Run) -> None:
+    if run.state in ACTIVE:
+        raise Conflict(f"run {run.id} is {run.state}: wait for its end or cancel it, and then retry it")
+
+
+def warning(run: Run) -> bytes | None:
+    """An entry for the trail of a retried run that could be resumed, and would then repeat what its retry has done."""
+    if run.state == "finished" and run.ending and run.ending.code >= 0 and not run.ending.has_passed_limit:
+        return None
+    reason = f"it has been retried as {next_id(run.id)}, and may repeat the side effects of that run."
+    return trail.encode(trail.Doubt("retried", reason))
+
+
+def make(run: Run, record: Record, request: str, may_repeat: bool) -> Bequest:
+    """What a retry of this stopped run begins with. The last two are as in `Heading`."""
+    earlier = _Earlier(run, record)
+    before, (written, edited, removed) = earlier.heading, earlier.files()
+    results = earlier.model_results()
+    heading = Heading(
+        run.id,
+        request,
+        may_repeat,
+        before.has_threads or not all(step.ordered or step.kind == trail.OUTSIDE for step in earlier.steps.values()),
+        tuple(results),
+        tuple({*before.written, *written}),
+        tuple({*before.edited, *edited}),
+        tuple({*before.removed, *removed}),
+    )
+    entries = [
+        earlier.start._replace(version=trail.VERSION),
+        Input(0, -1, legacy.HEADING, tuple(heading)),
+        *(Input(0, -1, private.GIVEN, names) for names in earlier.inputs[private.GIVEN]),
+        *(Input(0, -1, legacy.ITEM, tuple(item)) for item in earlier.items()),
+    ]
+    rows = [part_row(part._replace(key=key), False) for key, parts in results.items() for part in parts]
+    return Bequest([trail.encode(entry) for entry in entries], rows)
+
+
+class _Earlier:
+    """All that a run's record says it did or began, in any of its attempts."""
+
+    def __init__(self, run: Run, record: Record) -> None:
+        self._run, self._record, self._parts = run, record, dict(record.parts)
+        self.start = trail.Start(trail.VERSION, os.urandom(32), None, "")
+        self.steps: dict[int, Step] = {}
+        self.inputs: defaultdict[str, list[Any]] = defaultdict(list)
+        self._ends: dict[int, End] = {}
+        self._strayed: set[int] = set()
+        self._settled: dict[str, trail.Settled] = {}
+        self._notes: defaultdict[int, list[Any]] = defaultdict(list)
+        self._uses: list[tuple[int, Any, Any]] = []  # Of files, in order: the note's tag, its key and its value.
+        self._doubts = OpenDoubts()
+        for entry in map(trail.decode, record.trail):
+            if not self._doubts.take(entry):
+                self._take(entry)
+        self.heading = heading_of(record.trail) or Heading("", "", False, False, (), (), (), ())
+        self._inherited = [Item(*fields) for fields in self.inputs[legacy.ITEM]]
+        self._choices = {(one.step, one.role): one for one in (Choice(*it) for it in self.inputs[legacy.CHOICE])}
+        effects = [one for one in self._choices.values() if one.role == EFFECT]
+        writes = [(self.steps[one.step].write, self._was_made(one)) for one in effects]
+        # The calls of tools that parked it before they had done anything.
+        self._only_held = {write for write, _ in writes} - {write for write, was_made in writes if was_made}
+        self._events: defaultdict[int, list[Any]] = defaultdict(list)
+        for number, *event in self._notes[notes.PROCESS]:
+            self._events[number].append(event)
+        self._has_changed_files = any(self.files())
+
+    def _take(self, entry: Any) -> None:
+        if type(entry) is trail.Start:
+            if not 1 < entry.version <= trail.VERSION:
+                raise Conflict(f"run {self._run.id} is in format {entry.version}, which cannot be retried: run it anew")
+            self.start = entry
+        elif type(entry) is Step:
+            self.steps[entry.number] = entry
+        elif type(entry) is End:
+            self._ends[entry.step] = entry
+        elif type(entry) is trail.Strayed:
+            self._strayed.add(entry.step)
+        elif type(entry) is trail.Settled:
+            self._settled[entry.key] = entry
+        elif type(entry) is trail.Fetched:
+            self._parts[entry.key] = [entry.part()]
+        elif type(entry) is Input and not entry.step:
+            self.inputs[entry.kind].append(entry.value)
+        elif type(entry) is trail.Files:
+            for tag, *fields in entry.notes:
+                self._notes[tag].append(fields)
+                if tag == notes.BEGUN or (tag in (notes.SEEN, notes.MADE) and not fields[1]):
+                    self._uses.append((tag, fields[0], fields[2]))
+
+    def model_results(self) -> dict[str, list[Part]]:
+        """The successes among equal calls are numbered anew, so that the retry does not meet the errors between."""
+        series: defaultdict[str, list[int]] = defaultdict(list)
+        for key, parts in self._parts.items():
+            front, _, last = key.rpartition(".")
+            if may_be_early(key) and last.isdigit() and not is_lookup_key(key) and _is_success(parts, is_model=True):
+                series[front].append(int(last))
+        return {
+            f"{front}.{new}": self._parts[f"{front}.{old}"]
+            for front, numbers in series.items()
+            for new, old in enumerate(sorted(numbers))
+        }
+
+    def files(self) -> tuple[set[str], set[str], set[str]]:
+        """The paths that it has written, that it had read before it wrote them, and that it has removed."""
+        chores = {fields[0] for fields in self._notes[notes.CHORE]}
+        sizes = {fields[0]: fields[3] for fields in self._notes[notes.CLOSED]}
+        read, written, edited, removed = set[str](), set[str](), set[str](), set[str]()
+        for tag, key, value in self._uses:
+            verb, paths = key[OPERATION], [one for one in key[PATH:] if type(one) is str and one]
+            if not paths or key in chores:
+                continue
+            if tag == notes.SEEN:
+                read.update(paths[:1] * (verb == "read" and paths[0] not in written))
+                continue
+            if verb in REMOVALS:
+                removed.add(paths[0])
+                if verb != "rename":
+                    continue
+            path = paths[-1] if verb == "rename" else paths[0]
+            edited.update({path} & read)
+            if verb != "open" or (tag == notes.MADE and not (value and sizes.get(value[0]) == value[2])):
+                written.add(path)
+        return written, edited, removed
+
+    def items(self) -> list[Item]:
+        """Its own lookups and side effects, and then those which it had inherited and did not come to."""
+        found = [pair for step in self.steps.values() for pair in self._items_of(step)]
+        last = max((at for at, (item, error) in enumerate(found) if item.role == EFFECT and not error), default=-1)
+        items = []
+        for at, (item, error) in enumerate(found):
+            if not error or at < last:  # A side effect has followed from this error, so it is part of the story.
+                items.append(item)
+            elif error == "unknown":
+                items.append(item._replace(outcome=None))
+        made = [choice for choice in self._choices.values() if self._was_made(choice)]
+        used, excused = {choice.item for choice in made}, {choice.excuses for choice in made}
+        for number, item in enumerate(self._inherited):
+            if number not in used:
+                items.append(item._replace(is_excused=item.is_excused or number in excused))
+        park = self._run.ending and self._run.ending.park
+        is_doubtful = self._doubts.open or (park and park.key == LOST_RECORD)
+        return [*items, _UNKNOWN] if is_doubtful else items
+
+    def _was_made(self, choice: Choice) -> bool:
+        """A step that has parked the run counts only once it is settled."""
+        return choice.what != legacy.HELD or trail.name_of(self.steps[choice.step]) in self._settled
+
+    def _items_of(self, step: Step) -> Iterator[tuple[Item, str]]:
+        """Each comes with its kind of error: none, "refused" if nothing can have changed, or else "unknown"."""
+        choices = [one for role in (LOOKUP, EFFECT, MODEL, CALL) if (one := self._choices.get((step.number, role)))]
+        for choice in choices:
+            if choice.what == legacy.TAKEN:
+                item = self._inherited[choice.item]._replace(is_excused=False)
+                yield item, _error_in(item, step)
+                if choice.role != CALL:
+                    return
+            elif not self._was_made(choice):
+                return
+        item = Item(EFFECT, step.name, step.asked, step.shown, None)
+        if step.kind == trail.TOOL and step.write:
+            if not any(choice.what == legacy.TAKEN for choice in choices) and step.write not in self._only_held:
+                prefix = legacy.call_prefix(self.start.seed, self.heading.earlier)
+                yield item._replace(role=CALL, outcome=f"{prefix}-{step.replaces or step.number}"), ""
+            if step.number in self._strayed or any(choice.role == EFFECT for choice in choices):
+                yield item, ""
+        elif step.kind == trail.OUTSIDE:
+            yield item, ""
+        elif step.kind == trail.CROSSING and step.write:
+            item = item._replace(outcome=self._command(step))
+            yield item, _error_in(item, step)
+        elif step.kind == trail.HTTP and step.write:
+            yield from self._requests_of(step, item)
+        elif is_lookup_key(step.key) and (parts := self._parts.get(step.key)) and (outcome := _joined(parts)):
+            if step.kind == trail.TOOL:
+                yield item._replace(role=LOOKUP, asked=fences_of(step.key)[0], outcome=outcome[0]), ""
+            elif _is_success(parts, is_model=False):
+                yield item._replace(role=LOOKUP, outcome=outcome), ""
+            elif parts[0].head and parts[0].head.status in (404, 410):
+                yield item._replace(role=LOOKUP, outcome=outcome), "refused"
+
+    def _requests_of(self, step: Step, item: Item) -> Iterator[tuple[Item, str]]:
+        key, was_sent = step.key, False
+        while (settled := self._settled.get(key)) and not settled.done:
+            front, _, last = key.rpartition(".")
+            key, was_sent = f"{front}.{int(last) + _AGAIN}", True
+        parts = [] if settled else self._parts.get(key, [])
+        if legacy.is_model_call(step.shown):
+            if _is_success(parts, is_model=True) and (outcome := _joined(parts)):
+                yield item._replace(role=MODEL, outcome=outcome), ""
+            if not step.shown.rpartition(" (")[0].endswith("/messages") or _is_billed(parts) or _has_failed(parts):
+                return  # Other services have a route of that name too.
+        if settled or was_sent or parts or key in self._record.intents:
+            item = item._replace(outcome=_joined(parts))
+            yield item, _error_in(item, step)
+
+    def _command(self, step: Step) -> Any:
+        """The outcome and events of a command, if the script can do without its running.
+
+        It cannot if a fresh folder would lack what the command made, or if the command may have worked on a file that
+        the script makes anew.
+        """
+        end, noted = self._ends.get(step.number), self._events[step.number]
+        if step.name != "subprocess" or not end or end.plan != trail.SKIP or trail.name_of(step) in self._settled:
+            return None
+        if self._has_changed_files or self._notes[notes.SNAPSHOT] or self._notes[notes.LEFT]:
+            return None
+        leg, exits = Leg(*end.legs[0]), [event for event in noted if event[0] == events.EXIT]
+        if leg.how != values.RETURNED or len(exits) != 1 or any(event[0] not in _PLAIN_EVENTS for event in noted):
+            return None
+        return leg.outcome, [[*event[:3], None] if event[0] == events.EXIT else event for event in noted], exits[0][1]
+
+
+def _error_in(item: Item, step: Step) -> str:
+    if item.outcome is None or step.kind == trail.TOOL or item.role == MODEL:
+        return ""
+    if step.kind == trail.CROSSING:
+        return "" if item.outcome[2] == 0 else "unknown"
+    _, head, failure, _ = item.outcome
+    if not failure and head[0] < 400:
+        return ""
+    is_refused = failure[0] in UNSENT if failure else head[0] < 500
+    return "refused" if is_refused or step.name in ("GET", "HEAD") else "unknown"
+
+
+def _joined(parts: Sequence[Part]) -> Any:
+    """A whole result as one part's data, head, failure and cuts. None if one part cannot stand for it."""
+    if not (parts and parts[-1].last) or any(part.raw_from is not None or part.upload for part in parts):
+        return None
+    if parts[-1].failure and (len(parts) > 1 or parts[-1].failure.kind not in UNSENT):
+        return None
+    data, cuts = bytearray(), []
+    for part in parts:
+        cuts += [len(data) + cut for cut in part.cuts]
+        data += part.data
+    head, failure = parts[0].head, parts[-1].failure
+    return bytes(data), head and tuple(head), failure and tuple(failure), cuts
+
+
+def _read(parts: Sequence[Part], is_model: bool) -> Reader:
+    reader = Reader(is_model)
+    for part in parts:
+        reader.read(part)
+    return reader
+
+
+def _has_failed(parts: Sequence[Part]) -> bool:
+    """Whether it was refused in a way that is usual for a model server."""
+    return bool(parts and parts[0].head and b'"type":"error"' in parts[0].data.replace(b" ", b""))
+
+
+def _is_billed(parts: Sequence[Part]) -> bool:
+    return _read(parts, True).tokens > 0
+
+
+def _is_success(parts: Sequence[Part], is_model: bool) -> bool:
+    if not (parts and parts[-1].last) or parts[-1].failure:
+        return False
+    head = parts[0].head
+    return head is None or 300 <= head.status < 400 or _read(parts, is_model).is_success

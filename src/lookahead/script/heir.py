@@ -1,0 +1,207 @@
+"""Decides, for each step of a retry, whether it takes the earlier run's outcome, is made afresh, or parks the run.
+
+The two runs agree until the retry makes a call for which it has inherited nothing, or passes over a side effect.
+Until then lookups and side effects are replayed. Afterwards lookups are asked afresh, and a side effect parks the run
+if any of the earlier run's is still unaccounted for. Marked model calls need no choice: their results are in the
+run's record, where the gateway finds them. Only a retry loads this module.
+"""
+
+from __future__ import annotations
+
+import os
+
+from lookahead.core.identity import digest, fences_of, is_lookup_key
+from lookahead.core.messages import Failure, Head, Part
+from lookahead.script import origin
+from lookahead.script.journal import legacy, trail, values
+from lookahead.script.journal.legacy import CALL, EFFECT, HELD, LOOKUP, MODEL, NEW, STAGED, TAKEN, Choice, Heading, Item
+from lookahead.script.journal.trail import End, Input, Leg, Step
+
+TYPE_CHECKING = False
+if TYPE_CHECKING:
+    from typing import Any
+
+    from lookahead.core.messages import Request
+    from lookahead.script.calls.scope import Scope
+    from lookahead.script.interfaces import Runtime
+    from lookahead.script.journal.past import Past
+
+_ALL = "To let it make such side effects without asking, use `lookahead retry --repeat-effects`"
+
+
+class Heir:
+    def __init__(self, runtime: Runtime, past: Past) -> None:
+        inputs = past.root.inputs
+        self._runtime, self._heading = runtime, Heading(*inputs[-1, legacy.HEADING][0])
+        self.keys = frozenset(self._heading.keys)
+        self._written, self._edited, self._removed = map(frozenset, self._heading[5:8])
+        self._items = [Item(*fields) for fields in inputs.get((-1, legacy.ITEM), ())]
+        self._left: dict[tuple[str, str, str], list[int]] = {}  # The items that are not used up, by identity.
+        for number, item in enumerate(self._items):
+            self._left.setdefault(item[:3], []).append(number)
+        self._owed = {n: item for n, item in enumerate(self._items) if item.role == EFFECT and not item.is_excused}
+        self._lookups = sum(item.role == LOOKUP for item in self._items)
+        self._choices: dict[tuple[int, str], Choice] = {}
+        self._agrees = True
+        self._has_acted = False  # It has made a side effect anew, which a lookup may have to see.
+        self._passed = -1  # The last side effect that it has taken.
+        self._staged: Item | None = None  # A write that has been made again, and not committed yet.
+        for fields in inputs.get((-1, legacy.CHOICE), ()):
+            self._apply(Choice(*fields))
+
+    @property
+    def is_following(self) -> bool:
+        """Whether lookups may yet be replayed. A shadow would ask them afresh, and guess model calls from that."""
+        return self._agrees and not self._has_acted and self._lookups > 0
+
+    def call_id(self, number: int) -> str | None:
+        """The id that the earlier run gave this call of a side-effect tool."""
+        choice = self._choices.get((number, CALL))
+        return self._items[choice.item].outcome if choice and choice.what == TAKEN else None
+
+    def enter_tool(self, step: Step) -> None:
+        self._take(step, CALL, step.asked)
+
+    def value_of(self, step: Step, quota: str | None) -> bytes | None:
+        """The pickled value that a closed function inherits as a lookup. One that only computes is no difference."""
+        if step.key in self.keys or not (is_lookup_key(step.key) or quota == "model"):
+            return None
+        value: bytes | None = self._take(step, LOOKUP, fences_of(step.key)[0])
+        return value
+
+    def response_to(self, step: Step, scope: Scope, request: Request) -> Part | None:
+        """The response that a request inherits, if it does."""
+        if step.write and legacy.is_model_call(step.shown) and b'"model"' in request.body:
+            found = self._take(step, MODEL, step.asked)
+        elif step.write:
+            found = self.before_effect(step, scope, can_replay=True)
+        elif step.key in self.keys or (scope.body and scope.body.key):
+            return None
+        else:
+            found = self._take(step, LOOKUP, step.asked)
+        if found is None:
+            return None
+        data, head, failure, cuts = found
+        return Part(step.key, 0, data, True, head and Head(*head), failure and Failure(*failure), cuts)
+
+    def before_crossing(self, step: Step, scope: Scope, is_effect: bool, can_replay: bool) -> tuple[End, Any] | None:
+        """The end and the events of the command that a crossing inherits, if it does."""
+        if not is_effect:
+            with self._runtime.journal.lock:
+                if (step.number, EFFECT) not in self._choices:
+                    number = self._first(EFFECT, step.name, step.asked)
+                    self._choose(Choice(step.number, EFFECT, NEW if number < 0 else STAGED, number))
+            return None
+        number = self._first(EFFECT, step.name, step.asked)
+        if can_replay and number >= 0 and (outcome := self._items[number].outcome):
+            can_replay = isinstance(values.decode(outcome[0])[1], list | tuple)  # A `Popen` ends with its process id.
+        found = self.before_effect(step, scope, can_replay)
+        return found and (End(step.number, trail.SKIP, [Leg(values.RETURNED, found[0])]), found[1])
+
+    def before_effect(self, step: Step, scope: Scope, can_replay: bool = False) -> Any:
+        """Return the outcome that a recorded side effect inherits, or None if it is to be made. It may park the run."""
+        runtime = self._runtime
+        with runtime.journal.lock:
+            choice = self._choices.get((step.number, EFFECT)) or self._choose(self._judge(step, can_replay))
+        if choice.what == HELD and trail.name_of(step) not in runtime.settled:
+            runtime.ends.park_unknown(step, scope, self._why_held(choice))
+        return self._items[choice.item].outcome if choice.what == TAKEN else None
+
+    def before_writing(self, path: str, short: str, flags: int) -> bool:
+        """Park before a file gets again what it has. Returns False if the user wants these appends left out."""
+        if (
+            short not in self._written
+            or flags & (os.O_TRUNC | os.O_EXCL)
+            or path in self._runtime.files.operations.made
+        ):
+            return True
+        if not (os.path.isfile(path) and os.path.getsize(path)):
+            return True
+        return self._ask(short, "write to", can_skip=flags & (os.O_APPEND | os.O_ACCMODE) == os.O_APPEND | os.O_WRONLY)
+
+    def before_change(self, short: str, verb: str) -> None:
+        """Park before a change to a file that would not leave it as the earlier run did."""
+        paths = {"commit to": self._written, "remove": self._removed, "rename": self._removed}
+        if short in paths.get(verb, self._edited if verb in ("overwrite", "replace", "truncate") else ()):
+            self._ask(short, verb, can_skip=False)
+
+    def _ask(self, short: str, verb: str, can_skip: bool) -> bool:
+        """One settlement holds for all that the run does to a file. Returns whether to go ahead."""
+        key = f"{'effect' if can_skip else 'retry'}.file.{digest(os.fsencode(short))[:16]}"
+        settled = self._runtime.settled.get(key)
+        if settled and (can_skip or not settled.done):
+            return not settled.done
+        if not self._heading.may_repeat:
+            reason = f"this retry is about to {verb} {short}, which run {self._heading.earlier} has changed already. "
+            reason += "Settled as done, all its appends to that file are left out. " * can_skip
+            self._runtime.ends.park(f"{reason}{_ALL}.", origin.line(), key)
+        return True
+
+    def _take(self, step: Step, role: str, asked: str) -> Any:
+        """The outcome of the next equal item, for a step that never parks."""
+        with self._runtime.journal.lock:
+            if (choice := self._choices.get((step.number, role))) is None:
+                number = self._first(role, step.name, asked) if self._agrees or role == MODEL else -1
+                number = self._lookup(step.name, asked) if role == LOOKUP else number
+                choice = self._choose(Choice(step.number, role, NEW if number < 0 else TAKEN, number))
+        return self._items[choice.item].outcome if choice.what == TAKEN else None
+
+    def _lookup(self, name: str, asked: str) -> int:
+        """An equal lookup that the earlier run made between the same two side effects, or -1."""
+        after, before = self._passed, next(iter(self._owed), len(self._items))
+        equal = self._left.get((LOOKUP, name, asked), ()) if self.is_following else ()
+        return next((number for number in equal if self._heading.has_threads or after < number < before), -1)
+
+    def _judge(self, step: Step, can_replay: bool) -> Choice:
+        number = self._first(EFFECT, step.name, step.asked)
+        is_next = self._agrees and next(iter(self._owed), number) >= number
+        # Threads have no one order, so there an equal side effect is the same one wherever it comes.
+        if number >= 0 and can_replay and self._items[number].outcome and (is_next or self._heading.has_threads):
+            return Choice(step.number, EFFECT, TAKEN, number)
+        if self._heading.may_repeat or not (number >= 0 or self._owed or self._staged):
+            return Choice(step.number, EFFECT, NEW, number)
+        place = _place(step.shown)
+        alike = (at for at, item in self._owed.items() if item.name == step.name and _place(item.shown) == place)
+        return Choice(step.number, EFFECT, HELD, number, next(alike, -1) if number < 0 else -1)
+
+    def _why_held(self, choice: Choice) -> str:
+        earlier = self._heading.earlier
+        if choice.item >= 0 and self._items[choice.item].outcome is None:
+            why = f"Run {earlier} has begun the same, and its outcome was an error or cannot be replayed"
+        elif choice.item >= 0:
+            why = f"Run {earlier} has made the same, and the two runs have differed since they began"
+        else:
+            other = self._items[choice.excuses] if choice.excuses >= 0 else next(iter(self._owed.values()), None)
+            shown = f", such as {other.shown}" if other else ""
+            why = f"This retry differs from run {earlier}, and may be about to repeat a side effect of that run{shown}"
+        return f"has not been made. {why}. {_ALL}"
+
+    def _first(self, role: str, name: str, asked: str) -> int:
+        return next(iter(self._left.get((role, name, asked), ())), -1)
+
+    def _choose(self, choice: Choice) -> Choice:
+        self._runtime.journal.add(Input(0, -1, legacy.CHOICE, tuple(choice)))
+        self._apply(choice)
+        return choice
+
+    def _apply(self, choice: Choice) -> None:
+        self._choices[choice.step, choice.role] = choice
+        if choice.item >= 0:
+            item = self._items[choice.item]
+            self._left[item[:3]].remove(choice.item)
+            self._owed.pop(choice.item, None)
+            self._lookups -= item.role == LOOKUP
+            self._staged = item if choice.what == STAGED else self._staged
+        elif choice.role != CALL:
+            self._agrees = False
+        if choice.role == EFFECT:
+            self._has_acted |= choice.what != TAKEN
+            self._passed = max(self._passed, choice.item)
+        if choice.what == HELD:
+            self._owed.pop(choice.excuses, None)
+            self._staged = None
+
+
+def _place(shown: str) -> str:
+    """What a step shows, without the size of a request's body."""
+    return shown.rpartition(" (")[0] or shown

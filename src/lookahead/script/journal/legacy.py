@@ -1,0 +1,65 @@
+"""What a retry inherits from the run before it, as it is stored in the retry's own trail.
+
+That trail begins with one `Heading` and an `Item` for each lookup and side effect of the earlier run. The retry then
+adds a `Choice` for each such step of its own, so a resume comes to the same choices. All three are stored as inputs of
+the script. `script.bequest` writes the beginning, and `script.heir` makes the choices.
+"""
+
+from __future__ import annotations
+
+from lookahead.core.identity import digest
+from lookahead.core.tuples import NamedTuple
+from lookahead.dialects import is_model_route
+
+TYPE_CHECKING = False
+if TYPE_CHECKING:
+    from typing import Any
+
+HEADING, ITEM, CHOICE = "retry heading", "retry item", "retry choice"
+"""The kinds of input."""
+
+LOOKUP, EFFECT, MODEL, CALL = "lookup", "effect", "model", "call"
+"""What an item is. A `MODEL` is a model call that nothing marks, and a `CALL` is one of a side-effect tool."""
+
+TAKEN, NEW, HELD, STAGED = "taken", "new", "held", "staged"
+"""A step has had an item's outcome, or is made afresh, or has parked the run, or is a write that awaits its commit."""
+
+
+class Heading(NamedTuple):
+    earlier: str  # The id of the run that is retried.
+    request: str  # A digest of the code and the options, by which a repeat of the command is known.
+    may_repeat: bool  # The user has said that side effects may be made again.
+    has_threads: bool
+    keys: tuple[str, ...]  # Of the model calls whose results are in the retry's record.
+    written: tuple[str, ...]  # The files that earlier runs changed.
+    edited: tuple[str, ...]  # Those of them that they had read first.
+    removed: tuple[str, ...]
+
+
+class Item(NamedTuple):
+    role: str
+    name: str  # These three are as in its step.
+    asked: str
+    shown: str
+    outcome: Any  # None if it cannot be replayed.
+    is_excused: bool = False  # The user has settled a step that took its place, so only an equal one parks for it.
+
+
+class Choice(NamedTuple):
+    step: int
+    role: str
+    what: str
+    item: int  # The item that it has used up, or -1.
+    excuses: int = -1
+
+
+def call_prefix(seed: bytes, earlier: str) -> str:
+    """What a run's call ids begin with. A retry has the seed of the `earlier` run, and must not have its ids."""
+    return digest(seed + earlier.encode(errors="surrogatepass"))[:20]
+
+
+def is_model_call(shown: str) -> bool:
+    """Whether the request of an HTTP step that is shown so went to a route which only model servers have."""
+    method, _, url = shown.rpartition(" (")[0].partition(" ")
+    is_ambiguous = url.endswith(("/messages", "/responses")) and not url.endswith(("/v1/messages", "/v1/responses"))
+    return method == "POST" and not is_ambiguous and is_model_route(url)

@@ -1,0 +1,301 @@
+"""`retry` as a user meets it, alike on a cluster and on this machine."""
+
+import json
+import sqlite3
+import textwrap
+import threading
+import uuid
+from collections import Counter
+from contextlib import closing
+from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
+
+import pytest
+from support.waiting import wait_until
+
+from lookahead import Client
+from lookahead.client import Conflict, UnknownRun
+
+HEAD = """
+import json, os, socket, sqlite3, subprocess, sys, time, urllib.request, uuid
+from lookahead import call_id, tool
+URL, FOLDER = sys.argv[1:3]
+
+def send(path, body=None):
+    data = body and json.dumps(body).encode()
+    request = urllib.request.Request(URL + path, data, {"Content-Type": "application/json"})
+    with urllib.request.urlopen(request) as response:
+        return json.load(response)["text"]
+
+@tool(prefetch=True, quota="model")
+def ask(prompt):
+    return send("/v1/chat/completions", {"model": "m", "messages": [{"role": "user", "content": prompt}]})
+
+@tool(prefetch=True)
+def look(word):
+    return send("/search?" + word)
+
+@tool
+def post(text):
+    return send("/tickets", {"messages": [{"content": text}], "id": call_id(), "nonce": str(uuid.uuid4())})
+"""
+FAIL = "\nraise ValueError('a bug')\n"
+
+
+class Server(ThreadingHTTPServer):
+    """Its answers differ each time, and `statuses` has the next ones for a subject."""
+
+    def __init__(self):
+        super().__init__(("127.0.0.1", 0), Handler)
+        self.seen, self.statuses, self.lock = Counter(), {}, threading.Lock()
+
+
+class Handler(BaseHTTPRequestHandler):
+    def answer(self):
+        body = json.loads(self.rfile.read(int(self.headers.get("Content-Length", 0))) or "{}")
+        subject = body["messages"][0]["content"] if body else self.path.partition("?")[2]
+        with self.server.lock:
+            self.server.seen[subject] += 1
+            text, status = f"{subject}#{self.server.seen[subject]}", (self.server.statuses.get(subject) or [200]).pop(0)
+        data = json.dumps({"text": text, "usage": {"total_tokens": 7}}).encode()
+        self.send_response(status)
+        self.send_header("Content-Type", "application/json")
+        self.send_header("Content-Length", str(len(data)))
+        self.end_headers()
+        self.wfile.write(data)
+
+    do_GET = do_POST = answer
+
+    def log_message(self, *_):
+        pass
+
+
+class Place:
+    def __init__(self, scripts, cluster, folder, server):
+        self.scripts, self.folder, self.server, self.seen = scripts, folder, server, server.seen
+        self.client, self.id = Client(cluster and cluster.config), f"r{uuid.uuid4().hex[:8]}"
+        self.flags = ["--cluster", cluster.config] if cluster else []
+        self.verb = ["submit", *self.flags, "--wait"] if cluster else ["run"]
+        self.args = f"http://127.0.0.1:{server.server_port}", folder
+
+    def write(self, source):
+        return self.scripts.write(HEAD + textwrap.dedent(source))
+
+    def fail_after(self, source, *options):
+        script = self.write(textwrap.dedent(source) + FAIL)
+        outcome = self.scripts.cli(*self.verb, "--run-id", self.id, *options, script, *self.args, run=self.id)
+        assert outcome.code == 1, outcome.stderr
+        return outcome
+
+    def cli(self, command, *words):
+        return self.scripts.cli(command, *self.flags, *words, run=self.id)
+
+    def retry(self, source, *options, of=""):
+        return self.cli("retry", "--wait", "--script", self.write(source), *options, self.id + of)
+
+    def settle(self, *options, of="-retry1"):
+        return self.cli("settle", "--wait", *options, self.id + of)
+
+
+@pytest.fixture(params=["local", "cluster"])
+def place(request, scripts, tmp_path, monkeypatch):
+    monkeypatch.setenv("LOOKAHEAD_STATE", str(scripts.state))
+    cluster = request.getfixturevalue("cluster") if request.param == "cluster" else None
+    with Server() as server:
+        threading.Thread(target=server.serve_forever, args=(0.02,), daemon=True).start()
+        yield Place(scripts, cluster, tmp_path, server)
+        (tmp_path / "go").touch()
+        server.shutdown()
+
+
+def test_a_mended_script_pays_for_nothing_again_and_repeats_nothing(place):
+    work = """
+        print(look("x"), [ask(prompt) for prompt in "aba"], post("t"))
+        print(subprocess.run(["sh", "-c", f"echo . >> {FOLDER}/log; echo out"], capture_output=True).stdout, flush=True)
+        os.system(f"echo . >> {FOLDER}/log; echo shown")
+    """
+    first, before = place.fail_after(work), Counter(place.seen)
+    for _ in range(2):
+        outcome = place.retry(work + '    print(post("new"))')
+        assert (outcome.code, outcome.stdout) == (0, first.stdout + "new#1\n"), outcome.stderr
+        assert place.seen == before + Counter(new=1) and (place.folder / "log").read_text() == ".\n.\n"
+    assert sum(span.tokens for span in place.client.timeline(f"{place.id}-retry1") if not span.effect) == 0
+    with pytest.raises(UnknownRun):
+        place.client.show(f"{place.id}-retry2")
+
+
+@pytest.mark.parametrize("options", [[], ["--sequential"]])
+def test_errors_are_asked_again_and_guesses_cost_nothing(place, options):
+    place.server.statuses["c"] = [400] * 9
+    place.fail_after('for prompt in "abc": print(ask(prompt))', *options)
+    place.server.statuses.clear()
+    tries = place.seen["c"]
+    outcome = place.retry('for prompt in "zbca": print(ask(prompt))')
+    assert (outcome.code, outcome.stdout.split()) == (0, ["z#1", "b#1", f"c#{tries + 1}", "a#1"]), outcome.stderr
+    assert place.seen == Counter(a=1, b=1, c=tries + 1, z=1)
+
+
+def test_a_success_that_followed_an_error_is_taken_at_once(place):
+    work = """
+        try:
+            print(ask("a"))
+        except OSError:
+            print(ask("a"))
+        print(post("t"))
+    """
+    place.server.statuses["a"] = [400]
+    first = place.fail_after(work, "--sequential")
+    assert place.retry(work)[:2] == (0, first.stdout) and place.seen == Counter(a=2, t=1)
+
+
+@pytest.mark.parametrize(("how", "posts"), [("--done", 1), ("--not-done", 2)])
+def test_after_a_difference_lookups_are_fresh_and_a_side_effect_parks(place, how, posts):
+    work = """
+        print(look("x"), ask("PROMPT"), look("y"))
+        urllib.request.urlopen(URL + "/tickets", b'{"messages": [{"content": "t"}]}').read()
+        print(post("later"))
+    """
+    place.fail_after(work.replace('print(post("later"))', ""))
+    outcome = place.retry(work.replace("PROMPT", "other"))
+    assert outcome.code == 75 and "has not been made" in outcome.stderr and place.seen["t"] == 1
+    outcome = place.settle(how)
+    assert (outcome.code, outcome.stdout) == (0, "x#1 other#1 y#2\nlater#1\n"), outcome.stderr
+    assert place.seen["t"] == posts
+
+
+@pytest.mark.parametrize(("status", "code", "posts"), [(429, 0, 2), (500, 75, 1)])
+def test_a_last_side_effect_is_sent_again_only_if_it_was_refused(place, status, code, posts):
+    place.server.statuses["t"] = [status]
+    place.fail_after('post("s"), post("t")')
+    outcome = place.retry('post("s"), post("t")')
+    assert (outcome.code, place.seen) == (code, Counter(s=1, t=posts)), outcome.stderr
+
+
+APPEND = 'with open(f"{FOLDER}/out", "a") as file: file.write("x")'
+KINDS = {
+    "append": APPEND,
+    "tool": f"@tool\ndef note():\n    {APPEND}\nnote()",
+    "edit": 'text = open(f"{FOLDER}/out").read()\nwith open(f"{FOLDER}/out", "w") as file: file.write(text + "x")',
+    "popen": 'subprocess.Popen(f"printf x >> {FOLDER}/out", shell=True).wait()',
+    "sqlite": 'with sqlite3.connect(f"{FOLDER}/db") as db: db.execute("insert into t values (1)")',
+    "socket": "@tool\ndef raw():\n"
+    '    with socket.create_connection(("127.0.0.1", int(URL.rpartition(":")[2]))) as link:\n'
+    '        link.sendall(b"GET /?raw HTTP/1.0\\r\\n\\r\\n"), link.recv(99)\nraw()',
+}
+
+
+@pytest.mark.parametrize("kind", KINDS)
+def test_what_cannot_be_replayed_parks_until_it_is_settled(place, kind):
+    (out := place.folder / "out").touch()
+    with closing(sqlite3.connect(place.folder / "db", isolation_level=None)) as db:
+        db.execute("create table t (x)")
+
+        def made():
+            return len(out.read_text()) + place.seen["raw"] + db.execute("select count(*) from t").fetchone()[0]
+
+        place.fail_after(KINDS[kind])
+        outcome = place.retry(KINDS[kind])
+        assert (outcome.code, made()) == (75, 1), outcome.stderr
+        outcome = place.settle("--not-done")
+        assert (outcome.code, made()) == (0, 2), outcome.stderr
+
+
+def test_appends_can_be_left_out_or_repeated_and_a_rewritten_file_parks_nothing(place):
+    work = f'with open(FOLDER + "/report", "w") as file: file.write("whole")\n{APPEND}'
+    place.fail_after(work)
+    assert "/out, which" in place.retry(work).stderr
+    assert (place.settle("--done").code, (place.folder / "out").read_text()) == (0, "x")
+    assert (place.retry(work, "--repeat-effects").code, (place.folder / "out").read_text()) == (0, "xx")
+
+
+def test_a_retry_of_a_retry_knows_what_all_the_runs_did(place):
+    place.fail_after('ask("a"), post("s"), post("t")')
+    assert place.retry('ask("a"), post("s"), ask("b"), post("t")').code == 75
+    assert place.retry('ask("a"), post("s"), post("t"), post("u")' + FAIL, of="-retry1").code == 1
+    assert place.client.show(f"{place.id}-retry1").state == "cancelled"
+    outcome = place.retry('print(ask("a"), post("s"), post("t"), post("u"), ask("b"))')
+    assert (outcome.code, outcome.stdout) == (0, "a#1 s#1 t#1 u#1 b#1\n") and "-retry3" in outcome.stderr
+    assert set(place.seen.values()) == {1}
+
+
+def test_a_retry_is_killed_and_resumed_without_the_earlier_run(place):
+    work = """
+        print(look("x"), ask("a"), post("s"), flush=True)
+        while {} and not os.path.exists(FOLDER + "/go"):
+            time.sleep(0.05)
+        print(look("y"), ask("b"), post("t"))
+    """
+    first, before = place.fail_after(work.format(False)), Counter(place.seen)
+    new = place.client.retry(place.id, place.write(work.format(True)))
+    place.client.delete(place.id)
+    wait_until(lambda: b"s#1" in place.client.logs(new)[0])
+    with pytest.raises(Conflict, match="is running"):
+        place.client.retry(new)
+    place.client.cancel(new)
+    (place.folder / "go").touch()
+    assert place.cli("resume", "--wait", new)[:2] == (0, first.stdout) and place.seen == before
+
+
+def test_threads_and_unmarked_model_calls_are_replayed_in_any_order(place):
+    work = """
+        from concurrent.futures import ThreadPoolExecutor
+        def one(word):
+            return send("/v1/chat/completions", {"model": "m", "messages": [{"content": word}]}), send("/?p" + word)
+        print(sorted(ThreadPoolExecutor(3).map(one, "WORDS")))
+    """
+    first = place.fail_after(work.replace("WORDS", "abc"))
+    assert place.retry(work.replace("WORDS", "cba"))[:2] == (0, first.stdout)
+    assert set(place.seen.values()) == {1}
+
+
+def test_a_batch_shows_the_new_runs_of_its_failed_rows(place):
+    work = 'print(ask(sys.argv[3]), post("p" + sys.argv[3]))\n'
+    (rows := place.folder / "rows.txt").write_text("a\nbad1\nbad2\n")
+    script = place.write(work + 'assert "bad" not in sys.argv[3]')
+    assert place.scripts.cli(*place.verb, "--each", rows, "--batch", place.id, script, *place.args, "{}").code == 1
+    for check, code in ('assert sys.argv[3] != "bad2"', 1), ("", 0), ("", 0):
+        outcome = place.cli("retry", "--wait", "--script", place.write(work + check), "--batch", place.id)
+        assert (outcome.code, outcome.stdout) == (code, "a#1 pa#1\nbad1#1 pbad1#1\nbad2#1 pbad2#1\n"), outcome.stderr
+    runs = [result.run.id for result in place.client.results(place.id)]
+    assert runs == [f"{place.id}.{end}" for end in ("1", "2-retry1", "3-retry2")] and set(place.seen.values()) == {1}
+    place.client.delete_batch(place.id)
+    assert not [run for run in place.client.list(1000) if run.id.startswith(place.id)]
+
+
+def test_a_lookup_is_not_taken_from_before_a_side_effect(place):
+    place.fail_after('look("x"), post("s"), look("x")', "--sequential")
+    assert place.retry('post("s"), print(look("x"))')[:2] == (0, "x#2\n") and place.seen == Counter(x=2, s=1)
+
+
+def test_a_stopped_run_that_was_retried_does_not_go_on_by_itself(place):
+    place.fail_after('post("s")')
+    assert place.retry('ask("a"), post("s")').code == 75
+    assert place.retry('post("s"), post("t")', of="-retry1").code == 0
+    outcome = place.cli("resume", "--wait", f"{place.id}-retry1")
+    assert outcome.code == 75 and "[retried]" in outcome.stderr
+
+
+def test_new_code_reaches_the_rows_that_had_not_begun(place):
+    (rows := place.folder / "rows.txt").write_text("a\nb\nc\nd\n")
+    limits = "--max-live=1", "--max-failures=1"
+    words = *place.verb, "--each", rows, "--batch", place.id, *limits, place.write(FAIL), *place.args, "{}"
+    assert place.scripts.cli(*words).code == 1
+    outcome = place.cli("retry", "--wait", "--script", place.write("print(sys.argv[3])"), "--batch", place.id)
+    assert (outcome.code, outcome.stdout.split()) == (0, list("abcd")), outcome.stderr
+
+
+def test_an_sdks_streams_in_tasks_are_inherited(place, sim):
+    work = """
+        import asyncio, openai
+        async def one(word):
+            messages = [{"role": "user", "content": word}]
+            stream = await openai.AsyncOpenAI().chat.completions.create(model="m", messages=messages, stream=True)
+            return [chunk.choices[0].delta.content async for chunk in stream if chunk.choices]
+        async def main():
+            return await asyncio.gather(*map(one, set("abc")))
+        print(asyncio.run(main()), post(repr(set("abcdefgh"))))
+    """
+    variables = [f"--env={name}={value}" for name, value in sim.env(place.id).items()] * bool(place.flags)
+    first = place.fail_after(work, "--prefetch=models", *variables)
+    outcome = place.retry(work)
+    assert (outcome.code, outcome.stdout) == (0, first.stdout), outcome.stderr
+    assert len(sim.log(place.id)) == 3
