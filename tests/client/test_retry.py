@@ -197,6 +197,9 @@ def test_what_cannot_be_replayed_parks_until_it_is_settled(place, kind):
         assert (outcome.code, made()) == (75, 1), outcome.stderr
         outcome = place.settle("--not-done")
         assert (outcome.code, made()) == (0, 2), outcome.stderr
+        if not place.flags:
+            outcome = place.cli("verify", f"{place.id}-retry1")
+            assert (outcome.code, made()) == (0, 2), outcome.stdout
 
 
 def test_appends_can_be_left_out_or_repeated_and_a_rewritten_file_parks_nothing(place):

@@ -14,7 +14,7 @@ from lookahead.core.identity import digest, fences_of, is_lookup_key
 from lookahead.core.messages import Failure, Head, Part
 from lookahead.script import origin
 from lookahead.script.journal import legacy, trail, values
-from lookahead.script.journal.legacy import CALL, EFFECT, HELD, LOOKUP, MODEL, NEW, STAGED, TAKEN, Choice, Heading, Item
+from lookahead.script.journal.legacy import CALL, EFFECT, HELD, LOOKUP, MODEL, NEW, TAKEN, Choice, Heading, Item
 from lookahead.script.journal.trail import End, Input, Leg, Step
 
 TYPE_CHECKING = False
@@ -45,7 +45,6 @@ class Heir:
         self._agrees = True
         self._has_acted = False  # It has made a side effect anew, which a lookup may have to see.
         self._passed = -1  # The last side effect that it has taken.
-        self._staged: Item | None = None  # A write that has been made again, and not committed yet.
         for fields in inputs.get((-1, legacy.CHOICE), ()):
             self._apply(Choice(*fields))
 
@@ -84,14 +83,8 @@ class Heir:
         data, head, failure, cuts = found
         return Part(step.key, 0, data, True, head and Head(*head), failure and Failure(*failure), cuts)
 
-    def before_crossing(self, step: Step, scope: Scope, is_effect: bool, can_replay: bool) -> tuple[End, Any] | None:
+    def before_crossing(self, step: Step, scope: Scope, can_replay: bool) -> tuple[End, Any] | None:
         """The end and the events of the command that a crossing inherits, if it does."""
-        if not is_effect:
-            with self._runtime.journal.lock:
-                if (step.number, EFFECT) not in self._choices:
-                    number = self._first(EFFECT, step.name, step.asked)
-                    self._choose(Choice(step.number, EFFECT, NEW if number < 0 else STAGED, number))
-            return None
         number = self._first(EFFECT, step.name, step.asked)
         if can_replay and number >= 0 and (outcome := self._items[number].outcome):
             can_replay = isinstance(values.decode(outcome[0])[1], list | tuple)  # A `Popen` ends with its process id.
@@ -103,8 +96,10 @@ class Heir:
         runtime = self._runtime
         with runtime.journal.lock:
             choice = self._choices.get((step.number, EFFECT)) or self._choose(self._judge(step, can_replay))
-        if choice.what == HELD and trail.name_of(step) not in runtime.settled:
-            runtime.ends.park_unknown(step, scope, self._why_held(choice))
+        if choice.what == HELD and (step.number, legacy.FREED) not in self._choices:
+            if trail.name_of(step) not in runtime.settled:
+                runtime.ends.park_unknown(step._replace(time=0), scope, self._why_held(choice))
+            self._choose(Choice(step.number, legacy.FREED, NEW, -1))
         return self._items[choice.item].outcome if choice.what == TAKEN else None
 
     def before_writing(self, path: str, short: str, flags: int) -> bool:
@@ -158,7 +153,7 @@ class Heir:
         # Threads have no one order, so there an equal side effect is the same one wherever it comes.
         if number >= 0 and can_replay and self._items[number].outcome and (is_next or self._heading.has_threads):
             return Choice(step.number, EFFECT, TAKEN, number)
-        if self._heading.may_repeat or not (number >= 0 or self._owed or self._staged):
+        if self._heading.may_repeat or not (number >= 0 or self._owed):
             return Choice(step.number, EFFECT, NEW, number)
         place = _place(step.shown)
         alike = (at for at, item in self._owed.items() if item.name == step.name and _place(item.shown) == place)
@@ -191,15 +186,13 @@ class Heir:
             self._left[item[:3]].remove(choice.item)
             self._owed.pop(choice.item, None)
             self._lookups -= item.role == LOOKUP
-            self._staged = item if choice.what == STAGED else self._staged
-        elif choice.role != CALL:
+        elif choice.role not in (CALL, legacy.FREED):
             self._agrees = False
         if choice.role == EFFECT:
             self._has_acted |= choice.what != TAKEN
             self._passed = max(self._passed, choice.item)
         if choice.what == HELD:
             self._owed.pop(choice.excuses, None)
-            self._staged = None
 
 
 def _place(shown: str) -> str:

@@ -21,8 +21,11 @@ HEADING, ITEM, CHOICE = "retry heading", "retry item", "retry choice"
 LOOKUP, EFFECT, MODEL, CALL = "lookup", "effect", "model", "call"
 """What an item is. A `MODEL` is a model call that nothing marks, and a `CALL` is one of a side-effect tool."""
 
-TAKEN, NEW, HELD, STAGED = "taken", "new", "held", "staged"
-"""A step has had an item's outcome, or is made afresh, or has parked the run, or is a write that awaits its commit."""
+TAKEN, NEW, HELD = "taken", "new", "held"
+"""A step has had an item's outcome, or is made afresh, or has parked the run."""
+
+FREED = "freed"
+"""In place of a role: the step that parked the run has been settled. The settlement itself is spent once it is used."""
 
 
 class Heading(NamedTuple):
