@@ -154,7 +154,7 @@ def test_after_a_difference_lookups_are_fresh_and_a_side_effect_parks(place, how
         urllib.request.urlopen(URL + "/tickets", b'{"messages": [{"content": "t"}]}').read()
         print(post("later"))
     """
-    place.fail_after(work.replace('print(post("later"))', ""))
+    place.fail_after(work.replace('print(post("later"))', ""), "--sequential")
     outcome = place.retry(work.replace("PROMPT", "other"))
     assert outcome.code == 75 and "has not been made" in outcome.stderr and place.seen["t"] == 1
     outcome = place.settle(how)
