@@ -68,6 +68,16 @@ def response(status, reason=None):
         (OLLAMA, "application/x-ndjson", '{"done": false}\n', False),
         (CONVERSE, JSON, {"stopReason": "tool_use"}, True),
         (CONVERSE, JSON, {"stopReason": "malformed_model_output"}, False),
+        (CHAT, SSE, events(ending("null"), ending("stop")), True),
+        (CHAT, JSON, ending("normal"), True),
+        (CHAT, JSON, {"choices": None, "base_resp": {"status_code": 1002}}, False),
+        (CHAT, JSON, {"code": 429, "message": "Too many requests"}, False),
+        (MESSAGES, JSON, {"detail": "The server is busy"}, False),
+        (RESPONSES, JSON, response("completed") | {"metadata": {"status": "draft"}}, True),
+        (RESPONSES, SSE, events({"type": "response.completed", "response": response("cancelled")}), False),
+        (INTERACT, JSON, {"status": "requires_action", "outputs": [{"arguments": {"status": "open"}}]}, True),
+        ("/generate", JSON, {"message": "a"}, True),
+        ("/generate", JSON, {"status": "RESOURCE_EXHAUSTED"}, False),
         ("/generate", JSON, {"text": "a"}, True),
         ("/generate", JSON, ending("abort"), False),
     ],
@@ -102,7 +112,9 @@ def test_a_guess_that_is_no_success_is_asked_again(provider, failure):
     assert json.loads(outcome.stdout) == ending("stop"), outcome.stderr
 
 
-@pytest.mark.parametrize(("status", "body"), [(404, {}), (202, {}), (200, {"ok": False}), (200, {"errors": ["busy"]})])
+@pytest.mark.parametrize(
+    ("status", "body"), [(404, {}), (202, {}), (200, {"ok": False}), (200, {"errors": ["busy"]}), (200, {"code": 429})]
+)
 def test_a_tools_lookup_that_is_no_success_is_asked_again(provider, status, body):
     provider.answer = lambda request: request.reply(body, status) if request.is_early else {"found": 1}
     provider.awaits = lambda: len(provider.log) > 1

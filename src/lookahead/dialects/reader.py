@@ -74,6 +74,11 @@ class Reader:
         """Whether the server ended the answer for lack of room, in a way at which its SDK raises no error."""
         return self._ending.tells_of_overload
 
+    @property
+    def has_odd_ending(self) -> bool:
+        """Whether the answer has stopped short with no error, and not for anything that the model wrote."""
+        return self._is_model and not (self.is_success or self.trouble or self._ending.is_models_slip)
+
     def read(self, part: Part) -> None:
         if part.head:
             self._begin(part.head)
@@ -95,7 +100,7 @@ class Reader:
     def _take_lookup(self, text: bytes, last: bool) -> None:
         self._is_read = len(text) <= _LONGEST_COMPLAINT
         self._rest = text if self._is_read and not last else b""
-        self._is_unsuccessful |= last and self._is_read and is_complaint(text)
+        self._is_unsuccessful |= last and self._is_read and is_complaint(text, is_model=False)
 
     def _begin(self, head: Head) -> None:
         headers = {name.lower(): value for name, value in head.headers}
@@ -120,6 +125,8 @@ class Reader:
             return rest
         if last:
             self._scan(text)
+            if self._is_model and not (self.is_stream or self._ending.is_stated) and len(text) <= _LONGEST_COMPLAINT:
+                self._is_unsuccessful |= is_complaint(text, is_model=self._dialect is not None)
             return b""
         end = 0 if self._type == "application/json" else max(text.rfind(b"\n"), text.rfind(b"\r")) + 1
         self._scan(text[:end])

@@ -39,9 +39,36 @@ def may_echo_later(flight: Flight, is_model: bool) -> bool:
 
 
 def spoils_stream(flight: Flight) -> str | None:
-    """Why the script must not read on in a stream that began as a guess. Nothing would tell it of either fault."""
+    """Why the script must not read on in a stream that guesses may have harmed. Nothing would tell it of the fault."""
     if flight.echoes.are_found:
         return "this stream was started early, and has repeated a tracing id that is not the script's"
-    if flight.began_early and flight.was_cut_for_load:
-        return "this stream was started early, and its provider has cut it short for lack of room"
+    if flight.was_cut_for_load and _was_among_guesses(flight):
+        return "early calls were at this stream's provider, which has cut it short for lack of room"
+    if flight.has_odd_ending and _was_among_guesses(flight) and flight.session.ends_streams_well.get(flight.scope):
+        return "early calls were at this stream's provider, and it has stopped short of the ending that others had"
     return None
+
+
+def awaits_other_endings(flight: Flight) -> bool:
+    """Whether to keep back a stream's odd ending until the run's guesses show if this server always ends so.
+
+    If those that were beside it have all ended oddly too, one of them goes again, alone, and settles the matter.
+    """
+    session, scope = flight.session, flight.scope
+    if not (flight.has_odd_ending and _was_among_guesses(flight)) or scope in session.ends_streams_well:
+        return False
+    if time.time() < flight.last_data_at + _LONGEST:
+        witness = flight.witness
+        guesses = (other for other in flight.guesses_beside() if other.scope == scope)
+        if any(other is witness or 0 < other.started < flight.last_data_at for other in guesses):
+            return True
+        if not witness and (call := session.deferred_guess(scope)):
+            call.launch_now()
+            flight.witness = call.flight
+            return True
+    session.ends_streams_well[scope] = False
+    return False
+
+
+def _was_among_guesses(flight: Flight) -> bool:
+    return not flight.effect and (flight.began_early or flight.was_beside_own_guesses)

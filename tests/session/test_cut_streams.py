@@ -1,0 +1,70 @@
+"""A stream that stops short with no error, after the script has read its start. On a virtual clock."""
+
+import asyncio
+import json
+
+import pytest
+from support.providers import CALL, Fleet, Provider
+from support.virtual import run_virtually
+
+from lookahead.core.messages import Arrived, Head, Need, Part, Request
+
+
+def chunk(reason):
+    return b"data: %s\n\n" % json.dumps({"choices": [{"finish_reason": reason}]}).encode()
+
+
+WHOLE = chunk("stop")
+CUTS = {"for load": chunk("abort"), "for an unknown reason": chunk("evicted"), "with no word": b""}
+
+
+class Streams(Provider):
+    """The script's own stream ends after 3 s, and each guess after 5 s."""
+
+    async def send(self, key, request, *_, **__):
+        self.log.append(key)
+        is_in_burst = self.log.count(key) == 1
+        await asyncio.sleep(0.4)
+        yield Part(key, 0, chunk(None), False, Head(200, "OK", (("Content-Type", "text/event-stream"),)))
+        await asyncio.sleep(3 if key == "own" else 5)
+        yield Part(key, 1, self.own if key == "own" else self.others if is_in_burst else self.alone, True)
+
+
+def last_part(own, others, alone, guesses=3):
+    """Return the last part that the script gets of its own stream."""
+
+    async def scenario():
+        provider, parts = Streams(), []
+        provider.own, provider.others, provider.alone = own, others, alone
+        fleet = Fleet(provider)
+        script = fleet.script("run")
+        body = b'{"model": "m", "messages": "%s"}'
+        script._request = lambda key: Request("POST", "http://provider/v1/chat/completions", (), body % key.encode())
+        script.session._send = lambda message: type(message) is Arrived and parts.append(message.part)
+        script.session.receive(Need("own", CALL, script._request("own")))
+        script.guess(script.keys(guesses))
+        await asyncio.sleep(12)
+        await fleet.close()
+        return [part for part in parts if part.key == "own"][-1]
+
+    return run_virtually(scenario())
+
+
+@pytest.mark.parametrize("cut", CUTS.values(), ids=CUTS)
+def test_a_stream_that_is_cut_beside_guesses_is_no_answer(cut):
+    assert last_part(cut, WHOLE, WHOLE).failure.kind == "ours"
+    assert last_part(cut, cut, WHOLE).failure.kind == "ours"
+
+
+@pytest.mark.parametrize(
+    ("own", "others", "guesses"),
+    [
+        *((cut, WHOLE, 0) for cut in CUTS.values()),
+        (b"", b"", 3),
+        (chunk("all_done"), chunk("all_done"), 3),
+        (chunk("MALFORMED_FUNCTION_CALL"), WHOLE, 3),
+    ],
+)
+def test_an_ending_that_guesses_did_not_cause_reaches_the_script(own, others, guesses):
+    part = last_part(own, others, others, guesses)
+    assert (part.data, part.last, part.failure) == (own, True, None)
