@@ -106,8 +106,16 @@ FAILURES = {
 
 @pytest.mark.parametrize("failure", FAILURES)
 def test_a_guess_that_is_no_success_is_asked_again(provider, failure):
-    provider.answer = lambda request: FAILURES[failure](request) if request.is_early else ending("stop")
-    provider.awaits = lambda: provider.prompts()
+    """The guess is answered in full before the script reaches it."""
+
+    def answer(request):
+        if not request.is_early:
+            return ending("stop")
+        if value := FAILURES[failure](request):
+            request.reply(value)
+        return failed.append(request)
+
+    provider.answer, provider.awaits, failed = answer, lambda: failed, []
     outcome = provider.run("ask('first')\nprint(ask('second'))")
     assert json.loads(outcome.stdout) == ending("stop"), outcome.stderr
 
