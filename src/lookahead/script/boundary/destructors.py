@@ -1,7 +1,7 @@
 """Destructors run as the interpreter exits, after the record has ended. What they do must not be done twice unasked.
 
-If one that the user wrote is still to run, the record ends with a doubt. Those of libraries only close what the
-record knows of, or send what they have buffered, and `guard` leaves out a second such send.
+Those of libraries only close what the record knows of, or send what they have buffered, and `guard` leaves out a second
+such send. If one that the user wrote is still to run, and does more than close such objects, that raises a doubt.
 """
 
 from __future__ import annotations
@@ -25,6 +25,12 @@ if TYPE_CHECKING:
 
 _EXITED = "exited"
 _IS_TRACKED = 1 << 14  # Py_TPFLAGS_HAVE_GC. The collector cannot find the instances of other classes.
+_CLOSING_NAMES = "close", "closed", "getattr", "hasattr", "AttributeError", "Exception"
+# The instructions that such code consists of, by how their names begin. None of them runs an operator or a loop.
+_CLOSING_STEPS = tuple(
+    """CACHE CALL CHECK_EXC COPY IS_OP JUMP LOAD_ATTR LOAD_CONST LOAD_FAST LOAD_GLOBAL LOAD_METHOD NOP NOT_TAKEN POP_
+    PRECALL PUSH_ RERAISE RESUME RETURN_ STORE_ATTR STORE_FAST TO_BOOL UNARY_NOT""".split()
+)
 _NOTICE = b"lookahead: the run has ended before, so what a destructor sends or appends at exit is left out.\n"
 
 
@@ -57,7 +63,8 @@ def doubt_those_left(runtime: Runtime) -> None:
     """Call as the record ends. Adds a doubt if an object with such a destructor is still alive."""
     if not (kinds := {identity(kind): kind for kind in _classes()}):
         return
-    alive = [type(one) for one in gc.get_referrers(*kinds.values()) if identity(type(one)) in kinds]
+    instances = [one for one in gc.get_referrers(*kinds.values()) if identity(type(one)) in kinds]
+    alive = [type(one) for one in instances if not _only_closes(one)]
     alive += [kind for kind in kinds.values() if not kind.__flags__ & _IS_TRACKED]
     if alive:
         runtime.doubts.add(
@@ -65,6 +72,31 @@ def doubt_those_left(runtime: Runtime) -> None:
             f"the __del__ of a {alive[0].__name__} ran as the script exited, where nothing is recorded, and may run "
             "again. To avoid this, clean up in a `with` block or an `atexit` handler.",
         )
+
+
+def _only_closes(thing: object) -> bool:
+    """Return whether its destructor, with the methods that it calls, only closes libraries' objects that it holds."""
+    from opcode import opname  # To import `dis` would make Python forget that Ctrl-C has ended the script.
+
+    from lookahead.script.calls.handed_code import is_scripts
+
+    members = {name: member for base in type(thing).__mro__[-2::-1] for name, member in vars(base).items()}
+    fields = vars(thing) if "__dict__" in members and "__getattribute__" not in members else {}
+    names = ["__del__"]
+    for name in names:  # The list grows meanwhile.
+        if name in fields and (callable(fields[name]) or is_scripts(type(fields[name]))):
+            return False
+        if (method := members.get(name)) is None:
+            if name not in fields and name not in members and name not in _CLOSING_NAMES:
+                return False
+            continue
+        if type(method) is not FunctionType or method.__code__.co_argcount > 1 or method.__kwdefaults__:
+            return False
+        if not all(opname[one].startswith(_CLOSING_STEPS) for one in method.__code__.co_code[::2]):
+            return False
+        texts = [one for one in method.__code__.co_consts if type(one) is str and one.isidentifier()]
+        names += [one for one in dict.fromkeys((*method.__code__.co_names, *texts)) if one not in names]
+    return True
 
 
 def empty_caches() -> None:

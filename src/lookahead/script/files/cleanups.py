@@ -140,7 +140,7 @@ class CleanUp:
                 finally:
                     posix.close(other)
                     posix.close(fd)
-        elif others != self._databases[path] and (rows := _rows(path)) and rows == self._committed.get(path):
+        elif others != self._databases[path] and (rows := digest_of_rows(path)) and rows == self._committed.get(path):
             self._databases[path] = others  # This is another connection, and nobody has come between.
         self._recorder.add(notes.UNDO, COMMITTED, path, 0, transaction, name, 0, size)
         return self._recorder.add(notes.AFTER, path, None)
@@ -152,7 +152,7 @@ class CleanUp:
 
     def after_commit(self, path: str, others: Callable[[], object]) -> None:
         if path in self._databases:
-            rows = self._committed[path] = _rows(path)
+            rows = self._committed[path] = digest_of_rows(path)
             self._recorder.add(notes.AFTER, path, rows) if others() == self._databases[path] else self._give_up(path)
 
     def finish(self, code: int) -> None:
@@ -201,7 +201,7 @@ class Undo:
                 continue  # It was not there before either.
             if how in (COPIED, COMMITTED) and detail is None:
                 return str(path)
-            now = _rows(path) if how == COMMITTED else state(path)
+            now = digest_of_rows(path) if how == COMMITTED else state(path)
             if now is None or self._after.get(path) != now:
                 return str(path)
             has_copy = (how == COPIED and stat.S_ISREG(mode)) or (how == COMMITTED and detail)
@@ -250,8 +250,8 @@ def _image(path: str) -> bytes:
         return images.dump(path)
 
 
-def _rows(path: str) -> bytes | None:
-    """A digest of that, less the header, in which SQLite counts."""
+def digest_of_rows(path: str) -> bytes | None:
+    """Return a digest of what has been committed to a database, less the header, in which SQLite counts."""
     with suppress(OSError):
         return blake2b(_image(path)[100:], digest_size=16).digest()
     return None

@@ -39,7 +39,7 @@ class Locks:
         is_released = not (handle.is_locked or any(rest))  # Otherwise it may still hold another range of the file.
         if is_released:
             self._replayed.pop(handle, None)
-        elif is_replayed and handle.is_locked:
+        elif is_replayed and handle.is_locked and not self._is_private(handle):
             self._replayed.setdefault(handle, self._last_step() if steps is None else steps)
         if handle.scratch >= 0:  # It has to be taken again on the real file.
             wanted = how | fcntl.LOCK_NB * handle.is_locked
@@ -63,6 +63,10 @@ class Locks:
                     step.line,
                     key,
                 )
+
+    def _is_private(self, handle: Handle) -> bool:
+        """Return whether the file is in a cluster run's own folder, where no other program can lock it."""
+        return self._recorder.is_fresh and (handle.path + "/").startswith(self._recorder.top)
 
     def _last_step(self) -> int:
         earlier = self._recorder.runtime.scope.get().earlier

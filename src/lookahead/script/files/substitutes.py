@@ -35,6 +35,7 @@ class Substitutes:
         self._keys: list[Key] = []  # The changes that have been made to them.
         self._replaced: set[str] = set()  # What they stand for, named as in the record.
         self._twins: dict[str, str] = {}  # The substitute of each twin that has not been removed yet.
+        self._twin_folders: set[str] = set()
 
     def admit(self, path: str, key: Key) -> bool:
         """Return whether a change that the record lacks makes a substitute, or concerns one."""
@@ -43,6 +44,7 @@ class Substitutes:
         is_new = key[OPERATION] in ("open", "mkdir") and not os.path.lexists(path)
         if not ((is_new and self._begin(path, key)) or is_within(path, self._paths)):
             return False
+        self._recorder.stand_for_old.add(key)  # It is nothing new, and another thread may be waiting for this one.
         if key[OPERATION] != "rename":
             self._keys.append(key)
         return True
@@ -63,7 +65,8 @@ class Substitutes:
     def drop_twins(self, is_final: bool = False) -> None:
         """Remove each twin whose substitute has all of it. Once replay `is_final`, any other twin parks the run."""
         recorder = self._recorder
-        if not (self._twins and (is_final or (not recorder.is_behind() and recorder.is_alone()))):
+        has_twins = self._twins or self._twin_folders
+        if not (has_twins and (is_final or (not recorder.is_behind() and recorder.is_alone()))):
             return
         with recorder.lock, recorder.quiet:
             for old, new in list(self._twins.items()):
@@ -75,6 +78,11 @@ class Substitutes:
                 elif is_final and recorder.is_alone():
                     recorder.refuse(f"go on with {new} in place of {old}, though it lacks a part of that")
                     del self._twins[old]
+            for old in sorted(self._twin_folders, reverse=True):
+                with suppress(OSError), raw.permit:  # It stays if it is not empty.
+                    posix.rmdir(old)
+            if not self._twins and recorder.is_alone():
+                self._twin_folders.clear()
 
     def take_back(self) -> None:
         """Remove the substitutes, since replay is parking. The record then no longer has them."""
@@ -95,6 +103,7 @@ class Substitutes:
             self._replaced.update(twins)
         elif twins and path.startswith(recorder.root):
             self._replaced.update(twins)
+            self._twin_folders.update(map(recorder.full, twins if key[OPERATION] == "mkdir" else ()))
             for old in [recorder.full(name) for name in twins if name in earlier.left]:
                 if not os.path.lexists(old):
                     recorder.refuse(f"write {path} in place of {old}, which something has consumed")

@@ -3,17 +3,24 @@
 Under Python such a query keeps its snapshot. A resume has to run it again for the rows that were not fetched, and must
 not go on with today's. So while a query is part way through, the state of the files is saved after each of the
 script's own commits, and any other change to them is marked.
+
+A script that stops changes those files too. Python's exit folds a write-ahead log into the database, and a resume
+may take a clean-up's commit back. So a digest of the rows is saved before either.
 """
 
 from __future__ import annotations
 
 from _weakrefset import WeakSet
+from contextlib import contextmanager
+from time import monotonic
 
+from lookahead.script.files.cleanups import digest_of_rows
+from lookahead.script.files.recorder import Allowance
 from lookahead.script.journal.trail import Input
 
 TYPE_CHECKING = False
 if TYPE_CHECKING:
-    from collections.abc import Callable
+    from collections.abc import Callable, Iterator
     from typing import Any
 
     from lookahead.script.files.recorder import Recorder
@@ -22,7 +29,9 @@ if TYPE_CHECKING:
 class OtherWriters:
     def __init__(self, recorder: Recorder, name: str, state: Callable[[], tuple[int, ...]]) -> None:
         """`state` gives the inode, size and time of each of the database's files."""
-        self._recorder, self._kind, self._state = recorder, f"sql state {name}", state
+        self._recorder, self._kind, self._read_state = recorder, f"sql state {name}", state
+        self._digests_kind, self._time = f"sql rows {name}", Allowance(4, 0.02)
+        self._is_followed = False  # The commit that is under way.
         earlier = recorder.runtime.root.earlier
         saved = (earlier and earlier.inputs.get((-1, self._kind))) or [(0, None)]
         self._last_spoilt: int = saved[-1][0]  # The queries up to this number have been overtaken.
@@ -39,14 +48,46 @@ class OtherWriters:
     def before_commit(self) -> None:
         if self.cursors and (state := self._state()) != self._known and self._known is not None:
             self._save(self._recorder.count, state)
+        # A loop drops its cursor as an exception leaves it.
+        self._is_followed = self._recorder.is_cleaning_up and self._known == self._state()
 
     def after_commit(self) -> None:
-        if self.cursors:
+        if self.cursors or self._is_followed:
+            self._save(self._last_spoilt, self._state())
+
+    @contextmanager
+    def closing(self) -> Iterator[None]:
+        """Use around the close of a connection, which may fold a write-ahead log into the database."""
+        is_known = self._known and self._known == self._state()
+        yield
+        if is_known and (state := self._state()) != self._known:
+            self._save(self._last_spoilt, state)
+
+    def before_stop(self, path: str) -> None:
+        """Save a digest of the rows, if a query has been left part way and nobody else has written since."""
+        if self._known and self._time and self._known == self._state():
+            began = monotonic()
+            with self._recorder.quiet:
+                digest = digest_of_rows(path)
+            if digest and self._known == self._state():
+                self._recorder.runtime.journal.add(Input(0, -1, self._digests_kind, digest))
+            self._time.spend(began)
+
+    def after_stop(self, path: str) -> None:
+        """Call before a resume's first connection. Files that have changed count as known if their rows have not."""
+        earlier = self._recorder.runtime.root.earlier
+        digests = earlier and earlier.inputs.get((-1, self._digests_kind))
+        if digests and self._known != self._state() and digest_of_rows(path) in digests:
             self._save(self._last_spoilt, self._state())
 
     def have_overtaken(self, number: int) -> bool:
         """Return whether another process may have written since this query began. Older records do not tell."""
         return number <= self._last_spoilt or self._known not in (None, self._state())
+
+    def _state(self) -> tuple[int, ...]:
+        """An empty write-ahead log counts as none, since any reader makes one and removes it."""
+        state = self._read_state()
+        return state if any(state[4:5]) else state[:3]
 
     def _save(self, last_spoilt: int, state: tuple[int, ...]) -> None:
         self._last_spoilt, self._known = max(last_spoilt, self._last_spoilt), state
