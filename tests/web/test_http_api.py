@@ -146,6 +146,22 @@ def test_a_batch_is_cancelled_and_resumed(api):
     assert api.ask("DELETE", "/v1/batches/slow").status_code == 409
 
 
+def test_runs_and_batches_are_retried_with_the_same_or_edited_code(api):
+    source = "import sys\nprint(1 // int(sys.argv[1]))"
+    (api.folder / "main.py").write_text("print('mended')")
+    run = api.submit(source, args=["0"])["id"]
+    for options, code in (["-X", "POST"], 1), (["-F", "file=@main.py"], 0):
+        api.curl(f"/v1/runs/{run}?wait=120")
+        earlier, run = run, api.json(f"/v1/runs/{run}/retry", *options)["id"]
+        assert run != earlier and api.json(f"/v1/runs/{run}?wait=120")["exit_code"] == code
+    api.submit(source, "/v1/batches", name="again", rows=[1, 0])
+    api.curl("/v1/batches/again?wait=120")
+    api.curl("/v1/batches/again/retry", "-F", "file=@main.py")
+    assert api.json("/v1/batches/again?wait=120")["counts"] == {"succeeded": 2}
+    rows = map(json.loads, api.curl("/v1/batches/again/results").splitlines())
+    assert [row["stdout"] for row in rows] == ["1\n", "mended\n"]
+
+
 def test_bad_input_is_refused_with_its_reason(api):
     (outside := api.folder / "outside.py").write_text("print('private')")
     code, script = {"files": {"a.py": ""}}, (None, '{"script": "a.py"}')
@@ -210,7 +226,7 @@ def without_callbacks(value):
 @schemathesis.hook
 def before_call(context, case, **options):
     case.body = without_callbacks(case.body)
-    if isinstance(case.body, dict) and case.operation.path in ("/v1/runs", "/v1/batches"):
+    if isinstance(case.body, dict) and not case.operation.path.endswith("/settle"):
         if case.media_type == "application/json":  # Whatever else it says, the script is this one.
             case.body |= {"script": "main.py", "files": {"main.py": "pass"}, "archive": "", "env": {}}
         else:

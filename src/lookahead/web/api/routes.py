@@ -139,6 +139,11 @@ async def settle_run(call: Call) -> Any:
     return describe(settled)
 
 
+async def retry_run(call: Call) -> Any:
+    """Start a stopped run again under a new id, with the results that it paid for. The answer is the new run."""
+    return await call.service.ship(call.body)
+
+
 async def delete_run(call: Call) -> None:
     """Delete a run with its record, output and files."""
     await call.service.ask(lambda client: client.delete(call.subject, call.query.force))
@@ -188,6 +193,11 @@ async def resume_batch(call: Call) -> Any:
     return describe_batch(await call.service.ask(lambda client: client.resume_batch(call.subject)))
 
 
+async def retry_batch(call: Call) -> Any:
+    """Retry each failed run of a batch, whose results then show the new runs."""
+    return await call.service.ship(call.body)
+
+
 async def delete_batch(call: Call) -> None:
     """Delete a batch with its rows and its runs."""
     await call.service.ask(lambda client: client.delete_batch(call.subject, call.query.force))
@@ -204,6 +214,7 @@ ROUTES = (
     Route("POST", "/v1/runs/{run}/cancel", cancel_run, shapes.Run),
     Route("POST", "/v1/runs/{run}/resume", resume_run, shapes.Run),
     Route("POST", "/v1/runs/{run}/settle", settle_run, shapes.Run, body=shapes.Settlement),
+    Route("POST", "/v1/runs/{run}/retry", retry_run, shapes.Run, body=shapes.Retry),
     Route("DELETE", "/v1/runs/{run}", delete_run, None, shapes.Forcing),
     Route("POST", "/v1/batches", submit_batch, shapes.Batch, body=shapes.NewBatch),
     Route("GET", "/v1/batches", list_batches, list[shapes.Batch], shapes.Listing),
@@ -211,5 +222,6 @@ ROUTES = (
     Route("GET", "/v1/batches/{batch}/results", get_results, shapes.RowResult, shapes.Choosing, media=JSON_LINES),
     Route("POST", "/v1/batches/{batch}/cancel", cancel_batch, shapes.Batch),
     Route("POST", "/v1/batches/{batch}/resume", resume_batch, shapes.Batch),
+    Route("POST", "/v1/batches/{batch}/retry", retry_batch, shapes.Batch, body=shapes.BatchRetry),
     Route("DELETE", "/v1/batches/{batch}", delete_batch, None, shapes.Forcing),
 )

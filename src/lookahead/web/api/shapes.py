@@ -66,6 +66,17 @@ class NewBatch(Submission, kw_only=True):
     max_failures: RowCount | None = None
 
 
+class Retry(Code, kw_only=True):
+    """What to change in a retry. With no code, the run's own is used."""
+
+    env: dict[str, str] = {}
+    repeat_effects: Annotated[bool, Meta(description="Repeat a side effect that cannot be replayed.")] = False
+
+
+class BatchRetry(Retry, kw_only=True):
+    """What to change in the retries of a batch's failed runs. With no code, the batch's own is used."""
+
+
 class Settlement(Request, kw_only=True):
     """Whether the call that a run is parked on took effect. If it did, the script gets `value`."""
 

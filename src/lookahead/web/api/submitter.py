@@ -16,6 +16,7 @@ import msgspec
 
 from lookahead.client.client import Client
 from lookahead.client.describe import describe, describe_batch
+from lookahead.client.folder import Shipment
 from lookahead.core.config import Config
 from lookahead.core.errors import UsageError
 from lookahead.core.settings import MODULE
@@ -68,9 +69,26 @@ def _submit_batch(client: Client, asked: shapes.NewBatch, upload: Upload) -> obj
     return describe_batch(client.batch(name))
 
 
+def _retry_run(client: Client, asked: shapes.Retry, upload: Upload) -> object:
+    code = _edited_code(client, asked, upload, client.show(upload.subject).args)
+    return describe(client.show(client.retry(upload.subject, code, env=asked.env, repeat_effects=asked.repeat_effects)))
+
+
+def _retry_batch(client: Client, asked: shapes.Retry, upload: Upload) -> object:
+    code = _edited_code(client, asked, upload, client.batch(upload.subject).args)
+    return describe_batch(client.retry_batch(upload.subject, code, env=asked.env, repeat_effects=asked.repeat_effects))
+
+
+def _edited_code(client: Client, asked: shapes.Code, upload: Upload, args: tuple[str, ...]) -> Shipment | None:
+    has_code = asked.script or asked.files or asked.archive or upload.files or upload.archive
+    return client.pack(_script(asked, upload), args, asked.project) if has_code else None
+
+
 _ACTIONS: dict[type[shapes.Code], Callable[[Client, Any, Upload], object]] = {
     shapes.NewRun: _submit_run,
     shapes.NewBatch: _submit_batch,
+    shapes.Retry: _retry_run,
+    shapes.BatchRetry: _retry_batch,
 }
 
 
