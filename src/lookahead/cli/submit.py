@@ -22,6 +22,7 @@ from lookahead.core.settings import MODULE
 @click.option("--stdin/--no-stdin", default=None, help="Ship standard input.  [default: if the script reads it]")
 @click.option("--priority", type=int, default=0, metavar="N", help="Higher goes first, from -1000 to 1000.")
 @click.option("--submitter", metavar="NAME", help="Whose share it uses.  [default: $LOOKAHEAD_SUBMITTER, else $USER]")
+@click.option("--callback", metavar="URL", help="Report its end there, signed with $LOOKAHEAD_CALLBACK_SECRET.")
 @click.option("--json", "as_json", is_flag=True, help="Print JSON.")
 @script_options
 def submit(script: str, args: tuple[str, ...], is_module: bool, **options: Any) -> None:

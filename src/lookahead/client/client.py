@@ -55,6 +55,7 @@ class JobOptions(TypedDict, total=False):
     line_buffered: bool
     priority: int
     submitter: str | None
+    callback: tuple[str, str] | None
 
 
 class Result(NamedTuple):
@@ -119,6 +120,7 @@ class Client:
 
         A `lookahead.toml` gives defaults, as for `lookahead run`. Limits are in seconds and in bytes.
         A higher `priority` goes first. The `submitter` is by default `$LOOKAHEAD_SUBMITTER`, or else the login name.
+        A `callback` is an address to which its end is reported, and the secret that signs the report.
         """
         if not isinstance(self._backend, Remote):
             raise UsageError("submitting needs a cluster: name its cluster.toml, or use `lookahead run` without one")
@@ -378,6 +380,8 @@ class Client:
             job.check(name, asked, env)
             self._backend.batches().submit(name, asked, env, shipment, inputs, (max_live, max_failures))
             return name
+        if options.pop("callback", None):
+            raise UsageError("a callback needs a cluster: name its cluster.toml, or use `wait_batch`")
         path = script.path if isinstance(script, Shipment) else os.fspath(script)
         lists = ("quota", "cancellable", "prefetch", "volatile_headers", "telemetry", "idempotent")
         options |= {key: _texts(options.get(key, ())) for key in lists}
@@ -499,6 +503,7 @@ def _job(
     line_buffered: bool = True,
     priority: int = 0,
     submitter: str | None = None,
+    callback: tuple[str, str] | None = None,
 ) -> job.Job:
     chosen = settings_for(
         shipment.path,
@@ -525,6 +530,7 @@ def _job(
         priority=priority,
         project=shipment.project,
         search_path=shipment.search_path,
+        callback=_texts(callback or ()),
     )
 
 

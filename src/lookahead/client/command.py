@@ -36,6 +36,7 @@ def submit(
     as_json: bool = False,
     batch: dict[str, Any] | None = None,
     project: bool | None = None,
+    callback: str | None = None,
     **options: Any,
 ) -> int:
     """Takes the options as they were typed, and returns the exit code. `batch` has those that go with --each."""
@@ -46,6 +47,10 @@ def submit(
     if shipment.remark:
         say(shipment.remark)
     options["env"] = variables
+    if callback is not None:
+        from lookahead.core.callback import SECRET_VARIABLE
+
+        options["callback"] = callback, os.environ.get(SECRET_VARIABLE, "")
     options["time_limit"] = None if time_limit is None else limits.seconds(time_limit, "--time-limit")
     options["memory_limit"] = None if memory_limit is None else limits.size(memory_limit, "--memory-limit")
     if batch:

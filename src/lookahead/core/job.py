@@ -51,6 +51,7 @@ class Job(NamedTuple):
     project: str = ""  # The folder of the bundle whose declarations say what to install, if any does.
     search_path: tuple[str, ...] = ()  # Folders of the bundle in which modules are looked for.
     is_retry: bool = False  # Its record is not empty at its first attempt.
+    callback: tuple[str, ...] = ()  # The address to which its end is reported, and the secret that signs the report.
 
     @property
     def program(self) -> str:
@@ -112,6 +113,12 @@ def check(run: str, job: Job, env: dict[str, str]) -> None:
     for name, unit, limit in (("time", "seconds", job.time_limit), ("memory", "bytes", job.memory_limit)):
         if limit is not None and not (isinstance(limit, int | float) and limit > 0):
             raise UsageError(f"a {name} limit must be more than 0 {unit}, not {limit!r}: leave it out for no limit")
+    if job.callback:
+        from lookahead.core import callback
+
+        if len(job.callback) != 2:
+            raise UsageError("a callback is an address and a secret: give (URL, SECRET)")
+        callback.check(*job.callback)
     if job.max_waste is not None and not job.max_waste >= 0:
         raise UsageError(
             "the limit on waste is a share of the time in needed calls, such as 0.2: it cannot be negative"

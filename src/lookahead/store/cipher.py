@@ -17,6 +17,7 @@ from lookahead.store.base import SEALED, Ending, Kind, Row
 
 _SEALED_OUTPUT = SEALED + b"\xffsealed\x00"  # Output in clear can begin with any byte.
 _FLAG = pack(PASSED)  # The store's statements look for this in an ending.
+_CALLBACK = "\0callback"  # No run has this id.
 _ANOTHER_SECRET = "encrypted under another secret: restore that secret"
 UNREADABLE = Ending(1, None, {"error": f"its ending was {_ANOTHER_SECRET}"})
 
@@ -42,6 +43,14 @@ class Cipher:
     def pack(self, run: str, value: object) -> bytes:
         """For a column of `runs`."""
         return self._close(run, pack(value), value)
+
+    def close_callback(self, callback: tuple[str, ...]) -> bytes | None:
+        """The store copies a callback to its reports and to retries, so it is not tied to one run."""
+        return self.pack(_CALLBACK, callback) if callback else None
+
+    def open_callback(self, stored: bytes) -> tuple[str, str] | None:
+        callback: tuple[str, str] | None = self.unpack(_CALLBACK, stored)
+        return callback
 
     def is_clear(self, stored: bytes) -> bool:
         """Of a column of `runs`, or its start."""

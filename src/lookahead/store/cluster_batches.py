@@ -132,12 +132,14 @@ class ClusterBatches:
         if taken:
             raise batches.id_is_taken(name, taken[0][0])
         values |= {"ticket": os.urandom(16), "plan": self._cipher.pack(_plan_name(name), tuple(plan))}
+        values["callback"] = self._cipher.close_callback(plan.job.callback)
         try:
             [(ticket, stored, state, loaded)] = await self._lane.run(
                 """
-                INSERT INTO batches (name, ticket, plan, bundle, submitter, state, size, max_live, max_failures)
+                INSERT INTO batches (name, ticket, plan, bundle, submitter, state, size, max_live, max_failures,
+                    callback)
                 VALUES (%(name)s, %(ticket)b, %(plan)b, %(bundle)s, %(who)s, 'incomplete', %(size)s, %(live)s,
-                    %(most)s)
+                    %(most)s, %(callback)b)
                 ON CONFLICT (name) DO UPDATE SET ticket = batches.ticket RETURNING ticket, plan, state, loaded
                 """,
                 values | {"bundle": plan.job.bundle, "who": plan.job.submitter},

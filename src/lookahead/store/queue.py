@@ -139,15 +139,16 @@ class Queue:
             await self.before_submit()
         ticket = os.urandom(16)
         values = self.columns(run, job, env) | {"ticket": ticket, "me": self._boot, "take": take, "base": base}
+        values["callback"] = self._cipher.close_callback(job.callback)
         try:
             [(base, made_by, other, state, epoch, ending)] = await self._submits.run(
                 f"""
                 WITH place AS MATERIALIZED (SELECT base_of(%(run)s) AS base FROM barrier()), made AS (INSERT INTO runs (
-                    id, ticket, title, job, env, bundle, submitter, priority, program, admitted,
+                    id, ticket, title, job, env, bundle, submitter, priority, program, callback, admitted,
                     state, base, epoch, owners
                 )
                 SELECT %(run)s, %(ticket)b, %(title)b, %(job)b, %(env)b, %(bundle)s,
-                    %(submitter)s, %(priority)s, %(program)s, take,
+                    %(submitter)s, %(priority)s, %(program)s, %(callback)b, take,
                     CASE WHEN take THEN 'running' ELSE 'queued' END, base, base + take::int,
                     array_fill(''::text, ARRAY[sign(base)::int], ARRAY[base])
                         || CASE WHEN take THEN ARRAY[%(me)s::text] ELSE '{{}}' END

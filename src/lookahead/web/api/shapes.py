@@ -32,6 +32,13 @@ class Code(Request, kw_only=True):
     project: Annotated[bool | None, Meta(description="Whether to ship and install the whole project.")] = None
 
 
+class Callback(Request, kw_only=True):
+    """Where to post a `run.ended` or `batch.ended` event, signed as Standard Webhooks specifies."""
+
+    url: str
+    secret: Annotated[str, Meta(description="`whsec_`, and 24 to 64 bytes in base64.")]
+
+
 class Submission(Code, kw_only=True):
     """The options of `lookahead submit`."""
 
@@ -48,6 +55,7 @@ class Submission(Code, kw_only=True):
     memory_limit: Annotated[int, Meta(gt=0, le=1 << 50, description="In bytes.")] | None = None
     priority: Annotated[int, Meta(ge=-job.MAX_PRIORITY, le=job.MAX_PRIORITY)] = 0
     submitter: Annotated[str, Meta(max_length=job.MAX_SUBMITTER)] = "api"
+    callback: Callback | None = None
 
 
 class NewRun(Submission, kw_only=True):

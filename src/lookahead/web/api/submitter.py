@@ -40,7 +40,8 @@ class Upload(NamedTuple):
 def _options(asked: shapes.Submission) -> dict[str, Any]:
     """The arguments that `Client.submit` and `Client.submit_batch` share."""
     names = set(shapes.Submission.__struct_fields__) - set(shapes.Code.__struct_fields__)
-    return {name: getattr(asked, name) for name in names} | {"stdin": asked.stdin.encode()}
+    callback = asked.callback and (asked.callback.url, asked.callback.secret)
+    return {name: getattr(asked, name) for name in names} | {"stdin": asked.stdin.encode(), "callback": callback}
 
 
 def _submit_run(client: Client, asked: shapes.NewRun, upload: Upload) -> object:

@@ -18,11 +18,11 @@ BEGIN
     END IF;
     INSERT INTO runs (
         id, ticket, title, job, env, bundle, submitter, priority, program, state, base, epoch, owners, ended,
-        batch, batch_row
+        batch, batch_row, callback
     )
     SELECT new_id, new_ticket, new_title, new_job, new_env, new_bundle, earlier.submitter, earlier.priority,
         new_program, new_state, base, base, array_fill(''::text, ARRAY[sign(base)::int], ARRAY[base]),
-        CASE WHEN new_state = 'cancelled' THEN now() END, earlier.batch, earlier.batch_row
+        CASE WHEN new_state = 'cancelled' THEN now() END, earlier.batch, earlier.batch_row, earlier.callback
     FROM base_of(new_id) base ON CONFLICT (id) DO NOTHING RETURNING * INTO made;
     IF NOT FOUND THEN
         RETURN;

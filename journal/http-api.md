@@ -1,0 +1,33 @@
+# The HTTP API, and callbacks
+
+**The problem.** The only way in was `Client`, over MessagePack, with a copy of `cluster.toml`. A service in another language could not submit a run or learn that it had ended.
+
+## Where the logic lives
+
+Half of each operation is in the client: choosing what to ship, reading `lookahead.toml`, parsing rows, and rules such as "one that could be resumed needs force".
+
+| Option | Verdict |
+|---|---|
+| JSON over the gateway's `Operations` | It would have needed a second copy of all that. Kept only for what waits or streams, which has no such rules and must not hold a thread. |
+| FastAPI | A second server and port beside aiohttp, and pydantic beside msgspec, which makes JSON schemas already. Not built. |
+| A `Client` in a thread | Chosen for short requests. It costs one more hop. The threads are daemons: a client waits out an outage for 600 s, and a pool would make a shutdown wait too. |
+| The same for submits | Rejected. Packing and `lookahead.toml` go by the working folder, and parsing 100,000 rows would hold the GIL against model calls. |
+| A process for each submit, in the uploaded folder | Chosen. A submit is then the command's own code. A refused one took 0.17 s, nearly all imports. |
+
+The packer follows links that leave the folder, searches upwards for a project, and looks for console scripts on `PATH`. On a gateway each would ship the gateway's own files.
+So such links are refused, the folder has a `.git` above it, and `PATH` and `HOME` are emptied. The upload is in a private temporary folder, in clear, while it is packed.
+
+The routes are one table behind one middleware, so an unknown path gets 401 too. `/readyz` is open, but names runners only to a holder of the secret.
+
+schemathesis passed at once on an empty cluster. On a shared one it hung: it takes names from the lists, resumes what it finds, and waits. So its test has its own cluster.
+Its coverage phase had sent nothing after 39 s on a loaded machine, and is left out.
+
+## Callbacks
+
+Sending from the gateway that saw the end loses the event in a crash, and misses cancels and failures, which other statements write. Polling `runs` for unreported ends loses one when the run is
+resumed or deleted first. So a trigger copies the end into an outbox, in the same transaction. Its `WHEN` clause keeps it off runs that have no callback.
+
+A stopped batch's runs go on, so its change of state is too early. A gateway reports it when no row is active, and the trigger does if it is deleted before that.
+
+A try counts only when it is seen to fail, or crashes of gateways could use up the tries with nothing sent. The submitter chooses the signing secret: one derived from the cluster's would
+change in a rotation, and would let one team forge another's events.

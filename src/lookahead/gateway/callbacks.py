@@ -1,0 +1,73 @@
+"""Delivers the callbacks of runs and batches that have ended. The leading gateway does it, and two would do no harm."""
+
+from __future__ import annotations
+
+import asyncio
+import json
+import logging
+import random
+import time
+from collections.abc import Callable
+from http import HTTPStatus
+
+import aiohttp
+
+from lookahead.core import callback
+from lookahead.store.callbacks import Callbacks, Report
+
+log = logging.getLogger(__name__)
+
+PAUSES = (1, 5, 30, 300, 1800, 2 * 3600, 5 * 3600, 10 * 3600)  # Seconds, after each failed try but the last.
+_TRY_SECONDS, _HELD_SECONDS = 15.0, 20.0
+_LOOK_SECONDS = 0.25
+_AT_ONCE = 500
+
+
+async def deliver(store: Callbacks, leads: Callable[[], bool]) -> None:
+    """Send the callbacks that are due, for ever."""
+    sending: set[asyncio.Task[None]] = set()
+    session = aiohttp.ClientSession(
+        connector=aiohttp.TCPConnector(limit=0, force_close=True),
+        cookie_jar=aiohttp.DummyCookieJar(),
+        timeout=aiohttp.ClientTimeout(_TRY_SECONDS),
+    )
+    async with session, asyncio.TaskGroup() as group:
+        while True:
+            await asyncio.sleep(_LOOK_SECONDS)
+            if not leads():
+                continue
+            try:
+                await store.report_batches()
+                for report in await store.take(_AT_ONCE - len(sending), _HELD_SECONDS):
+                    sending.add(task := group.create_task(_try_once(session, store, report)))
+                    task.add_done_callback(sending.discard)
+            except Exception:  # Runs must go on.
+                log.exception("the callbacks could not be read")
+
+
+async def _try_once(session: aiohttp.ClientSession, store: Callbacks, report: Report) -> None:
+    status, trouble = await _post(session, report)
+    try:
+        if 200 <= status < 300:
+            await store.remove(report)
+        elif status == HTTPStatus.GONE or report.failures >= len(PAUSES):
+            log.warning("the callback for %r is given up at try %d: %s", report.subject, report.failures + 1, trouble)
+            await store.remove(report)
+        else:
+            log.warning("the callback for %r will be tried again: %s", report.subject, trouble)
+            await store.put_off(report, PAUSES[report.failures] * random.uniform(1, 1.2))
+    except Exception:  # It will fall due again.
+        log.exception("the outcome of a callback could not be saved")
+
+
+async def _post(session: aiohttp.ClientSession, report: Report) -> tuple[int, str]:
+    """The answer's status or 0, and that in words. They leave out the address, which may hold a secret."""
+    if report.target is None:
+        return 0, "its address was encrypted under another secret"
+    (url, secret), body = report.target, json.dumps(report.event).encode()
+    try:
+        headers = callback.headers(secret, f"msg_{report.id}", time.time(), body) | {"Content-Type": "application/json"}
+        async with session.post(url, data=body, headers=headers, allow_redirects=False) as answer:
+            return answer.status, f"the answer had status {answer.status}"
+    except Exception as error:  # An odd address can raise almost anything.
+        return 0, f"it met a {type(error).__name__}"
