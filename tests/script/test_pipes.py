@@ -164,9 +164,24 @@ def test_a_settlement_gets_past_that_park(attempts, pipe):
     assert outcome[:2] == (0, printed), outcome.stderr
 
 
-@pytest.mark.xfail(raises=AssertionError, reason="only os.read, and the file that the child was given, are watched")
-def test_a_pipe_that_is_read_in_another_way_is_shared_too(attempts):
-    attempts.write(READS_ON.format(PIPES["a descriptor"], "open(source).read()"))
+UNSEEN = pytest.mark.xfail(
+    raises=AssertionError, reason="only Python's reads of the child's own descriptor are watched"
+)
+
+
+@pytest.mark.parametrize(
+    "read",
+    [
+        "open(source).read()",
+        "earlier.read(9)",
+        "range(os.readv(source, [bytearray(9)]))",
+        pytest.param("os.read(copy, 9)", marks=UNSEEN),
+        pytest.param("range(ctypes.CDLL(None).read(source, bytes(9), 9))", marks=UNSEEN),
+    ],
+)
+def test_a_pipe_that_is_read_in_another_way_is_shared_too(attempts, read):
+    others = '\nimport ctypes\nearlier = open(source, "rb", closefd=False)\ncopy = os.dup(source)'
+    attempts.write(READS_ON.format(PIPES["a descriptor"] + others, read))
     assert attempts.finish() == "b'1\\n' 4\n"
 
 

@@ -8,13 +8,12 @@ cannot tell which of them got what, so that raises a doubt.
 from __future__ import annotations
 
 import os
-from contextlib import suppress
-from functools import partial
+from functools import partial, wraps
 from io import FileIO
-from weakref import ref
 
+from lookahead.core.marks import hide_runtime_frames
 from lookahead.script.files import raw
-from lookahead.script.patches import wrap
+from lookahead.script.patches import set_method, wrap
 
 TYPE_CHECKING = False
 if TYPE_CHECKING:
@@ -41,14 +40,11 @@ class LentPipes:
         self._readers[fd] = process
         if not self._is_hooked:
             self._is_hooked = True
-            wrap(os, "read")(self._read_descriptor)
-
-    def watch(self, given: Any) -> None:
-        """Have the reads of a file object that is given to `Popen` as `stdin` call `claim` first."""
-        file = getattr(given, "raw", given)
-        if type(file) is FileIO and not (file.closed or file.seekable() or "readinto" in vars(file)):
-            for name in "read", "readall", "readinto":
-                vars(file)[name] = partial(self._read_file, getattr(FileIO, name), ref(file))
+            with self._runtime.audit:
+                for name in "read", "readv":
+                    wrap(os, name)(self._read_descriptor)
+                for name in "read", "readall", "readinto":
+                    self._hook_file(name)
 
     def claim(self, fd: int) -> bool:
         """Get a descriptor ready for another reader. Returns whether a running child has been reading it too."""
@@ -65,8 +61,18 @@ class LentPipes:
             self.claim(args[0])
         return plain(*args)
 
-    def _read_file(self, plain: Any, file: Any, /, *args: Any) -> Any:
-        with suppress(ValueError):  # It is closed, as the read will say.
-            if file().fileno() in self._readers:
-                self.claim(file().fileno())
-        return plain(file(), *args)
+    def _hook_file(self, name: str) -> None:
+        """Have this method of every file call `claim` first. Buffered and text files read through it too."""
+        plain, readers, claim = vars(FileIO)[name], self._readers, self.claim
+
+        @wraps(plain)
+        def read(file: FileIO, /, *args: Any) -> Any:
+            try:
+                if readers and not file.closed and (fd := FileIO.fileno(file)) in readers:
+                    claim(fd)
+                return plain(file, *args)
+            except BaseException as error:
+                hide_runtime_frames(error)
+                raise
+
+        set_method(FileIO, name, read)

@@ -6,14 +6,13 @@ and only when that is needed. The blocks that leave a buffer are heard of on its
 
 from __future__ import annotations
 
-import gc
 from _io import BufferedRandom, BufferedWriter, FileIO, TextIOWrapper
 from _weakref import ref
 from functools import partial
 
 from lookahead.core.marks import hide_runtime_frames
 from lookahead.script.files import leases, room
-from lookahead.script.patches import replace
+from lookahead.script.patches import replace, set_method
 from lookahead.transport.imports import when_imported
 
 TYPE_CHECKING = False
@@ -75,7 +74,7 @@ class Taps:
         self._files.clear()
         self._targets.clear()
         while self._hooked:
-            _set_write(kind := self._hooked.pop(), _PLAIN[kind])
+            set_method(kind := self._hooked.pop(), "write", _PLAIN[kind])
 
     def _follow_csv(self, csv: Any) -> None:
         """A writer keeps its file's `write`, so that has to be ours before any thread can come to use it."""
@@ -112,7 +111,7 @@ class Taps:
         write.__qualname__, write.__doc__ = plain.__qualname__, plain.__doc__
         self._hooked.add(kind)
         with self._runtime.audit:
-            _set_write(kind, write)
+            set_method(kind, "write", write)
 
     def _write_unbuffered(self, handle: Handle, file: FileIO, data: Any) -> Any:
         """Make the checks that a buffered file has on its raw one."""
@@ -148,13 +147,3 @@ def as_bytes(data: Any, is_text: bool) -> bytes:
         return data if type(data) is bytes else memoryview(data).tobytes()
     except TypeError:
         return b""
-
-
-def _set_write(kind: type, write: object) -> None:
-    """A built-in class refuses `setattr`. Code that has run often has its methods cached, until it is told."""
-    from lookahead.core import cpython
-
-    gc.get_referents(vars(kind))[0]["write"] = write
-    modified = cpython.function("PyType_Modified")
-    modified.restype = None
-    modified(cpython.Object(kind))
