@@ -211,7 +211,7 @@ def test_appends_can_be_left_out_or_repeated_and_a_rewritten_file_parks_nothing(
 
 
 def test_a_retry_of_a_retry_knows_what_all_the_runs_did(place):
-    place.fail_after('ask("a"), post("s"), post("t")')
+    place.fail_after('ask("a"), post("s"), post("t")', "--sequential")
     assert place.retry('ask("a"), post("s"), ask("b"), post("t")').code == 75
     assert place.retry('ask("a"), post("s"), post("t"), post("u")' + FAIL, of="-retry1").code == 1
     assert place.client.show(f"{place.id}-retry1").state == "cancelled"
@@ -227,7 +227,7 @@ def test_a_retry_is_killed_and_resumed_without_the_earlier_run(place):
             time.sleep(0.05)
         print(look("y"), ask("b"), post("t"))
     """
-    first, before = place.fail_after(work.format(False)), Counter(place.seen)
+    first, before = place.fail_after(work.format(False), "--sequential"), Counter(place.seen)
     new = place.client.retry(place.id, place.write(work.format(True)))
     place.client.delete(place.id)
     wait_until(lambda: b"s#1" in place.client.logs(new)[0])

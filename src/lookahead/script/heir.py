@@ -10,7 +10,7 @@ from __future__ import annotations
 
 import os
 
-from lookahead.core.identity import digest, fences_of, is_lookup_key
+from lookahead.core.identity import digest, era_of, fences_of, is_lookup_key
 from lookahead.core.messages import Failure, Head, Part
 from lookahead.script import origin
 from lookahead.script.journal import legacy, trail, values
@@ -43,6 +43,7 @@ class Heir:
         self._lookups = sum(item.role == LOOKUP for item in self._items)
         self._choices: dict[tuple[int, str], Choice] = {}
         self._agrees = True
+        self._has_eras = any(era_of(key)[0] for key in self.keys)
         self._has_acted = False  # It has made a side effect anew, which a lookup may have to see.
         self._passed = -1  # The last side effect that it has taken.
         for fields in inputs.get((-1, legacy.CHOICE), ()):
@@ -50,8 +51,11 @@ class Heir:
 
     @property
     def is_following(self) -> bool:
-        """Whether lookups may yet be replayed. A shadow would ask them afresh, and guess model calls from that."""
-        return self._agrees and not self._has_acted and self._lookups > 0
+        """Whether a shadow has to wait, since it could pay for calls that are inherited.
+
+        It would ask lookups afresh and build prompts on that, or guess a model call in the wrong era of its server.
+        """
+        return self._agrees and (self._has_eras or (self._lookups > 0 and not self._has_acted))
 
     def call_id(self, number: int) -> str | None:
         """The id that the earlier run gave this call of a side-effect tool."""
@@ -144,7 +148,7 @@ class Heir:
     def _lookup(self, name: str, asked: str) -> int:
         """An equal lookup that the earlier run made between the same two side effects, or -1."""
         after, before = self._passed, next(iter(self._owed), len(self._items))
-        equal = self._left.get((LOOKUP, name, asked), ()) if self.is_following else ()
+        equal = self._left.get((LOOKUP, name, asked), ()) if self._agrees and not self._has_acted else ()
         return next((number for number in equal if self._heading.has_threads or after < number < before), -1)
 
     def _judge(self, step: Step, can_replay: bool) -> Choice:
