@@ -12,7 +12,7 @@ Half of each operation is in the client: choosing what to ship, reading `lookahe
 | FastAPI | A second server and port beside aiohttp, and pydantic beside msgspec, which makes JSON schemas already. Not built. |
 | A `Client` in a thread | Chosen for short requests. It costs one more hop. The threads are daemons: a client waits out an outage for 600 s, and a pool would make a shutdown wait too. |
 | The same for submits | Rejected. Packing and `lookahead.toml` go by the working folder, and parsing 100,000 rows would hold the GIL against model calls. |
-| A process for each submit, in the uploaded folder | Chosen. A submit is then the command's own code. A refused one took 0.17 s, nearly all imports. |
+| A process for each submit, in the uploaded folder | Chosen. A submit is then the command's own code. With curl on a loaded machine, one run took 0.12 s, a batch of 100,000 short rows 2.3 s, and its results 2.8 s. |
 
 The packer follows links that leave the folder, searches upwards for a project, and looks for console scripts on `PATH`. On a gateway each would ship the gateway's own files.
 So such links are refused, the folder has a `.git` above it, and `PATH` and `HOME` are emptied. The upload is in a private temporary folder, in clear, while it is packed.

@@ -177,6 +177,7 @@ def test_bad_input_is_refused_with_its_reason(api):
         ({"json": code | {"script": "b.py"}}, 400, "./b.py is not a file"),
         ({"json": code | {"script": str(outside)}}, 400, "not inside the folder"),
         ({"json": {"files": {"../a.py": ""}}}, 400, "not inside the folder"),
+        ({"json": {"script": "a.py", "files": {"a.py": "", "pyproject.toml": "project = 3"}}}, 400, "must be tables"),
         ({"files": {"args": (None, "x")}}, 400, "put options in `request`"),
         (shipping(b"no archive"), 400, "not a whole tar file"),
         (shipping(archive(("a.py", None, str(outside)))), 400, "leads outside the folder"),

@@ -44,6 +44,8 @@ class _Project:
             self._toml: dict[str, Any] = tomllib.loads((self.read("pyproject.toml") or b"").decode("utf-8-sig"))
         except ValueError:  # uv says what is wrong with it, if it is needed.
             self._toml = {}
+        if not all(isinstance(self._toml.get(table, {}), dict) for table in ("project", "tool")):
+            raise UsageError(f"`project` and `tool` must be tables in {root}/pyproject.toml: write [project] on a line")
         self.metadata = self._toml.get("project") or self._toml.get("tool", {}).get("poetry") or {}
         is_package = any(self.has(name) for name in ("pyproject.toml", "setup.py"))
         self.has_src = is_package and os.path.isdir(os.path.join(root, "src")) and not self.has("src/__init__.py")
