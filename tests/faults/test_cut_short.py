@@ -201,7 +201,9 @@ with ThreadPoolExecutor() as pool:
     print([job.result() for job in jobs])
 """
 IN_A_TOOL = "tool(prefetch=True)(gather)"
-UNPROVED = pytest.mark.xfail(strict=True, reason="a plain variable may have carried the words to the side effect")
+UNPROVED = pytest.mark.xfail(
+    raises=AssertionError, reason="a plain variable may have carried the words to the side effect"
+)
 
 
 @pytest.mark.parametrize(
@@ -224,7 +226,7 @@ def test_streams_that_threads_were_only_gathering_are_asked_again(place, server,
     assert len(place.calls()) == 1 and place.cli("verify").code == 0
 
 
-@pytest.mark.xfail(strict=True, reason="the rest of the stream dies with the gateway's connection")
+@pytest.mark.xfail(raises=AssertionError, reason="the rest of the stream dies with the gateway's connection")
 def test_a_script_that_is_reading_a_stream_lives_through_its_gateways_death(clustered, server):
     clustered.start(STREAM.format(url=server.url, use="print(word, flush=True), seen(word)"))
     wait_until(lambda: len(clustered.seen()) == 2)

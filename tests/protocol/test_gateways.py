@@ -356,7 +356,9 @@ async def test_a_gateway_that_is_cut_off_sends_no_request_for_a_script_that_has_
                 assert await asyncio.to_thread(late.recv, 100) == b""
 
 
-@pytest.mark.xfail(reason="calls go on through a stall of the store, which looks the same to both nodes")
+@pytest.mark.xfail(
+    raises=AssertionError, reason="calls go on through a stall of the store, which looks the same to both nodes"
+)
 async def test_a_gateway_that_is_cut_off_with_its_runner_sends_no_request_for_a_run_that_has_moved(start_rig):
     rig = await start_rig(2, patch=CUT_OFF)
     attempt = await rig.begin("run")

@@ -389,7 +389,9 @@ finally:
     assert attempts.notes() == ["0", "1", "2"]
 
 
-@pytest.mark.xfail(reason="A job's calls are taken for its ordinary work, so the park has no key.")
+@pytest.mark.xfail(
+    raises=AssertionError, reason="A job's calls are taken for its ordinary work, so the park has no key."
+)
 def test_the_closing_call_of_a_job_that_it_told_to_stop_can_be_settled(attempts):
     source = """
 def job():

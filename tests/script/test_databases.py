@@ -1252,7 +1252,9 @@ OWN_CHANGES = """
         print(u, writer.rowcount, cursor.rowcount)
         stop(u)
 """
-AFTER_ANY_WRITE = pytest.mark.xfail(strict=True, reason="A query of ours there would change what ROW_COUNT() gives.")
+AFTER_ANY_WRITE = pytest.mark.xfail(
+    raises=AssertionError, strict=True, reason="A query of ours there would change what ROW_COUNT() gives."
+)
 MODES = [
     *((driver, "") for driver in CONNECT),
     *((driver, "db.autocommit = True") for driver in ("psycopg", "psycopg2", "pg8000")),
@@ -1278,7 +1280,9 @@ def test_another_holders_change_is_told_from_the_scripts_own(trial, driver):
     assert "gave another result" in run.parks() and run.rows() == [0, 1, 1]
 
 
-@pytest.mark.xfail(strict=True, reason="Its rows cannot be made again from the statements that filled it.")
+@pytest.mark.xfail(
+    raises=AssertionError, strict=True, reason="Its rows cannot be made again from the statements that filled it."
+)
 def test_a_script_with_a_temporary_table_resumes_unaided(trial):
     source = """
     (db := connect()).execute("create temp table x as select 1"), db.commit()
@@ -1745,7 +1749,10 @@ def test_sqlites_logs_in_a_folder_that_was_listed_under_a_lock_park_nothing(tria
     assert run.rows() == [1]
 
 
-@pytest.mark.xfail(strict=True, reason="A pipeline's results come apart from its statements, and are not recorded.")
+@pytest.mark.xfail(
+    raises=AssertionError, strict=True,
+    reason="A pipeline's results come apart from its statements, and are not recorded.",
+)
 def test_a_pipeline_is_replayed(trial):
     source = """
     with (db := connect()).pipeline():
@@ -1989,7 +1996,9 @@ def test_a_handler_that_comes_in_a_commit_keeps_its_place_among_other_threads_ca
         assert run.rows() == [1, 2]
 
 
-@pytest.mark.xfail(strict=True, reason="Replay leaves out the driver's own code that sets these.")
+@pytest.mark.xfail(
+    raises=AssertionError, strict=True, reason="Replay leaves out the driver's own code that sets these."
+)
 @pytest.mark.parametrize(
     "source",
     [

@@ -171,7 +171,9 @@ def test_an_idempotent_tool_parks_if_its_servers_calls_may_have_left_state(attem
     assert attempts.notes() == ["ann", "bob", "cy"]
 
 
-@pytest.mark.xfail(strict=True, reason="A call that fills its memory cannot be told from one that sends a mail.")
+@pytest.mark.xfail(
+    raises=AssertionError, strict=True, reason="A call that fills its memory cannot be told from one that sends a mail."
+)
 def test_a_server_that_is_started_again_has_the_state_that_its_calls_had_left(attempts):
     write(attempts, 'await mail("ann"), crash(), print(await mail("bob"))', reads_only="")
     counting = SERVER.replace('return f"sent to {to}"', "return str(waiting.append(to) or len(waiting))")

@@ -210,7 +210,10 @@ def test_a_tools_own_threads_keep_to_its_quota_after_a_socket(scripts, box):
     assert (run(scripts, box, source, 1), box.peak) == ("12\n", 1)
 
 
-@pytest.mark.xfail(reason="nobody can tell that a socket's call has ended, so its slot gives way only after 10 minutes")
+@pytest.mark.xfail(
+    raises=AssertionError,
+    reason="nobody can tell that a socket's call has ended, so its slot gives way only after 10 minutes",
+)
 def test_a_tool_that_has_used_a_socket_gives_way_to_the_request_that_it_waits_for(scripts, box):
     source = """
         @tool(quota="box")
@@ -427,7 +430,9 @@ def test_a_script_does_not_wait_for_ever_on_a_slot_of_its_own(scripts, box, name
     assert run(scripts, box, NESTED[name], 1) == "3\n"
 
 
-@pytest.mark.xfail(reason="the slot of a request that the script sent itself and gave up on rests for 30 s")
+@pytest.mark.xfail(
+    raises=AssertionError, reason="the slot of a request that the script sent itself and gave up on rests for 30 s"
+)
 def test_a_cancelled_request_does_not_make_a_later_call_time_out(scripts, box):
     source = """
         @tool(prefetch=True, quota="box")

@@ -76,7 +76,9 @@ if __name__ == "__main__":
     assert resumed.code == PARKED and len(scripts.calls(resumed, "notify")) == 1
 
 
-@pytest.mark.xfail(reason="What a worker does is not recorded, so it may have had a side effect.")
+@pytest.mark.xfail(
+    raises=AssertionError, reason="What a worker does is not recorded, so it may have had a side effect."
+)
 def test_a_resume_goes_on_after_a_pool_that_only_computed(scripts):
     path = scripts.write(
         POOL

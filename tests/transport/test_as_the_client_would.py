@@ -264,7 +264,9 @@ def test_a_certificate_that_truststore_refused_is_refused_alike_on_replay(resume
     assert output == plain() and "CERTIFICATE_VERIFY_FAILED" in output
 
 
-@pytest.mark.xfail(strict=True, reason="Replay rebuilds the error without the frames of httpcore's own code.")
+@pytest.mark.xfail(
+    raises=AssertionError, strict=True, reason="Replay rebuilds the error without the frames of httpcore's own code."
+)
 def test_a_traceback_through_a_tunnel_is_the_same_on_replay(resumed, tls_server):
     source = """
         import httpx, ssl, traceback
@@ -415,7 +417,7 @@ def test_equal_requests_for_two_accounts_do_not_change_places(scripts, server, a
     assert scripts.ahead(script, server.url, options=options, env={"HOME_URL": server.url}, cwd=first.cwd).code == code
 
 
-@pytest.mark.xfail(strict=True, reason="The error is made above the library's backend.")
+@pytest.mark.xfail(raises=AssertionError, strict=True, reason="The error is made above the library's backend.")
 def test_an_async_clients_error_has_the_frames_of_its_backend(scripts):
     source = """
         import httpx, traceback

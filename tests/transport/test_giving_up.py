@@ -341,7 +341,7 @@ def test_a_tool_may_send_again_what_was_answered_and_a_poll_that_it_gave_up_on(r
     assert outcome.code == 0, outcome.stderr
 
 
-@pytest.mark.xfail(reason="A heartbeat cannot be told from a payment whose outcome is unknown.")
+@pytest.mark.xfail(raises=AssertionError, reason="A heartbeat cannot be told from a payment whose outcome is unknown.")
 def test_a_tool_may_send_again_a_heartbeat_that_it_cancelled(run):
     source = """
         @tool
@@ -423,7 +423,9 @@ def test_shutting_down_a_responses_socket_ends_its_stream(resumed, shut, caller,
     assert resumed(source) == "b'one\\n'\nResponse ended prematurely\n"
 
 
-@pytest.mark.xfail(reason="Replay waits for the script to give up, and does not run the generator.")
+@pytest.mark.xfail(
+    raises=AssertionError, reason="Replay waits for the script to give up, and does not run the generator."
+)
 def test_an_aiohttp_upload_whose_generator_failed_is_replayed(resumed):
     resumed("""
         import aiohttp
@@ -486,7 +488,10 @@ def test_a_resume_does_not_wait_for_the_end_of_a_silent_feed(resumed):
     assert resumed(source) == "b'one\\n'\n"
 
 
-@pytest.mark.xfail(reason="Such a timer may cover any number of requests, of which one may be stuck and have the slot.")
+@pytest.mark.xfail(
+    raises=AssertionError,
+    reason="Such a timer may cover any number of requests, of which one may be stuck and have the slot.",
+)
 def test_a_wait_for_a_slot_does_not_count_against_a_timer_of_the_scripts_own(run):
     source = """
         async def main():

@@ -166,7 +166,9 @@ def test_equal_requests_of_tasks_each_get_their_own_answer_again(resumed, server
     assert (outcome.stdout, len(server.seen)) == ("['1', '2'] ['3', '4']\n", 4), outcome.stderr
 
 
-@pytest.mark.xfail(strict=True, reason="A response over 64 MiB is passed through, and not saved.")
+@pytest.mark.xfail(
+    raises=AssertionError, strict=True, reason="A response over 64 MiB is passed through, and not saved."
+)
 def test_a_resume_goes_on_after_a_download_of_any_size(resumed, server):
     server.answers["large"] = lambda *_: reply(bytes(MAX_RESULT + 1))
     _, outcome = resumed("import requests\nrequests.get(URL + '/large')\ncrash()")

@@ -288,7 +288,10 @@ def test_aiohttp_requests_with_a_total_timeout_start_early(scripts):
     assert overlap(calls) >= 3
 
 
-@pytest.mark.xfail(reason="A wait for aiohttp's pool is excused only by the delays of the last 256 requests in it.")
+@pytest.mark.xfail(
+    raises=AssertionError,
+    reason="A wait for aiohttp's pool is excused only by the delays of the last 256 requests in it.",
+)
 def test_a_quota_times_out_no_request_of_a_large_aiohttp_batch(scripts, start_sim):
     scripts.sim = start_sim(latency={"ask": 0.06})
     rest = """import aiohttp, asyncio
