@@ -1,5 +1,7 @@
 """A real script whose side effect is refused after its guesses have been taken."""
 
+import pytest
+
 from lookahead.core.errors import PARKED
 
 SOURCE = """
@@ -23,3 +25,85 @@ def test_it_parks_and_is_sent_again_once_settled(place):
     assert place.finish(PARKED) == "" and "early calls may have used up its limit" in place.stderr
     settled = place.cli("settle", "--not-done", "--wait")
     assert (settled.code, settled.stdout, len(place.calls("notify"))) == (0, "200\n", 2), settled.stderr
+
+
+AFTER_GUESSES = """
+import sqlite3
+
+traces.close()
+
+bound = httpx.HTTPTransport(local_address="127.0.0.1")
+own = httpx.Client(transport=bound, base_url=http.base_url, headers=http.headers)
+
+@tool(prefetch=True)
+def search(query):
+    return http.post("/tools/search", json={"query": query, "k": 1}).status_code
+
+def pay(client=http):
+    return client.post("/tools/notify", json={"text": "pay"}).status_code
+
+def insist(client=http):
+    return [pay(client) for _ in range(3)][-1]
+
+def with_sdk():
+    import openai
+    messages = [{"role": "user", "content": "pay"}]
+    completions = openai.OpenAI().chat.completions.with_raw_response
+    return completions.create(model="sim", store=True, messages=messages).status_code
+
+def store(status):
+    database.execute("insert into results values (?)", [status])
+    return database.execute("select group_concat(status) from results").fetchone()[0]
+
+%s
+for number in range(4):
+    search(f"query {number}")
+    if number == 0:
+        %s
+"""
+DATABASE = """
+database = sqlite3.connect("results.db", isolation_level=None)
+database.execute("create table results (status)")
+"""
+
+
+def start_refused(place, line, times=1):
+    place.steps("hold", match="query 0")
+    place.steps(*[{"status": 429}] * times, match="pay")
+    place.start(AFTER_GUESSES % (DATABASE * ("store" in line), line))
+    place.await_call("query 3")
+    place.scripts.sim.release()
+
+
+def payments(place):
+    return sum("pay" in str(call["args"]) for call in place.calls())
+
+
+@pytest.mark.parametrize("call", ["insist()", "insist(own)", "tool(insist)()", "with_sdk()"])
+def test_a_script_that_retries_it_goes_on(place, call):
+    start_refused(place, f"print({call})", times=2)
+    assert (place.finish(), payments(place)) == ("200\n", 3)
+
+
+@pytest.mark.parametrize(
+    "line",
+    [
+        "print(pay(own))",
+        "print(pay(), flush=True)",
+        "print(pay(), file=open('results', 'a'), flush=True); print(open('results').read(), end='')",
+        "file = open('results', 'a'); print(pay(), file=file, flush=True); print(open('results').read(), end='')",
+        "print(store(pay(own)))",
+    ],
+)
+def test_a_script_that_acts_on_the_refusal_parks_before_that_shows(place, line):
+    start_refused(place, line)
+    assert place.finish(PARKED) == "" and "early calls may have used up its limit" in place.stderr
+    settled = place.cli("settle", "--not-done", "--wait")
+    assert (settled.code, settled.stdout, payments(place)) == (0, "200\n", 2), settled.stderr
+
+
+def test_a_script_that_gives_up_after_its_retries_parks_at_the_last(place):
+    start_refused(place, "print(with_sdk())", times=3)
+    assert place.finish(PARKED) == ""
+    settled = place.cli("settle", "--not-done", "--wait")
+    assert (settled.code, settled.stdout, payments(place)) == (0, "200\n", 4), settled.stderr

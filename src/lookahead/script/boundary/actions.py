@@ -25,6 +25,7 @@ class Actions:
 
     def notice(self, kind: str, paths: list[str], subject: Any) -> None:
         runtime = self._runtime
+        runtime.refusals.before_change()
         scope = runtime.scope.get()
         for path in paths:
             runtime.writes.changing(path, is_counted=not scope.body or any(body.write for body in scope.bodies()))

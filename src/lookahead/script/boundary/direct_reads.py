@@ -118,7 +118,7 @@ class Fetch:
         ended = time()
         self._steps.close()
         inputs.flush()
-        runtime.journal.add(Fetched(*step))
+        runtime.journal.add(Fetched(*step[:9]))
         runtime.journal.flush()
         runtime.tell(Made(step.key, self._need.call, self.started, ended, error=error_of(step)), late=True)
         return step

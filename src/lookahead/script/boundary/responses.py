@@ -381,6 +381,8 @@ class Response:
             shown = self._step.shown + (runtime.describer.fields(request) if need.effect and self._is_replayed else "")
             about = describe(self._step._replace(shown=shown), self._scope, None, "", is_unknown=need.effect)
             need = need._replace(may_repeat=self._may_repeat, is_consumed=self._is_consumed, about=about)
+        if need.effect:
+            need = need._replace(may_retry=runtime.refusals.can_watch(), url="" if relayed else request.url)
         try:
             if fetch := runtime.alone.start(need):
                 self._fetch = fetch
@@ -427,7 +429,8 @@ class Response:
             part = next(self._direct)
             while self._kept <= part.number:
                 self._kept = self._wait().number + 1
-                self._inbox.popleft()
+                if self._inbox.popleft().blames_guesses and part.head:
+                    part = part._replace(blames_guesses=True)
             return part
         if not (self._inbox or self._is_needed or self._is_given_up):
             raise StopIteration
@@ -477,6 +480,8 @@ class Response:
         runtime, failure, head = self._runtime, part.failure, part.head
         if failure and failure.kind == "ours":
             runtime.ends.park_unknown(self._step, self._scope, f"has no answer to give the script: {failure.message}")
+        if part.blames_guesses:
+            runtime.refusals.note(self._step, self._scope)
         if failure and failure.kind in _UNKNOWN and self._effect:
             _in_doubt[self._effect, self._step.asked] = self._step, failure.message
         if self._start is not None:
