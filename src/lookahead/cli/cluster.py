@@ -266,14 +266,14 @@ def restore(file: Path | None, folder: Path, replace: bool, backup_only: bool, c
 
     Either is enough by itself. If anything may be missing, unfinished runs are parked until they are settled.
     """
-    from lookahead.cluster import backup, recovery
+    from lookahead.cluster import recovery
 
     if not backup_only:
         recovery.restore(load(folder), file, replace, chain, click.echo)
     elif file is None or chain is not None:
         raise UsageError("--backup-only restores a file alone: name the file, and leave out --chain")
     else:
-        backup.restore(load(folder), file, replace)
+        recovery.restore_backup_only(load(folder), file, replace, click.echo)
 
 
 @cluster.command()

@@ -21,6 +21,7 @@ from typing import Any, NamedTuple
 
 import psycopg
 from psycopg.conninfo import conninfo_to_dict, make_conninfo
+from psycopg.sql import SQL
 
 from lookahead.cluster import programs
 from lookahead.core import disk
@@ -159,13 +160,13 @@ def restore(config: Config, path: Path, replace: bool) -> None:
     check(config, path)
     with FileIO(path) as file:
         first = "" if _has_trailer(file) else _NEEDS_TRAILER
-        load(config, file, replace, is_whole=False, first=first)
+        load(config, file, replace, is_whole=False, source="a backup", first=first)
 
 
-def load(config: Config, file: FileIO, replace: bool, is_whole: bool, first: str = "") -> None:
+def load(config: Config, file: FileIO, replace: bool, is_whole: bool, source: str, first: str = "") -> None:
     """Replace the store with a dump. Unless that `is_whole`, a run may have done more than it says, and is parked.
 
-    The statements `first` see the dump's tables before they are brought up to date.
+    `source` completes "restored from". The statements `first` see the dump's tables before they are brought up to date.
     """
     after = [
         first,
@@ -175,6 +176,7 @@ def load(config: Config, file: FileIO, replace: bool, is_whole: bool, first: str
         "" if is_whole else rollback.park_unfinished(_RESTORED),
         "" if is_whole else rollback.stop_batches(_RESTORED),
         rollback.remember_lost(_RESTORED, "SELECT * FROM replaced"),
+        SQL("INSERT INTO restores (source) VALUES ({})").format(source).as_string(),
         "SELECT barrier()",
     ]
     _load(_login(config, "read-write"), file, _BEFORE.format(replace=replace), after)

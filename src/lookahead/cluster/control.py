@@ -89,12 +89,17 @@ def stop(config: Config, *names: str, seconds: float = math.inf, report: Report 
 
 def down(config: Config, seconds: float = DRAIN_SECONDS) -> None:
     """Stop every node. Unfinished runs go on after the next `up`."""
+    stop_work(config, seconds)
+    _stop(config, config.of_role("store"), 15)
+    _stop(config, [*config.of_role("etcd"), *config.of_role("archive")], 15)  # The archive gets the log's very end.
+
+
+def stop_work(config: Config, seconds: float = DRAIN_SECONDS) -> None:
+    """Stop the gateways and the runners, with their scripts. Calls in flight get `seconds` to end."""
     _signal(config, config.nodes, signal.SIGCONT)
     _ask_to_drain(config, config.of_role("runner"))
     _stop(config, config.of_role("gateway"), seconds)  # Before the store, to which they give back their shares.
     _stop(config, config.of_role("runner"), 0)
-    _stop(config, config.of_role("store"), 15)
-    _stop(config, [*config.of_role("etcd"), *config.of_role("archive")], 15)  # The archive gets the log's very end.
 
 
 def restart(config: Config, names: Sequence[str], report: Report, seconds: float) -> None:
@@ -105,10 +110,11 @@ def restart(config: Config, names: Sequence[str], report: Report, seconds: float
         raise UsageError(f"no node of {config.path} is running on this machine: start them with `lookahead cluster up`")
     # A runner or a gateway may be being restarted just because it is not ready.
     others = [node for node in running if node not in nodes or "gate" in node.ports]
+    others = [node for node in others if node.role != "archive"]  # The cluster works without that.
     health = _wait_until_ready(config, others, dict.fromkeys(node.name for node in others), may_be_blocked=False)
     order = ["etcd", "store", "archive", "gateway", "runner"]
     for node in sorted(nodes, key=lambda node: (order.index(node.role), health.get(node.name, Health("")).primary)):
-        if "gate" in node.ports:
+        if node.role in ("etcd", "store"):
             wait(config, *(peer.name for peer in config.of_role(node.role) if peer != node))
         report(f"restarting {node.name}")
         stop(config, node.name, seconds=seconds, report=report)

@@ -96,14 +96,21 @@ def set_quotas(config: Config, quotas: Mapping[str, Quota]) -> Config:
 def stage_secret(config: Config) -> Config:
     """Save a new secret and the keys that it wraps beside cluster.toml, and return the settings with them.
 
-    They are on the disk before anything depends on them. If a rotation was cut short, its secret is used again.
+    They are on the disk before anything depends on them. If a rotation was cut short, its secret is used again. That
+    is not done once cluster.toml has another secret, since the saved keys would lack those that came with it.
     """
     staged = _staged_file(config)
-    if not staged.exists():
+    values = tomlkit.parse(staged.read_text()).unwrap() if staged.exists() else {}
+    if values.get("replaces") != fingerprint(config):
         secret = secrets.token_hex(32)
-        _write(tomlkit.dumps({"secret": secret, "keys": data_keys.rotate(config, secret)}), staged)
-    values = tomlkit.parse(staged.read_text()).unwrap()
+        values = {"replaces": fingerprint(config), "secret": secret, "keys": data_keys.rotate(config, secret)}
+        _write(tomlkit.dumps(values), staged)
     return config._replace(secret=values["secret"], keys=tuple(values["keys"]))
+
+
+def fingerprint(config: Config) -> str:
+    """Return a text that tells one secret from another, and gives neither away."""
+    return config.key("fingerprint").hex()
 
 
 def adopt_secret(config: Config) -> Config:

@@ -12,7 +12,7 @@ from __future__ import annotations
 
 import tempfile
 from collections.abc import Iterator
-from contextlib import contextmanager
+from contextlib import ExitStack, contextmanager
 from io import FileIO
 from pathlib import Path
 from typing import Any
@@ -28,13 +28,18 @@ from lookahead.core.config import Config
 from lookahead.core.errors import UsageError
 from lookahead.core.parking import moment
 from lookahead.store import memory
+from lookahead.store.base import Kind
 from lookahead.store.schema import Schema
 
 _LINEAGE = "SELECT to_jsonb(v) ->> 'lineage' FROM lookahead.version v"
 _LAST_MARK = "SELECT coalesce(max(at), 0) FROM marks"
 _PROGRESS = "SELECT id, epoch, coalesce(rows, 0), state = 'finished' FROM runs LEFT JOIN sizes ON run = id"
+_DEEDS = f"""
+    SELECT id, base, state = 'finished', (SELECT count(*) FROM records WHERE run = id AND kind = {Kind.INTENT:d})
+    FROM runs WHERE id = ANY (%s)
+"""
 _BACKUP = "backup"  # The scratch server's second database.
-_SETTLE = "Unfinished runs are parked until you settle them."
+_SETTLE = "Unfinished runs are parked until you settle them, and unfinished batches are stopped."
 
 
 def restore(config: Config, file: Path | None, replace: bool, source: Path | None, report: Report) -> None:
@@ -56,11 +61,21 @@ def restore(config: Config, file: Path | None, replace: bool, source: Path | Non
                 _load_beside(file, scratch)
                 if _backup_is_later(scratch):
                     break
+                if behind := _runs_set_back(scratch):
+                    raise UsageError(
+                        f"an earlier restore has set back {', '.join(behind[:10])} in the archive, and {file} has "
+                        "more, so nothing was changed: add --backup-only for the file, or leave it out for the archive"
+                    )
             return _restore_from(config, chain, scratch, file is not None, replace, report)
     if file is None:
         raise UsageError("the archive has no store with runs, so nothing was changed: give a backup's file alone")
     backup.restore(config, file, replace)
     report(f"Restored {file}. No archive has what came after it. {_SETTLE}")
+
+
+def restore_backup_only(config: Config, file: Path, replace: bool, report: Report) -> None:
+    backup.restore(config, file, replace)
+    report(f"Restored {file}, and nothing that came after it. {_SETTLE}")
 
 
 def repair_store(config: Config) -> tuple[list[str], list[str]]:
@@ -101,7 +116,14 @@ def _chain_at(folder: Path) -> Chain:
 @contextmanager
 def _replayed_store(chain: Chain, lineage: str | None) -> Iterator[Scratch | None]:
     """Give the chain's end if that is a store of this lineage, or with no lineage, if it is a store with runs."""
-    with replayed(chain, name="restore") as scratch:
+    with ExitStack() as serving:
+        try:
+            scratch = serving.enter_context(replayed(chain, name="restore"))
+        except UsageError as error:
+            raise UsageError(
+                f"{error}\nNothing was changed. If that disk is full, copy the chain to another and give the copy as "
+                "--chain. If the chain is damaged, give an older one, or restore a backup with --backup-only"
+            ) from None
         with scratch.connect() as past:
             fits = bool(past.execute("SELECT 1 WHERE to_regclass('lookahead.runs') IS NOT NULL").fetchall())
             if fits and lineage:
@@ -128,6 +150,17 @@ def _backup_is_later(scratch: Scratch) -> bool:
         return any(progress > reached.get(run, progress) for run, *progress in saved.execute(_PROGRESS))
 
 
+def _runs_set_back(scratch: Scratch) -> list[str]:
+    """List the runs that have gone further in the backup than at the archive's end, though that is the later one.
+
+    That is so if the archive has followed the store through the restore of an older backup.
+    """
+    with scratch.connect() as past, scratch.connect(_BACKUP) as saved:
+        runs = [run for (run,) in past.execute("SELECT id FROM runs WHERE lost_record IS NOT NULL")]
+        reached = {run: deeds for run, *deeds in past.execute(_DEEDS, [runs])}
+        return sorted(run for run, *deeds in saved.execute(_DEEDS, [runs]) if deeds > reached[run])
+
+
 def _restore_from(
     config: Config, chain: Chain, scratch: Scratch, has_backup: bool, replace: bool, report: Report
 ) -> None:
@@ -146,7 +179,7 @@ def _restore_from(
     with tempfile.TemporaryFile(dir=chain.folder.parent, buffering=0) as dumped:
         assert isinstance(dumped, FileIO)
         backup.dump(backup.Login.of(scratch.conninfo()), dumped)
-        backup.load(config, dumped, replace, is_whole)
+        backup.load(config, dumped, replace, is_whole, "a backup and the archive" if has_backup else "the archive")
     end = f", at {moment(ended)}" if ended else ""
     report(f"Restored to the end of {chain.folder}{end}. {'Nothing is missing.' if is_whole else _SETTLE}")
 

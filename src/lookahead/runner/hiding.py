@@ -68,6 +68,7 @@ def hide(places: tuple[str, ...]) -> None:
         _cover_folder(folder)
     else:
         _cover_file(settings)
+        _cover_file(f"{os.path.realpath(settings)}.next")  # A rotation that was cut short leaves the next secret there.
     if os.geteuid():  # With the capabilities that made the mounts, the script could undo them.
         _check(_libc.capset((ctypes.c_uint32 * 2)(_CAPABILITIES_VERSION, 0), (ctypes.c_uint32 * 6)()))
 

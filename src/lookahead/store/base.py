@@ -92,6 +92,8 @@ class Run(NamedTuple):
     starts: int = 0  # How often a runner has started its script, if that is recorded.
     base: int = 0  # Epochs up to this one belonged to deleted runs with the same id.
     turn: str = ""  # On a cluster, changes whenever an operator resumes it, and differs between runs with one id.
+    restored: float | None = None  # When the store was last restored, if that was after the submit. Lists lack it.
+    restored_from: str = ""
 
     @property
     def attempts(self) -> int:

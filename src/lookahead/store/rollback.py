@@ -54,9 +54,16 @@ def park_unfinished(cause: str) -> str:
 
 
 def stop_batches(cause: str) -> str:
-    """A statement that stops every running batch, since a row that seems to be waiting may have run."""
+    """A statement that stops every batch that could start a row, since one that seems to be waiting may have run.
+
+    That includes a batch that seems cancelled, which may have been resumed.
+    """
     reason = f"the store {cause}, so rows that seem not to have started may have run".replace("'", "''")
-    return f"UPDATE batches SET state = 'stopped', reason = '{reason}', ended = now() WHERE state = 'running'"
+    return f"""
+        UPDATE batches SET state = 'stopped', reason = '{reason}', ended = now()
+        WHERE state = 'running' OR state IN ('stopped', 'cancelled')
+            AND EXISTS (SELECT FROM batch_rows WHERE batch = name AND state = 'waiting')
+    """
 
 
 def remember_lost(cause: str, runs: str) -> str:

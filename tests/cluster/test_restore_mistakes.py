@@ -1,0 +1,70 @@
+"""What a restore tells its operator, and what it refuses after an earlier one to the wrong backup."""
+
+import os
+import signal
+
+import pytest
+from support.clusters import running_cluster
+from support.waiting import wait_until
+
+from lookahead import Client
+
+WAITS = """
+import os, sys, time
+print("began", flush=True)
+while not os.path.exists(sys.argv[1]):
+    time.sleep(0.05)
+"""
+ONE_OF_EACH = "--gateways=1", "--runners=1"
+
+
+def restore(cluster, *arguments):
+    cluster.command("stop", "gateway1")
+    try:
+        return cluster.command("restore", "--replace", *arguments)
+    finally:
+        cluster.command("start", "gateway1")
+
+
+def test_a_later_backup_is_not_lost_to_an_archive_that_has_followed_the_restore_of_an_older_one(scripts, tmp_path):
+    with running_cluster(tmp_path / "cluster", *ONE_OF_EACH) as cluster:
+        client, older, later = Client(cluster.config), tmp_path / "older", tmp_path / "later"
+        client.submit(script := scripts.write(WAITS), [str(tmp_path / "go")], run_id="r")
+        wait_until(lambda: client.logs("r")[0])
+        cluster.command("backup", older)
+        (tmp_path / "go").touch()
+        assert client.wait("r").code == 0 and client.show("r").restored is None
+        cluster.command("backup", later)
+        assert "parked until you settle" in restore(cluster, older, "--backup-only")
+        assert (client.show("r").state, client.show("r").restored_from) == ("parked", "a backup")
+        with pytest.raises(AssertionError, match="has set back r in the archive"):
+            restore(cluster, later)
+        restore(cluster, later, "--backup-only")
+        assert client.show("r").state == "finished"
+        restore(cluster, older)
+        client.run(script, [str(tmp_path / "go")], run_id="new")
+        assert (client.show("r").state, client.show("r").restored_from) == ("finished", "a backup and the archive")
+        assert client.show("new").restored is None
+
+
+def test_a_batch_that_was_cancelled_at_the_backup_says_that_its_rows_may_have_run(scripts, tmp_path):
+    with running_cluster(tmp_path / "cluster", *ONE_OF_EACH) as cluster:
+        client, go = Client(cluster.config), tmp_path / "go"
+        client.submit_batch(scripts.write(WAITS), [], each=[str(go)] * 3, name="b", max_live=1)
+        client.cancel_batch("b")
+        cluster.command("backup", tmp_path / "store.backup")
+        go.touch()
+        client.resume_batch("b")
+        assert client.wait_batch("b").has_succeeded
+        cluster.command("stop", "gateway1")
+        (cluster.dir / "data/gateway1/mark").unlink()  # So it cannot tell that the store has gone back.
+        restore(cluster, tmp_path / "store.backup", "--backup-only")
+        assert "may have run" in client.batch("b").reason
+
+
+def test_the_store_can_be_restarted_while_the_archive_is_frozen(tmp_path):
+    with running_cluster(tmp_path / "cluster", "--gateways=1", "--runners=0") as cluster:
+        os.killpg(cluster.nodes("archive")[0]["pid"], signal.SIGSTOP)
+        standby = next(node for node in cluster.nodes("store") if not node["primary"])
+        cluster.command("restart", standby["name"])
+        assert standby["pid"] not in [node["pid"] for node in cluster.nodes("store") if node["ready"]]
