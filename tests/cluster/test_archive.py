@@ -8,9 +8,8 @@ import sys
 from contextlib import closing
 
 import psutil
-import psycopg
 import pytest
-from support.clusters import discard_disks, running_cluster
+from support.clusters import discard_disks, primary, running_cluster, wait_for_archive
 from support.replicas import Replicas
 from support.stand_in_runner import JOB
 from support.store_nodes import STORES, StoreNodes
@@ -36,18 +35,6 @@ for word in sys.argv[2:]:
         print(word, file=file)
 """
 ONE_OF_EACH = "--gateways=1", "--runners=1"
-
-
-def primary(config):
-    return psycopg.connect(config.conninfo(), autocommit=True, target_session_attrs="primary")
-
-
-def wait_for_archive(config):
-    """Wait until the archive has all that has been committed."""
-    has_it = "SELECT 1 FROM pg_stat_replication WHERE application_name = 'archive1' AND flush_lsn >= %s::pg_lsn"
-    with primary(config) as store:
-        [(position,)] = store.execute("SELECT pg_current_wal_lsn()::text")
-        wait_until(lambda: store.execute(has_it, [position]).fetchall(), 120)
 
 
 def empty_disks(cluster, *names):

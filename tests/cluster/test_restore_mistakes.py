@@ -4,10 +4,11 @@ import os
 import signal
 
 import pytest
-from support.clusters import running_cluster
+from support.clusters import running_cluster, wait_for_archive
 from support.waiting import wait_until
 
 from lookahead import Client
+from lookahead.core.config import load
 
 WAITS = """
 import os, sys, time
@@ -20,6 +21,7 @@ ONE_OF_EACH = "--gateways=1", "--runners=1"
 
 def restore(cluster, *arguments):
     cluster.command("stop", "gateway1")
+    wait_for_archive(load(cluster.config))
     try:
         return cluster.command("restore", "--replace", *arguments)
     finally:

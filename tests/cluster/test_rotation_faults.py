@@ -4,8 +4,7 @@ import shutil
 import subprocess
 import sys
 
-import psycopg
-from support.clusters import running_cluster
+from support.clusters import primary, running_cluster
 from support.waiting import wait_until
 
 from lookahead import Client
@@ -54,7 +53,7 @@ def test_standbys_that_lost_their_connection_as_the_password_changed_are_let_in_
         cluster.command("stop", "gateway1")
         standbys = [node["name"] for node in cluster.nodes("store") if not node["primary"]]
         config = load(cluster.config)
-        with psycopg.connect(config.conninfo(), autocommit=True, target_session_attrs="primary") as store:
+        with primary(config) as store:
             cluster.command("stop", *standbys)
             rotation._set_password(store, staged := layout.stage_secret(config))
         cluster.command("rotate-secret")

@@ -5,7 +5,10 @@ import shutil
 import subprocess
 from contextlib import contextmanager
 
+import psycopg
+
 from support.scripts import LOOKAHEAD
+from support.waiting import wait_until
 
 
 class Cluster:
@@ -21,6 +24,18 @@ class Cluster:
 
     def nodes(self, role=None):
         return [node for node in json.loads(self.command("ps", "--json")) if role in (None, node["role"])]
+
+
+def primary(config):
+    return psycopg.connect(config.conninfo(), autocommit=True, target_session_attrs="primary")
+
+
+def wait_for_archive(config):
+    """Wait until the archive has all that has been committed."""
+    has_it = "SELECT 1 FROM pg_stat_replication WHERE application_name = 'archive1' AND flush_lsn >= %s::pg_lsn"
+    with primary(config) as store:
+        [(position,)] = store.execute("SELECT pg_current_wal_lsn()::text")
+        wait_until(lambda: store.execute(has_it, [position]).fetchall(), 120)
 
 
 def discard_disks(folder):
