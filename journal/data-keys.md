@@ -23,3 +23,16 @@ that is run after a leak, when the old secret should stop working at once. So th
 
 The new secret is on the disk before the password changes, and in cluster.toml only after two replicas accept it. A second try asks the replicas which
 password they have, so it needs no note of how far the first got.
+
+## Killing it
+
+A model that had not written the command killed it after each step. That found four faults, and each has a test in `test_rotation_faults.py`.
+
+| What happened | Cause | Now |
+|---|---|---|
+| The second try reported success, and left the gateways stopped. | It restarted the nodes that ran as it began. | A note lists those that ran before the first try. |
+| The store could commit no more, and a second try did not help. | The password changed just after an election, before the standbys had connected. They log in with the old one, and learn the new one only from the log. | It changes only while standbys stream, and is changed back if none does. |
+| A data key was lost. | A try failed on one machine, and the operator rotated on another. The next rotation on the first used the keys that it had saved, which lacked that one. | Saved keys are used only under the secret that they were to replace. |
+| A script read the new secret, in a folder that `init` had not made. | Scripts ran on while the files were written. | Runners stop first, and the saved secret is covered too. |
+
+After that, eight kills at random moments, with a script that made 248 side effects meanwhile, repeated none and needed one more try each.

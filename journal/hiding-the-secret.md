@@ -23,4 +23,12 @@ That leaves a folder that was there before, such as a home folder. These ways we
 | Move the file, and leave a link | `rsync -a` and `tar` would save only the link, and `sed -i` or `install` would put a bare file back. |
 | Cover it again when it changes | There is a gap, and an editor's temporary copy is in clear beside it anyway. |
 
+A later attempt built one more. The script's namespace got an overlay on the folder, with the folder itself as its upper layer, and the cover went on the overlay's
+`cluster.toml`. A rename outside does not reach that name, so the replaced file stayed empty, and the script's new files landed in the real folder. It failed for another reason,
+on ext4 and on tmpfs alike. The overlay does not notice what others do below it. The script went on reading the old text of a file that had been replaced, and never saw a file that
+it had once looked for in vain. That trades a leak for wrong answers. An editor's `cluster.toml~` could also still be read.
+
+No way can close this while scripts may make and read files in the folder, since a copy under a new name looks like any file of theirs. The one replacement that
+brings a new secret is a rotation, and that now stops the runners before it writes.
+
 A runner warns of such a folder, and the guide now gives the file a folder of its own.

@@ -63,6 +63,11 @@ The archive's end has every deletion, so a restore to it would not undo a mistak
 The first version always preferred the archive's copy of a run. Reading it again showed the hole: if the archive node was down when the backup was taken, that
 threw away what the backup had. The later of the two now wins, by the gateways' marks.
 
+Later is not always further. After a restore to the wrong, older backup, the archive follows the store back, and its end then won over the right backup. The run that
+had finished in that file came out parked. Merging the two run by run would have to merge their batches too, so `restore` refuses, and asks which of them is meant.
+
+A restore to the archive's end left no trace on a finished run, so an operator could not tell from the run that it had been through one. The store now keeps a row for each restore, which `show` prints.
+
 ## The zeroed page
 
 The wipe is an ordinary `INSERT+INIT` record. PostgreSQL also writes one for each page that vacuum has emptied, so `pg_waldump` cannot pick it out. The repair

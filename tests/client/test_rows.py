@@ -23,6 +23,8 @@ def filled(tmp_path, name, data, *args):
         ("rows.csv", ',city,days\n0,São Paulo,1.10\n1,"Oslo, ""N""",007\n'),
         ("rows.csv", 'sep=,\nCity, DAYS\nSão Paulo, 1.10\n"Oslo, ""N""", "007"\n'),
         ("rows.tsv", 'city\tdays\nSão Paulo\t1.10\nOslo, "N"\t007\n'),
+        ("rows.tsv", 'city\tdays\tlow, mean, high, sum\nSão Paulo\t1.10\t1, 2, 3, 6\nOslo, "N"\t007\t\n'),
+        ("rows.csv", 'sep=|\ncity|days|a, b, c\nSão Paulo|1.10|1, 2, 3\nOslo, "N"|007|\n'),
         ("rows.jsonl", '{"city": "S\\u00e3o Paulo", "days": 1.10}\n\n{"days": "007", "city": "Oslo, \\"N\\""}'),
     ],
 )

@@ -45,7 +45,8 @@ def test_a_later_backup_is_not_lost_to_an_archive_that_has_followed_the_restore_
         assert client.show("r").state == "finished"
         restore(cluster, older)
         client.run(script, [str(tmp_path / "go")], run_id="new")
-        assert (client.show("r").state, client.show("r").restored_from) == ("finished", "a backup and the archive")
+        shown = scripts.cli("show", "--cluster", cluster.config, "r").stdout
+        assert "finished" in shown and "from a backup and the archive" in shown
         assert client.show("new").restored is None
 
 

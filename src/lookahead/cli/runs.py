@@ -110,6 +110,7 @@ def show(client: Client, run_id: str, as_json: bool) -> None:
         "Attempts": str(run.attempts),
         "Submitted": date(run.submitted),
         "Time": _took(run),
+        "Restored": f"{date(run.restored)}, from {run.restored_from}" if run.restored else "",
         "Calls": ", ".join(f"{count} {fate}" for fate, count in sorted(counts.items())) or "none",
     }
     print_table((), [row for row in rows.items() if row[1]])

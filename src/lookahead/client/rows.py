@@ -159,10 +159,11 @@ def _csv_rows(lines: Iterable[str]) -> Iterator[_Row]:
     """The first row names the columns. `{}` is the row as a JSON object, or its one value if it has one column."""
     rest = itertools.dropwhile(lambda line: not line.strip(), lines)
     first = next(rest, "")
-    if re.fullmatch(r"sep=.\s*", first):  # A hint for Excel.
+    if hint := re.fullmatch(r'sep=([^"\r\n])\s*', first):  # A hint for Excel.
         first = next(rest, "")
     unquoted = re.sub(r'"[^"]*"', "x", first)
-    delimiter = max(",;\t", key=unquoted.count)
+    has_tabs = re.search(r"[^,;\s]\t+\S", unquoted)  # A column's name may hold commas, but never a tab.
+    delimiter = hint[1] if hint else "\t" if has_tabs else max(",;\t", key=unquoted.count)
     is_spaced = 0 < unquoted.count(f"{delimiter} ") == unquoted.count(delimiter)
     csv.field_size_limit(max(csv.field_size_limit(), MAX_ARGUMENTS))
     reader = csv.reader(itertools.chain([first], rest), delimiter=delimiter, skipinitialspace=is_spaced, strict=True)
