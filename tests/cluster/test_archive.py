@@ -226,6 +226,10 @@ def test_rows_that_a_zeroed_page_took_from_every_replica_come_back(scripts, tmp_
         client.cancel("r")
         cluster.command("stop", "gateway1")
         with primary(client.config) as store:
+            # However long the record has grown, the first page gets room, so that the next row is put there.
+            store.execute(f"ALTER TABLE lookahead.{table} SET (fillfactor = 50)")
+            store.execute(f"VACUUM FULL lookahead.{table}")
+            store.execute(f"ALTER TABLE lookahead.{table} RESET (fillfactor)")
             [(folder, path)] = store.execute(
                 "SELECT current_setting('data_directory'), pg_relation_filepath(%s)", [f"lookahead.{table}"]
             )

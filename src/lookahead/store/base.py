@@ -94,6 +94,7 @@ class Run(NamedTuple):
     turn: str = ""  # On a cluster, changes whenever an operator resumes it, and differs between runs with one id.
     restored: float | None = None  # When the store was last restored, if that was after the submit. Lists lack it.
     restored_from: str = ""
+    has_lost_record: bool = False  # It may have done more than its record says. Lists lack this too.
 
     @property
     def attempts(self) -> int:
