@@ -23,7 +23,7 @@ def provider(scripts):
             elif request.fields.get("store", True):
                 server.stored.add(request.prompt)
             server.holds(request)
-            fields = {"id": request.prompt, "status": "completed"}
+            fields = {"id": request.prompt, "status": "completed", "output": [{"type": "message"}]}
             if request.fields.get("stream"):
                 return request.reply(events({"type": "response.completed", "response": fields}), kind=SSE)
             return fields
