@@ -32,7 +32,7 @@ from lookahead.core import limits
 from lookahead.core.errors import UsageError, say
 from lookahead.core.kept import ENVIRONMENT, KEPT, LEFT_OUT, File
 from lookahead.core.messages import Output
-from lookahead.report.summary import printable
+from lookahead.report.summary import limit_passed, printable
 from lookahead.store.base import Run
 from lookahead.store.batches import BatchStatus
 from lookahead.store.endings import FAILED, exit_code, tally_of
@@ -90,15 +90,24 @@ def _list_failures(found: Iterator[failures.Failure], limit: int, as_json: bool)
 
 @click.command()
 @cluster_option
+@click.option("--calls", "with_calls", is_flag=True, help="Add each call with its answer.")
+@click.option("--prompts", is_flag=True, help="Add the prompts too. This replays the script here, as `verify` does.")
 @json_option
 @run_argument
-def show(client: Client, run_id: str, as_json: bool) -> None:
-    """Show a run's state, its calls and the files that it made."""
-    run, counts = client.show(run_id), calls(client.timeline(run_id))
+def show(client: Client, run_id: str, with_calls: bool, prompts: bool, as_json: bool) -> None:
+    """Show a run's state, its calls, their tokens and cost, and the files that it made."""
+    from lookahead.cli import seeing
+
+    run, spans = client.show(run_id), client.timeline(run_id)
+    counts, bill = calls(spans), seeing.bill_for(client, run_id, spans)
+    answers = seeing.answers_of(client, run_id, prompts) if with_calls or prompts else None
     place = client.place(run_id) if run.state == "queued" else None
     made = client.files(run_id) if (tally := tally_of(run)) else ()
     if as_json:
-        return print_json(describe(run) | {"calls": counts, "place": place, "files": [*map(describe_file, made)]})
+        if bill.fault:
+            say(printable(bill.fault))
+        more = {"calls": counts, "place": place, "files": [*map(describe_file, made)], "models": bill.as_json()}
+        return print_json(describe(run) | more | ({} if answers is None else {"answers": answers}))
     rows = {
         "Run": run.id,
         "Command": _command(run),
@@ -106,7 +115,7 @@ def show(client: Client, run_id: str, as_json: bool) -> None:
         "Place in queue": f"{place:,}" if place else "",
         "Submitter": run.submitter,
         "Priority": str(run.priority or ""),
-        "Exit code": _code(run),
+        "Exit code": _code(run) + (f", since it passed {limit}" if (limit := limit_passed(run.ending)) else ""),
         "Attempts": str(run.attempts),
         "Submitted": date(run.submitted),
         "Time": _took(run),
@@ -116,10 +125,12 @@ def show(client: Client, run_id: str, as_json: bool) -> None:
     print_table((), [row for row in rows.items() if row[1]])
     if text := trouble(run, flags_for(client.config)):
         click.echo(f"\n{text}")
+    seeing.print_bill(bill)
     if tally:
         click.echo()
         _print_files(sorted(made, key=lambda file: (file.fate != LEFT_OUT, file.path.count("/")))[:_FILES_SHOWN])
         click.echo(f"\nOf the {printable(files_remark(tally, target(flags_for(client.config), run.id)))}.")
+    seeing.print_answers(answers or ())
 
 
 @click.command()

@@ -25,16 +25,7 @@ def verify(client: Client, run_id: str, as_json: bool) -> None:
     No call is sent. Exits with 0 if the script makes the same calls and gives the same output and exit code,
     else with 1. The replay runs on this machine, in this environment: set the variables that the script reads.
     """
-    run = client.show(run_id)
-    if run.state != "finished" or run.ending is None or run.ending.code is None:
-        raise UsageError(f"run {run_id} is {run.state}, and only a finished run can be verified: resume it first")
-    with tempfile.TemporaryDirectory(prefix="lookahead-verify-") as folder:
-        script, args, settings = client.checkout(run_id, folder)
-        if search_path := [os.path.join(folder, place) for place in settings.search_path]:
-            os.environ["PYTHONPATH"] = os.pathsep.join(filter(None, [os.environ.get("PYTHONPATH"), *search_path]))
-        pinned = folder if script.startswith(folder) else None
-        stdout, _ = client.logs(run_id)
-        verdict = replay.verify(script, args, settings, client.record(run_id), run.ending.code, stdout, pinned)
+    verdict = replayed(client, run_id)
     if as_json:
         click.echo(json.dumps({"run": run_id, "verified": not verdict.faults, **verdict._asdict()}))
     elif verdict.faults:
@@ -42,3 +33,17 @@ def verify(client: Client, run_id: str, as_json: bool) -> None:
     else:
         click.echo(f"{run_id} is verified: its {verdict.calls} calls, output and exit code equal a plain replay's")
     sys.exit(bool(verdict.faults))
+
+
+def replayed(client: Client, run_id: str, watcher: replay.Watcher | None = None) -> replay.Verdict:
+    """Replay a finished run on this machine, and compare it with its record."""
+    run = client.show(run_id)
+    if run.state != "finished" or run.ending is None or run.ending.code is None:
+        raise UsageError(f"run {run_id} is {run.state}, and only a finished run can be replayed: resume it first")
+    with tempfile.TemporaryDirectory(prefix="lookahead-verify-") as folder:
+        script, args, settings = client.checkout(run_id, folder)
+        if search_path := [os.path.join(folder, place) for place in settings.search_path]:
+            os.environ["PYTHONPATH"] = os.pathsep.join(filter(None, [os.environ.get("PYTHONPATH"), *search_path]))
+        pinned = folder if script.startswith(folder) else None
+        stdout, _ = client.logs(run_id)
+        return replay.verify(script, args, settings, client.record(run_id), run.ending.code, stdout, pinned, watcher)

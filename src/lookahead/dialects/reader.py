@@ -27,7 +27,8 @@ _FAILED = [each.failed for each in known() if each.failed]
 _COUNT = re.compile(rb'"(\w+)"\s*:\s*(\d{1,9})')
 _COUNT_WORDS = b"oken", b"eval_count"
 _FAILURE_WORDS = b"error", b"failed"
-_CACHE_READS = b"cached_tokens", b"cache_read_input_tokens", b"cacheReadInputTokens", b"cachedContentTokenCount"
+_CACHE_READS_IN_INPUT = b"cached_tokens", b"cachedContentTokenCount"  # The other dialects count them apart from it.
+_CACHE_READS = *_CACHE_READS_IN_INPUT, b"cache_read_input_tokens", b"cacheReadInputTokens"
 _BEDROCK_ERROR = re.compile(rb"(?s):(?:exception-type|error-code)\x07..([A-Za-z]+)")
 _STREAMS = ("text/event-stream", "application/x-ndjson", "application/jsonl", bedrock.EVENT_STREAM)
 
@@ -54,11 +55,27 @@ class Reader:
         self._decode: Callable[[bytes], bytes] | None = None
         self._rest = b""  # The event that has not ended yet. For a body that is one document, all of it so far.
         self._counts: dict[str, int] = {}
+        self._is_cache_in_input = False
 
     @property
     def tokens(self) -> int:
         """The usage stated so far, or 0."""
         return self._counts.get("total") or sum(self._counts.values())
+
+    @property
+    def usage(self) -> tuple[int, ...]:
+        """The tokens of fresh input, those read from the cache, those written to it, and the output with any reasoning.
+
+        It is empty if the server has not stated its input.
+        """
+        if "input" not in self._counts:
+            return ()
+        stated, written, total = (self._counts.get(kind, 0) for kind in ("input", "cached", "total"))
+        read, output = self.cache_read or 0, self._counts.get("output", 0) + self._counts.get("thought", 0)
+        fresh = max(0, stated - read - written) if self._is_cache_in_input else stated
+        if output and "thought" not in self._counts:  # Some servers count reasoning only in the total.
+            output = max(output, total - fresh - read - written)
+        return fresh, read, written, output
 
     @property
     def is_stream(self) -> bool:
@@ -139,6 +156,7 @@ class Reader:
                 self._counts[kind] = max(self._counts.get(kind, 0), int(count[2]))
             elif count and count[1] in _CACHE_READS:
                 self.cache_read = max(self.cache_read or 0, int(count[2]))
+                self._is_cache_in_input |= count[1] in _CACHE_READS_IN_INPUT
         if self._is_model:
             self._ending.read(text, self.is_stream)
             if self._ending.tells_of_overload:

@@ -40,6 +40,8 @@ class Gate:
         self._stirred = False
         self._timer: asyncio.TimerHandle | None = None
         self._timer_at = 0.0  # For a time that has passed, uvloop gives a handle with no `when`.
+        self._rate_seconds = 0.0
+        self._short_of_rate_since: float | None = None
 
     def resize(self, limit: Limit, hold_guesses: bool = False) -> None:
         self.quota.limit, self.quota.hold_guesses = limit, hold_guesses
@@ -47,6 +49,11 @@ class Gate:
 
     def demand(self) -> Demand:
         return self.quota.demand(self._loop.time())
+
+    def rate_seconds(self) -> float:
+        """Return for how long, in all, needed calls have waited here for a rate and not for a slot."""
+        since = self._short_of_rate_since
+        return self._rate_seconds + (0.0 if since is None else self._loop.time() - since)
 
     def holders(self) -> list[tuple[str, str, str]]:
         """The run, key and state of each call that holds a slot or waits for one."""
@@ -91,6 +98,8 @@ class Gate:
                 else:
                     self._end_wait(todo.run)
             self._wake_at(self.quota.wake_at(now))
+            self._rate_seconds = self.rate_seconds()
+            self._short_of_rate_since = now if self.quota.is_short_of_rate() else None
         if self.on_news and self._news != self.quota.congestion.news:
             self._news = self.quota.congestion.news
             self.on_news()

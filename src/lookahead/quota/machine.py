@@ -477,6 +477,10 @@ class Quota(Generic[H]):
         """Whether anything waits."""
         return bool(self._asking or self._joining or self._hoping)
 
+    def is_short_of_rate(self) -> bool:
+        """After a step, whether a needed call waits though a slot is free."""
+        return bool(self._asking) and (self.limit.slots is None or self._busy < self.limit.slots)
+
     def has_guesses_waiting(self) -> bool:
         return bool(self._hoping)
 

@@ -18,6 +18,7 @@ if TYPE_CHECKING:
 
 HEADINGS = {
     "setting": "Settings that had no effect",
+    "queue": "Waits in the queue",
     "unmarked": "Slow calls that are not marked",
     "unseen": "Time that lookahead could not see into",
     "absent": "Calls that no shadow was there to start",
@@ -40,6 +41,7 @@ _ROUTE = re.compile(r"[A-Z]+ \S+")  # The tool name of a request made outside an
 _HIDDEN = re.compile(r"\$\w+|\.\.\.$")  # In such a name: the value of a variable, or the end of a long URL.
 _FOR_THE_SHADOW = ".early"  # Ends the key of a read whose result the script never gets.
 _SLOW_SECONDS = 0.05
+_LEAST_QUEUED_SECONDS = 1.0
 _NOTABLE_SHARE = 0.1  # Of the run's time.
 
 
@@ -58,14 +60,20 @@ def findings(
     whole: bool = True,
     resumed: bool = False,
     times: tuple[float, float] = (0.0, 0.0),
+    queued: float = 0.0,
 ) -> list[Finding]:
     """In the order of HEADINGS, and the dearest first under each. `whole` says that the script ran to its end, and
-    `times` are those at which it was submitted and ended.
+    `times` are those at which it was submitted and ended. It spent `queued` seconds in a cluster's queue.
     """
     if settings and settings.sequential:
         notes = _SEQUENTIAL
-    missed = [span for span in spans if span.fate == "needed" and not span.effect]
-    found = [*_effects(spans, settings), *_waste(spans, whole), *_cache_misses(spans), *_quota(spans)]
+    late = [span for span in spans if span.fate == "needed" and not span.effect]
+    crowded_out = {span.key for span in spans if span.quota and (span.was_held_back or span.fate == "preempted")}
+    missed = [span for span in late if span.key not in crowded_out]
+    found = [*_effects(spans, settings), *_waste(spans, whole), *_cache_misses(spans), *_quota(spans, settings)]
+    found += _held_back([span for span in late if span.key in crowded_out], spans, settings)
+    if queued >= _LEAST_QUEUED_SECONDS:
+        found.append(_queue(queued, spans, settings))
     if not resumed:  # The pause between two attempts would pass for work.
         found += [*_local_work(spans), *_unseen(spans, *times, notes.get("script_cpu"))]
     absent = [] if settings and settings.sequential else list(_absent(missed, notes))
@@ -244,13 +252,49 @@ def _cache_misses(spans: Sequence[Span]) -> Iterator[Finding]:
         yield Finding("cache", group[0].line, sum(map(length, group)), what, remedy)
 
 
-def _quota(spans: Sequence[Span]) -> Iterator[Finding]:
+def _quota(spans: Sequence[Span], settings: Settings | None) -> Iterator[Finding]:
     held_up = (span for span in spans if span.waited >= _SLOW_SECONDS or span.fate == "preempted")
     for group in _grouped(held_up, lambda span: (span.line, span.quota)):
         seconds, preempted = sum(span.waited for span in group), sum(span.fate == "preempted" for span in group)
-        what = (
-            f"{group[0].tool}: {plural(len(group) - preempted, 'call')} waited {seconds:.1f} s for a slot, "
-            f"and {plural(preempted, 'guess')} gave way to needed calls"
-        )
-        remedy = f"Raise --quota {group[0].quota or 'NAME'}=N, if the server allows more."
+        limit, remedy = _limit(group[0].quota, group if seconds else spans, settings)
+        waited = f"{plural(len(group) - preempted, 'call')} waited {seconds:.1f} s for {limit}"
+        gave_way = f"{plural(preempted, 'guess')} gave way to needed calls"
+        what = ", and ".join([waited] * (len(group) > preempted) + [gave_way] * bool(preempted))
+        yield Finding("quota", group[0].line, seconds, f"{group[0].tool}: {what}", remedy)
+
+
+def _held_back(late: Sequence[Span], spans: Sequence[Span], settings: Settings | None) -> Iterator[Finding]:
+    """Name the calls that the shadow had found, and that would have started early under a larger quota."""
+    for group in _grouped(late, lambda span: (span.line, span.quota)):
+        (seconds, waited), (limit, remedy) = _waits(group), _limit(group[0].quota, spans, settings)
+        what = f"{group[0].tool}: {waited} that could have started early, but had to wait for {limit}"
         yield Finding("quota", group[0].line, seconds, what, remedy)
+
+
+def _queue(seconds: float, spans: Sequence[Span], settings: Settings | None) -> Finding:
+    """The queue does not record why a run stayed in it, so the quota is named if the run then found it full."""
+    what = f"it waited {seconds:.1f} s in the queue, where runs stay while a quota or every runner is full"
+    held_up = [span for span in spans if span.quota and (span.waited >= _SLOW_SECONDS or span.was_held_back)]
+    if not held_up:
+        return Finding("queue", "", seconds, what, "Raise the quota, add runners, or submit with a higher --priority.")
+    quota = max(held_up, key=lambda span: span.waited).quota
+    remedy = f"{_limit(quota, spans, settings)[1]} Or submit with a higher --priority."
+    return Finding("queue", "", seconds, f"{what}; once it ran, it found the quota {quota} full", remedy)
+
+
+def _limit(quota: str | None, spans: Sequence[Span], settings: Settings | None) -> tuple[str, str]:
+    """Name the limit of a quota that these calls waited for, or all of them if none waited, and say how to raise it."""
+    name, waits = quota or "NAME", [span for span in spans if span.quota == quota and span.waited >= _SLOW_SECONDS]
+    is_rate = 2 * sum(span.rate_wait for span in waits) > sum(span.waited for span in waits)
+    given = zip(settings.rates.get(name, ()) if settings else (), ("requests", "tokens"), strict=False)
+    rates = {kind: count for count, kind in given if count}
+    has_slots = not rates or bool(settings and name in settings.quotas)
+    limits, forms = [], []
+    if has_slots and not (is_rate and rates):
+        limits.append("a slot")
+        forms.append("N")
+    if rates and (is_rate or not (has_slots and waits)):
+        limits.append(f"the rate of {' or '.join(f'{count:,} {kind}' for kind, count in rates.items())} a minute")
+        forms += [f"N{kind[0]}pm" for kind in rates]
+    limit = " or ".join(limits) + (f" under the quota {quota}" if quota else "")
+    return limit, f"Raise --quota {name}={','.join(forms)}, if the server allows more."

@@ -48,6 +48,10 @@ class Span(NamedTuple):
     uncached: int = (
         0  # For a guess: at least so many tokens began an earlier prompt too, yet missed the server's cache.
     )
+    model: str = ""  # As its request named it.
+    usage: tuple[int, ...] = ()  # As `Reader.usage`, if the whole answer came.
+    rate_wait: float = 0.0  # The part of `waited` in which a slot was free, and a limit by the minute was not.
+    was_held_back: bool = False  # It had been guessed, and its quota had no room to send it early.
 
 
 def span_of(made: Made) -> Span:

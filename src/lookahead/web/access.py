@@ -3,6 +3,7 @@
 from __future__ import annotations
 
 import hmac
+import re
 import time
 
 from aiohttp import web
@@ -34,7 +35,7 @@ class Access:
         except (ValueError, LookupError):
             return _form("/", wrong=True)
         target = str(form.get("next", "/"))
-        if not target.startswith(("/?", "/run?", "/runs", "/nodes", "/quotas")) or not target.isprintable():
+        if not re.fullmatch(r"/[a-z]*(\?.*)?", target) or not target.isprintable():
             target = "/"
         if not _equal(str(form.get("secret", "")).strip(), self._config.secret):
             return _form(target, wrong=True)

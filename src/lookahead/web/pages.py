@@ -3,6 +3,7 @@
 from __future__ import annotations
 
 import asyncio
+import shlex
 import time
 from collections.abc import Awaitable, Sequence
 from contextlib import suppress
@@ -16,17 +17,20 @@ from aiohttp.typedefs import Handler
 from lookahead.client.batch_command import tally
 from lookahead.client.describe import STATES, flags_for, trouble
 from lookahead.client.failures import group
-from lookahead.core.api import UnknownRun
+from lookahead.core.api import Refused, UnknownRun
 from lookahead.core.config import Config, Node
 from lookahead.core.job import Job
+from lookahead.core.kept import LEFT_OUT, File, read_index
 from lookahead.core.superseded import last_try
 from lookahead.gateway.desk import Desk
+from lookahead.report import bill
+from lookahead.report.answers import Calls
 from lookahead.report.explain import HEADINGS, findings
 from lookahead.report.life import phases
 from lookahead.report.picture import svg
 from lookahead.report.summary import summarise, timeline_of, timeline_rows
-from lookahead.store.base import Kind, Row
-from lookahead.store.endings import ACTIVE, error_of, exit_code
+from lookahead.store.base import Kind, Row, Run
+from lookahead.store.endings import ACTIVE, error_of, exit_code, tally_of
 from lookahead.store.history import History, Life
 from lookahead.store.recent import Recent
 from lookahead.store.record import Record, Span
@@ -41,7 +45,10 @@ _T = TypeVar("_T")
 PAGE_SIZE = 100
 _MOST_BATCHES = 20
 _MOST_CALLS = 1000
+_MOST_FILES = 200
 _MOST_HOLDERS = 500
+_MOST_ANSWER = 20_000  # Characters.
+_ANSWERS_A_PAGE, _ANSWER_BYTES_A_PAGE = 50, 8 << 20
 _MOST_OUTPUT = 100_000
 _STORE_SECONDS, _LOST_STORE_SECONDS = 10.0, 1.0
 _LATEST_TIME = 1 << 53  # In microseconds. No cursor that a page made is larger.
@@ -63,7 +70,13 @@ class Pages:
         self._follower = Follower(desk, self._recent)
 
     def routes(self) -> dict[str, Handler]:
-        handlers = {"/": self.overview, "/runs": self.runs, "/run": self.run, "/nodes": self.nodes}
+        handlers = {
+            "/": self.overview,
+            "/runs": self.runs,
+            "/run": self.run,
+            "/calls": self.calls,
+            "/nodes": self.nodes,
+        }
         handlers |= {"/batches": self.batches, "/batch": self.batch, "/failures": self.failures, "/quotas": self.quotas}
         return {path: _or_notice(handler) for path, handler in handlers.items()}
 
@@ -134,8 +147,51 @@ class Pages:
         tails[0] = size, last_try(run.ending, tail, size - len(tail))
         job = await self._read(self._desk.job(name))
         place = await self._read(self._desk.place(name)) if run.state == "queued" else None
+        files = await self._read(self._files(run))
         # Drawing must not hold up the gateway's calls.
-        return await asyncio.to_thread(self._run_page, life, job, rows, flights, tails, place)
+        return await asyncio.to_thread(self._run_page, life, job, rows, flights, tails, place, files)
+
+    async def _files(self, run: Run) -> list[File]:
+        """Return the files that a run made or changed: first those that were left out, then the shallow ones."""
+        files = []
+        if (counted := tally_of(run)) and counted.attempt:
+            with suppress(Refused):  # The run has just been deleted.
+                async for index in self._desk.bundles.pieces(run.id, counted.attempt, range(1)):
+                    files = read_index(index)
+        return sorted(files, key=lambda file: (file.fate != LEFT_OUT, file.path.count("/"), file.path))
+
+    async def calls(self, request: web.Request) -> web.Response:
+        name, skip, store = request.query.get("id", ""), request.query.get("skip", "0"), self._desk.store
+        if not (skip.isdecimal() and len(skip) < 10):
+            raise web.HTTPBadRequest(text="skip is a number of calls")
+        if not (name.isprintable() and (run := await self._read(store.run(name)))):
+            return page("missing", status=404, what="run", name=name)
+        trail = await self._read(store.rows(name, [Kind.TRAIL]))
+        calls = await asyncio.to_thread(lambda: Calls(Record(trail).trail))
+        steps, rows = [], list[Row]()
+        for step in calls.steps[int(skip) :][:_ANSWERS_A_PAGE]:
+            steps.append(step)
+            if step.key and step.key.isprintable():
+                rows += await self._read(store.rows(name, [Kind.RESULT, Kind.OUTCOME], step.key))
+            if sum(len(row.data) for row in rows) > _ANSWER_BYTES_A_PAGE:
+                break
+
+        def draw() -> web.Response:
+            saved = Record(rows).parts
+            return page(
+                "calls",
+                run=run,
+                answers=[calls.answer(step, saved) for step in steps],
+                skipped=int(skip),
+                total=len(calls.steps),
+                most=_MOST_ANSWER,
+                prompts_command=self._command("show --prompts", run),
+            )
+
+        return await asyncio.to_thread(draw)
+
+    def _command(self, words: str, run: Run) -> str:
+        return f"lookahead {words} {flags_for(self._config)} {'-- ' * run.id.startswith('-')}{shlex.quote(run.id)}"
 
     async def batches(self, request: web.Request) -> web.Response:
         return page(
@@ -197,6 +253,7 @@ class Pages:
         flights: Sequence[Span],
         tails: list[tuple[int, bytes]],
         place: int | None,
+        files: Sequence[File],
     ) -> web.Response:
         run, record, now = life.run, Record(rows), flights[0].ended if flights else time.time()
         ended, lived = timeline_of(record), phases(life, record.places, now)
@@ -211,6 +268,7 @@ class Pages:
             whole=exit_code(run) in (0, None),
             resumed=run.own_epochs > 1,
             times=(running[0].start if running else run.submitted, run.ended or 0.0),
+            queued=sum(phase.end - phase.start for phase in lived if phase.state == "queued"),
         )
         return page(
             "run",
@@ -222,6 +280,11 @@ class Pages:
             findings=[(HEADINGS[kind], list(alike)) for kind, alike in groupby(found, lambda finding: finding.kind)],
             picture=svg(spans, run.submitted, run.script, "so far" * (run.state in ACTIVE), lived),
             phases=lived,
+            bill=bill.bill_of(ended, bill.prices_path(self._config)),
+            bill_headings=bill.HEADINGS,
+            files=files,
+            most_files=_MOST_FILES,
+            files_command=self._command("files --into DIR", run),
             spans=spans,
             most_calls=_MOST_CALLS,
             output={
