@@ -33,6 +33,13 @@ A guess is now kept for its own time to a first byte, or 0.25 s. That floor is t
 at a server that begins sooner than any model does. After one of the run's streams has broken, the others are kept for longer: late is better than cut.
 A stream that is cut silently after its start has been read parks the run. A loud error does not, since SDKs raise it, and scripts retry.
 
+A model that tested this cut streams late at a server with too many. The script's own first stream, and any cut with an unknown reason or with none, still
+gave half an answer with exit code 0, in five dialects. To park at every odd ending would stop each run at a server that always ends so. So the run's other
+streams decide, and if all were cut together, one goes again alone. A malformed tool call is the model's own slip, and never parks.
+
+The same tests found errors with status 200 and no `error` field that were kept, such as `{"code": 429}` and `"choices": null`. They also found successes that were
+asked twice, since any `status` in a Responses answer counted, its metadata's too. A chat answer whose `finish_reason` is null is still asked twice: it may be half of one.
+
 A stream of a lookup may echo the shadow's tracing id at any point, so an unfinished one that has such an id is asked for again.
 
 | Script | Python | Before | After |

@@ -32,8 +32,19 @@ slots are common to all of them.
 ## A refused side effect
 
 Sending it again would break "at most once", whatever a 429 is supposed to mean. Showing it fails a script that plain Python would not
-fail. So the run parks, if guesses may be the cause. The price is that an SDK which would have retried by itself now waits for an operator.
+fail. So the run parks, if guesses may be the cause.
 To make that rare, one refusal under an unknown limit ends the guessing for ten minutes under a key that side effects use.
+
+A model that tested this gave one unrelated 429 to a side effect at its model's host. Such a run waited for an operator, though its SDK would have retried.
+
+| Option | Result |
+|---|---|
+| Blame guesses only under the side effect's own key | Not built. Limits by account or by address would fail scripts again. |
+| Read from the request whether its SDK retries | Not built. The openai package's headers give the try's number, and not how many are left. |
+| Show the refusal, and park at anything but an equal request | Chosen. openai, boto3, urllib3's `Retry` and a hand-written loop all go on. |
+
+The mark is saved with the refusal, so a resume is watched too. It reaches a script's own transport with the word that the part is saved, which
+closed the case in which such a side effect just failed. A script that retries a whole `@tool` still parks: the tool's result would be saved, and replay skips it.
 
 ## What a guess counts for
 

@@ -3,6 +3,7 @@
 import signal
 import time
 
+import pytest
 from support.waiting import wait_until
 
 from lookahead.core.errors import PARKED
@@ -126,6 +127,13 @@ def test_a_script_that_only_waits_or_takes_times_goes_on_after_a_stall(clustered
     assert {name: (run.process.returncode, len(run.calls())) for name, run in runs.items()} == dict.fromkeys(
         runs, (0, 2)
     )
+
+
+@pytest.mark.xfail(strict=False, raises=AssertionError, reason="the clocks run on through a stall")
+def test_a_script_does_not_end_on_a_deadline_that_only_a_stall_made_it_miss(clustered):
+    source = "job = pool.submit(post, 'pay'); keep(time.time); print('paid' if job.done() else 'too late')"
+    run = stall_each(clustered, {"prints": source})["prints"]
+    assert run.process.returncode == PARKED or run.stdout == "paid\n"
 
 
 def test_a_deadline_that_passes_with_no_stall_parks_nothing(clustered):

@@ -59,6 +59,10 @@ def turn(text):
         {"generationConfig": {"candidateCount": 8, "maxOutputTokens": 2500}},
         {"n": 20, "max_tokens": 1000},
         {"model": "o3"},
+        pytest.param(
+            {"model": "in-house"},
+            marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason="nothing shows that it reasons"),
+        ),
     ],
     ids=str,
 )

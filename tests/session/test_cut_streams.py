@@ -30,7 +30,7 @@ class Streams(Provider):
         yield Part(key, 1, self.own if key == "own" else self.others if is_in_burst else self.alone, True)
 
 
-def last_part(own, others, alone, guesses=3):
+def last_part(own, others, alone, guesses=3, is_early=False):
     """Return the last part that the script gets of its own stream."""
 
     async def scenario():
@@ -41,9 +41,12 @@ def last_part(own, others, alone, guesses=3):
         body = b'{"model": "m", "messages": "%s"}'
         script._request = lambda key: Request("POST", "http://provider/v1/chat/completions", (), body % key.encode())
         script.session._send = lambda message: type(message) is Arrived and parts.append(message.part)
+        if is_early:
+            script.guess(["own"])
+            await asyncio.sleep(1)
         script.session.receive(Need("own", CALL, script._request("own")))
         script.guess(script.keys(guesses))
-        await asyncio.sleep(12)
+        await asyncio.sleep(15)
         await fleet.close()
         return [part for part in parts if part.key == "own"][-1]
 
@@ -56,11 +59,21 @@ def test_a_stream_that_is_cut_beside_guesses_is_no_answer(cut):
     assert last_part(cut, cut, WHOLE).failure.kind == "ours"
 
 
+@pytest.mark.parametrize("cut", CUTS.values(), ids=CUTS)
+def test_a_lone_guess_that_is_cut_is_no_answer(cut):
+    assert last_part(cut, WHOLE, WHOLE, guesses=0, is_early=True).failure.kind == "ours"
+
+
+@pytest.mark.parametrize("is_early", [False, True])
+def test_a_server_that_never_states_an_ending_is_believed(is_early):
+    part = last_part(b"", b"", b"", is_early=is_early)
+    assert part.last and part.failure is None
+
+
 @pytest.mark.parametrize(
     ("own", "others", "guesses"),
     [
         *((cut, WHOLE, 0) for cut in CUTS.values()),
-        (b"", b"", 3),
         (chunk("all_done"), chunk("all_done"), 3),
         (chunk("MALFORMED_FUNCTION_CALL"), WHOLE, 3),
     ],

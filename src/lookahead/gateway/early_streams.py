@@ -44,8 +44,10 @@ def spoils_stream(flight: Flight) -> str | None:
         return "this stream was started early, and has repeated a tracing id that is not the script's"
     if flight.was_cut_for_load and _was_among_guesses(flight):
         return "early calls were at this stream's provider, which has cut it short for lack of room"
-    if flight.has_odd_ending and _was_among_guesses(flight) and flight.session.ends_streams_well.get(flight.scope):
-        return "early calls were at this stream's provider, and it has stopped short of the ending that others had"
+    if not flight.has_odd_ending or awaits_other_endings(flight):
+        return None
+    if _was_among_guesses(flight) and flight.session.ends_streams_well.get(flight.scope, flight.began_early):
+        return "early calls were at this stream's provider, and it has stopped short of its ending with no error"
     return None
 
 
@@ -55,9 +57,9 @@ def awaits_other_endings(flight: Flight) -> bool:
     If those that were beside it have all ended oddly too, one of them goes again, alone, and settles the matter.
     """
     session, scope = flight.session, flight.scope
-    if not (flight.has_odd_ending and _was_among_guesses(flight)) or scope in session.ends_streams_well:
+    if not flight.has_odd_ending or scope in session.ends_streams_well:
         return False
-    if time.time() < flight.last_data_at + _LONGEST:
+    if _was_among_guesses(flight) and time.time() < flight.last_data_at + _LONGEST:
         witness = flight.witness
         guesses = (other for other in flight.guesses_beside() if other.scope == scope)
         if any(other is witness or 0 < other.started < flight.last_data_at for other in guesses):
@@ -66,7 +68,8 @@ def awaits_other_endings(flight: Flight) -> bool:
             call.launch_now()
             flight.witness = call.flight
             return True
-    session.ends_streams_well[scope] = False
+    if flight.witness or not flight.began_early:  # A guess with no other to compare it with shows nothing.
+        session.ends_streams_well[scope] = False
     return False
 
 
