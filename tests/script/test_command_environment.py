@@ -44,6 +44,7 @@ def test_a_new_terminal_login_or_key_does_not_park_it(attempts, tmp_path):
     desktop |= {"VSCODE_IPC_HOOK_CLI": "/run/a", "PATH": f"{tmp_path}:{os.environ['PATH']}", "API_KEY": "first-key"}
     remote = {"SSH_CONNECTION": "a 1 b 22", "SSH_TTY": "/dev/pts/3", "TERM": "screen", "TMUX": "/tmp/t,1,0"}
     remote |= {"XDG_SESSION_ID": "9", "OLDPWD": "/", "HOSTNAME": "b", "API_KEY": "second-key"}
+    remote |= {"KRB5CCNAME": "FILE:/tmp/krb5cc_2", "SLURM_JOB_ID": "8", "CONDA_SHLVL": "2"}
     assert resume(attempts, desktop, remote)[:2] == (0, "finished\n")
 
 
