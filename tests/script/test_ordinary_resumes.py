@@ -70,8 +70,9 @@ def test_a_folder_that_is_named_after_the_process_leaves_no_older_one_behind(att
 def test_a_pools_jobs_save_through_names_that_hold_the_process_id(attempts):
     attempts.write("""
         from concurrent.futures import ThreadPoolExecutor
+        from threading import get_ident
         def save(n):
-            with open(name := f"out{n}.{os.getpid()}", "w") as file:
+            with open(name := f"out{n}.{os.getpid()}.{get_ident()}", "w") as file:
                 file.write(str(n))
             os.replace(name, f"out{n}")
             return n
@@ -80,7 +81,7 @@ def test_a_pools_jobs_save_through_names_that_hold_the_process_id(attempts):
                 print(n, flush=True), tool(note)(n)
         crash()
     """)
-    attempts.crash()
+    attempts.crash(), attempts.crash()
     assert attempts.finish() == "0\n1\n2\n" and attempts.notes() == ["0", "1", "2"]
     assert sorted(path.name for path in attempts.cwd.glob("out*")) == ["out0", "out1", "out2"]
 

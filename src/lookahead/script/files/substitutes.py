@@ -84,6 +84,13 @@ class Substitutes:
             if not self._twins and recorder.is_alone():
                 self._twin_folders.clear()
 
+    def forget(self, path: str) -> None:
+        """Strike a substitute from the record as it is thrown away, or the next replay would have to come to it too."""
+        full = self._recorder.full
+        for key in [key for key in self._keys if is_within(full(key[PATH]), {path})]:
+            self._keys.remove(key)
+            self._recorder.add(notes.VOID, key)
+
     def take_back(self) -> None:
         """Remove the substitutes, since replay is parking. The record then no longer has them."""
         if self._recorder.runtime.is_resuming and not self._recorder.is_trial:
