@@ -177,11 +177,11 @@ class _Clock:
         return reading
 
     def _read_elsewhere(self, series: _Series) -> int:
-        """Another thread's readings. Those of a library's own thread, or of a transport, are its own affair."""
+        """Another thread's readings. A transport's, and those of a thread with no user's code, are not saved."""
         strands, package = self._recorder.strands, series.package
         strand, call = strands.current(), strands.scope.get().number
         is_stamp = package in (SCRIPT, "email", "logging")
-        is_scripts = strand.employers is not None and package not in _SIGNERS and not in_own_transport.get()
+        is_scripts = package not in _SIGNERS and not in_own_transport.get() and strand.works_for_script()
         if self.thread is None or not (is_stamp or is_scripts):
             return self._real() + self._offset
         if series is self._script or package == "email":

@@ -34,12 +34,12 @@ class Account:
             data = b"".join(writes)
             searched = writes if _is_searched(data) else filter(_is_searched, writes)
             has_ids = self._excuses_ids and _may_have_ids(b"\n".join(searched))
-            self._count(data, b"".join(map(_without_ids, writes)) if has_ids else data)
+            self._count(data, b"".join(map(without_ids, writes)) if has_ids else data)
         return self._total
 
     def compare(self, data: bytes) -> bool:
         """Count one write while something is due. Return False if replay can no longer match that."""
-        before, due, plain = self._total, self.due or NOTHING, _without_ids(data) if self._excuses_ids else data
+        before, due, plain = self._total, self.due or NOTHING, without_ids(data) if self._excuses_ids else data
         self._count(data, plain)
         if _reaches(before[:2], data, due[:2]) or _reaches(before[2:], plain, due[2:]):
             self.due = None
@@ -59,7 +59,7 @@ def _reaches(before: tuple[int, int], data: bytes, due: tuple[int, int]) -> bool
     return 0 <= missing <= len(data) and crc32(data[:missing], before[1]) == due[1]
 
 
-def _without_ids(data: bytes) -> bytes:
+def without_ids(data: bytes) -> bytes:
     """Take out of a write the numbers that are new in each process, which a file of records may well hold."""
     return pids.without_addresses(pids.without(data, [_PID])) if _is_searched(data) and _may_have_ids(data) else data
 

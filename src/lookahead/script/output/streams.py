@@ -14,6 +14,7 @@ from lookahead.core.threads import RLock, get_ident
 from lookahead.script.files import leases
 from lookahead.script.journal.logs import NAMES as LOG_NAMES
 from lookahead.script.journal.logs import begin as begin_log
+from lookahead.script.output.accounts import without_ids
 from lookahead.script.output.taps import as_bytes
 from lookahead.script.patches import replace
 
@@ -158,7 +159,9 @@ class Streams:
 
     def _write_text(self, plain: Callable[..., Any], index: int, /, *text: Any) -> Any:
         if self._is_mixed and text and not index % 2:
-            self._add_to_sum(as_bytes(text[0], is_text=True))
+            data = as_bytes(text[0], is_text=True)
+            is_record = (caller := sys._getframe().f_back) and caller.f_globals.get("__name__") == "logging"
+            self._add_to_sum(without_ids(data) if is_record else data)  # A log's format may name the process or thread.
         self._in_text.add(thread := get_ident())
         try:
             if self.logged and index % 2:

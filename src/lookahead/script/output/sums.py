@@ -73,6 +73,7 @@ class Sums:
         self._is_unspent = self.is_settled
         self._due: dict[Key, Account] = {}
         self._earlier: dict[int, dict[Key, Account]] = {}  # By target: all that earlier attempts have saved.
+        runtime.strands.on_any_start = self._begin_thread
         if notes := past.root.inputs.pop((-1, _SUMS), None):
             self._load(notes, past)
 
@@ -118,6 +119,11 @@ class Sums:
         self._runtime.streams.hear_writes()
         self._runtime.taps.hear_writes()
 
+    def _begin_thread(self) -> None:
+        """Someone is about to start a thread. Python 3.11 has no audit event for that."""
+        if not (self.is_mixed or self._runtime.detached or self._runtime.audit.overlooks()):
+            self.mix()
+
     def pass_point(self, name: int) -> None:
         """The script has come to a point that has this name in every attempt."""
         runtime = self._runtime
@@ -155,8 +161,10 @@ class Sums:
 
     def add(self, target: Target, data: bytes) -> None:
         """The script is about to write this, once its output has mixed."""
-        writer = self._runtime.strands.writer()
-        if writer is not None and (writer or self._has_started):
+        strands = self._runtime.strands
+        writer = strands.writer()
+        # A library's own thread goes by clocks and waits that are not recorded, so it cannot write the same again.
+        if writer is not None and (strands.current().works_for_script() if writer else self._has_started):
             self._add(target, (target.number, self._step(), writer), data)
 
     def add_block(self, target: Target, data: Any) -> None:

@@ -39,6 +39,7 @@ class Order:
     def __init__(self, past: Past, journal: Journal, strands: Strands, give_up_of: Callable[[str], Any]) -> None:
         """`give_up_of` makes a `give_ups.GiveUp` of the given name."""
         self._journal, self._strands, self._give_up_of = journal, strands, give_up_of
+        strands.takes_every_item = past.start.version < 4
         self.baton, self.consumers = Baton(), Consumers()
         self._due = {wait: strand for wait, (_, strand) in past.wakes.items()} if past.has_threads else {}
         self._queue = deque(self._due)
