@@ -152,6 +152,7 @@ class Streams:
     def _add_to_sum(self, data: bytes) -> None:
         """A progress bar is drawn over again as often as there is time for, so it does not count."""
         runtime = self._runtime
+        runtime.sums.notice_writer()
         is_redrawn = data.find(b"\r") >= 0 and data.count(b"\r") > data.count(b"\r\n")
         is_repeat = get_ident() in self._repeating  # The accounts of a skipped tool are not due.
         if data and not (is_redrawn or is_repeat or runtime.detached or 1 in runtime.files.handles.by_fd):

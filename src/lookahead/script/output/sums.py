@@ -17,6 +17,7 @@ import sys
 from time import monotonic, process_time
 
 from lookahead.core.parking import OUTPUT
+from lookahead.core.threads import get_ident
 from lookahead.script import origin
 from lookahead.script.calls.wrappers import sit_out
 from lookahead.script.files import pids
@@ -90,6 +91,8 @@ class Sums:
             for key, answer in earlier.changes
             if key[OPERATION] == "open" and answer.value
         }
+        # What a thread wrote after a signal may have waited for a clean-up, which replay comes to much later.
+        opened |= {row[0]: False for _, rows, *is_late in notes if any(is_late) for row in rows if row[0] in opened}
         is_printed_alike = self._runtime.prefix.is_like(notes[-1][0]) and not self.is_settled
         steps, waiting = {0}, past.root.left()
         while waiting:
@@ -97,7 +100,7 @@ class Sums:
             if one.step.number not in never_run and not (one.strayed and not one.end):
                 steps.add(one.step.number)
                 waiting += one.left()
-        for key, total in {row[:3]: row[3:] for _, rows in notes for row in rows}.items():
+        for key, total in {row[:3]: row[3:] for _, rows, *_ in notes for row in rows}.items():
             target, step, writer = key
             if target == STDOUT:
                 comes_again = is_printed_alike
@@ -120,8 +123,13 @@ class Sums:
         self._runtime.taps.hear_writes()
 
     def _begin_thread(self) -> None:
-        """Someone is about to start a thread. Python 3.11 has no audit event for that."""
-        if not (self.is_mixed or self._runtime.detached or self._runtime.audit.overlooks()):
+        """Someone is about to start a thread. A library's leaves the output in one order until it writes."""
+        if not (self._runtime.detached or self._runtime.audit.overlooks()):
+            self._runtime.streams.hear_writes()
+
+    def notice_writer(self) -> None:
+        """This thread is about to write."""
+        if not (self.is_mixed or self._runtime.detached) and get_ident() != self._runtime.main_thread:
             self.mix()
 
     def pass_point(self, name: int) -> None:
@@ -169,6 +177,7 @@ class Sums:
 
     def add_block(self, target: Target, data: Any) -> None:
         """These bytes are about to leave a file's buffer."""
+        self.notice_writer()
         handle, key = target.handle, (target.number, target.owner, self._blocks)
         if appends := handle and handle.appends:
             self._runtime.files.handles.appenders.count(handle, len(data))
@@ -259,7 +268,8 @@ class Sums:
         with runtime.journal.lock:
             if rows := [(*key, *_total(self._unsaved.pop(key))) for key in keys if key in self._unsaved]:
                 runtime.observe()
-                runtime.journal.add(trail.Input(0, -1, _SUMS, (runtime.prefix.medium, rows)))
+                note = runtime.prefix.medium, rows, runtime.last_steps.may_be_stopping()
+                runtime.journal.add(trail.Input(0, -1, _SUMS, note))
 
     def _is_cut_short(self) -> bool:
         """Whether the script may be on its way out, by an exception or a signal."""
