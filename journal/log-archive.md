@@ -19,8 +19,15 @@ disk. A restore replays that in a scratch server, dumps it, and loads the dump b
 return there is one way into the store, which is one transaction, migrates old tables, and needs no change to the start gate.
 
 `cluster up`, with one gateway and one runner, took 6.2, 7.3, 7.2 and 6.9 s before, and 9.7, 7.4, 6.9 and 6.2 s with the archive
-(alternately, on four cores of a machine at a load of 60 to 100). The first copy takes 0.5 s and 27 MB. The cost to commits under a full load
-was not measured. The archive takes as much of the primary's link as a standby does.
+(alternately, on four cores of a machine at a load of 60 to 100). The first copy takes 0.5 s and 27 MB. The archive takes as much of the primary's link as a standby does.
+
+Its cost to commits is lost in the noise at 2,000 results a second. A full load of 10,000 was not measured. These are from `benchmarks/store_load.py --rate 2000 --writers 2 --runs 200 --seconds 15`,
+run alternately, with all nodes on one disk and four AMD EPYC cores, on a machine at a load of 60 to 100.
+
+| | Median save, ms | p99, ms | The archive's CPU |
+|---|---|---|---|
+| With the archive | 8.1, 9.0, 8.9 | 35, 38, 33 | 0.7 to 0.8 s a run, or 5% of a core |
+| Without | 9.4, 9.8, 8.7 | 47, 44, 28 | |
 
 The archive's tests also pass on PostgreSQL 18 (three of them were run), and a cluster on disks of 15 starts and restores with 18 first on `PATH`.
 
