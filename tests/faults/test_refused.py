@@ -30,8 +30,6 @@ def test_it_parks_and_is_sent_again_once_settled(place):
 AFTER_GUESSES = """
 import sqlite3
 
-traces.close()
-
 bound = httpx.HTTPTransport(local_address="127.0.0.1")
 own = httpx.Client(transport=bound, base_url=http.base_url, headers=http.headers)
 
@@ -92,6 +90,7 @@ def test_a_script_that_retries_it_goes_on(place, call):
         "print(pay(), flush=True)",
         "print(pay(), file=open('results', 'a'), flush=True); print(open('results').read(), end='')",
         "file = open('results', 'a'); print(pay(), file=file, flush=True); print(open('results').read(), end='')",
+        "file = open('results', 'wb', 0); file.write(b'%d' % pay()); print(open('results').read())",
         "print(store(pay(own)))",
     ],
 )

@@ -127,6 +127,8 @@ class Taps:
 
     def _add(self, target: Target, data: Any, is_block: bool, is_text: bool = False) -> None:
         sums = self._sums
+        if is_block and self._runtime.refusals.open:
+            self._runtime.refusals.before_change()
         if (is_block or sums.is_mixed) and not self._runtime.detached and (data := as_bytes(data, is_text)):
             if sums.is_mixed:
                 sums.add(target, data)
@@ -134,6 +136,8 @@ class Taps:
                 sums.add_block(target, data)
 
     def _write_block(self, plain: Callable[[Any], Any], target: Target, data: Any, /) -> Any:
+        if self._runtime.refusals.open:
+            self._runtime.refusals.before_change()
         if not self._runtime.detached:
             self._sums.add_block(target, data)
         return plain(data)
