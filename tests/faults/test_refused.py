@@ -1,7 +1,10 @@
 """A real script whose side effect is refused after its guesses have been taken."""
 
 import pytest
+from support.clusters import primary
+from support.waiting import wait_until
 
+from lookahead.core import config
 from lookahead.core.errors import PARKED
 
 SOURCE = """
@@ -99,6 +102,14 @@ def test_a_script_that_acts_on_the_refusal_parks_before_that_shows(place, line):
     assert place.finish(PARKED) == "" and "early calls may have used up its limit" in place.stderr
     settled = place.cli("settle", "--not-done", "--wait")
     assert (settled.code, settled.stdout, payments(place)) == (0, "200\n", 2), settled.stderr
+
+
+def test_a_cluster_does_not_take_the_saved_refusal_for_a_late_outcome(clustered):
+    start_refused(clustered, "print(pay())")
+    clustered.finish(PARKED)
+    looked_at = "SELECT state, epoch - base FROM runs WHERE id = %s AND doubt_rows > 0"
+    with primary(config.load(clustered.nodes.config)) as store:
+        assert wait_until(lambda: store.execute(looked_at, [clustered.run]).fetchall()) == [("parked", 1)]
 
 
 def test_a_script_that_gives_up_after_its_retries_parks_at_the_last(place):

@@ -147,6 +147,8 @@ class Outcomes:
                     continue
                 parts = record.whole(key)
                 resolved = key not in record.intents if parts is None else parts[-1].failure is None
+                if parts and parts[0].blames_guesses:  # The script would only park at this refusal again.
+                    resolved = False
                 if resolved:
                     log.info("run %s goes on: the outcome of %s has turned up", run, key)
                 await self._queue.judge_doubt(run, epoch, rows, resolved)
