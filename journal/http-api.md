@@ -31,3 +31,18 @@ A stopped batch's runs go on, so its change of state is too early. A gateway rep
 
 A try counts only when it is seen to fail, or crashes of gateways could use up the tries with nothing sent. The submitter chooses the signing secret: one derived from the cluster's would
 change in a rotation, and would let one team forge another's events.
+
+## Tried from outside
+
+A model that had written none of it used it with curl, over TLS.
+
+| Found | Mended by |
+|---|---|
+| A tar file that was cut between members, or had a damaged header, ran with files missing. A gzipped one with a flipped bit ran with wrong data. | Reading on to the closing zeros, which also tests the checksum. `tarfile` does neither. |
+| A second name of a symbolic link was dropped. | Taking each hard link's source from the members before it. |
+| A path 1,500 folders deep gave status 500, and left the upload on disk. | A limit of 100. |
+| A `pyproject.toml` with a number in place of a table gave status 500, or three tries and `TypeError` on a runner. | One check of types, for the client and the runner. A script that needs no project still runs. |
+| Sixteen stalled uploads would hold every place for 300 s. | Only a body that may pass 8 MiB takes a place. Sixteen that stall still hold up other large ones. |
+| A batch was retried at 30 rows a second on a loaded machine, so the limit of 300 s would have cut off one with 10,000 failures. | No limit on that request, and processes of its own. |
+| A killed gateway would leave its uploads in the temporary folder for good. | The gateway's data folder, which is cleared at its start. |
+| `curl -F` cuts JSON at a `;`. | `--form-string` in the manual, and in the error. |

@@ -2,10 +2,15 @@
 
 import io
 import json
+import os
+import random
 import re
+import signal
+import socket
 import subprocess
 import sys
 import tarfile
+from contextlib import ExitStack
 from pathlib import Path
 
 import httpx
@@ -64,6 +69,7 @@ def test_every_route_needs_the_token_and_health_checks_do_not(api):
             answer = api.ask(method, path, headers=headers)
             assert (answer.status_code, answer.json()["error"]) == (401, "unauthorized"), path
     assert api.ask("GET", "/healthz", headers={}).text == "ok\n"
+    assert api.ask("GET", "/healthz", headers={}).headers["Server"] == "lookahead"
     assert api.ask("GET", "/readyz", headers={}).json() == {"ready": True, "runners": {}}
     assert len(api.ask("GET", "/readyz").json()["runners"]) == 2
 
@@ -191,6 +197,61 @@ def test_bad_input_is_refused_with_its_reason(api):
     answer = api.ask("POST", "/v1/batches", json=code | {"args": ["{city}"], "rows": [{"city": "Oslo"}, {}]})
     assert "row 2" in answer.json()["message"]
     assert api.ask("GET", "/v1/runs?limit=0").json()["error"] == "bad_request"
+
+
+def test_a_damaged_archive_is_refused_and_never_shipped_in_part(api):
+    (api.folder / "a.py").write_text("print(open('b').read() == open('c').read() == open(__file__).read())")
+    (api.folder / "b").symlink_to("a.py")
+    os.link(api.folder / "b", api.folder / "c", follow_symlinks=False)
+    whole = subprocess.run(["tar", "cf", "-", "a.py", "b", "c"], cwd=api.folder, capture_output=True, check=True).stdout
+    flipped = bytearray(archive(("a.py", b""), ("data", random.Random(1).randbytes(100_000))))
+    flipped[50_000] ^= 1
+
+    def send(data):
+        return api.ask("POST", "/v1/runs", files={"archive": data, "request": (None, '{"script": "a.py"}')}).json()
+
+    for damaged in whole[:1024], whole[:1100], whole[:1024] + b"z" + whole[1025:], bytes(flipped):
+        assert "not a whole tar file" in send(damaged)["message"]
+    assert "folders deep" in send(archive(("a.py", b""), ("d/" * 1500 + "f", b"")))["message"]
+    assert api.curl(f"/v1/runs/{send(whole)['id']}/stdout?follow=true") == b"True\n"
+
+
+def test_a_malformed_pyproject_is_explained_where_it_is_needed(api):
+    def send(pyproject, script, source="import subprocess"):
+        files = {"pyproject.toml": pyproject, "main.py": source}
+        answer = api.ask("POST", "/v1/runs", json={"script": script, "files": files}).json()
+        return api.json(f"/v1/runs/{answer['id']}?wait=120") if "id" in answer else answer
+
+    for pyproject, words in [
+        ("[project", "not valid TOML"),
+        ("tool.poetry = 3", "`tool.poetry` must be a table"),
+        ("project.dependencies = 3", "`project.dependencies` must be a list of strings"),
+    ]:
+        assert words in send(pyproject, "a-console-script")["message"]
+        assert words in send(pyproject, "main.py")["reason"]
+        assert send(pyproject, "main.py", "print(1)")["exit_code"] == 0
+
+
+def test_stalled_uploads_do_not_keep_a_small_submit_waiting(api):
+    head = f"POST /v1/runs HTTP/1.1\r\nHost: x\r\nAuthorization: {api.token}\r\nContent-Length: {50 << 20}\r\n\r\n{{"
+    address = httpx.URL(api.url)
+    with ExitStack() as stack:
+        for _ in range(20):
+            stack.enter_context(socket.create_connection((address.host, address.port))).sendall(head.encode())
+        assert api.ask("POST", "/v1/runs", json={"files": {"a.py": ""}}).status_code == 200
+
+
+def test_a_gateway_removes_the_uploads_that_it_was_killed_with(start_cluster, tmp_path):
+    cluster = start_cluster("--runners=0", "--gateways=1")
+    Api(cluster, tmp_path).submit("pass")
+    uploads = cluster.dir / "data" / "gateway1" / "uploads"
+    assert not list(uploads.iterdir())
+    os.killpg(cluster.nodes("gateway")[0]["pid"], signal.SIGKILL)
+    wait_until(lambda: not cluster.nodes("gateway")[0]["pid"])
+    (left := uploads / "left").mkdir()
+    (left / ".env").write_text("KEY=private")
+    cluster.command("start", "gateway1")
+    assert not left.exists()
 
 
 def test_schemathesis_finds_no_fault(start_cluster, tmp_path):

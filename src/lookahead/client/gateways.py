@@ -10,7 +10,7 @@ from collections.abc import Callable, Iterator
 from typing import Any
 
 from lookahead.core import wire
-from lookahead.core.api import ERRORS, PREFIX, PULSE_SECONDS, Answer, Fault, Refused, Unreachable
+from lookahead.core.api import ERRORS, PREFIX, PULSE_SECONDS, Answer, Fault, Refused, TooOften, Unreachable
 from lookahead.core.config import Config, Node
 
 SILENCE_SECONDS = 5 * PULSE_SECONDS
@@ -82,7 +82,8 @@ class Gateways:
                 pass
             if status != b"200":
                 reason = response.read(2000).decode(errors="replace")
-                raise Refused(f"{node.name} refused: {reason}") if status[:1] == b"4" else ConnectionError(reason)
+                refusal = TooOften if status == b"429" else Refused
+                raise refusal(f"{node.name} refused: {reason}") if status[:1] == b"4" else ConnectionError(reason)
             self._answered, reader = True, wire.reader()
             while data := response.read1(_BLOCK):
                 reader.feed(data)

@@ -42,10 +42,13 @@ class _Project:
         self.root = root
         try:
             self._toml: dict[str, Any] = tomllib.loads((self.read("pyproject.toml") or b"").decode("utf-8-sig"))
-        except ValueError:  # uv says what is wrong with it, if it is needed.
-            self._toml = {}
+            self.fault = project.fault_in(self._toml)
+        except (ValueError, RecursionError) as error:
+            self._toml, self.fault = {}, f"pyproject.toml is not valid TOML: {error}"
         if not all(isinstance(self._toml.get(table, {}), dict) for table in ("project", "tool")):
             raise UsageError(f"`project` and `tool` must be tables in {root}/pyproject.toml: write [project] on a line")
+        if self.fault:  # A script may not need the file. If it does, the runner gives the same reason.
+            self._toml = {}
         self.metadata = self._toml.get("project") or self._toml.get("tool", {}).get("poetry") or {}
         is_package = any(self.has(name) for name in ("pyproject.toml", "setup.py"))
         self.has_src = is_package and os.path.isdir(os.path.join(root, "src")) and not self.has("src/__init__.py")
@@ -124,6 +127,8 @@ def _of_console_script(command: str, use_project: bool | None) -> Layout:
     elif path := command if os.path.isfile(command) else shutil.which(command):
         with suppress(OSError), open(path, "rb") as file:
             source = file.read() if re.match(rb"(?s)#!.*python", file.peek(500)[:500]) else None
+    if source is None and found and found.fault:
+        raise UsageError(f"{command} is not a file, and the project's console scripts cannot be read: {found.fault}")
     if source is None:
         raise UsageError(
             f"{os.path.realpath(command)} is not a file: give the path of a Python script, the name of a console "

@@ -49,6 +49,10 @@ class Refused(UsageError):
     """The secret is wrong, or the request is malformed or past a limit."""
 
 
+class TooOften(Refused):
+    """A gateway has had more requests than its rate allows."""
+
+
 class Unreachable(UsageError):
     """No gateway answered."""
 

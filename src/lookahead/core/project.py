@@ -5,6 +5,7 @@ from __future__ import annotations
 import os
 import re
 from collections.abc import Callable, Iterator
+from typing import Any
 
 DECLARATIONS = ("pyproject.toml", "uv.lock", "requirements.txt", "setup.py")
 SETTINGS = ("uv.toml", "setup.cfg")
@@ -12,6 +13,33 @@ ADDED = ".lookahead-project"  # A folder of the bundle, with the files that the 
 OWN_NAME = "lookahead-runtime"  # A runner provides it.
 
 _INCLUDE = re.compile(r"(?:-([rc])\s*|--(?:(r)equirement|(c)onstraint)[\s=]+)(\S+)$")
+
+# What each part of a pyproject.toml that is read must be. A table comes before what is in it, and `*` is any key.
+_SHAPES = {
+    **dict.fromkeys(["project", "project.scripts", "project.optional-dependencies", "tool"], "a table"),
+    **dict.fromkeys(["tool.uv", "tool.uv.sources", "tool.poetry", "tool.poetry.scripts"], "a table"),
+    **dict.fromkeys(
+        ["project.dependencies", "project.dynamic", "project.optional-dependencies.*"], "a list of strings"
+    ),
+    "project.name": "a string",
+}
+
+
+def fault_in(pyproject: dict[str, Any]) -> str:
+    """Say which part of a parsed pyproject.toml has the wrong type. The answer is empty if none has."""
+    for path, shape in _SHAPES.items():
+        values: list[Any] = [pyproject]
+        for part in path.split("."):
+            values = [value for table in values for key, value in table.items() if part in (key, "*")]
+        if any(_shape_of(value) != shape for value in values):
+            return f"`{path}` must be {shape} in pyproject.toml"
+    return ""
+
+
+def _shape_of(value: object) -> str | None:
+    if isinstance(value, list) and all(isinstance(item, str) for item in value):
+        return "a list of strings"
+    return "a table" if isinstance(value, dict) else "a string" if isinstance(value, str) else None
 
 
 def canonical(requirement: str) -> str:

@@ -39,8 +39,10 @@ class Project:
             self._files |= {path: self._files[target]} if target in self._files else {}
         try:
             self._toml = tomllib.loads(self._files.get("pyproject.toml", b"").decode("utf-8-sig"))
-        except ValueError as error:
+        except (ValueError, RecursionError) as error:
             raise CannotInstall(f"{CANNOT_INSTALL}: pyproject.toml is not valid TOML: {error}") from None
+        if fault := project.fault_in(self._toml):
+            raise CannotInstall(f"{CANNOT_INSTALL}: {fault}")
         self._metadata: dict[str, Any] = self._toml.get("project", {})
         self._uv: dict[str, Any] = self._toml.get("tool", {}).get("uv", {})
         self._provided = sorted({OWN_NAME, project.canonical(self._metadata.get("name", OWN_NAME))})  # Never installed.

@@ -19,6 +19,7 @@ from lookahead.store.search import Search
 from lookahead.web.access import Access
 from lookahead.web.activity import Activity
 from lookahead.web.api import server
+from lookahead.web.api.calls import Service
 from lookahead.web.fleet import Fleet
 from lookahead.web.metrics import Metrics
 from lookahead.web.pages import Pages
@@ -58,6 +59,9 @@ def mounter(config: Config, gateway: Node) -> Callable[[web.Application, Desk], 
             response.set_status(200 if desk.ready else 503)
             return response
 
+        async def hide_versions(request: web.Request, response: web.StreamResponse) -> None:
+            response.headers["Server"] = "lookahead"
+
         async def lifetime(app: web.Application) -> AsyncIterator[None]:
             counting = asyncio.create_task(activity.run())
             yield
@@ -69,8 +73,9 @@ def mounter(config: Config, gateway: Node) -> Callable[[web.Application, Desk], 
                 await asyncio.to_thread(traces.close)
 
         desk.hub.on_span = observe
+        app.on_response_prepare.append(hide_versions)
         app.cleanup_ctx.append(lifetime)
-        server.mount(app, config, desk, access.has_secret)
+        server.mount(app, Service(config, gateway, desk), access.has_secret)
         app.router.add_get("/healthz", alive)
         app.router.add_get("/readyz", ready)
         app.router.add_post("/login", access.log_in)

@@ -2,6 +2,7 @@
 
 from __future__ import annotations
 
+import asyncio
 from typing import Any
 
 import msgspec
@@ -17,6 +18,7 @@ from lookahead.web.api.routes import JSON
 from lookahead.web.api.submitter import Upload
 
 MAX_UPLOAD, MAX_OTHER_BODY = 96 * MIB, 8 * MIB
+_ARRIVAL_SECONDS = 300
 _CURLS_DEFAULT = "application/x-www-form-urlencoded"  # `curl -d` says this of any body.
 _SINGLE_PARTS = ("request", "archive", "each")
 
@@ -35,16 +37,27 @@ def check_head(request: web.Request, shape: type[shapes.Request]) -> None:
     if (request.content_length or 0) > _largest(shape):
         raise _too_large(shape)
     kinds = (JSON, FORM) if issubclass(shape, shapes.Code) else (JSON,)
-    if "Content-Type" in request.headers and request.content_type not in (*kinds, _CURLS_DEFAULT):
+    is_typed = request.body_exists and "Content-Type" in request.headers  # Some clients give an empty body a type.
+    if is_typed and request.content_type not in (*kinds, _CURLS_DEFAULT):
         raise Rejection(415, f"send the body as {' or '.join(kinds)}")
+
+
+def may_be_large(request: web.Request, shape: type[shapes.Request]) -> bool:
+    """Whether a body may take more memory than one without code can."""
+    is_measured = request.content_length is not None and "Content-Encoding" not in request.headers
+    size = request.content_length if is_measured else _largest(shape)
+    return request.body_exists and (size or 0) > MAX_OTHER_BODY
 
 
 async def body(request: web.Request, shape: type[shapes.Request], subject: str) -> Any:
     """An `Upload` if the shape has code, and otherwise a value of that shape."""
     try:
-        if issubclass(shape, shapes.Code) and request.content_type == FORM:
-            return await _form(request, shape, subject)
-        text = await request.clone(client_max_size=_largest(shape) + 1).read() or b"{}"
+        async with asyncio.timeout(_ARRIVAL_SECONDS):
+            if issubclass(shape, shapes.Code) and request.content_type == FORM:
+                return await _form(request, shape, subject)
+            text = await request.clone(client_max_size=_largest(shape) + 1).read() or b"{}"
+    except TimeoutError:
+        raise Rejection(408, f"the body had not arrived after {_ARRIVAL_SECONDS} s: send it again") from None
     except web.HTTPRequestEntityTooLarge:
         raise _too_large(shape) from None
     except (ValueError, AssertionError, RuntimeError, HttpProcessingError, web.RequestPayloadError) as error:

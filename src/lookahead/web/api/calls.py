@@ -4,7 +4,9 @@ from __future__ import annotations
 
 import asyncio
 import json
+import os
 import pickle
+import shutil
 import sys
 import tempfile
 import threading
@@ -14,10 +16,11 @@ from subprocess import PIPE
 from typing import Any, NamedTuple, TypeVar
 
 from lookahead.client.client import Client
-from lookahead.core.config import Config
+from lookahead.core.config import Config, Node
 from lookahead.gateway.api import Operations
 from lookahead.gateway.desk import Desk
 from lookahead.web.api.errors import Rejection
+from lookahead.web.api.shapes import BatchRetry
 from lookahead.web.api.submitter import Upload
 
 _T = TypeVar("_T")
@@ -28,10 +31,13 @@ _SUBMITTER = "-P", "-c", "from lookahead.web.api.submitter import main; main()"
 class Service:
     """What all the requests to one gateway share."""
 
-    def __init__(self, config: Config, desk: Desk) -> None:
+    def __init__(self, config: Config, gateway: Node, desk: Desk) -> None:
         self.desk, self.operations = desk, Operations(desk)
         self._config, self._client = config, Client(config)
         self._threads, self._processes = asyncio.Semaphore(_THREADS), asyncio.Semaphore(_PROCESSES)
+        self._batch_retries = asyncio.Semaphore(_PROCESSES)  # They can take long, and must not keep submits waiting.
+        self._uploads = os.path.join(gateway.data, "uploads")
+        shutil.rmtree(self._uploads, ignore_errors=True)  # What a killed gateway has left there is not encrypted.
 
     async def ask(self, work: Callable[[Client], _T]) -> _T:
         """Call the client in a thread. It is a daemon, so one that waits for the store cannot hold up a shutdown."""
@@ -52,8 +58,9 @@ class Service:
 
     async def ship(self, upload: Upload) -> Any:
         """Have a `submitter` process carry out a request that has code, and return its answer."""
-        async with self._processes:
-            with tempfile.TemporaryDirectory(prefix="lookahead-upload-") as folder:
+        async with self._batch_retries if upload.shape is BatchRetry else self._processes:
+            os.makedirs(self._uploads, exist_ok=True)
+            with tempfile.TemporaryDirectory(dir=self._uploads) as folder:
                 process = await asyncio.create_subprocess_exec(
                     sys.executable, *_SUBMITTER, cwd=folder, stdin=PIPE, stdout=PIPE
                 )
@@ -63,6 +70,8 @@ class Service:
                     if process.returncode is None:
                         process.kill()
                         await process.wait()
+        if not printed:
+            raise Rejection(500, f"the process for this request ended with {process.returncode}: see the gateway's log")
         status, answer = json.loads(printed)
         if status != 200:
             raise Rejection(status, answer)

@@ -2,7 +2,7 @@
 
 from __future__ import annotations
 
-from lookahead.core.api import Conflict, UnknownRun, Unreachable
+from lookahead.core.api import Conflict, TooOften, UnknownRun, Unreachable
 from lookahead.core.errors import UsageError
 
 
@@ -17,4 +17,4 @@ class Rejection(UsageError):
 def status_of(error: UsageError) -> int:
     if isinstance(error, Rejection):
         return error.status
-    return {UnknownRun: 404, Conflict: 409, Unreachable: 503}.get(type(error), 400)
+    return {UnknownRun: 404, Conflict: 409, TooOften: 429, Unreachable: 503}.get(type(error), 400)

@@ -17,9 +17,11 @@ _ERRORS = {
     "400": "The request is malformed, or asks for something that cannot be.",
     "401": "The token is missing or wrong.",
     "404": "There is no such run, batch or file.",
+    "408": "The body did not arrive in time. Nothing was done.",
     "409": "The run or batch is not in a state that allows this, or its name was used for something else.",
     "413": "The request is past a limit on size.",
     "415": "The body is neither JSON nor a form that this operation takes.",
+    "429": "The gateway has had too many requests. This one may have taken effect.",
     "503": "The store did not answer in time. The request may still take effect.",
 }
 

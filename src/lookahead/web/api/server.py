@@ -13,9 +13,7 @@ from typing import Any
 from aiohttp import web
 from aiohttp.typedefs import Handler
 
-from lookahead.core.config import Config
 from lookahead.core.errors import UsageError
-from lookahead.gateway.desk import Desk
 from lookahead.web.api import bodies, openapi, shapes
 from lookahead.web.api.calls import Call, Service
 from lookahead.web.api.errors import Rejection, status_of
@@ -25,12 +23,13 @@ log = logging.getLogger(__name__)
 
 PREFIX = "/v1"
 _READ_SECONDS, _CHANGE_SECONDS = 30.0, 300.0  # A failover of the store takes less than the first.
-_UPLOADS_AT_ONCE = 16  # Each is held in memory.
+_UPLOADS_AT_ONCE = 16  # Of the large ones, since each is held in memory.
 _PATTERNS = {"run": "{run:[^/]+}", "batch": "{batch:[^/]+}", "path": "{path:.+}"}
+_RETRY_AFTER = {429: {"Retry-After": "1"}, 503: {"Retry-After": "5"}}
 _WORDS = {413: "too_large"}  # Its phrase differs between versions of Python.
 
 
-def mount(app: web.Application, config: Config, desk: Desk, has_token: Callable[[web.Request], bool]) -> None:
+def mount(app: web.Application, service: Service, has_token: Callable[[web.Request], bool]) -> None:
     @web.middleware
     async def guard(request: web.Request, handler: Handler) -> web.StreamResponse:
         if not has_token(request):
@@ -42,7 +41,7 @@ def mount(app: web.Application, config: Config, desk: Desk, has_token: Callable[
             return _error(status_of(error), str(error))
         except TimeoutError:
             message = "that took too long, and may still take effect: the store may be down, so try again"
-            return _error(503, message, {"Retry-After": "5"})
+            return _error(503, message)
         except web.HTTPException as error:
             allowed = {"Allow": error.headers["Allow"]} if "Allow" in error.headers else {}
             return _error(error.status, f"there is no such operation: see {PREFIX}/openapi.json", allowed)
@@ -56,7 +55,7 @@ def mount(app: web.Application, config: Config, desk: Desk, has_token: Callable[
         return web.json_response(document)
 
     api, document = web.Application(middlewares=[guard]), openapi.document(ROUTES)
-    service, uploads = Service(config, desk), asyncio.Semaphore(_UPLOADS_AT_ONCE)
+    uploads = asyncio.Semaphore(_UPLOADS_AT_ONCE)
     api.router.add_get("/openapi.json", describe, allow_head=False)
     for route in sorted(ROUTES, key=lambda route: route.path):
         path = route.path.removeprefix(PREFIX).format(**_PATTERNS)
@@ -73,14 +72,20 @@ async def _serve(
     query: Any = bodies.query(request, route.query)
     if route.body:
         bodies.check_head(request, route.body)
-    seconds = _READ_SECONDS + getattr(query, "wait", 0) if route.method == "GET" else _CHANGE_SECONDS
-    has_code = route.body is not None and issubclass(route.body, shapes.Code)
-    async with asyncio.timeout(seconds), uploads if has_code else nullcontext():
+    async with uploads if route.body and bodies.may_be_large(request, route.body) else nullcontext():
         body = await bodies.body(request, route.body, subject) if route.body else None
-        answer = await route.handler(Call(service, subject, request.match_info.get("path", ""), query, body))
+        async with asyncio.timeout(_time_limit(route, query)):
+            answer = await route.handler(Call(service, subject, request.match_info.get("path", ""), query, body))
     if route.media != JSON:
         return await _stream(request, route.media, answer)
     return web.Response(status=204) if route.answer is None else web.json_response(answer)
+
+
+def _time_limit(route: Route, query: shapes.Request) -> float | None:
+    """A batch is retried row by row, and would be left half retried, so that has no limit."""
+    if route.body is shapes.BatchRetry:
+        return None
+    return _READ_SECONDS + getattr(query, "wait", 0) if route.method == "GET" else _CHANGE_SECONDS
 
 
 async def _stream(request: web.Request, media: str, chunks: Chunks) -> web.StreamResponse:
@@ -101,4 +106,5 @@ async def _stream(request: web.Request, media: str, chunks: Chunks) -> web.Strea
 
 def _error(status: int, message: str, headers: dict[str, str] | None = None) -> web.Response:
     word = _WORDS.get(status) or HTTPStatus(status).phrase.lower().replace(" ", "_")
+    headers = headers or _RETRY_AFTER.get(status)
     return web.json_response({"error": word, "message": message}, status=status, headers=headers)

@@ -8,6 +8,7 @@ from __future__ import annotations
 import json
 import os
 import pickle
+import shutil
 import sys
 from collections.abc import Callable
 from typing import Any, NamedTuple
@@ -114,7 +115,9 @@ def _answer(config: Config, upload: Upload) -> tuple[int, object]:
         try:
             asked = msgspec.json.decode(upload.request, type=upload.shape)
         except (msgspec.DecodeError, UnicodeError, RecursionError) as error:
-            raise UsageError(f"the request's JSON does not fit: {error}") from None
+            was_cut = "truncated" in str(error) and (upload.files or upload.archive or upload.each)
+            hint = ". curl's -F ends a value at a `;`, so use --form-string" if was_cut else ""
+            raise UsageError(f"the request's JSON does not fit: {error}{hint}") from None
         if upload.each and upload.shape is not shapes.NewBatch:
             raise UsageError("only a new batch takes `each`: post it to /v1/batches")
         return 200, _ACTIONS[upload.shape](Client(config), asked, upload)
@@ -125,5 +128,9 @@ def _answer(config: Config, upload: Upload) -> tuple[int, object]:
 def main() -> None:
     config, upload = pickle.load(sys.stdin.buffer)
     # The gateway's own programs and settings must not be shipped, or decide what is.
-    os.environ.update(PATH="", HOME=os.getcwd(), XDG_CONFIG_HOME=os.getcwd())
-    print(json.dumps(_answer(config, upload)))
+    os.environ.update(PATH="", HOME=(top := os.getcwd()), XDG_CONFIG_HOME=top)
+    try:
+        answer = _answer(config, upload)
+    finally:
+        shutil.rmtree(top, ignore_errors=True)  # The gateway may have been killed meanwhile.
+    print(json.dumps(answer))
