@@ -33,3 +33,14 @@ and fail on a missing file. A database session has state that its statements sha
 
 The seed is inherited, so that a body with a `uuid4` agrees. Call ids are not derived from it alone: steps are numbered otherwise once errors drop out, so a new side effect
 could have got an earlier one's idempotency key, and been dropped by its server. A tool that agrees is handed its old id instead.
+
+## What a second model broke
+
+It ran 46 kinds of side effect through an unchanged retry, locally and on a cluster, and counted what the server and the files got.
+
+| Found | Cause | Rule now |
+|---|---|---|
+| A POST to `/api/chat`, `/v1/messages` or `/tasks/4/completions` was sent twice, and an unmarked Gemini call was paid twice | The earlier run's step was judged by its URL, and the retry's by `"model"` in its body, so they missed each other | The earlier answer decides for an equal request, and the prompt for a new one. A failed one is kept, and counts only if the request has no prompt. |
+| "Load the list if it exists, add to it, write it whole" added twice | The earlier run had found nothing to read | A file also counts as edited if the retry has read it. Counting the earlier run's failed looks instead would park every `shutil.copy`. |
+| An append to a file that its reader had emptied was repeated (found by reading) | An empty file was taken for a fresh start | It parks, unless the run removed the file itself. The first try also parked lock files, so the file must be known to have got data. |
+| Two commands wrote one file in turn, and the retry printed the second's text twice | Commands were replayed, and files read afresh | They park if the script looked at a file between them. The first try counted every look, and so parked for the one that `requests` takes at its certificates. |

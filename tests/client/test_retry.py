@@ -302,3 +302,75 @@ def test_an_sdks_streams_in_tasks_are_inherited(place, sim):
     outcome = place.retry(work)
     assert (outcome.code, outcome.stdout) == (0, first.stdout), outcome.stderr
     assert len(sim.log(place.id)) == 3
+
+
+@pytest.mark.parametrize(("route", "status"), [("/api/chat", 200), ("/tasks/4/completions", 500)])
+def test_a_request_with_no_prompt_is_a_side_effect_on_any_route(place, route, status):
+    place.server.statuses["t"] = [status]
+    work = f'send("{route}", {{"messages": [{{"content": "t"}}]}})'
+    place.fail_after(work)
+    outcome = place.retry(work)
+    assert (outcome.code, place.seen) == (0 if status == 200 else 75, Counter(t=1)), outcome.stderr
+
+
+def test_an_unmarked_call_whose_url_names_the_model_is_free_unless_it_failed(place):
+    place.server.statuses["b"] = [500]
+    work = """
+        for word in "WORDS":
+            print(send("/v1beta/models/m:generateContent", {"contents": [], "messages": [{"content": word}]}))
+        post("t")
+    """
+    place.fail_after(work.replace("WORDS", "ab"))
+    outcome = place.retry(work.replace("WORDS", "cab"))
+    assert (outcome.code, outcome.stdout.split()) == (0, ["c#1", "a#1", "b#2"]), outcome.stderr
+
+
+@pytest.mark.parametrize(
+    "save",
+    [
+        'out.write_text(old + "x")',
+        'out.with_name("new").write_text(old + "x"), out.with_name("new").replace(out)',
+        'old and out.rename(out.with_name("old")), out.write_text(old + "x")',
+    ],
+)
+def test_a_file_that_the_earlier_run_began_is_not_added_to_again(place, save):
+    work = f'import pathlib\nout = pathlib.Path(FOLDER, "out")\nold = out.read_text() if out.exists() else ""\n{save}'
+    place.fail_after(work)
+    outcome = place.retry(work)
+    assert (outcome.code, (place.folder / "out").read_text()) == (75, "x"), outcome.stderr
+    assert (place.settle("--not-done").code, (place.folder / "out").read_text()) == (0, "xx")
+
+
+def test_an_append_that_its_reader_has_taken_is_not_made_again(place):
+    place.fail_after(APPEND)
+    (place.folder / "out").rename(place.folder / "taken")
+    assert place.retry(APPEND).code == 75 and not (place.folder / "out").exists()
+
+
+def test_locks_copies_and_scratch_files_park_nothing(place):
+    work = """
+        import pathlib, shutil
+        lock, draft = open(FOLDER + "/lock", "a"), pathlib.Path(FOLDER, "draft")
+        shutil.copy(__file__, FOLDER + "/copy")
+        draft.write_text("x"), draft.write_text(draft.read_text() + "y")
+        with open(FOLDER + "/scratch", "a") as file: file.write("x")
+        os.remove(FOLDER + "/scratch")
+    """
+    place.fail_after(work)
+    outcome = place.retry(work)
+    assert (outcome.code, (place.folder / "draft").read_text()) == (0, "xy"), outcome.stderr
+
+
+@pytest.mark.parametrize(
+    ("look", "code"), [('open(FOLDER + "/out").read()', 75), ('requests.get(URL + "/?" + word).text', 0)]
+)
+def test_commands_are_replayed_only_if_the_script_read_no_file_between_them(place, look, code):
+    work = f"""
+        import requests
+        for word in "ab":
+            subprocess.run(f"echo {{word}} > {{FOLDER}}/out", shell=True)
+            print({look})
+    """
+    first = place.fail_after(work)
+    outcome = place.retry(work)
+    assert outcome[:2] == (code, "" if code else first.stdout), outcome.stderr

@@ -72,7 +72,7 @@ def warning(run: Run) -> bytes | None:
 def make(run: Run, record: Record, request: str, may_repeat: bool) -> Bequest:
     """What a retry of this stopped run begins with. The last two are as in `Heading`."""
     earlier = _Earlier(run, record)
-    before, (written, edited, removed) = earlier.heading, earlier.files()
+    before, (written, edited, removed, filled) = earlier.heading, earlier.files()
     results = earlier.model_results()
     heading = Heading(
         run.id,
@@ -83,6 +83,7 @@ def make(run: Run, record: Record, request: str, may_repeat: bool) -> Bequest:
         tuple({*before.written, *written}),
         tuple({*before.edited, *edited}),
         tuple({*before.removed, *removed}),
+        tuple({*before.filled, *filled}),
     )
     entries = [
         earlier.start._replace(version=trail.VERSION),
@@ -107,6 +108,8 @@ class _Earlier:
         self._settled: dict[str, trail.Settled] = {}
         self._notes: defaultdict[int, list[Any]] = defaultdict(list)
         self._uses: list[tuple[int, Any, Any]] = []  # Of files, in order: the note's tag, its key and its value.
+        self._commands: dict[int, int] = {}  # For each, how often the script had looked at files by its first event.
+        self._looks = 0
         self._doubts = OpenDoubts()
         for entry in map(trail.decode, record.trail):
             if not self._doubts.take(entry):
@@ -121,7 +124,7 @@ class _Earlier:
         self._events: defaultdict[int, list[Any]] = defaultdict(list)
         for number, *event in self._notes[notes.PROCESS]:
             self._events[number].append(event)
-        self._has_changed_files = any(self.files())
+        self._shares_files = any(self.files()) or len(set(self._commands.values())) > 1
 
     def _take(self, entry: Any) -> None:
         if type(entry) is trail.Start:
@@ -143,6 +146,9 @@ class _Earlier:
         elif type(entry) is trail.Files:
             for tag, *fields in entry.notes:
                 self._notes[tag].append(fields)
+                self._looks += tag == notes.SEEN and not fields[1] and _may_be_output(fields[0][PATH])
+                if tag == notes.PROCESS:
+                    self._commands.setdefault(fields[0], self._looks)
                 if tag == notes.BEGUN or (tag in (notes.SEEN, notes.MADE) and not fields[1]):
                     self._uses.append((tag, fields[0], fields[2]))
 
@@ -159,11 +165,11 @@ class _Earlier:
             for new, old in enumerate(sorted(numbers))
         }
 
-    def files(self) -> tuple[set[str], set[str], set[str]]:
-        """The paths that it has written, that it had read before it wrote them, and that it has removed."""
+    def files(self) -> tuple[set[str], set[str], set[str], set[str]]:
+        """The paths that it has written, edited, removed and filled, as in `Heading`."""
         chores = {fields[0] for fields in self._notes[notes.CHORE]}
         sizes = {fields[0]: fields[3] for fields in self._notes[notes.CLOSED]}
-        read, written, edited, removed = set[str](), set[str](), set[str](), set[str]()
+        read, written, edited, removed, filled = (set[str]() for _ in range(5))
         for tag, key, value in self._uses:
             verb, paths = key[OPERATION], [one for one in key[PATH:] if type(one) is str and one]
             if not paths or key in chores:
@@ -179,12 +185,17 @@ class _Earlier:
             edited.update({path} & read)
             if verb != "open" or (tag == notes.MADE and not (value and sizes.get(value[0]) == value[2])):
                 written.add(path)
-        return written, edited, removed
+                if verb == "open" and value and value[0] in sizes:
+                    filled.add(path)
+        return written, edited, removed, filled
 
     def items(self) -> list[Item]:
         """Its own lookups and side effects, and then those which it had inherited and did not come to."""
         found = [pair for step in self.steps.values() for pair in self._items_of(step)]
-        last = max((at for at, (item, error) in enumerate(found) if item.role == EFFECT and not error), default=-1)
+        made_at = (
+            at for at, (item, error) in enumerate(found) if item.role == EFFECT and not (error or item.is_excused)
+        )
+        last = max(made_at, default=-1)
         items = []
         for at, (item, error) in enumerate(found):
             if not error or at < last:  # A side effect has followed from this error, so it is part of the story.
@@ -244,10 +255,14 @@ class _Earlier:
             key, was_sent = f"{front}.{int(last) + _AGAIN}", True
         parts = [] if settled else self._parts.get(key, [])
         if legacy.is_model_call(step.shown):
-            if _is_success(parts, is_model=True) and (outcome := _joined(parts)):
-                yield item._replace(role=MODEL, outcome=outcome), ""
-            if not step.shown.rpartition(" (")[0].endswith("/messages") or _is_billed(parts) or _has_failed(parts):
-                return  # Other services have a route of that name too.
+            # Any service may have such a route, and the record lacks the request, so the answer has to tell.
+            is_success = _is_success(parts, is_model=True)
+            if is_success and _is_from_model(parts):
+                if outcome := _joined(parts):
+                    yield item._replace(role=MODEL, outcome=outcome), ""
+                    return
+                is_success = False
+            item = item._replace(is_excused=not is_success)  # It counts only if the retry's request has no prompt.
         if settled or was_sent or parts or key in self._record.intents:
             item = item._replace(outcome=_joined(parts))
             yield item, _error_in(item, step)
@@ -255,18 +270,23 @@ class _Earlier:
     def _command(self, step: Step) -> Any:
         """The outcome and events of a command, if the script can do without its running.
 
-        It cannot if a fresh folder would lack what the command made, or if the command may have worked on a file that
-        the script makes anew.
+        It cannot if a fresh folder would lack what the command made, if the command may have worked on a file that the
+        script makes anew, or if the script looked at files between two commands, since the later may have changed them.
         """
         end, noted = self._ends.get(step.number), self._events[step.number]
         if step.name != "subprocess" or not end or end.plan != trail.SKIP or trail.name_of(step) in self._settled:
             return None
-        if self._has_changed_files or self._notes[notes.SNAPSHOT] or self._notes[notes.LEFT]:
+        if self._shares_files or self._notes[notes.SNAPSHOT] or self._notes[notes.LEFT]:
             return None
         leg, exits = Leg(*end.legs[0]), [event for event in noted if event[0] == events.EXIT]
         if leg.how != values.RETURNED or len(exits) != 1 or any(event[0] not in _PLAIN_EVENTS for event in noted):
             return None
         return leg.outcome, [[*event[:3], None] if event[0] == events.EXIT else event for event in noted], exits[0][1]
+
+
+def _may_be_output(path: str) -> bool:
+    """Whether a command may have made this file. Libraries look at installed ones, such as certificates, unasked."""
+    return bool(path) and not path.startswith(("/usr/", "/etc/", "/proc/", "/sys/")) and "/site-packages/" not in path
 
 
 def _error_in(item: Item, step: Step) -> str:
@@ -302,13 +322,9 @@ def _read(parts: Sequence[Part], is_model: bool) -> Reader:
     return reader
 
 
-def _has_failed(parts: Sequence[Part]) -> bool:
-    """Whether it was refused in a way that is usual for a model server."""
-    return bool(parts and parts[0].head and b'"type":"error"' in parts[0].data.replace(b" ", b""))
-
-
-def _is_billed(parts: Sequence[Part]) -> bool:
-    return _read(parts, True).tokens > 0
+def _is_from_model(parts: Sequence[Part]) -> bool:
+    reader = _read(parts, True)
+    return reader.tokens > 0 or reader.is_stream or b'"model' in parts[0].data
 
 
 def _is_success(parts: Sequence[Part], is_model: bool) -> bool:

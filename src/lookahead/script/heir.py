@@ -9,10 +9,14 @@ run's record, where the gateway finds them. Only a retry loads this module.
 from __future__ import annotations
 
 import os
+import stat
 
 from lookahead.core.identity import digest, era_of, fences_of, is_lookup_key
 from lookahead.core.messages import Failure, Head, Part
+from lookahead.dialects import has_prompt
 from lookahead.script import origin
+from lookahead.script.files import raw
+from lookahead.script.files.earlier import is_within
 from lookahead.script.journal import legacy, trail, values
 from lookahead.script.journal.legacy import CALL, EFFECT, HELD, LOOKUP, MODEL, NEW, TAKEN, Choice, Heading, Item
 from lookahead.script.journal.trail import End, Input, Leg, Step
@@ -34,7 +38,8 @@ class Heir:
         inputs = past.root.inputs
         self._runtime, self._heading = runtime, Heading(*inputs[-1, legacy.HEADING][0])
         self.keys = frozenset(self._heading.keys)
-        self._written, self._edited, self._removed = map(frozenset, self._heading[5:8])
+        self._written, self._edited, self._removed, self._filled = map(frozenset, self._heading[5:9])
+        self._renewed: set[str] = set()  # The files that no longer hold what the earlier run wrote.
         self._items = [Item(*fields) for fields in inputs.get((-1, legacy.ITEM), ())]
         self._left: dict[tuple[str, str, str], list[int]] = {}  # The items that are not used up, by identity.
         for number, item in enumerate(self._items):
@@ -74,7 +79,7 @@ class Heir:
 
     def response_to(self, step: Step, scope: Scope, request: Request) -> Part | None:
         """The response that a request inherits, if it does."""
-        if step.write and legacy.is_model_call(step.shown) and b'"model"' in request.body:
+        if step.write and legacy.is_model_call(step.shown) and self._asks_model(step, request):
             found = self._take(step, MODEL, step.asked)
         elif step.write:
             found = self.before_effect(step, scope, can_replay=True)
@@ -108,20 +113,34 @@ class Heir:
 
     def before_writing(self, path: str, short: str, flags: int) -> bool:
         """Park before a file gets again what it has. Returns False if the user wants these appends left out."""
-        if (
-            short not in self._written
-            or flags & (os.O_TRUNC | os.O_EXCL)
-            or path in self._runtime.files.operations.made
-        ):
+        if short not in self._written or flags & os.O_EXCL or path in self._runtime.files.operations.made:
             return True
-        if not (os.path.isfile(path) and os.path.getsize(path)):
+        found = raw.status(path)
+        if found and stat.S_ISFIFO(found.st_mode):
+            return path.startswith(("/dev/", "/proc/")) or self._ask(short, "write to", can_skip=False)
+        if flags & os.O_TRUNC or path.startswith(("/dev/", "/proc/")):
+            return True
+        # One that is empty or gone may have been drained by its reader, unless the earlier run itself removed it.
+        if not (found and found.st_size) and (short not in self._filled or is_within(short, self._removed)):
             return True
         return self._ask(short, "write to", can_skip=flags & (os.O_APPEND | os.O_ACCMODE) == os.O_APPEND | os.O_WRONLY)
 
     def before_change(self, short: str, verb: str) -> None:
         """Park before a change to a file that would not leave it as the earlier run did."""
-        paths = {"commit to": self._written, "remove": self._removed, "rename": self._removed}
-        if short in paths.get(verb, self._edited if verb in ("overwrite", "replace", "truncate") else ()):
+        recorder = self._runtime.files.recorder
+        if verb == "commit to":
+            is_repeat = short in self._written
+        elif short in recorder.earlier.left:  # An earlier attempt of this retry has written it.
+            return
+        elif verb in ("overwrite", "replace", "truncate", "remove", "rename"):
+            # The earlier run may have found no file to read, where this one has read what that run wrote.
+            builds_on_it = short in recorder.read and short not in self._renewed
+            same = self._removed if verb in ("remove", "rename") else self._edited
+            is_repeat = short in same or (builds_on_it and short in self._written)
+            self._renewed.add(short)
+        else:
+            return
+        if is_repeat:
             self._ask(short, verb, can_skip=False)
 
     def _ask(self, short: str, verb: str, can_skip: bool) -> bool:
@@ -135,6 +154,16 @@ class Heir:
             reason += "Settled as done, all its appends to that file are left out. " * can_skip
             self._runtime.ends.park(f"{reason}{_ALL}.", origin.line(), key)
         return True
+
+    def _asks_model(self, step: Step, request: Request) -> bool:
+        """Whether a request on a model's route is a model call. If the earlier run made it, its answer has told."""
+        with self._runtime.journal.lock:
+            if (step.number, EFFECT) in self._choices:
+                return False
+            if (step.number, MODEL) in self._choices or self._first(MODEL, step.name, step.asked) >= 0:
+                return True
+            was_effect = any(number in self._owed for number in self._left.get((EFFECT, step.name, step.asked), ()))
+        return has_prompt(request) and not was_effect
 
     def _take(self, step: Step, role: str, asked: str) -> Any:
         """The outcome of the next equal item, for a step that never parks."""

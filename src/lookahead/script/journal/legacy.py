@@ -37,6 +37,7 @@ class Heading(NamedTuple):
     written: tuple[str, ...]  # The files that earlier runs changed.
     edited: tuple[str, ...]  # Those of them that they had read first.
     removed: tuple[str, ...]
+    filled: tuple[str, ...] = ()  # Those that are known to have got data, unlike a lock file that was left open.
 
 
 class Item(NamedTuple):
@@ -45,7 +46,8 @@ class Item(NamedTuple):
     asked: str
     shown: str
     outcome: Any  # None if it cannot be replayed.
-    is_excused: bool = False  # The user has settled a step that took its place, so only an equal one parks for it.
+    # Only an equal side effect parks for it: a step was settled in its place, or it may be a failed model call.
+    is_excused: bool = False
 
 
 class Choice(NamedTuple):
