@@ -44,3 +44,6 @@ It ran 46 kinds of side effect through an unchanged retry, locally and on a clus
 | "Load the list if it exists, add to it, write it whole" added twice | The earlier run had found nothing to read | A file also counts as edited if the retry has read it. Counting the earlier run's failed looks instead would park every `shutil.copy`. |
 | An append to a file that its reader had emptied was repeated (found by reading) | An empty file was taken for a fresh start | It parks, unless the run removed the file itself. The first try also parked lock files, so the file must be known to have got data. |
 | Two commands wrote one file in turn, and the retry printed the second's text twice | Commands were replayed, and files read afresh | They park if the script looked at a file between them. The first try counted every look, and so parked for the one that `requests` takes at its certificates. |
+| With one post added before two old ones, whose bodies held a `uuid4`, the last was sent again unasked | Each settlement wrote off one earlier post on that URL, so the count ran out a step early | `--not-done` writes off nothing on its URL. A tool with the earlier run's arguments parks in any case. Writing off nothing ever would park all 95 new rows of a loop that had failed at its fifth. |
+| `run --run-id` on a local run that had raised went on, and repeated what its retry had done | Only unfinished runs got the doubt `retried` | Every run gets it that did not exit with 0. |
+| A `retry --batch` that was cut off and repeated with other code ran the first code for some rows | Their retries were waiting as cancelled, which is no failure | They are retried again if the code differs. |

@@ -374,3 +374,41 @@ def test_commands_are_replayed_only_if_the_script_read_no_file_between_them(plac
     first = place.fail_after(work)
     outcome = place.retry(work)
     assert outcome[:2] == (code, "" if code else first.stdout), outcome.stderr
+
+
+@pytest.mark.parametrize(
+    ("call", "first"),
+    [("post(word)", "--done"), ('send("/t", {"messages": [{"content": word}], "at": time.time()})', "--not-done")],
+)
+def test_a_settled_new_side_effect_does_not_free_an_old_one(place, call, first):
+    work = f'for word in "WORDS": {call}'
+    place.fail_after(work.replace("WORDS", "ab"))
+    done = "--done", "--value", '{"text": ""}'
+    codes = [
+        place.retry(work.replace("WORDS", "nabc")).code,
+        place.settle(*done if first == "--done" else [first]).code,
+    ]
+    codes += [place.settle(*done).code for _ in "ab"]
+    assert (codes, place.seen) == ([75, 75, 75, 0], Counter(a=1, b=1, c=1, n=int(first == "--not-done")))
+
+
+def test_a_run_that_raised_does_not_repeat_its_retry_when_it_is_run_again(place):
+    work = 'post("s")\nassert os.path.exists(FOLDER + "/go")\npost("t")'
+    words = *place.verb, "--run-id", place.id, place.write(work), *place.args
+    assert place.scripts.cli(*words).code == 1
+    (place.folder / "go").touch()
+    assert place.retry(work).code == 0
+    assert place.scripts.cli(*words).code == (1 if place.flags else 75)
+    place.client.delete(f"{place.id}-retry1")
+    assert place.retry(work).code == 75 and place.seen == Counter(s=1, t=1)
+
+
+def test_a_batchs_retry_that_was_cut_off_is_repeated_with_other_code(place, monkeypatch):
+    (rows := place.folder / "rows.txt").write_text("a\nb\n")
+    work = "post(sys.argv[3])\n"
+    words = *place.verb, "--each", rows, "--batch", place.id, place.write(work + FAIL), *place.args, "{}"
+    assert place.scripts.cli(*words).code == 1
+    monkeypatch.setattr(Client, "resume_batch", lambda *_: None)
+    place.client.retry_batch(place.id, place.scripts.write(HEAD + work + "print('old')", "old.py"))
+    outcome = place.cli("retry", "--wait", "--script", place.write(work + "print('new')"), "--batch", place.id)
+    assert (outcome.code, outcome.stdout, place.seen) == (0, "new\nnew\n", Counter(a=1, b=1)), outcome.stderr

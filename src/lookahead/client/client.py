@@ -444,7 +444,8 @@ class Client:
         repeat_effects: bool = False,
     ) -> BatchStatus:
         """As `retry` for each failed run of a batch, whose results then show the new runs. It resumes the batch too."""
-        from lookahead.store.batches import FAILURES
+        from lookahead.script.bequest import ids_before
+        from lookahead.store.batches import FAILURES, run_id
 
         batch = _if_whole(self.batch(name))
         code = self._code_to_retry(script, env, batch.args)
@@ -454,6 +455,10 @@ class Client:
             self._local_batches().change_script(name, code)
         elif isinstance(self._backend, Remote) and (code or env):
             self._backend.change_batch(batch, code, dict(env or {}))
+        if self.config and (code or env or repeat_effects):  # A command that was cut off has left its retries waiting.
+            for result in self._batches.results(batch, ("cancelled",), False):
+                if result.run.id != run_id(name, result.number):
+                    self._prepare_retry(ids_before(result.run.id)[-1], code, env, repeat_effects, waits=True)
         for result in self._batches.results(batch, FAILURES, False):
             has_run = result.run.turn or result.run.epoch  # Resuming the batch starts or resumes the others.
             if has_run and result.run.state != "interrupted":

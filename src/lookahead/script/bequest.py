@@ -62,8 +62,11 @@ def refuse_active(run: Run) -> None:
 
 
 def warning(run: Run) -> bytes | None:
-    """An entry for the trail of a retried run that could be resumed, and would then repeat what its retry has done."""
-    if run.state == "finished" and run.ending and run.ending.code >= 0 and not run.ending.has_passed_limit:
+    """An entry for the trail of a retried run that could be resumed, and would then repeat what its retry has done.
+
+    One that exited with an error is resumed by `run` with its id. A second retry of it parks for the entry too.
+    """
+    if run.state == "finished" and run.ending and run.ending.code == 0 and not run.ending.has_passed_limit:
         return None
     reason = f"it has been retried as {next_id(run.id)}, and may repeat the side effects of that run."
     return trail.encode(trail.Doubt("retried", reason))
@@ -203,7 +206,8 @@ class _Earlier:
             elif error == "unknown":
                 items.append(item._replace(outcome=None))
         made = [choice for choice in self._choices.values() if self._was_made(choice)]
-        used, excused = {choice.item for choice in made}, {choice.excuses for choice in made}
+        used, held = {choice.item for choice in made}, (choice for choice in made if choice.what == legacy.HELD)
+        excused = {choice.excuses for choice in held if self._settled[trail.name_of(self.steps[choice.step])].done}
         for number, item in enumerate(self._inherited):
             if number not in used:
                 items.append(item._replace(is_excused=item.is_excused or number in excused))

@@ -45,6 +45,9 @@ class Heir:
         for number, item in enumerate(self._items):
             self._left.setdefault(item[:3], []).append(number)
         self._owed = {n: item for n, item in enumerate(self._items) if item.role == EFFECT and not item.is_excused}
+        self._suspects: dict[int, Item] = {}  # Not owed any more, but a step for the same URL may still repeat one.
+        self._places = {(item.name, _place(item.shown)) for item in self._items if item.role == EFFECT}
+        self._equal_calls: set[int] = set()  # The calls of tools that the earlier run made too, after a difference.
         self._lookups = sum(item.role == LOOKUP for item in self._items)
         self._choices: dict[tuple[int, str], Choice] = {}
         self._agrees = True
@@ -68,7 +71,8 @@ class Heir:
         return self._items[choice.item].outcome if choice and choice.what == TAKEN else None
 
     def enter_tool(self, step: Step) -> None:
-        self._take(step, CALL, step.asked)
+        if self._take(step, CALL, step.asked) is None and self._first(CALL, step.name, step.asked) >= 0:
+            self._equal_calls.add(step.number)
 
     def value_of(self, step: Step, quota: str | None) -> bytes | None:
         """The pickled value that a closed function inherits as a lookup. One that only computes is no difference."""
@@ -104,11 +108,11 @@ class Heir:
         """Return the outcome that a recorded side effect inherits, or None if it is to be made. It may park the run."""
         runtime = self._runtime
         with runtime.journal.lock:
-            choice = self._choices.get((step.number, EFFECT)) or self._choose(self._judge(step, can_replay))
+            choice = self._choices.get((step.number, EFFECT)) or self._choose(self._judge(step, scope, can_replay))
         if choice.what == HELD and (step.number, legacy.FREED) not in self._choices:
-            if trail.name_of(step) not in runtime.settled:
+            if not (settled := runtime.settled.get(trail.name_of(step))):
                 runtime.ends.park_unknown(step._replace(time=0), scope, self._why_held(choice))
-            self._choose(Choice(step.number, legacy.FREED, NEW, -1))
+            self._choose(Choice(step.number, legacy.FREED, NEW, -1, -1 if settled.done else choice.excuses))
         return self._items[choice.item].outcome if choice.what == TAKEN else None
 
     def before_writing(self, path: str, short: str, flags: int) -> bool:
@@ -180,17 +184,23 @@ class Heir:
         equal = self._left.get((LOOKUP, name, asked), ()) if self._agrees and not self._has_acted else ()
         return next((number for number in equal if self._heading.has_threads or after < number < before), -1)
 
-    def _judge(self, step: Step, can_replay: bool) -> Choice:
+    def _judge(self, step: Step, scope: Scope, can_replay: bool) -> Choice:
         number = self._first(EFFECT, step.name, step.asked)
         is_next = self._agrees and next(iter(self._owed), number) >= number
         # Threads have no one order, so there an equal side effect is the same one wherever it comes.
         if number >= 0 and can_replay and self._items[number].outcome and (is_next or self._heading.has_threads):
             return Choice(step.number, EFFECT, TAKEN, number)
-        if self._heading.may_repeat or not (number >= 0 or self._owed):
+        if self._heading.may_repeat:
             return Choice(step.number, EFFECT, NEW, number)
-        place = _place(step.shown)
-        alike = (at for at, item in self._owed.items() if item.name == step.name and _place(item.shown) == place)
-        return Choice(step.number, EFFECT, HELD, number, next(alike, -1) if number < 0 else -1)
+        if number >= 0:
+            return Choice(step.number, EFFECT, HELD, number)
+        place, suspects = _place(step.shown), self._suspects | self._owed
+        alike = [at for at, item in suspects.items() if item.name == step.name and _place(item.shown) == place]
+        # A tool that has the earlier run's arguments may send other bytes, as with a new time in them.
+        calls = {step.number, *(body.scope.number for body in scope.bodies())}
+        is_same_call = not calls.isdisjoint(self._equal_calls) and (step.name, place) in self._places
+        what = HELD if self._owed or alike or is_same_call else NEW
+        return Choice(step.number, EFFECT, what, -1, min(alike, default=-1))
 
     def _why_held(self, choice: Choice) -> str:
         earlier = self._heading.earlier
@@ -218,6 +228,7 @@ class Heir:
             item = self._items[choice.item]
             self._left[item[:3]].remove(choice.item)
             self._owed.pop(choice.item, None)
+            self._suspects.pop(choice.item, None)
             self._lookups -= item.role == LOOKUP
         elif choice.role not in (CALL, legacy.FREED):
             self._agrees = False
@@ -226,6 +237,9 @@ class Heir:
             self._passed = max(self._passed, choice.item)
         if choice.what == HELD:
             self._owed.pop(choice.excuses, None)
+            self._suspects.pop(choice.excuses, None)
+        elif choice.role == legacy.FREED and choice.excuses >= 0:  # The user has said that the step was a new one.
+            self._suspects[choice.excuses] = self._items[choice.excuses]
 
 
 def _place(shown: str) -> str:

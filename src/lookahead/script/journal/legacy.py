@@ -55,7 +55,7 @@ class Choice(NamedTuple):
     role: str
     what: str
     item: int  # The item that it has used up, or -1.
-    excuses: int = -1
+    excuses: int = -1  # The item that a held step may stand for. With `FREED`, the one that it did not.
 
 
 def call_prefix(seed: bytes, earlier: str) -> str:
