@@ -71,3 +71,31 @@ def test_other_output_parks_before_a_side_effect_and_settling_leaves_the_last_tr
     assert attempts.cli("settle", *flags, "--not-done", "--wait").code == 0 and attempts.notes() == ["new"]
     assert attempts.cli("logs", *flags).stdout == submit(attempts, cluster).stdout == "start\nFalse\n"
     assert attempts.cli("verify", *flags).code == 0
+
+
+CUT_SHORT = """
+import socket
+
+@tool
+def send():
+    socket.socket(socket.AF_UNIX).connect_ex(MARK)
+    die_once()
+
+send(), log("after"), think(1)
+if not posix.access(MARK + " again", os.F_OK):
+    posix.open(MARK + " again", os.O_WRONLY | os.O_CREAT | OURS)
+    signal.raise_signal(signal.SIGKILL)
+log("end")
+"""
+
+
+@pytest.mark.parametrize("how", ["--done", "--not-done"])
+def test_a_line_that_follows_a_settled_step_is_not_repeated_by_a_later_resume(attempts, cluster, how):
+    attempts.write(PRELUDE + CUT_SHORT)
+    assert submit(attempts, cluster).code == 75
+    flags = "--cluster", cluster.config, attempts.name[-30:]
+    assert attempts.cli("settle", *flags, how, "--wait").code == 0
+    assert [line for line in attempts.cli("logs", *flags).stderr.splitlines() if line in ("after", "end")] == [
+        "after",
+        "end",
+    ]

@@ -3,6 +3,7 @@
 from __future__ import annotations
 
 from collections import deque
+from zlib import crc32
 
 from lookahead.core.messages import ALONE, Anew, Call, Leave, Need
 from lookahead.script.ends import describe
@@ -16,11 +17,23 @@ if TYPE_CHECKING:
     from lookahead.script.interfaces import Runtime
 
 
-def announce(runtime: Runtime) -> None:
-    """What the script writes next may differ from its first try. The runner has to know before it reads that."""
-    runtime.sums.forgive_strand()
+_FORGIVEN = "forgiven"  # The kind of input that names a settlement whose first try's output is no longer due.
+
+
+def announce(runtime: Runtime, settled: trail.Settled | None = None) -> None:
+    """What the script writes next may differ from its first try. The runner has to know before it reads that.
+
+    `settled` is a settlement that later attempts pass too. They have to write what the first one to pass it did.
+    """
+    earlier = runtime.root.earlier
+    name = settled and crc32(repr(settled).encode())
+    if not (earlier and name in earlier.inputs.get((-1, _FORGIVEN), ())):
+        runtime.sums.forgive_strand()
+        if runtime.streams.logged:
+            runtime.streams.logged.forgive_strand()
+        if settled:
+            runtime.journal.add(trail.Input(0, -1, _FORGIVEN, name))
     if runtime.streams.logged:
-        runtime.streams.logged.forgive_strand()
         runtime.link.send(Anew())
         runtime.link.drain()
 

@@ -341,7 +341,7 @@ class Response:
         """The response that an operator gave for a request whose own was lost."""
         runtime = self._runtime
         while settled := runtime.settled.get(key := self._step.key):
-            repeats.announce(runtime)
+            repeats.announce(runtime, settled)
             if settled.done:
                 self._end_unsent()
                 return _as_settled(key, settled)

@@ -70,7 +70,10 @@ class Logged:
     def forgive_strand(self) -> None:
         """This thread or task is about to make again a step that was cut short, so what it writes next is new."""
         if (writer := self._runtime.strands.writer()) is not None:
-            self._due.pop(writer, None)
+            counts = self._counts.get(writer, {})
+            for key, due in self._due.pop(writer, {}).items():
+                if due > (count := counts.get(key, 0)):
+                    self._runtime.journal.add(trail.Input(0, -1, f"{_KIND}{writer}", (*key, count)))
 
     def catch_up(self) -> None:
         """Tell the runner if replay is over. It answers only once it has compared the output so far."""

@@ -322,8 +322,10 @@ class Sums:
     def forgive_strand(self) -> None:
         """This thread or task is about to make again a step that was cut short, and may write something else."""
         writer = self._runtime.strands.writer()
-        for key in [key for key in list(self._due) if key[2] == writer]:
+        keys = [key for key in list(self._due) if key[2] == writer]
+        for key in keys:
             self._strike(key)
+        self._save(keys)
 
     def _differ(self, target: Target | None, key: Key) -> None:
         files = self._runtime.files
