@@ -98,3 +98,13 @@ def test_appends_after_a_lookup_that_forks_and_is_made_again_resume_unaided(atte
     """)
     attempts.crash(1), attempts.finish()
     assert attempts.notes() == ["0", "1", "2"]
+
+
+@pytest.mark.parametrize("fd", [1, 2])
+def test_a_standard_stream_that_is_pointed_at_a_file_appends_the_runs_own_lines(attempts, env, fd):  # noqa: F811
+    point = f"os.dup2((out := open('out', 'a')).fileno(), {fd})"
+    show = f"print('one', file=(sys.stdout, sys.stderr)[{fd - 1}], flush=True)"
+    attempts.write(f"{PRELUDE}{point}\nside_by_side(lambda: {show})\n{show}\ncrash(), {show}")
+    crash(attempts, env)
+    attempts.finish(env=env)
+    assert (attempts.cwd / "out").read_text() == "one\n" * 3

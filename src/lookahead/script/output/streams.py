@@ -187,7 +187,9 @@ class Streams:
         if fd == 1:
             self._runtime.files.recorder.show()
         self._runtime.release()
-        if fd in self._runtime.files.handles.by_fd:  # The script has put a file of its own there.
+        if handle := self._runtime.files.handles.by_fd.get(fd):  # The script has put a file of its own there.
+            if handle.appends and not (is_direct or self._runtime.detached):
+                self._runtime.files.handles.appenders.count(handle, memoryview(data).nbytes)
             return plain(data)
         if self.before_write:
             self.before_write()
