@@ -115,3 +115,67 @@ Another model that wrote none of them read these, and ran them on a busy machine
 | `faults/test_late_nodes.py`, lost notes | The same stop and kill at the same renames, now that the runner and the script have a group each. Run once. |
 | `script/test_operators_steps.py`, a log's requests | Its old case is unchanged, beside a new one that is expected to fail. Both ran ten times. |
 | New tests in `script/test_databases.py`, `test_last_words.py`, `test_order.py`, `test_sqlite_resume.py`, `test_operators_steps.py` and `client/test_fetching.py` | Only additions. Each had the same outcome ten times. |
+
+# Fifth review: the tests that changed after e5b1c4a
+
+A model that wrote none of the changes read every edit, and the new tests that start processes or nodes. It ran most new ones with five
+workers on four cores, beside a fault campaign. No fault test's seed or time limits changed.
+
+## Weaker than before, and mended
+
+| Test | What was lost | Mend |
+|---|---|---|
+| `faults/test_cut_short.py`, a settled stream | It accepted a reader with or without the first try, so nothing checked that a live reader keeps what it saw. | The script's last call is held until the reader has begun. Both outputs are exact. |
+| `transport/test_giving_up.py`, a retry after a timeout | It checked only that the script went on. | The server must get both tries. |
+| `chaos/check.py` | It now excuses the ranges that a run calls superseded, and no test tried that excuse. | `faults/test_checker.py` has one record that it must accept, and three that it must refuse. |
+
+## Could fail by chance, and mended
+
+| Test | The race | Mend |
+|---|---|---|
+| `early/test_only_successes.py`, a stream with no end | The script could reach the guess in flight. A delay of 0.4 s in the mock made it fail. | The guess is answered in full first. |
+| `script/test_every_crash_point.py`, threads | One thread's crash point came between another's append and the count of it, which parks. Seen once. | **Looser:** that one park is accepted, if no file has changed. The park itself is needless. |
+| `cluster/test_batch_faults.py`, lost nodes | Its wait was true of an empty list, so the kill could come before any row ran. | It waits for all four rows. |
+| `faults/test_late_nodes.py`, a deadline by the clock | Looking up the gateways used part of the script's 8 s. | They are looked up first. |
+| `script/test_clients.py`, a gRPC upload | A strict expected failure hung on a timeout of 1 s. | It is not strict. |
+| `early/test_no_traces.py` | No race: its mock's empty answer had become an error by a later fix. | The answer has an output. |
+
+One is left. `faults/test_stalled.py` requires no park when nothing stalls, and a write to the store that takes over 1 s is a stall.
+
+## Outdated by a right fix that costs a park
+
+Each asserts the park and its reason, and most then settle it. Before, these went on unaided.
+
+| Test | What parks now |
+|---|---|
+| `script/test_sqlite_resume.py`, `test_databases.py` | A trace callback, authorizer or converter that acts; a clock under an untrusted schema; a command under `skip locked`; a MySQL snapshot that is read after a side effect. The old workloads of the first three were eased, and their parks are in `test_sqlite_doubts.py`. |
+| `script/test_last_words.py`, `test_sqlite_resume.py` | A thread's commit as the script stops. |
+| `script/test_destructors.py`, `test_tool_replay.py` | A second run after a destructor acted at exit. |
+| `script/test_encrypted.py`, `test_files.py`, `test_files_proof.py`, `transport/test_as_the_client_would.py` | A rotated credential file that is not in `secret_files`. |
+| `script/test_commands.py` | An idempotent tool whose process had written a file. The case is in `test_restarts.py`. |
+| `quota/test_slots.py`, `session/test_schedules.py` | A side effect that guesses may have got refused. The schedules allow it only after a 429, with the same seeds. |
+| `cluster/test_backup.py`, `test_upgrade.py`, `test_damage.py` | A resume after a restore. It takes a settlement. |
+
+## Expected failures that were dropped with no fix
+
+docs/promises.md now says that each is outside the promise. The product does what it did.
+
+| Test | The behaviour |
+|---|---|
+| `early/test_still_open.py` | A lookup misses a change by someone else, or by a tool whose mark leaves it out. A crash inside a tool repeats what its worker asked. |
+| `script/test_files_proof.py`, `test_printing.py` | What C code read, or what is still in a buffer, may differ if it had not left the process. The tests now make it leave. |
+| `script/test_files_still_open.py` | A temporary folder in the run's own folder is made again. |
+| `transport/test_as_the_client_would.py`, `test_giving_up.py`, `script/test_stalls.py` | An old token is sent; a retry after a timeout is sent; any wait beside a call is drawn out. The tests now assert these. |
+| `cluster/test_backup.py`, `test_damage.py` | An id runs again when every disk is lost. A commit is lost when both its copies are. |
+
+## As strict as before
+
+| Test | Verdict |
+|---|---|
+| `script/test_order.py`, races | They moved to `test_sums.py`, as "the same output, or parked before anything new". |
+| `runner/test_output.py`, `script/test_stalls.py` | Their code is gone. `test_logged.py` and `faults/test_stalled.py` test the same from outside. |
+| `faults/test_late_nodes.py`, a retry in a stall | The gateways may now wake just before the retry, not after it. The park must come either way. |
+| `session/test_providers.py`, `quota/test_congestion.py` | They asserted a bug. The old bounds remain as one case. |
+| `early/conftest.py`, `support/waves.py`, `transport/probe.py` | Writes go to another port or name, since one to a model's server now holds its calls back. |
+| `support/scripts.py` | It leaves the variables that steer attempts out of a command's identity. `test_command_environment.py` tests the default. |
+| Counts of nodes, protocol numbers, health checks | They follow the archive node, protocol 4, and open health checks. |
