@@ -65,6 +65,21 @@ def test_a_batch_that_was_cancelled_at_the_backup_says_that_its_rows_may_have_ru
         assert "may have run" in client.batch("b").reason
 
 
+def test_a_retry_parks_before_what_a_restored_run_may_have_done_though_that_run_was_cancelled(scripts, tmp_path):
+    script = scripts.write(WAITS + "os.system(f'echo paid >> {sys.argv[2]}')\n")
+    with running_cluster(tmp_path / "cluster", *ONE_OF_EACH) as cluster:
+        client, paid = Client(cluster.config), tmp_path / "paid"
+        client.submit(script, [str(tmp_path / "go"), str(paid)], run_id="r")
+        wait_until(lambda: client.logs("r")[0])
+        cluster.command("backup", tmp_path / "store.backup")
+        (tmp_path / "go").touch()
+        assert client.wait("r").code == 0
+        restore(cluster, tmp_path / "store.backup", "--backup-only")
+        client.cancel("r")
+        assert scripts.cli("retry", "--cluster", cluster.config, "--wait", "r").code == 75
+        assert paid.read_text() == "paid\n"
+
+
 def test_the_store_can_be_restarted_while_the_archive_is_frozen(tmp_path):
     with running_cluster(tmp_path / "cluster", "--gateways=1", "--runners=0") as cluster:
         os.killpg(cluster.nodes("archive")[0]["pid"], signal.SIGSTOP)

@@ -14,7 +14,6 @@ from typing import Any, NamedTuple
 from lookahead.core.api import Conflict
 from lookahead.core.identity import fences_of, is_lookup_key, may_be_early
 from lookahead.core.messages import UNSENT, Part
-from lookahead.core.parking import LOST_RECORD
 from lookahead.dialects.reader import Reader
 from lookahead.script.children import events
 from lookahead.script.files import notes
@@ -211,8 +210,7 @@ class _Earlier:
         for number, item in enumerate(self._inherited):
             if number not in used:
                 items.append(item._replace(is_excused=item.is_excused or number in excused))
-        park = self._run.ending and self._run.ending.park
-        is_doubtful = self._doubts.open or (park and park.key == LOST_RECORD)
+        is_doubtful = self._doubts.open or self._run.has_lost_record
         return [*items, _UNKNOWN] if is_doubtful else items
 
     def _was_made(self, choice: Choice) -> bool:
