@@ -108,3 +108,10 @@ def test_a_standard_stream_that_is_pointed_at_a_file_appends_the_runs_own_lines(
     crash(attempts, env)
     attempts.finish(env=env)
     assert (attempts.cwd / "out").read_text() == "one\n" * 3
+
+
+def test_bytecode_that_replay_caches_under_a_prefix_parks_nothing(attempts, tmp_path):
+    attempts.write("import colorsys\ntool(os.getpid)(), tool(note)(1), crash()")
+    attempts.crash()
+    attempts.finish(env={"PYTHONPYCACHEPREFIX": str(tmp_path / "bytecode"), "PYTHONDONTWRITEBYTECODE": ""})
+    assert attempts.notes() == ["1"]
