@@ -52,3 +52,13 @@ A `.json` file needs `--format`, because an array on one line would silently be 
 An install was keyed by the text of its requirements, so a rebuilt wheel at the same path was never installed. The key now has the content of local files and folders, and
 what uv resolves a branch or a URL to. A batch looks once on each machine. Hashing `UV_FIND_LINKS` folders was tried and dropped: uv gave the old
 wheel all the same, and a name with a version is meant never to change.
+
+## A third public project
+
+After [`llm` and `shell_gpt`](projects.md#public-projects), three more were sent through the HTTP API over TLS, each as a batch of six rows against the simulator.
+
+| Project | Command | Result |
+|---|---|---|
+| kharvd/gpt-cli, `bff5d87` | `gpt --model claude-3-5-sonnet-20241022 --no_price -p {prompt}` | 6 of 6, unchanged. One of two runners was killed while the answers streamed. Three runs were resumed, and each row has its 40 words. With an OpenAI model it gets 404, since the simulator has no Responses API. |
+| openai/swarm, `6af0b4c` | `examples/basic/bare_minimum.py` | 6 of 6, unchanged, with no runner killed. At first nothing was installed for it: its dependencies are in `setup.cfg` alone, which is now read. |
+| npiv/chatblade, `30bbeb4` | `-m chatblade` | 0 of 6. It was installed and started, but the `openai` 1.35 that it pins passes `proxies` to `httpx`, which it does not pin and which no longer takes that. |

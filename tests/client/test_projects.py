@@ -113,6 +113,7 @@ def test_a_lock_decides_the_version_and_an_edit_installs_nothing(write, submit, 
         {"requirements.txt": "# All of it.\n-r needs/base.txt\n", "needs/base.txt": "greeting \\\n >=1  # Why.\n"},
         {"requirements.txt": "greeting\n-c limits.txt", "limits.txt": "greeting<2"},
         {"requirements.txt": "-e .[maps]", "pyproject.toml": PYPROJECT.format("")},
+        {"pyproject.toml": "[build-system]", "setup.cfg": "[options]\ninstall_requires =\n  # Why.\n  greeting>=1\n"},
     ],
 )
 def test_a_script_in_a_folder_of_its_own_still_starts_there(write, submit, files):

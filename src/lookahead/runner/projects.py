@@ -5,6 +5,7 @@ The project itself is never built or installed. Its source is on the script's se
 
 from __future__ import annotations
 
+import configparser
 import hashlib
 import os
 import re
@@ -68,12 +69,28 @@ class Project:
             is_in_toml = self._metadata or "poetry" in self._toml.get("tool", {})
             if is_in_toml or "setup.py" in self._files:
                 listed += await self._ask(["pip", "compile", "pyproject.toml" if is_in_toml else "setup.py"], run_uv)
+            else:
+                static += self._of_setup_cfg()
         for line in listed:  # As in `-e .[server]`.
             for extra in re.findall(r"[\w.-]+", line.partition("[")[2]) if project.local_path(line) == "." else ():
                 static += self._metadata.get("optional-dependencies", {}).get(extra, [])
         wanted = (line for line in (*listed, *static) if project.local_path(line) != ".")
         # An editable install would point into a folder that is deleted.
         return [_not_editable(line) for line in dict.fromkeys(wanted) if project.canonical(line) not in self._provided]
+
+    def _of_setup_cfg(self) -> list[str]:
+        """The `install_requires` of a project whose pyproject.toml names only its build backend."""
+        parser = configparser.ConfigParser(interpolation=None, strict=False)
+        try:
+            parser.read_string(self._files.get("setup.cfg", b"").decode("utf-8-sig", "replace"))
+        except configparser.Error as error:
+            raise CannotInstall(f"{CANNOT_INSTALL}: setup.cfg cannot be read: {error}") from None
+        text = parser.get("options", "install_requires", fallback="")
+        if text.startswith("file:"):
+            text = "\n".join(f"-r {path.strip()}" for path in text.removeprefix("file:").split(","))
+        elif "\n" not in text:  # On one line, setuptools takes a semicolon for a separator.
+            text = text.replace(";", "\n")
+        return list(project.requirement_lines((self._files | {"setup.cfg": text.encode()}).get, "setup.cfg"))
 
     async def install(self, requirements: Sequence[str], options: list[str], run_uv: RunUv) -> None:
         """Run uv inside a copy of the project, so that its paths and its settings for uv apply."""
