@@ -13,8 +13,6 @@ from support.trees import tree
 
 SEEDS = range(*map(int, os.environ.get("CRASH_POINT_SEEDS", "0:2").split(":")))
 SHARES = 4  # Each test takes every fourth point of its script.
-# By chance, one thread's crash point can come between another's append and the count of it. That parks the resume.
-UNCOUNTED = "another writer may have added"
 LAUNCHER = """
 import os, posix
 from lookahead import __main__
@@ -144,11 +142,8 @@ def test_a_plain_script_ends_as_under_python_unless_a_command_was_cut_short(atte
 def test_threads_that_do_not_race_resume_unaided(attempts, tmp_path, seed, share):
     attempts.write(threaded_script(random.Random(seed), 'f"{n} is done"'))
     lines = ["0 is done", "1 is done", "then 0 is done and 1 is done"]
-    for point, before, resumed, folder in resumes(attempts, tmp_path, share):
-        if resumed.code == 75 and UNCOUNTED in resumed.stderr:
-            assert tree(folder) == before, point
-        else:
-            assert (resumed.code, resumed.stdout.splitlines(), appended(folder)) == (0, lines, lines), (point, resumed)
+    for point, _, resumed, folder in resumes(attempts, tmp_path, share):
+        assert (resumed.code, resumed.stdout.splitlines(), appended(folder)) == (0, lines, lines), (point, resumed)
 
 
 @pytest.mark.parametrize("share", range(SHARES))
@@ -157,7 +152,7 @@ def test_threads_that_race_agree_with_their_files_or_park_before_they_add_to_the
     attempts.write(threaded_script(random.Random(seed + 1000), "take_ticket(n)"))
     for point, before, resumed, folder in resumes(attempts, tmp_path, share):
         if resumed.code == 75:
-            assert "something else" in resumed.stderr or UNCOUNTED in resumed.stderr, (point, resumed.stderr)
+            assert "something else" in resumed.stderr, (point, resumed.stderr)
             assert tree(folder) == before, point
         else:
             lines = resumed.stdout.splitlines()

@@ -108,6 +108,25 @@ def test_a_shell_that_only_waited_there_does_not_hold_it_up(attempts):
     assert (attempts.cwd / "built").read_text() == "line\n"
 
 
+@pytest.mark.parametrize("then", ["", "tool(note)(1)"])
+@pytest.mark.parametrize("change", ["echo edited > notes", "rm notes"])
+def test_a_change_that_the_second_try_does_not_make_again_parks_the_run(attempts, change, then):
+    """The command stands in for an editor here, since nothing tells the two apart."""
+    (attempts.cwd / "notes").write_text("old\n")
+    attempts.write(BUILD + then)
+    assert attempts.run(env={"CRASH": "1", "MEANWHILE": change}).code == -9
+    assert "notes was taken back" in attempts.park() and attempts.notes() == []
+    assert attempts.settle("--not-done").code == 0 and (attempts.cwd / "built").read_text() == "line\n"
+
+
+def test_one_that_it_does_make_again_does_not(attempts):
+    (attempts.cwd / "built").write_text("old\n")
+    attempts.write(BUILD)
+    assert attempts.run(env={"CRASH": "1", "MEANWHILE": "true"}).code == -9
+    attempts.finish()
+    assert (attempts.cwd / "built").read_text() == "old\nline\n"
+
+
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="nothing tells who has written a file")
 def test_a_rollback_leaves_the_file_of_a_program_that_works_elsewhere(attempts, tmp_path):
     attempts.write(BUILD)

@@ -19,6 +19,7 @@ from contextlib import suppress
 from time import monotonic
 
 from lookahead.core import descriptors
+from lookahead.core.threads import RLock
 from lookahead.script.files import notes, raw
 from lookahead.script.files.recorder import Allowance
 from lookahead.script.journal import trail
@@ -32,6 +33,7 @@ if TYPE_CHECKING:
 
 _COUNT = Struct("qq")  # A handle's number and its count, in a local run's file of counts.
 _SLOTS = 4096
+_LONGEST_WAIT = 1.0
 
 
 class Appenders:
@@ -47,6 +49,7 @@ class Appenders:
         for handle, total in recorder.earlier.rest.get(notes.APPENDED, ()):
             self._counts[handle] = max(total, self._counts.get(handle, 0))
         self._file, self._free = -1, deque(range(_SLOTS))  # A write to that file is far cheaper than a note.
+        self._lock = RLock()
         self._time = Allowance(_SLOTS, 0.02)
 
     def count(self, handle: Handle, size: int) -> None:
@@ -58,10 +61,17 @@ class Appenders:
     def keep_count(self, handle: Handle) -> None:
         """Put the handle's count where a resume will find it. If that fails, the worst outcome is a park."""
         if self._file >= 0 and (handle.slot >= 0 or self._take_slot(handle)):
-            try:  # noqa: SIM105  # This is a hot path.
+            # Without the lock, one thread's older count could land after another's. The wait has a limit, since a
+            # signal's handler may hold the lock while it waits for this thread's buffer.
+            is_held = False
+            try:
+                is_held = self._lock.acquire(True, _LONGEST_WAIT)
                 posix.pwrite(self._file, _COUNT.pack(handle.number, handle.total), handle.slot * _COUNT.size)
             except OSError:
                 pass
+            finally:
+                if is_held:
+                    self._lock.release()
         elif self._time:
             began, runtime = monotonic(), self._recorder.runtime
             runtime.journal.add(trail.Files([(notes.APPENDED, handle.number, handle.total)]))
