@@ -49,6 +49,10 @@ def test_the_whole_row_is_one_argument_and_comes_last_if_it_has_no_place(tmp_pat
     assert filled(tmp_path, name, text, "-v") == [["-v", row] for row in whole]
 
 
+def test_a_prefixed_column_is_a_place_for_the_row(tmp_path):
+    assert filled(tmp_path, "rows.csv", "dc:title,year\nEmma,1815\n", "{dc:title}") == [["Emma"]]
+
+
 def test_other_braces_stay(tmp_path):
     args = '{"a": {"b": 1}}', "x{{2,3}}", "{{}}", '{"n": {n}}'
     assert filled(tmp_path, "r.jsonl", '{"n": 5}', *args) == [['{"a": {"b": 1}}', "x{2,3}", "{}", '{"n": 5}']]

@@ -19,7 +19,8 @@ from lookahead.store.batches import MAX_ROWS, Input
 FORMATS = ("jsonl", "csv", "lines")
 _BY_SUFFIX = {".jsonl": "jsonl", ".ndjson": "jsonl", ".csv": "csv", ".tsv": "csv"}
 _PLACEHOLDER = re.compile(r"\{\{([^{}]*)\}\}|\{([^{}]*)\}")
-_NOT_A_NAME = re.compile(r"""["':]|^\s+$""")  # Braces around this are the argument's own, as in JSON.
+# Braces around this are the argument's own, as in JSON. A prefixed name, such as dc:title, is a column's.
+_NOT_A_NAME = re.compile(r"""["']|^\s+$|^(?![A-Za-z_]\w*:[A-Za-z_][\w-]*$)[^:]*:""")
 _NOT_UTF8 = re.compile("[\ud800-\udfff]")
 _FIELDS = msgspec.json.Decoder(dict[str, msgspec.Raw])
 
