@@ -35,6 +35,8 @@ _RUNNER = """
 import os, sys
 from lookahead.core.config import Config, Node
 from lookahead.runner.node import main
+from lookahead.runner.pressure import Reading
+Reading.is_crowded = False  # Other work on this machine must not switch looking ahead off.
 gateway = Node("gateway1", "gateway", "127.0.0.1", "127.0.0.1", {"channel": int(sys.argv[1])}, "")
 runner = Node(os.path.basename(sys.argv[2]), "runner", "127.0.0.1", "127.0.0.1", {}, sys.argv[2], int(sys.argv[3]))
 main(Config("", sys.stdin.read(), (gateway, runner), {}), runner.name)
