@@ -47,3 +47,9 @@ It ran 46 kinds of side effect through an unchanged retry, locally and on a clus
 | With one post added before two old ones, whose bodies held a `uuid4`, the last was sent again unasked | Each settlement wrote off one earlier post on that URL, so the count ran out a step early | `--not-done` writes off nothing on its URL. A tool with the earlier run's arguments parks in any case. Writing off nothing ever would park all 95 new rows of a loop that had failed at its fifth. |
 | `run --run-id` on a local run that had raised went on, and repeated what its retry had done | Only unfinished runs got the doubt `retried` | Every run gets it that did not exit with 0. |
 | A `retry --batch` that was cut off and repeated with other code ran the first code for some rows | Their retries were waiting as cancelled, which is no failure | They are retried again if the code differs. |
+| On a cluster, unmarked calls of the openai SDK were all paid again, 6 of 6 | The first run compared `--env` values by name. The retry took itself for the resume of an old run, and compared values. | It inherits that choice, unless `--env` changes something other than a secret. |
+| A request to another host was taken for the earlier one (found by reading) | A resume's digest lacks the host | The shown address counts too. |
+| A new call of a tool drew the `uuid4` of another, earlier call (found by the author) | Streams were named by the count of side effects | A call that agrees takes its old stream, and any other gets one that no run has had. |
+
+Logs, C code and files with new names stay unguarded. A park for `logging` would stop every retry of a script that keeps a log, the record has no note of
+what C code opens, and a new name cannot be told from new work. No guard for them was built.

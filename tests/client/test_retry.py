@@ -412,3 +412,62 @@ def test_a_batchs_retry_that_was_cut_off_is_repeated_with_other_code(place, monk
     place.client.retry_batch(place.id, place.scripts.write(HEAD + work + "print('old')", "old.py"))
     outcome = place.cli("retry", "--wait", "--script", place.write(work + "print('new')"), "--batch", place.id)
     assert (outcome.code, outcome.stdout, place.seen) == (0, "new\nnew\n", Counter(a=1, b=1)), outcome.stderr
+
+
+def test_a_retry_survives_a_crash_after_each_kind_of_step(place):
+    work = """
+        def die(n):
+            if os.path.exists(FOLDER + "/armed") and not os.path.exists(f"{FOLDER}/k{n}"):
+                os.close(os.open(f"{FOLDER}/k{n}", os.O_CREAT)); os.kill(os.getpid(), 9)
+        print(look("x")); die(1)
+        print(ask("a")); die(2)
+        print(post("s")); die(3)
+        print(subprocess.run(["sh", "-c", f"echo . >> {FOLDER}/log; echo out"], capture_output=True).stdout); die(4)
+        print(ask("a"), post("t")); die(5)
+        print(ask("b"))
+    """
+    first, before = place.fail_after(work, "--sequential"), Counter(place.seen)
+    (place.folder / "armed").touch()
+    outcome = place.retry(work)
+    for _ in range(0 if place.flags else 5):  # A cluster resumes it by itself.
+        outcome = place.cli("resume", "--wait", f"{place.id}-retry1")
+    assert (outcome.code, outcome.stdout) == (0, first.stdout), outcome.stderr
+    assert place.seen == before and (place.folder / "log").read_text() == ".\n" and (place.folder / "k5").exists()
+
+
+def test_a_new_call_of_a_tool_has_neither_the_id_nor_the_draws_of_an_earlier_one(place):
+    work = "@tool\ndef draw(word):\n    print(call_id(), uuid.uuid4())\ndraw({!r})"
+    first = place.fail_after(work.format("a"))
+    outcome = place.retry(work.format("b"))
+    assert outcome.code == 0 and len({*first.stdout.split(), *outcome.stdout.split()}) == 4
+
+
+def test_a_request_that_holds_a_secret_is_replayed_but_not_one_with_a_changed_variable(place, monkeypatch):
+    variables = {"MY_TOKEN": "secret-one", "CITY": "Lisbon"}
+    for name, value in variables.items():
+        monkeypatch.setenv(name, value)
+    work = 'print(look(os.environ["CITY"]))\nsend("/?" + os.environ["MY_TOKEN"])'
+    place.fail_after(work, *[f"--env={name}" for name in variables if place.flags])
+    assert place.retry(work)[:2] == (0, "Lisbon#1\n") and set(place.seen.values()) == {1}
+    monkeypatch.setenv("CITY", "Vienna")
+    assert place.retry(work + "\n", *["--env=CITY"] * bool(place.flags))[:2] == (75, "Vienna#1\n")
+
+
+def test_a_request_to_another_host_is_another_request(place):
+    work = 'print(look("x"), post("s"))'
+    place.fail_after(work)
+    assert place.retry('URL = URL.replace("127.0.0.1", "localhost")\n' + 'print(look("x"))')[:2] == (0, "x#2\n")
+
+
+@pytest.mark.xfail(raises=AssertionError, reason="a log, and a file with a new name, are not guarded")
+@pytest.mark.parametrize(
+    "work",
+    [
+        'import logging\nlogging.basicConfig(filename=FOLDER + "/out")\nlogging.error("sent")',
+        'with open(f"{FOLDER}/out{time.time_ns()}", "w") as file: file.write("sent")',
+    ],
+)
+def test_a_retry_does_not_add_again_to_a_log_or_a_folder(place, work):
+    place.fail_after(work)
+    place.retry(work)
+    assert sum(path.read_text().count("sent") for path in place.folder.glob("out*")) == 1

@@ -56,10 +56,11 @@ class Reruns:
         bequest.refuse_active(found)
         if asked is None or given is None:
             raise Conflict(f"run {run} was encrypted under another secret: restore that secret, and retry it")
+        changed = [name for name, value in env.items() if given.get(name, value) != value]
         asked, given = self._host.with_imports(job.with_code(asked, code))._replace(is_retry=True), {**given, **env}
         job.check(new, asked, given)
         record = await asyncio.to_thread(Record, await self._store.rows(run, _KINDS))
-        entries, rows = await asyncio.to_thread(bequest.make, found, record, request, may_repeat)
+        entries, rows = await asyncio.to_thread(bequest.make, found, record, request, may_repeat, changed)
         for first in range(0, len(entries), _ENTRIES_A_ROW):
             rows.append(trail_row(Trail(first, tuple(entries[first : first + _ENTRIES_A_ROW]))))
         warning = bequest.warning(found) if record.trail else None

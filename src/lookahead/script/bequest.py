@@ -71,9 +71,14 @@ def warning(run: Run) -> bytes | None:
     return trail.encode(trail.Doubt("retried", reason))
 
 
-def make(run: Run, record: Record, request: str, may_repeat: bool) -> Bequest:
-    """What a retry of this stopped run begins with. The last two are as in `Heading`."""
+def make(run: Run, record: Record, request: str, may_repeat: bool, changed: Sequence[str] = ()) -> Bequest:
+    """What a retry of this stopped run begins with. `request` and `may_repeat` are as in `Heading`.
+
+    The retry compares variables as that run did. But if it has `changed` one that is no secret, a request that holds
+    the new value must not pass for an earlier one, so it compares their values.
+    """
     earlier = _Earlier(run, record)
+    was_by_name = next(iter(earlier.inputs[private.BY_NAME]), earlier.start.version == trail.VERSION)
     before, (written, edited, removed, filled) = earlier.heading, earlier.files()
     results = earlier.model_results()
     heading = Heading(
@@ -90,6 +95,7 @@ def make(run: Run, record: Record, request: str, may_repeat: bool) -> Bequest:
     entries = [
         earlier.start._replace(version=trail.VERSION),
         Input(0, -1, legacy.HEADING, tuple(heading)),
+        Input(0, -1, private.BY_NAME, was_by_name and all(map(private.is_named_as_secret, changed))),
         *(Input(0, -1, private.GIVEN, names) for names in earlier.inputs[private.GIVEN]),
         *(Input(0, -1, legacy.ITEM, tuple(item)) for item in earlier.items()),
     ]
@@ -232,7 +238,8 @@ class _Earlier:
         if step.kind == trail.TOOL and step.write:
             if not any(choice.what == legacy.TAKEN for choice in choices) and step.write not in self._only_held:
                 prefix = legacy.call_prefix(self.start.seed, self.heading.earlier)
-                yield item._replace(role=CALL, outcome=f"{prefix}-{step.replaces or step.number}"), ""
+                stream = legacy.stream_of(step.write, self.heading.earlier)
+                yield item._replace(role=CALL, outcome=(f"{prefix}-{step.replaces or step.number}", stream)), ""
             if step.number in self._strayed or any(choice.role == EFFECT for choice in choices):
                 yield item, ""
         elif step.kind == trail.OUTSIDE:

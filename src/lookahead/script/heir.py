@@ -23,12 +23,14 @@ from lookahead.script.journal.trail import End, Input, Leg, Step
 
 TYPE_CHECKING = False
 if TYPE_CHECKING:
-    from typing import Any
+    from typing import Any, TypeVar
 
     from lookahead.core.messages import Request
     from lookahead.script.calls.scope import Scope
     from lookahead.script.interfaces import Runtime
     from lookahead.script.journal.past import Past
+
+    T = TypeVar("T", Item, Step)
 
 _ALL = "To let it make such side effects without asking, use `lookahead retry --repeat-effects`"
 
@@ -40,7 +42,7 @@ class Heir:
         self.keys = frozenset(self._heading.keys)
         self._written, self._edited, self._removed, self._filled = map(frozenset, self._heading[5:9])
         self._renewed: set[str] = set()  # The files that no longer hold what the earlier run wrote.
-        self._items = [Item(*fields) for fields in inputs.get((-1, legacy.ITEM), ())]
+        self._items = [_addressed(Item(*fields)) for fields in inputs.get((-1, legacy.ITEM), ())]
         self._left: dict[tuple[str, str, str], list[int]] = {}  # The items that are not used up, by identity.
         for number, item in enumerate(self._items):
             self._left.setdefault(item[:3], []).append(number)
@@ -68,11 +70,15 @@ class Heir:
     def call_id(self, number: int) -> str | None:
         """The id that the earlier run gave this call of a side-effect tool."""
         choice = self._choices.get((number, CALL))
-        return self._items[choice.item].outcome if choice and choice.what == TAKEN else None
+        return self._items[choice.item].outcome[0] if choice and choice.what == TAKEN else None
 
-    def enter_tool(self, step: Step) -> None:
-        if self._take(step, CALL, step.asked) is None and self._first(CALL, step.name, step.asked) >= 0:
+    def enter_tool(self, step: Step) -> str:
+        """Return the random stream for a call of a side-effect tool: the earlier call's, or one that no run has had."""
+        if found := self._take(step._replace(number=step.replaces or step.number), CALL, step.asked):
+            return str(found[1])
+        if self._first(CALL, step.name, step.asked) >= 0:
             self._equal_calls.add(step.number)
+        return legacy.stream_of(step.write, self._heading.earlier)
 
     def value_of(self, step: Step, quota: str | None) -> bytes | None:
         """The pickled value that a closed function inherits as a lookup. One that only computes is no difference."""
@@ -83,6 +89,7 @@ class Heir:
 
     def response_to(self, step: Step, scope: Scope, request: Request) -> Part | None:
         """The response that a request inherits, if it does."""
+        step = _addressed(step)
         if step.write and legacy.is_model_call(step.shown) and self._asks_model(step, request):
             found = self._take(step, MODEL, step.asked)
         elif step.write:
@@ -240,6 +247,12 @@ class Heir:
             self._suspects.pop(choice.excuses, None)
         elif choice.role == legacy.FREED and choice.excuses >= 0:  # The user has said that the step was a new one.
             self._suspects[choice.excuses] = self._items[choice.excuses]
+
+
+def _addressed(one: T) -> T:
+    """Add a request's address to its digest, which lacks the host so that a server may move before a resume."""
+    is_request = one.shown.startswith(f"{one.name} ") and one.shown.endswith(" bytes)")
+    return one._replace(asked=f"{one.asked} {_place(one.shown)}") if is_request else one
 
 
 def _place(shown: str) -> str:

@@ -15,7 +15,6 @@ if TYPE_CHECKING:
     from lookahead.script.interfaces import Runtime
     from lookahead.script.journal.trail import Step
 
-_KIND = "secrets by name"
 _SURELY_A_KEY = rb"AIza[-\w]{35}|eyJ[-\w]+\.[-\w]+\.[-\w]+"  # Google's, or a signed JSON web token.
 _decided: list[bool] = []
 
@@ -24,10 +23,10 @@ def is_by_name(runtime: Runtime) -> bool:
     """Call it for a step that holds a secret. Earlier releases compared the values, so their runs go on doing that."""
     with runtime.journal.lock:
         if not _decided:
-            saved = runtime.root.earlier and runtime.root.earlier.inputs.get((-1, _KIND))
+            saved = runtime.root.earlier and runtime.root.earlier.inputs.get((-1, private.BY_NAME))
             _decided.append(saved[0] if saved else not runtime.is_resuming)
             if not saved:
-                runtime.journal.add(Input(0, -1, _KIND, _decided[0]))
+                runtime.journal.add(Input(0, -1, private.BY_NAME, _decided[0]))
     return _decided[0]
 
 

@@ -63,6 +63,11 @@ def call_prefix(seed: bytes, earlier: str) -> str:
     return digest(seed + earlier.encode(errors="surrogatepass"))[:20]
 
 
+def stream_of(write: int, earlier: str) -> str:
+    """The name of a side-effect tool's random stream, in a retry of the `earlier` run or else in a plain run."""
+    return f"effect.{write}.{call_prefix(b'', earlier)}" if earlier else f"effect.{write}"
+
+
 def is_model_call(shown: str) -> bool:
     """Whether the request of an HTTP step that is shown so went to a route which only model servers have."""
     method, _, url = shown.rpartition(" (")[0].partition(" ")

@@ -8,6 +8,7 @@ from __future__ import annotations
 import os
 
 GIVEN = "given names"  # The kind of the input that lists a cluster run's --env variables.
+BY_NAME = "secrets by name"  # That of the input which says whether steps are compared by those names.
 SHORTEST = 6  # A shorter value turns up in results by chance.
 _SHORTEST_KEY = 20  # Letters and digits in a row.
 _WORDS = ("KEY", "TOKEN", "SECRET", "PASSW", "CREDENTIAL")
@@ -26,13 +27,17 @@ def note(given: tuple[str, ...]) -> dict[bytes, str]:
     if _count == len(os.environ):
         return {}
     _count = len(os.environ)
-    names = [name for name in os.environ if name in given or any(word in name.upper() for word in _WORDS)]
+    names = [name for name in os.environ if name in given or is_named_as_secret(name)]
     found = {os.fsencode(os.environ[name]): name for name in names if name not in _names.values()} | _names
     listed = os.fsencode(" ".join(names))  # The names are saved, so no value may be a part of one.
     kept = [value for value in found if value in _names or (len(value) >= SHORTEST and value not in listed)]
     new = {value: found[value] for value in kept if not is_in(value)}
     _names = {value: found[value] for value in sorted(kept, key=len, reverse=True)}
     return new
+
+
+def is_named_as_secret(name: str) -> bool:
+    return any(word in name.upper() for word in _WORDS)
 
 
 def known() -> list[tuple[bytes, str]]:
