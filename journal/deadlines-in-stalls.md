@@ -22,6 +22,10 @@ and a command. A guard on what the script could know covers those. These were we
 effect counts for the whole run, and only after half a second with no answer. To move on to another side effect, or to hang up, counts
 like a reading, which covers timers of any kind without naming them.
 
+A request that equals one with no answer is no retry if that one has had an equal beside it, as in a pool. To compare only those that
+are waiting for the cluster missed two workers that began at the same moment, and parked their pool. So a request also looks, when it
+turns to its answer, for equal ones that have begun since it did.
+
 A request parks at its own step and not on the doubt, because `settle --done` can then leave the retry out.
 
 A script that polls the clock through a stall parks even if its deadline was far off. One that has no further side effect ends with

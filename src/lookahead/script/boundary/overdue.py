@@ -12,6 +12,7 @@ any other does, such as a heartbeat or the next worker of a pool, counts only ag
 from __future__ import annotations
 
 from _contextvars import ContextVar
+from _weakref import ref
 from time import monotonic
 
 from lookahead.core.threads import RLock
@@ -45,13 +46,37 @@ waiting: set[_Effect] = set()
 """The side effects that are waiting for the cluster. While there is none, a clock need not say who reads it."""
 
 
+class _Equals:
+    """Counts the side effects that ask for the same thing."""
+
+    def __init__(self) -> None:
+        self.count = 0
+        self.in_company = 0  # Up to this number, any that is still under way has had another beside it, as in a pool.
+
+
 class _Effect:
-    def __init__(self, step: trail.Step, tool: str, strand: Strand) -> None:
+    def __init__(self, step: trail.Step, tool: str, strand: Strand, equals: _Equals) -> None:
         self.step, self.tool, self.strand = step, tool, strand
+        equals.count += 1
+        self._equals, self._number = equals, equals.count
         self.began = 0.0  # Its present wait.
         self.supervisors = {_MAIN, strand.name, *strand.lineage}
         self.first_looks: dict[int, float] = {}  # When each other strand first read a clock.
-        self.has_company = False  # An equal one was in flight beside it before any stall, as in a pool.
+
+    @property
+    def has_company(self) -> bool:
+        return self._number <= self._equals.in_company
+
+    def note_company(self) -> None:
+        """Call while this is under way. Any equal one that has begun since has then been beside it."""
+        if self._equals.count > self._number:
+            self._equals.in_company = self._equals.count
+
+
+def note_sent() -> None:
+    """Call when this strand's request looks for its answer. An equal one may have begun while it was not waiting."""
+    if effect := _current.get():
+        effect.note_company()
 
 
 class Overdue:
@@ -63,6 +88,7 @@ class Overdue:
         self._questions: dict[int, list[tuple[stalls.Question, _Effect]]] = {}
         self._stalled: dict[int, _Effect] = {}
         self._has_doubted, self._doubt = False, 0
+        self._equals: dict[str, ref[_Equals]] = {}  # By what they ask for.
 
     def wait(self, block: Callable[..., None], *args: Any) -> None:
         """Call a function that waits for the cluster."""
@@ -119,7 +145,9 @@ class Overdue:
             _current.set(None)
             return
         tool = next((body.tool.name for body in runtime.bodies() if not body.tool.prefetch), "")
-        _current.set(this := _Effect(step, tool, strand := runtime.strands.current()))
+        strand = runtime.strands.current()
+        with self._lock:
+            _current.set(_Effect(step, tool, strand, self._equals_of(step.asked)))
         if not (waiting or self._questions or self._stalled):
             return
         for effect in self._unanswered():
@@ -129,13 +157,19 @@ class Overdue:
                 self._ask(strand.name, effect)
         for effect in waiting.copy():
             if step.asked == effect.step.asked:
-                this.has_company = effect.has_company = True
+                effect.note_company()
         if stalled := self._stalled_for(strand):
             # A park at a request is the better one, since it can be settled as done.
             will_be_request = stalled.step.kind == trail.HTTP and step.kind == trail.TOOL and step.name == stalled.tool
             if not (step.kind == trail.HTTP or will_be_request):
                 self._let_it_end(stalled)
                 runtime.doubts.hold_effects(_KIND, _REASON)
+
+    def _equals_of(self, asked: str) -> _Equals:
+        """The count is forgotten with the last of its side effects."""
+        if not (equals := (known := self._equals.get(asked)) and known()):
+            self._equals[asked] = ref(equals := _Equals(), lambda _: self._equals.pop(asked, None))
+        return equals
 
     def blames(self) -> bool:
         """Tell whether a stall may have led to the request that this strand is at. If so, the caller parks."""

@@ -31,7 +31,7 @@ from lookahead.core.messages import (
 )
 from lookahead.core.threads import RLock, get_ident
 from lookahead.script import origin
-from lookahead.script.boundary import repeats
+from lookahead.script.boundary import overdue, repeats
 from lookahead.script.boundary.own_responses import OwnResponse
 from lookahead.script.calls import idle_slots
 from lookahead.script.calls.interrupts import PART
@@ -462,6 +462,8 @@ class Response:
     def _wait(self) -> Any:
         """The next message, which stays in the inbox."""
         runtime, key = self._runtime, self._step.key
+        if self._is_first:
+            overdue.note_sent()
         if not self._is_ready():
             if self._fetch:
                 self._fetch.pass_on(self._is_ready)
