@@ -106,3 +106,46 @@ The time to restart is set by the runners' CPU. The target of 30 s is missed on 
 flood ran on the same cores (36 s and 60 s). Runners that are frozen or cut off are given 8 s before their runs move.
 The rows that say "cut off" used `--cluster` and `--at`, with each node in a network namespace, and the victims' packets to and
 from other nodes dropped with no error. One more try at full size was stopped after 290 s, before all its guesses were in flight.
+
+# The check of the records after e5b1c4a
+
+A model that wrote none of the product's code ran the separate load and checker of [promises.md](../docs/promises.md#method), unchanged,
+and `lookahead chaos`. All ran on four cores of a machine with a load average of 40 to 190. The last four long ones ran side by side.
+
+| Seed | Commit | Load | Faults | Runs | Restarted | Parks | Waits behind guesses | Other findings |
+|---|---|---|---|---|---|---|---|---|
+| 7101 | `38fbe59` | The default scripts | 23 | 257 | 18 | 1 | 1 | 4 of 9 chains slow |
+| 7111 | `38fbe59` | `lookahead chaos` | 10 | 209 | | 0 | | None |
+| 7102 | `3a469ae` | With the SDK, threads, short timeouts and `curl` | 26 | 294 | 32 | 3 | 9 | None |
+| 7103 | `ac68121` | Mostly streams; faults of runners and gateways only | 36 | 170 | 61 | 10 | 9 | The output of 4 runs |
+| 7201 | `f6786a7` | The default scripts | 19 | 177 | 18 | 4 | 6 | 4 of 5 chains slow |
+| 7202 | `f6786a7` | Like 7102 | 18 | 184 | 24 | 3 | 16 | The standard error of 1 run |
+| 7203 | `f6786a7` | All 13 scripts, cancellable | 17 | 183 | 14 | 3 | 29 | 2 of 2 chains slow |
+| 7211 | `f6786a7` | `lookahead chaos` | 10 | 188 | | 0 | | None |
+| 7204 | `f897deb` | All 13 scripts, for 70 s | 13 | 101 | 4 | 2 | 0 | None |
+
+The checker caught all 15 errors that were planted in the record of 7101.
+
+| Promise | What the records show |
+|---|---|
+| 1. A run equals a sequential one | Every finished run's standard output, exit code, rows and files did, and no read was stale. Standard error did not in 5 runs. |
+| 2. Side effects in order, at most once | Held. |
+| 3. A consumed result is kept, and not asked again | Held. |
+| 4. No more than the quota; no wait behind guesses | The quota held. 70 needed calls waited over 0.1 s. One waited 31 s, after all gateways had lost power. |
+| 5. No more than 5% slower | 10 of 16 chains missed it on the crowded cores. With no faults and four clients, 20 of 20 met it, as they did at `e5b1c4a`. |
+| Every run ends, and every node returns | Held. In the separate load that took at most 54 s after the last fault. |
+
+The 26 parks were of kinds that `e5b1c4a` has: 16 requests and 3 commands whose outcome was lost, and 7 streams that were cut after
+the script had acted. None came from a doubt. Each run finished once it was settled.
+
+## What was found
+
+- **After a settled stream, each later resume wrote standard error again.** `e5b1c4a` did not. It showed in one run of 7103, and a script
+  that is killed once more after the settlement repeated it. `2f7d471` mends it.
+- **A settled stream that was printed to standard error keeps its first try there,** joined to the second: three runs of 7103 and one of 7202.
+  `e5b1c4a` does the same. It is not mended, and promises.md now says so.
+- **The checker takes a settled stream on standard output for a fault,** in the same run of 7103 as the first finding. It wants a live reader's
+  output to equal the finished run's, which now lacks the first try. That output equalled plain Python's. The checker also counts the
+  runner's remark on standard error as wrong. No later campaign met the case, by chance.
+
+The default mix alone would have missed all three: it parked no stream in 434 runs.
