@@ -46,3 +46,26 @@ broke a test in which a pool only computes. So forks now mark shared memory when
 A monotonic clock was carried across attempts by the wall clock, so a runner that was ahead ended deadlines early. Counting nothing across boots was
 tried, and broke the test of a token that expires during a reboot. A cluster now goes by the store's clock, which each heartbeat reads. A local run
 trusts the wall clock only after a reboot of the same host.
+
+## Parks on the corpus
+
+`benchmarks/resume/check.py` on its 200 scripts, locally and on a cluster, once each on a busy machine. A script counts once, by its first park.
+
+| Reason | `e5b1c4a` | `7862f09` |
+|---|---|---|
+| A send or a worker that is not recorded | 21 | 20 |
+| A database session or lock was lost | 7 | 8 |
+| A file had changed | 6 | 6 |
+| Replay differed | 4 | 5 |
+| A step was cut short | 1 | 1 |
+| C code would change a shared file | 0 | 1 |
+| A doubt (`sqlite-copy`) | 0 | 1 |
+| Other | 4 | 4 |
+| All parks | 43 | 46 |
+| Right | 155 | 152 |
+
+On both, `ctrl_c_cleanup` was never killed locally, and the checker called `crash_while_replaying` wrong on the cluster: the run was set aside
+with exit code 70, because two runners had died at one point of it.
+
+The rules cost the twelve workloads nothing that could be measured: 4.70, 4.64 and 4.85x at `38fbe59`, against 4.75, 4.65 and 4.75x, timed in turn on an
+idle machine. The start of an empty script took 78 to 82 ms there, against 52 to 56. On another machine it differed by 3 to 10 ms, and the cause was not found.
