@@ -19,6 +19,12 @@ all name `poll`, C++ brings `sleep`, and the runtime's own `cryptography` passes
 told by their own counters. At a load average of 65, there was no false wait in 3,351 gaps of the twelve workloads, nor in 119 of a loop that prints, logs,
 appends, commits to SQLite and uses pandas.
 
+At a load average of 150, a script with no native package lost six early reads to a wait that it had not made, in a gap of 15 ms. A busy kernel also
+takes the core at its own locks, and no counter shows that. So a switch now counts only once the script has something to wait with: an extension beyond
+Python's and the runtime's three, cffi, a function from ctypes, a pipe or device that it opened, its standard input, a socket, a database or a child.
+Asking for native code alone was tried first, and answered a lookup from before a brief read of a named pipe. The price is that a wait of under 50 ms on a
+network file system no longer counts by itself. A script with a native package can still lose early lookups to a busy kernel, which costs only requests.
+
 The converse is used too: a thread that never gave up its core has not waited, however much time its host took.
 
 What stays open: nothing that the kernel counts tells a wait for the GIL from a wait in C, and an event loop sleeps at every turn. Counting those would

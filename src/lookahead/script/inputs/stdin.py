@@ -17,6 +17,7 @@ from contextlib import suppress
 
 from lookahead.core.errors import Blocked
 from lookahead.script import origin
+from lookahead.script.ordering.brief_waits import note_means_to_wait
 from lookahead.script.patches import replace, wrap
 
 TYPE_CHECKING = False
@@ -189,6 +190,7 @@ class Stdin:
         return self._runtime.recorded(kind, produce)
 
     def _read_on(self, size: int) -> bytes:
+        note_means_to_wait()
         data = bytes(self._ahead[:size])
         del self._ahead[:size]
         return data or posix.read(0, size)

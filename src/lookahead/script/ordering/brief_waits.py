@@ -2,22 +2,32 @@
 
 C code raises no event when it sleeps, or when it sends on a connection of its own and waits for the reply. But the
 kernel counts each time that a thread gives up its core. If that count has risen between two calls, and nothing else
-explains it, the thread has waited for something.
+explains it, the thread has waited for something. A busy kernel also takes the core now and then, as at one of its own
+locks, and counts that nowhere else. So the count is believed only once the script has something to wait with: native
+code of its own, a pipe, a device, a socket or a child.
 """
 
 from __future__ import annotations
 
 import resource
+import sys
+from functools import lru_cache
 from resource import getrusage  # Bound before the run replaces it with one that is recorded.
+from types import ModuleType
 
 from lookahead.core.threads import get_ident
 from lookahead.script import origin
 
 TYPE_CHECKING = False
 if TYPE_CHECKING:
+    from types import FrameType
+
     from lookahead.script.link import Link
 
 _THIS_THREAD = getattr(resource, "RUSAGE_THREAD", resource.RUSAGE_SELF)  # Only Linux has it, and looks ahead.
+_RUNTIMES_OWN = "_cffi_backend", "cryptography", "msgpack"  # Every run has these, whatever its script imports.
+_names_in = vars(ModuleType)["__dict__"].__get__  # Unlike `vars`, this does not make a lazy module load.
+_has_means = False
 Reading = tuple[int, int, tuple[int, ...]]
 """A thread, how often it has given up its core, and the counts of the harmless things that also make it do so."""
 
@@ -30,7 +40,37 @@ def read(link: Link) -> Reading:
 def has_waited_since(before: Reading, link: Link) -> bool:
     """The disk, the saving of the trail and the GIL also take a thread's core, so with those it cannot be told."""
     thread, switches, harmless = read(link)
-    return thread == before[0] and switches > before[1] and harmless == before[2] and not origin.other_threads()
+    if thread != before[0] or switches == before[1] or harmless != before[2] or origin.other_threads():
+        return False
+    return _has_means or _has_native_package(len(sys.modules))
+
+
+def note_means_to_wait() -> None:
+    """Note that the script has got something on which C code can wait unseen."""
+    global _has_means
+    _has_means = True
+
+
+def note_ctypes_lookup(frame: FrameType) -> None:
+    """Note that the code in this frame, or whatever has called `ctypes` there, is getting a C function."""
+    while frame.f_back and str(frame.f_globals.get("__name__")).startswith("ctypes"):
+        frame = frame.f_back
+    if not str(frame.f_globals.get("__name__")).startswith("lookahead."):
+        note_means_to_wait()
+
+
+@lru_cache(1)
+def _has_native_package(_module_count: int) -> bool:
+    """Whether the script has imported cffi, a module that cffi wrote, or an extension that is no part of Python."""
+    for name, module in list(sys.modules.items()):
+        package = name.partition(".")[0]
+        if package in sys.stdlib_module_names or package in _RUNTIMES_OWN or not issubclass(type(module), ModuleType):
+            continue
+        names = _names_in(module)
+        path = str(names.get("__file__"))
+        if package == "cffi" or "_cffi_backend" in names or (path.endswith(".so") and "/lib-dynload/" not in path):
+            return True
+    return False
 
 
 def has_kept_core_since(before: Reading) -> bool:
