@@ -31,6 +31,10 @@ What stays open: nothing that the kernel counts tells a wait for the GIL from a 
 put the lookups of every threaded or async script in order. A write whose reply is there before its thread asks for it causes no switch at all.
 So the list of native clients stays: those still make lookups run in order.
 
+Any loaded extension counted at first, which took in every script on httpx or pydantic. On a machine at a load of 100, a script of three lookups then
+got no early call in 6 runs of 24, and the key of the one failure that was traced showed a wait that the script had not made. So an extension now counts
+only if the user's own modules name its package. One that is reached through a wrapper is missed, as it was in 0.3.0.
+
 ## Named pipes
 
 C code in a pass could open a named pipe and drain it. A seccomp filter cannot see a path, and Landlock does not tell files by type.

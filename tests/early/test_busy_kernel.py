@@ -19,13 +19,14 @@ def lookups_sent(world, head):
     return len(world.sent("/state"))
 
 
-@pytest.mark.parametrize("head", ["", "import ctypes, sqlite3, ssl, zlib"])
-def test_a_script_with_only_pythons_own_native_code_keeps_its_early_lookup(world, head):
+@pytest.mark.parametrize("head", ["", "import ctypes, sqlite3, ssl, zlib", "import httpx, pydantic.main"])
+def test_a_script_that_names_no_native_package_keeps_its_early_lookup(world, head):
     assert lookups_sent(world, head) == 1
 
 
 MEANS = {
     "an extension": "import pydantic_core",
+    "a name out of one": "from pydantic_core import to_json",
     "cffi": "import cffi",
     "a named pipe": "os.mkfifo('pipe')\nos.close(os.open('pipe', os.O_RDONLY | os.O_NONBLOCK))",
     "a device": "os.close(os.open('/dev/zero', os.O_WRONLY))",

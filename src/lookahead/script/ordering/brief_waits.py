@@ -13,7 +13,7 @@ import resource
 import sys
 from functools import lru_cache
 from resource import getrusage  # Bound before the run replaces it with one that is recorded.
-from types import ModuleType
+from types import BuiltinFunctionType, FunctionType, ModuleType
 
 from lookahead.core.threads import get_ident
 from lookahead.script import origin
@@ -27,6 +27,7 @@ if TYPE_CHECKING:
 _THIS_THREAD = getattr(resource, "RUSAGE_THREAD", resource.RUSAGE_SELF)  # Only Linux has it, and looks ahead.
 _RUNTIMES_OWN = "_cffi_backend", "cryptography", "msgpack"  # Every run has these, whatever its script imports.
 _names_in = vars(ModuleType)["__dict__"].__get__  # Unlike `vars`, this does not make a lazy module load.
+_DEFINED = type, FunctionType, BuiltinFunctionType
 _has_means = False
 Reading = tuple[int, int, tuple[int, ...]]
 """A thread, how often it has given up its core, and the counts of the harmless things that also make it do so."""
@@ -42,7 +43,7 @@ def has_waited_since(before: Reading, link: Link) -> bool:
     thread, switches, harmless = read(link)
     if thread != before[0] or switches == before[1] or harmless != before[2] or origin.other_threads():
         return False
-    return _has_means or _has_native_package(len(sys.modules))
+    return _names_native_package() or _has_means
 
 
 def note_means_to_wait() -> None:
@@ -59,18 +60,40 @@ def note_ctypes_lookup(frame: FrameType) -> None:
         note_means_to_wait()
 
 
+def _names_native_package() -> bool:
+    """Whether the user's own code has imported a package with native code, or something out of one.
+
+    An HTTP client's or an SDK's native dependencies do not count. Nearly every script has those, and they only compute.
+    """
+    native, users = _survey(len(sys.modules))
+    for module in users if native else ():
+        for value in list(_names_in(sys.modules.get(module) or sys).values()):
+            if issubclass(type(value), ModuleType):
+                home = _names_in(value).get("__name__")
+            else:
+                home = value.__module__ if issubclass(type(value), _DEFINED) else type(value).__module__
+            if str(home).partition(".")[0] in native:
+                return True
+    return False
+
+
 @lru_cache(1)
-def _has_native_package(_module_count: int) -> bool:
-    """Whether the script has imported cffi, a module that cffi wrote, or an extension that is no part of Python."""
+def _survey(_module_count: int) -> tuple[set[str], list[str]]:
+    """Return the packages that have native code of their own, other than Python's, and the user's modules."""
+    native, users = {"cffi"} & sys.modules.keys(), []
     for name, module in list(sys.modules.items()):
         package = name.partition(".")[0]
         if package in sys.stdlib_module_names or package in _RUNTIMES_OWN or not issubclass(type(module), ModuleType):
             continue
         names = _names_in(module)
         path = str(names.get("__file__"))
-        if package == "cffi" or "_cffi_backend" in names or (path.endswith(".so") and "/lib-dynload/" not in path):
-            return True
-    return False
+        if "_cffi_backend" in names:  # cffi has written it.
+            note_means_to_wait()
+        if path.endswith(".so") and "/lib-dynload/" not in path:
+            native.add(package)
+        elif path.endswith(".py") and origin.is_users(path):
+            users.append(name)
+    return native, users
 
 
 def has_kept_core_since(before: Reading) -> bool:
