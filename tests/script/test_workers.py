@@ -282,3 +282,21 @@ def test_a_finished_tool_whose_fork_only_computed_runs_again(attempts):
     attempts.write(WORKER_ASKS.replace("METHOD", "fork").replace("JOB", "len"))
     attempts.crash()
     assert attempts.finish() == "1\n"
+
+
+def test_a_fork_that_replay_has_started_again_gets_its_signal(attempts):
+    attempts.write("""
+        ends = []
+
+        @tool(prefetch=True)
+        def compute():
+            if not (child := os.fork()):
+                signal.pause()
+            os.kill(child, signal.SIGKILL)
+            ends.append(os.waitpid(child, 0)[1])
+
+        compute(), tool(int)(), crash()
+        print(ends)
+    """)
+    attempts.crash()
+    assert attempts.finish() == "[9]\n"
