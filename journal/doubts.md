@@ -68,4 +68,5 @@ On both, `ctrl_c_cleanup` was never killed locally, and the checker called `cras
 with exit code 70, because two runners had died at one point of it.
 
 The rules cost the twelve workloads nothing that could be measured: 4.70, 4.64 and 4.85x at `38fbe59`, against 4.75, 4.65 and 4.75x, timed in turn on an
-idle machine. The start of an empty script took 78 to 82 ms there, against 52 to 56. On another machine it differed by 3 to 10 ms, and the cause was not found.
+idle machine. The start of an empty script took 78 to 82 ms there, against 52 to 56. A second comparison, at `7ff6970`, gave 80, 64 and 72 ms against 64, 65 and 67,
+and 2.4, 2.0 and 2.6 ms added to a call of 10 ms against 2.2, 1.2 and 1.7. The causes were not traced.

@@ -33,7 +33,8 @@ So the list of native clients stays: those still make lookups run in order.
 
 Any loaded extension counted at first, which took in every script on httpx or pydantic. On a machine at a load of 100, a script of three lookups then
 got no early call in 6 runs of 24, and the key of the one failure that was traced showed a wait that the script had not made. So an extension now counts
-only if the user's own modules name its package. One that is reached through a wrapper is missed, as it was in 0.3.0.
+only if the user's own modules name its package. One that is reached through a wrapper is missed, as it was in 0.3.0. A stretch in which the script
+imports a module does not count either: with a copy of httpx beside the script, the first lookup was taken for a poll every time.
 
 ## Named pipes
 

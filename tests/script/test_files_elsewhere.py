@@ -387,7 +387,7 @@ def test_an_attempt_that_has_been_paused_asks_the_store_again_before_it_changes_
 
     monkeypatch.setattr(recorder, "monotonic", lambda: clock[0])
     monkeypatch.setattr(recorder.Allowance, "__bool__", lambda _: False)
-    runtime = Mock(**{"journal.save": save, "sums.awaits_others": bool})
+    runtime = Mock(heir=None, **{"journal.save": save, "sums.awaits_others": bool})
     keeper = recorder.Recorder(runtime, Mock(attempts=[], window=None), True, False)
     keeper.intend((), ())
     clock[0] += LOST_SECONDS if pause == "between two changes" else 0

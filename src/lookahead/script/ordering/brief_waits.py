@@ -35,11 +35,12 @@ Reading = tuple[int, int, tuple[int, ...]]
 
 def read(link: Link) -> Reading:
     usage = getrusage(_THIS_THREAD)
-    return get_ident(), usage.ru_nvcsw, (usage.ru_majflt, usage.ru_inblock, usage.ru_oublock, link.trail_kept)
+    harmless = usage.ru_majflt, usage.ru_inblock, usage.ru_oublock, link.trail_kept, len(sys.modules)
+    return get_ident(), usage.ru_nvcsw, harmless
 
 
 def has_waited_since(before: Reading, link: Link) -> bool:
-    """The disk, the saving of the trail and the GIL also take a thread's core, so with those it cannot be told."""
+    """The disk, imports, the saving of the trail and the GIL also take a thread's core, so then it cannot be told."""
     thread, switches, harmless = read(link)
     if thread != before[0] or switches == before[1] or harmless != before[2] or origin.other_threads():
         return False
