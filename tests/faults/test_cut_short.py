@@ -149,13 +149,27 @@ def test_a_printed_stream_that_is_settled_keeps_what_was_shown_and_prints_its_se
     wait_until(lambda: clustered.cli("logs").stdout == "before\n1.0\n1.1\n")
     kill_all_and_resume(clustered)
     clustered.finish(75)
-    reader = clustered.scripts.start("settle", *clustered.flags, clustered.run, "--not-done", "--wait")
-    assert [reader.stdout.readline() for _ in range(4)] == ["before\n", "1.0\n", "1.1\n", "2.0\n"]
+    waiting = clustered.scripts.start("settle", *clustered.flags, clustered.run, "--not-done", "--wait")
     clustered.await_call("last")
+    reader = clustered.scripts.start("logs", "--follow", *clustered.flags, clustered.run)
+    assert [reader.stdout.readline() for _ in range(4)] == ["before\n", "1.0\n", "1.1\n", "2.0\n"]
     clustered.scripts.sim.release()
     assert (reader.stdout.read(), reader.wait(200)) == ("2.1\n2.2\n", 0)
-    assert clustered.cli("logs").stdout == "before\n2.0\n2.1\n2.2\n"
-    assert clustered.cli("verify").code == 0
+    assert clustered.cli("logs").stdout == waiting.stdout.read() == "before\n2.0\n2.1\n2.2\n"
+    assert waiting.wait(200) == clustered.cli("verify").code == 0
+
+
+def test_a_waiting_submit_that_has_missed_a_settlement_does_not_pass_two_tries_off_as_the_result(clustered, server):
+    clustered.start(STREAM.format(url=server.url, use="print(word, flush=True)"))
+    assert [clustered.process.stdout.readline() for _ in range(2)] == ["1.0\n", "1.1\n"]
+    clustered.process.send_signal(signal.SIGSTOP)
+    names = clustered.nodes.named("runner") + clustered.nodes.named("gateway")
+    clustered.nodes.signal(names, signal.SIGKILL)
+    clustered.nodes.start(names, wait=True)
+    wait_until(lambda: "parked" in clustered.cli("show").stdout, 200)
+    assert clustered.cli("settle", "--not-done", "--wait").stdout == "2.0\n2.1\n2.2\n"
+    clustered.process.send_signal(signal.SIGCONT)
+    assert "no longer counts" in clustered.process.communicate(timeout=200)[1] and clustered.process.returncode
 
 
 class Gated(BaseHTTPRequestHandler):

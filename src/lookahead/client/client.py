@@ -22,7 +22,7 @@ from lookahead.core.kept import File, Tally, read_index
 from lookahead.core.messages import Output
 from lookahead.core.parking import LOST_RECORD, OUTPUT
 from lookahead.core.settings import MODULE, state_folder
-from lookahead.core.superseded import last_try
+from lookahead.core.superseded import kept_size, last_try
 from lookahead.script.options import settings_for
 from lookahead.store.base import Kind, Run
 from lookahead.store.endings import ACTIVE, error_of, exit_code, outcome_of, tally_of
@@ -140,6 +140,26 @@ class Client:
     def follow(self, run_id: str) -> Iterator[Output | Run]:
         """The run's output as it is saved, each byte once, and last the run itself when it has ended or parked."""
         return self._backend.follow(run_id)
+
+    def follow_result(self, run_id: str) -> Iterator[Output | Run]:
+        """As `follow`, for a reader that takes the output as the run's result, and cannot take any of it back.
+
+        A settlement can supersede saved output, so a run that has had one gives its output only when it stops.
+        Raises `Conflict` if a settlement that came meanwhile has superseded standard output that was already given.
+        """
+        if not isinstance(self._backend, Remote):
+            yield from self.follow(run_id)
+            return
+        given = end = 0
+        for item in self._backend.follow(run_id, is_final=True):
+            if isinstance(item, Output) and item.stream == 1:
+                given, end = given + len(item.data), item.offset + len(item.data)
+            elif isinstance(item, Run) and given > kept_size(item.ending, end) and self._backend.was_settled(run_id):
+                raise Conflict(
+                    f"run {run_id} parked and was settled while its output was being read, and part of what was read "
+                    "no longer counts: `lookahead logs` gives the run's output"
+                )
+            yield item
 
     def wait(self, run_id: str) -> Result:
         streams: dict[int, list[Output]] = {1: [], 2: []}

@@ -98,20 +98,21 @@ def attend(client: Client, run_id: str, as_json: bool) -> int:
     """Print a run's output until it ends, and return its exit code."""
     try:
         if as_json or not os.isatty(2):
-            return exit_code(print_output(client, run_id, as_json)) or 0
+            return exit_code(print_output(client, run_id, as_json, not os.isatty(1))) or 0
         from lookahead.report.live import watching
 
         with watching(lambda: client.timeline(run_id), run_id, flags_for(client.config)):
-            return exit_code(print_output(client, run_id, as_json)) or 0
+            return exit_code(print_output(client, run_id, as_json, not os.isatty(1))) or 0
     except KeyboardInterrupt:
         run = target(flags_for(client.config), run_id)
         print(f"\nlookahead: the run goes on: `lookahead logs -f {run}`, `lookahead cancel {run}`", file=sys.stderr)
         return CANCELLED
 
 
-def print_output(client: Client, run_id: str, as_json: bool) -> Run:
+def print_output(client: Client, run_id: str, as_json: bool, is_result: bool = False) -> Run:
+    """Print the run's output until it stops. With `is_result`, a file or another program takes it for the result."""
     show = output_printer(as_json)
-    for item in client.follow(run_id):
+    for item in client.follow_result(run_id) if is_result else client.follow(run_id):
         if isinstance(item, Output):
             show(item)
     assert isinstance(item, Run)

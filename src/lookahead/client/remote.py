@@ -64,9 +64,9 @@ class Remote:
         bundle.unpack(bundle.read(data, job.bundle), folder)
         return Origin(os.path.join(folder, job.script), job.args, job.settings(run, self.config.quotas))
 
-    def follow(self, run: str) -> Iterator[Output | Run]:
+    def follow(self, run: str, is_final: bool = False) -> Iterator[Output | Run]:
         seen, base = {1: 0, 2: 0}, [-1]
-        for item in self._gateways.stream("follow", lambda: (run, (seen[1], seen[2]), *base, True)):
+        for item in self._gateways.stream("follow", lambda: (run, (seen[1], seen[2]), *base, True, is_final)):
             if type(item) is int:
                 base[0] = item
             elif type(item) is Answer:
@@ -74,6 +74,9 @@ class Remote:
             elif data := item.data[max(0, seen[item.stream] - item.offset) :]:
                 seen[item.stream] = item.offset + len(item.data)
                 yield Output(item.stream, seen[item.stream] - len(data), data)
+
+    def was_settled(self, run: str) -> bool:
+        return len([*self._gateways.stream("rows", lambda: (run, (int(Kind.SETTLED),)))]) > 1  # The last is no row.
 
     def pieces(self, run: str, attempt: int, start: int, stop: int) -> Iterator[bytes]:
         """Of the files that a run kept. A second gateway goes on where the first broke off."""

@@ -26,3 +26,9 @@ def kept_pieces(ending: Any, offset: int, data: bytes) -> Iterator[tuple[int, by
 def last_try(ending: Any, data: bytes, offset: int = 0) -> bytes:
     """Standard output from `offset` on, without what is superseded."""
     return b"".join(piece for _, piece in kept_pieces(ending, offset, data))
+
+
+def kept_size(ending: Any, end: int) -> int:
+    """How many of the first `end` bytes of standard output count."""
+    ranges = ending.notes.get(SUPERSEDED, ()) if ending else ()
+    return end - sum(int(min(last, end) - min(first, end)) for first, last in ranges)

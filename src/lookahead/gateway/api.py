@@ -11,7 +11,7 @@ import typing
 from collections.abc import AsyncGenerator, Callable
 from contextlib import aclosing, suppress
 from types import GenericAlias
-from typing import Any
+from typing import Any, cast
 
 import msgspec
 from aiohttp import web
@@ -24,8 +24,9 @@ from lookahead.core.job import MIB, Job
 from lookahead.core.messages import Output
 from lookahead.core.superseded import kept_pieces
 from lookahead.gateway.desk import Desk
+from lookahead.gateway.follow import PAST_THE_END
 from lookahead.store import batches
-from lookahead.store.base import Kind
+from lookahead.store.base import Kind, Run
 from lookahead.store.batches import Input
 from lookahead.store.cluster_batches import Plan
 from lookahead.store.queue import Superseded
@@ -66,16 +67,23 @@ class Operations:
     async def now(self, _: str) -> Values:
         yield Answer(await self._desk.cleanup.now())
 
-    async def follow(self, run: str, offsets: tuple[int, int], base: int | None = None, skips: bool = False) -> Values:
+    async def follow(
+        self, run: str, offsets: tuple[int, int], base: int | None = None, skips: bool = False, is_final: bool = False
+    ) -> Values:
         """A client that gives a negative `base` is first told the run's.
 
         One that `skips` gets a finished run's output without what is superseded, and so with gaps in its offsets.
+        With `is_final`, a run that has been settled is first waited for, since only its end tells what counts.
         """
-        ending = None
-        if base is not None and base < 0:
+        ending, is_first = None, base is not None and base < 0
+        if is_first or skips:
             found = await self._desk.run(run)
+            if is_first:
+                yield (base := found.base)
+            if is_final and found.starts and not found.ending and await self._desk.store.rows(run, [Kind.SETTLED]):
+                async with aclosing(self._desk.follow(run, (PAST_THE_END, PAST_THE_END), base)) as end:
+                    found = cast(Run, await anext(end))
             ending = found.ending if skips else None
-            yield (base := found.base)
         async with aclosing(self._desk.follow(run, offsets, base)) as items:
             async for item in items:
                 if not isinstance(item, Output):

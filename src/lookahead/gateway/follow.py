@@ -16,6 +16,7 @@ from lookahead.core.messages import Output
 from lookahead.store.base import Batch, Kind, Run
 from lookahead.store.postgres import Glance, PostgresStore
 
+PAST_THE_END = 1 << 62  # An offset at which a stream has nothing to give.
 _POLL_SECONDS = 0.05
 _POLL_SECONDS_A_RUN = 0.0005
 _READS_A_SECOND = 100  # For the output of runs that go on elsewhere. Each costs as much as a call that is hosted here.

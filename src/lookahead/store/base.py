@@ -24,6 +24,7 @@ class Kind(IntEnum):
     PLACE = 8  # Where a script was started. It is saved before anything that the script sends. number: the epoch.
     GONE = 9  # Every process of the script with this number has ended.
     LOOSE = 10  # A `Loose` range of standard output. key: its end. number: its start.
+    SETTLED = 11  # An operator has settled the run, so some of its output may be superseded. number: the epoch.
 
 
 UNFENCED = frozenset({Kind.OUTCOME, Kind.UNSENT, Kind.GONE})

@@ -23,7 +23,7 @@ from lookahead.core.job import Job
 from lookahead.core.limits import PASSED
 from lookahead.core.sealing import Seal
 from lookahead.core.wire import pack, record, unpack
-from lookahead.store.base import UNFENCED, Ending, Row, Run
+from lookahead.store.base import UNFENCED, Ending, Kind, Row, Run
 from lookahead.store.cipher import UNREADABLE, Cipher
 from lookahead.store.postgres import TURN
 from lookahead.store.primary import Lane, Primary
@@ -413,6 +413,7 @@ class Queue:
             statement = f"""
                 WITH reopened AS ({statement} RETURNING id)
                 INSERT INTO records SELECT id, %(kind)s, %(key)s, %(number)s, %(data)b FROM reopened
+                UNION ALL SELECT id, {int(Kind.SETTLED)}, '', %(epoch)s, ''::bytea FROM reopened
                 ON CONFLICT DO NOTHING
             """
             values |= row._asdict() | {"kind": int(row.kind)}

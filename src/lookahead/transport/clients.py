@@ -36,6 +36,10 @@ class Client:
         self.calls: WeakSet[Any] = WeakSet()  # Closing the pool closes their responses.
         self._sent_itself = False
 
+    def open_calls(self) -> list[Any]:
+        """A copy of `calls`, made in one step, since other threads may be adding to it."""
+        return [call for reference in vars(self.calls)["data"].copy() if (call := reference()) is not None]
+
     def changes_sender(self, portable: bool) -> bool:
         """Whether the script's own connections, which are idle, should now be closed.
 

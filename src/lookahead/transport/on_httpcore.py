@@ -42,7 +42,7 @@ def hook(core: Any) -> None:
 
     @functools.wraps(close)
     def closing(self: Any) -> None:
-        for call in list(clients.client_of(self).calls):
+        for call in clients.client_of(self).open_calls():
             call.close()
         clients.client_of(self).close()
         close(self)

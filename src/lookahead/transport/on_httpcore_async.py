@@ -27,7 +27,7 @@ def hook(core: Any) -> None:
 
     @functools.wraps(close)
     async def aclose(self: Any) -> None:
-        for call in list(clients.client_of(self).calls):
+        for call in clients.client_of(self).open_calls():
             await call.aclose()
         clients.client_of(self).close()
         await close(self)

@@ -203,7 +203,7 @@ class Overdue:
 
     def _take_answers(self) -> None:
         with self._lock:
-            for name, asked in list(self._questions.items()):
+            for name, asked in self._questions.copy().items():
                 while asked and asked[0][0].is_answered():
                     question, effect = asked.pop(0)
                     if question.close():

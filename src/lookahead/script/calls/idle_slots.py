@@ -24,7 +24,7 @@ responses: dict[str, tuple[str | None, Callable[[], bool]]] = {}
 
 def reading(quota: str | None) -> tuple[str, ...]:
     """For `Need.reading`. A stream may never end, and only the gateway can take its slot away."""
-    return tuple(key for key, (its, is_idle) in list(responses.items()) if its == quota and is_idle())
+    return tuple(key for key, (its, is_idle) in responses.copy().items() if its == quota and is_idle())
 
 
 def is_wanted(quota: str | None) -> bool:

@@ -100,7 +100,7 @@ class Line:
             with self.lock:
                 now, self._behind = monotonic(), [one for one in self._behind if one[2]()]
                 began = {rank: since for since, rank, _ in reversed(self._behind)}  # The oldest of each rank.
-                for slot, since in list(self.holders.items()):
+                for slot, since in self.holders.copy().items():
                     above = [began[rank] for rank in began if rank > slot.rank or rank == inf]
                     in_the_way = now - max(since, min(above, default=now))
                     if in_the_way > _LONGEST_WORK or (in_the_way > _PATIENCE and slot.is_idle()):

@@ -77,7 +77,7 @@ class Leftovers:
                 self._watch(pid)
 
     def note_ends(self) -> None:
-        for pid, (born, _) in list(self._running.items()):
+        for pid, (born, _) in self._running.copy().items():
             if birth(pid) != born:
                 with self._recorder.lock:
                     if self._running.pop(pid, None) is not None:

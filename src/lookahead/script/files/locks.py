@@ -52,7 +52,7 @@ class Locks:
             return
         reads = filter(None, (runtime.crossings.last_lookup, self._last_command))
         step = max(reads, key=lambda step: step.number, default=None)
-        for handle, before in list(self._replayed.items()):
+        for handle, before in self._replayed.copy().items():
             if handle.fds and self._will_release(handle):
                 continue
             self._replayed.pop(handle, None)
@@ -79,5 +79,5 @@ class Locks:
         earlier, short = self._recorder.earlier, self._recorder.short(handle.path)
         return handle.number in earlier.closed or any(
             answers and key[OPERATION] == "lock" and key[PATH] == short and key[-1] & fcntl.LOCK_UN
-            for key, answers in list(earlier.answers.items())
+            for key, answers in earlier.answers.copy().items()
         )

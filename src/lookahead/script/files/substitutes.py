@@ -69,7 +69,7 @@ class Substitutes:
         if not (has_twins and (is_final or (not recorder.is_behind() and recorder.is_alone()))):
             return
         with recorder.lock, recorder.quiet:
-            for old, new in list(self._twins.items()):
+            for old, new in self._twins.copy().items():
                 self._handles.flush([handle.number for handle in self._handles.at_path(new) if is_final])
                 if not os.path.isfile(old):
                     del self._twins[old]

@@ -107,7 +107,7 @@ class Describer:
         self._read_environment()
 
     def _read_environment(self) -> None:
-        secrets = {value: f"${name}" for name, value in list(os.environ.items()) if len(value) >= 6}
+        secrets = {value: f"${name}" for name, value in os.environ.copy().items() if len(value) >= 6}
         self._secrets = sorted((secrets | dict(self._secrets)).items(), key=lambda secret: -len(secret[0]))
         self._longest = max((len(value) for value, _ in self._secrets), default=0)
         self._variables = len(os.environ)

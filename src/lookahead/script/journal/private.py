@@ -42,7 +42,7 @@ def is_named_as_secret(name: str) -> bool:
 
 def known() -> list[tuple[bytes, str]]:
     """Each value and its name, the longest first."""
-    return list(_names.items())
+    return list(_names.copy().items())
 
 
 def is_in(data: bytes) -> bool:

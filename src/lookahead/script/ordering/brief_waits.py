@@ -82,7 +82,7 @@ def _names_native_package() -> bool:
 def _survey(_module_count: int) -> tuple[set[str], list[str]]:
     """Return the packages that have native code of their own, other than Python's, and the user's modules."""
     native, users = {"cffi"} & sys.modules.keys(), []
-    for name, module in list(sys.modules.items()):
+    for name, module in sys.modules.copy().items():
         package = name.partition(".")[0]
         if package in sys.stdlib_module_names or package in _RUNTIMES_OWN or not issubclass(type(module), ModuleType):
             continue

@@ -303,7 +303,7 @@ class Order:
         strand = self._due.get(wait)
         if _is_lock(wait):
             return self.skip_locks(strand or 0)
-        for other in [other for other, whose in list(self._due.items()) if whose == strand] if strand else [wait]:
+        for other in [other for other, whose in self._due.copy().items() if whose == strand] if strand else [wait]:
             self.leave(other)
         return None
 

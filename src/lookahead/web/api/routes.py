@@ -14,6 +14,7 @@ from msgspec import UNSET
 from lookahead.client.describe import describe, describe_batch, describe_file, describe_result
 from lookahead.core import kept
 from lookahead.core.messages import Output
+from lookahead.gateway.follow import PAST_THE_END
 from lookahead.store.batches import FAILURES, OUTCOMES
 from lookahead.store.endings import ACTIVE, tally_of
 from lookahead.web.api import shapes
@@ -21,7 +22,6 @@ from lookahead.web.api.calls import Call
 from lookahead.web.api.errors import Rejection
 
 JSON, JSON_LINES, BYTES = "application/json", "application/x-ndjson", "application/octet-stream"
-_PAST_THE_END = 1 << 62  # An offset at which a stream has nothing to give.
 _LOOK_SECONDS, _LOOK_DUTY = 0.2, 0.05  # Counting a large batch takes at most this share of the time.
 
 Chunks = AsyncGenerator[bytes, None]
@@ -55,7 +55,7 @@ async def get_run(call: Call) -> Any:
         with suppress(TimeoutError):
             async with (
                 asyncio.timeout(call.query.wait),
-                aclosing(desk.follow(call.subject, [_PAST_THE_END] * 2)) as end,
+                aclosing(desk.follow(call.subject, [PAST_THE_END] * 2)) as end,
             ):
                 await anext(end)
     return describe(await desk.run(call.subject))
@@ -72,10 +72,10 @@ async def get_stderr(call: Call) -> Chunks:
 
 
 async def _output(call: Call, stream: int) -> Chunks:
-    run, end = await call.service.desk.run(call.subject), _PAST_THE_END
+    run, end = await call.service.desk.run(call.subject), PAST_THE_END
     if run.state in ACTIVE and not call.query.follow:
         end, _ = await call.service.desk.store.tail(run.id, stream, 1)
-    offsets = (0, _PAST_THE_END) if stream == 1 else (_PAST_THE_END, 0)
+    offsets = (0, PAST_THE_END) if stream == 1 else (PAST_THE_END, 0)
 
     async def chunks() -> Chunks:
         if not end:

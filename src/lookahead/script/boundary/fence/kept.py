@@ -55,7 +55,7 @@ class Kept:
 
     def left_by(self, call: object) -> bool:
         """Whether a tool call that is ending leaves any open. Those tell of their sends from now on."""
-        mine = [self._opened.pop(fd)[1]() for fd, (owner, _) in list(self._opened.items()) if owner is call]
+        mine = [self._opened.pop(fd)[1]() for fd, (owner, _) in self._opened.copy().items() if owner is call]
         left = [sock for sock in mine if sock is not None and sock.fileno() >= 0]
         for sock in left:
             self._left[sock.fileno()] = ref(sock)

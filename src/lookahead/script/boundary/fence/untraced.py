@@ -39,7 +39,7 @@ def watch(is_resuming: Callable[[], bool], on_native: Callable[[str], None]) -> 
         if package not in sys.stdlib_module_names and package not in ACCOUNTED_FOR and "__mypyc" not in package:
             on_native(module)
 
-    for name, module in list(sys.modules.items()):
+    for name, module in sys.modules.copy().items():
         if str(getattr(module, "__dict__", {}).get("__file__")).endswith(".so"):
             check(name)
     sys.addaudithook(hear)
