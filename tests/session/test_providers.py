@@ -104,7 +104,7 @@ def test_a_run_that_fails_at_once_wastes_its_first_allowance_and_proven_code_sta
     provider = Provider(latency=(1, 1))
     (first, whole, proven, after_failure), summary = play(scenario, provider)
     assert first == after_failure and FIRST_TOKENS <= first <= FIRST_TOKENS + 15_000
-    assert (whole, proven) == (500_000, 49 * 5000), "the limit on time lets 48 guesses go in the first round"
+    assert (whole, proven) == (500_000, 500_000), "it starts as wide as the run that ended well"
     assert summary.tokens + summary.extra_tokens == pytest.approx(provider.bill(), rel=0.08)
 
 

@@ -1,4 +1,4 @@
-"""How many tokens each program consumed when it last ran to its end. Its next run may start that much wider."""
+"""The tokens and calls that each program consumed when it last ran to its end. Its next run may start that wide."""
 
 from __future__ import annotations
 
@@ -6,35 +6,36 @@ import contextlib
 import zlib
 from pathlib import Path
 
-_MOST_PROGRAMS = 4096
+_MOST_FIGURES = 16_384
 
 
 class History:
-    """A gateway keeps it in memory. `lookahead run` gives it a folder, with a file for each program."""
+    """A gateway keeps it in memory. `lookahead run` gives it a folder, with a file for each figure."""
 
     def __init__(self, folder: Path | None = None) -> None:
         self._folder = folder
-        self._tokens: dict[str, int] = {}
+        self._figures: dict[tuple[str, str], int] = {}
 
-    def proven(self, program: str) -> int:
-        if program not in self._tokens and (file := self._file(program)):
+    def proven(self, unit: str, program: str) -> int:
+        """Return how many "tokens" or "calls" the program's last run consumed, or 0 if that did not end well."""
+        if (unit, program) not in self._figures and (file := self._file(unit, program)):
             with contextlib.suppress(OSError, ValueError):
-                self._tokens[program] = int(file.read_text())
-        return self._tokens.get(program, 0)
+                self._figures[unit, program] = int(file.read_text())
+        return self._figures.get((unit, program), 0)
 
-    def ended(self, program: str, tokens: int) -> None:
-        """Give 0 for a run that failed."""
-        if not program or tokens == self.proven(program):
+    def ended(self, unit: str, program: str, consumed: int) -> None:
+        """Keep what a run has consumed. Give 0 for a run that failed."""
+        if consumed == self.proven(unit, program):
             return
-        self._tokens.pop(program, None)
-        self._tokens[program] = tokens
-        if len(self._tokens) > _MOST_PROGRAMS:
-            del self._tokens[next(iter(self._tokens))]
-        if file := self._file(program):
+        self._figures.pop((unit, program), None)
+        self._figures[unit, program] = consumed
+        if len(self._figures) > _MOST_FIGURES:
+            del self._figures[next(iter(self._figures))]
+        if file := self._file(unit, program):
             with contextlib.suppress(OSError):
                 file.parent.mkdir(0o700, parents=True, exist_ok=True)
                 file.touch(0o600)
-                file.write_text(str(tokens))
+                file.write_text(str(consumed))
 
-    def _file(self, program: str) -> Path | None:
-        return self._folder and self._folder / f"tokens-1-{zlib.crc32(program.encode(errors='replace')):08x}"
+    def _file(self, unit: str, program: str) -> Path | None:
+        return self._folder and self._folder / f"{unit}-1-{zlib.crc32(program.encode(errors='replace')):08x}"

@@ -14,8 +14,8 @@ class Ranking(Generic[T]):
     """Guesses that wait: the best odds first, then the lowest `age`, then the lowest `number` or first to come."""
 
     def __init__(self) -> None:
-        self._places: dict[T, tuple[float, int, int, int, T]] = {}
-        self._heap: list[tuple[float, int, int, int, T]] = []  # Also holds stale places, until they reach the top.
+        self._places: dict[T, tuple[float, float, int, int, T]] = {}
+        self._heap: list[tuple[float, float, int, int, T]] = []  # Also holds stale places, until they reach the top.
         self._order = count()
 
     def __len__(self) -> int:
@@ -27,7 +27,7 @@ class Ranking(Generic[T]):
     def __iter__(self) -> Iterator[T]:
         return iter(self._places)
 
-    def put(self, item: T, odds: float, age: int = 0, number: int | None = None) -> None:
+    def put(self, item: T, odds: float, age: float = 0, number: int | None = None) -> None:
         old = self._places.get(item)
         order = number if number is not None else old[2] if old else next(self._order)
         self._places[item] = place = (-odds, age, order, next(self._order), item)

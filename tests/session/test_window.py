@@ -1,0 +1,99 @@
+"""The allowance for guesses is a window on the program: near calls first, wider with hits, and never past its limit."""
+
+import asyncio
+
+import pytest
+from support.providers import CALL, Fleet, Provider
+from support.virtual import run_virtually
+
+from lookahead.core.messages import Guess, Plan
+from lookahead.gateway.history import History
+from lookahead.quota.fairness import Owner
+from lookahead.quota.limit import Limit
+
+
+async def loop_of_chains(script, items, steps, dies_after=None, odds=1.0):
+    """Run a loop whose items each take some steps in turn. The shadow finds a step once the one before has ended."""
+    keys, told = script.keys(items * steps), set()
+
+    async def shadow():
+        while True:
+            await asyncio.sleep(0.01)
+            known = [(at, key) for at, key in enumerate(keys) if not at % steps or keys[at - 1] in script._kept]
+            new = tuple(Guess(key, CALL, script._request(key), odds, at + 1.0) for at, key in known if key not in told)
+            told.update(guess.key for guess in new)
+            script.session.receive(Plan(new, {}, ()))
+
+    await script.session.open(fresh=True)
+    looking = asyncio.create_task(shadow())
+    for key in keys[:dies_after]:
+        told.add(key)
+        await script.ask(key)
+    await asyncio.sleep(0 if dies_after is None else 10)  # Time for every guess that the limits allow.
+    looking.cancel()
+    return script.end(dies_after is not None)
+
+
+def play(*runs, tokens=20):
+    """Run the same code once for each set of arguments. Returns each run's seconds, and the calls that it sent."""
+
+    async def whole():
+        fleet, figures = Fleet(provider := Provider(latency=(5, 5)), limit=Limit(400)), []
+        for number, arguments in enumerate(runs):
+            before, script = len(provider.log), fleet.script(f"run{number}", tokens, Owner(program="code"))
+            figures.append((await loop_of_chains(script, *arguments), len(provider.log) - before))
+        await fleet.close()
+        return figures
+
+    return run_virtually(whole())
+
+
+@pytest.mark.parametrize(("items", "steps", "tokens", "rounds"), [(100, 2, 20, 7), (60, 3, 20, 10), (30, 3, 5000, 12)])
+def test_far_items_leave_room_for_the_next_steps_of_near_ones(items, steps, tokens, rounds):
+    [(seconds, sent)] = play((items, steps), tokens=tokens)
+    assert sent == items * steps and seconds < 5 * (rounds + 0.5)
+
+
+def test_the_window_grows_with_hits():
+    [(seconds, sent)] = play((190, 1))
+    assert sent == 190 and seconds < 5 * 2.5
+
+
+@pytest.mark.parametrize("steps", [1, 3])
+@pytest.mark.parametrize(("used", "most"), [(1, 48), (6, 48), (17, 48), (41, 120)])
+def test_a_script_that_dies_wastes_no_more_than_the_limit(steps, used, most):
+    [(_, sent)] = play((300, steps, used))
+    assert 0.8 * most < sent - used <= most
+
+
+def test_hits_do_not_widen_the_window_for_doubtful_guesses():
+    [(_, sent)] = play((300, 1, 41, 0.9))
+    assert 40 < sent - 41 <= 48
+
+
+def test_code_starts_as_wide_as_its_last_run_only_if_that_ended_well():
+    _, (proven, _), (_, wide), (_, narrow) = play((60, 3), (60, 3), (300, 1, 1), (300, 1, 1))
+    assert proven < 5 * 3.5
+    assert 170 < wide - 1 <= 180 and 40 < narrow - 1 <= 48
+
+
+def test_a_guess_that_was_placed_too_far_starts_once_it_is_moved():
+    async def whole():
+        fleet = Fleet(provider := Provider(latency=(5, 5)))
+        script = fleet.script("run")
+        await script.session.open(fresh=True)
+        guesses = tuple(Guess(key, CALL, script._request(key), 1.0, at) for key, at in [("near", 2.0), ("far", 200.0)])
+        sent = []
+        for plan in Plan(guesses, {}, ()), Plan((), {}, (), (("far", 20.0),)):
+            script.session.receive(plan)
+            await asyncio.sleep(1)
+            sent.append([arrival.key for arrival in provider.log])
+        await fleet.close()
+        return sent
+
+    assert run_virtually(whole()) == [["near"], ["near", "far"]]
+
+
+def test_history_is_kept_in_its_folder(tmp_path):
+    History(tmp_path).ended("calls", "code", 200)
+    assert (History(tmp_path).proven("calls", "code"), History(tmp_path).proven("tokens", "code")) == (200, 0)
