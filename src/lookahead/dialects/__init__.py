@@ -100,7 +100,8 @@ def _judge_prompt(url: str, body: bytes, is_declared: bool) -> tuple[bool, tuple
     """Whether it is surely a model's prompt, and the URLs of the files and other state that it names."""
     from lookahead.dialects import prompts
 
-    may_name_files = b"://" in body or rb":\/\/" in body or any(word in body for word in prompts.STATE_WORDS)
+    signs = b"://", rb":\/\/", *prompts.STATE_WORDS
+    may_name_files = len(body) > prompts.LONGEST_SEARCHED or any(sign in body for sign in signs)
     if is_declared and not may_name_files:
         return True, ()
     fields = _fields(body) or {}

@@ -24,6 +24,8 @@ _HELD = {
 }
 STATE_WORDS = *(f'"{name}"'.encode() for name in _HELD), b'"item_reference"'
 """A body with none of these names no such thing."""
+LONGEST_SEARCHED = 256 << 10
+"""In a longer body, a walk through the parsed fields is quicker than a search for each of those."""
 _API_ROOT = re.compile(r".*/v\d\w*(?=/)|[^/]*//[^/]*")
 # The model reads these as text, so a URL in them is not fetched.
 _TEXT_FIELDS = words("annotations args citations function_call json metadata response tool_calls toolUse tools")

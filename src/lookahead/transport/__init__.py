@@ -63,6 +63,7 @@ _HOOKS = {
     "socket": "stack",
     "asyncio": "stack",
     "ssl": "trust",
+    "truststore._api": "trust",
     "httpcore": "on_httpcore",
     "httpcore2": "on_httpcore",
     "urllib3": "on_urllib3",

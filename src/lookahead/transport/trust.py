@@ -28,6 +28,8 @@ _CERTIFI = os.path.join("certifi", "cacert.pem")
 _SYSTEM_FILES = ("/etc/ssl/certs/ca-certificates.crt", "/etc/pki/tls/certs/ca-bundle.crt", "/etc/ssl/cert.pem")
 _SYSTEM_FOLDERS = ("/etc/ssl/certs", "/etc/pki/tls/certs")
 _LARGEST_FILE = 1 << 20
+_TRUSTSTORE = "truststore._api"
+_CLASSES = "sslsocket_class", "sslobject_class"
 _load, _loading = ssl.SSLContext.load_verify_locations, _thread.RLock()
 
 Source = Trust | None
@@ -48,7 +50,9 @@ _INSTALLED_CERTIFI = next(
 """Only this file, as it is now, is what a gateway has a copy of. Any other bundle is sent along."""
 
 
-def hook(_: object) -> None:
+def hook(module: Any) -> None:
+    if module.__name__ == _TRUSTSTORE:
+        return stack.watch(_TRUSTSTORE, module, module.SSLContext)
     _take_notes("load_verify_locations", sources_of, _store_at)
     _take_notes("set_default_verify_paths", default_sources, _default_store)
     _take_notes("set_ciphers", lambda ciphers: [Trust((), ciphers=ciphers)])
@@ -155,18 +159,49 @@ def _source_at(path: str) -> Source:
     return Trust((), roots) if roots and len(text) < _LARGEST_FILE else None
 
 
+class _Loads(list[Source]):
+    """It stands in for a context, and lists the roots that are loaded into it. Any other use fails."""
+
+    __slots__ = ()
+
+    def set_default_verify_paths(self) -> None:
+        self.extend(default_sources())
+
+    def load_verify_locations(self, *args: Any, **kwargs: Any) -> None:
+        self.extend(sources_of(*args, **kwargs))
+
+
+def _truststore_sources() -> list[Source]:
+    """Return the roots that `truststore` adds to the plain context inside its own, as it connects.
+
+    On Linux it does no more than that. Elsewhere the system judges each certificate, which no gateway can do for it.
+    """
+    module, loads = sys.modules[_TRUSTSTORE], _Loads()
+    with contextlib.suppress(AttributeError, OSError):
+        if not module._verify_peercerts_impl.__code__.co_names:
+            with module._configure_context(loads):
+                return loads
+    return [None]
+
+
 def trust_of(context: Any, more: list[Source] | None = None, verify: bool | None = None) -> Trust | None:
     """All of this context's settings, or None if a gateway could not do the same.
 
     `more` and `verify` are what a library would load and set just before it connected.
     """
+    classes: tuple[str, ...] = ()
+    if type(context) is getattr(sys.modules.get(_TRUSTSTORE), "SSLContext", None):
+        if any(map(callable, vars(context).values())) or not stack.is_untouched(_TRUSTSTORE):
+            return None
+        context, more = vars(context).get("_ctx"), (more or []) + _truststore_sources()
+        classes = tuple(name for name in _CLASSES if getattr(context, name, object).__module__ == _TRUSTSTORE)
     if type(context) is not ssl.SSLContext or not stack.is_untouched("ssl"):
         return None
     notes = vars(context).get(_NOTES, []) + (more or [])
     if None in notes or context.keylog_filename or context.verify_flags & ssl.VERIFY_CRL_CHECK_LEAF:
         return None
     # Such as `wrap_socket` or `sslsocket_class`. Plain data on a context cannot change what it does.
-    ours = _NEED_ROOTS if _WAITING in vars(context) else ()
+    ours = classes + (_NEED_ROOTS if _WAITING in vars(context) else ())
     if any(callable(value) and name not in ours for name, value in vars(context).items()):
         return None
     if getattr(context, "_msg_callback", None):

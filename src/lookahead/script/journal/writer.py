@@ -2,9 +2,12 @@
 
 from __future__ import annotations
 
+from time import CLOCK_THREAD_CPUTIME_ID, monotonic
+
 from lookahead.core.identity import Ledger, Place
 from lookahead.core.messages import Trail
-from lookahead.core.threads import RLock
+from lookahead.core.proc import clock_gettime
+from lookahead.core.threads import RLock, get_ident
 from lookahead.script.journal import trail
 from lookahead.script.journal.spool import Spool
 from lookahead.script.link import Link
@@ -15,6 +18,11 @@ if TYPE_CHECKING:
     from typing import Any, NoReturn
 
 _BATCH = 512
+
+
+def _idle_clock() -> float:
+    """Read a clock that runs only while the calling thread does not."""
+    return monotonic() - clock_gettime(CLOCK_THREAD_CPUTIME_ID)
 
 
 class Journal:
@@ -32,6 +40,8 @@ class Journal:
         self._link, self._spool, self._length, self._fail = link, spool, length, fail
         self._pending: list[bytes] = []
         self.await_cluster: Callable[[Callable[[], object]], None] = link.wait
+        self.delays: dict[int, float] = {}
+        """By thread: the seconds for which it has stood still so far, while the disk or the store took entries."""
 
     def add(self, entry: object) -> None:
         with self.lock:
@@ -46,15 +56,17 @@ class Journal:
             if not (entries or (sync and self._spool)):
                 return
             first, self._length = self._length, self._length + len(entries)
+            began = _idle_clock()
             if self._spool is None:
                 self._link.send(Trail(first, tuple(entries), False))
-                return
-            try:
-                self._spool.write(entries)
-                if sync:
-                    self._spool.sync()
-            except OSError as error:
-                self._fail(f"cannot save the run's record ({error}); make room in the state folder")
+            else:
+                try:
+                    self._spool.write(entries)
+                    if sync:
+                        self._spool.sync()
+                except OSError as error:
+                    self._fail(f"cannot save the run's record ({error}); make room in the state folder")
+            self._note_delay(began)
 
     def save(self, sync: bool = True) -> None:
         """Return once every entry is saved. Locally, they outlast a power cut only with `sync`."""
@@ -66,7 +78,13 @@ class Journal:
             length = self._length = first + len(entries)
             if self._link.trail_kept < length:
                 self._link.send(Trail(first, tuple(entries), True))
+        began = _idle_clock()
         self.await_cluster(lambda: self._link.trail_kept >= length)
+        self._note_delay(began)
+
+    def _note_delay(self, began: float) -> None:
+        thread = get_ident()
+        self.delays[thread] = self.delays.get(thread, 0.0) + _idle_clock() - began
 
     def pause(self) -> None:
         if not self.ledger.is_paused:

@@ -40,7 +40,7 @@ def watch(function: Callable[..., Any], args: tuple[Any, ...], kwargs: dict[str,
     if lends_loop := is_awaited and S.loop_of_script and not threads.running_loop():
         threads.set_running_loop(S.loop_of_script())
     value, failure, waits = None, None, 0
-    started, began = rough_cpu_time(), pauses.wall_time()
+    started, began, blocked = rough_cpu_time(), pauses.wall_time(), pauses.times_blocked()
     try:
         value = function(*args, **kwargs)
         if finish := finishers.get(type(value)):
@@ -69,7 +69,7 @@ def watch(function: Callable[..., Any], args: tuple[Any, ...], kwargs: dict[str,
     if threads.skipped() - skipped > _NOTABLE_WAIT and not (waits or failure):
         pauses.wait(threads.skipped() - skipped)
     elif seconds and not exchanges and callbacks == S.callbacks:
-        pauses.note_if_blocked(pauses.wall_time() - began - seconds)
+        pauses.note_if_blocked(pauses.wall_time() - began - seconds, blocked)
     return Outcome(value, failure, exchanges, waits, S.callbacks - callbacks, leaks, seconds)
 
 

@@ -1,0 +1,70 @@
+"""Time that the script has not chosen to let pass is no wait, and a real wait beside such time still counts."""
+
+from types import SimpleNamespace
+
+import pytest
+
+from lookahead.core.identity import Ledger
+from lookahead.script.journal import writer
+from lookahead.script.ordering import waits
+
+
+class Machine:
+    """A thread's clocks, which move only when a test says so."""
+
+    def __init__(self, monkeypatch):
+        self.now, self.ran, self.queued, self.has_blocked, self.queued_in_reading = 100.0, 1.0, 0.0, False, 0.0
+        for module in waits, writer:
+            monkeypatch.setattr(module, "monotonic", lambda: self.now)
+        monkeypatch.setattr(writer, "clock_gettime", lambda _: self.ran)
+        monkeypatch.setattr(waits, "proc", SimpleNamespace(cpu_seconds=self._cpu_seconds))
+        monkeypatch.setattr(waits, "origin", SimpleNamespace(other_threads=lambda: 0))
+        switches = SimpleNamespace(read=lambda _: (), has_kept_core_since=lambda _: not self.has_blocked)
+        monkeypatch.setattr(waits, "brief_waits", switches)
+        slow_disk = SimpleNamespace(write=lambda _: None, sync=lambda: self.block(0.3))
+        link = SimpleNamespace(wait=None)
+        self.journal = writer.Journal(link, slow_disk, 0, Ledger(), pytest.fail)
+        self.watch = waits.Watch("self", SimpleNamespace(link=link, journal=self.journal))
+
+    def _cpu_seconds(self, task):
+        self.queue(self.queued_in_reading)
+        self.queued_in_reading = 0.0
+        return self.ran, self.queued
+
+    def queue(self, seconds):
+        self.now, self.queued = self.now + seconds, self.queued + seconds
+
+    def block(self, seconds):
+        self.now, self.has_blocked = self.now + seconds, True
+
+
+@pytest.fixture
+def machine(monkeypatch):
+    return Machine(monkeypatch)
+
+
+def test_losing_the_core_while_the_counts_are_read_is_no_wait(machine):
+    machine.queued_in_reading = 0.2
+    machine.watch.start()
+    machine.block(0.001)
+    assert max(machine.watch.stop()) < 0.02
+
+
+def test_time_that_the_host_takes_is_no_work(machine):
+    machine.watch.start()
+    machine.now += 0.2
+    assert max(machine.watch.stop()) < 0.02
+
+
+def test_saving_the_trail_to_a_slow_disk_is_no_wait(machine):
+    machine.watch.start()
+    machine.journal.save()
+    assert max(machine.watch.stop()) < 0.02
+
+
+def test_a_real_wait_beside_a_slow_disk_counts(machine):
+    machine.journal.save()
+    machine.watch.start()
+    machine.journal.save()
+    machine.block(0.06)
+    assert machine.watch.stop() == pytest.approx((0.06, 0.06))
