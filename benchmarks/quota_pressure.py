@@ -44,8 +44,8 @@ class FirstComeFirstServed(machine.Quota):
 class NoSeats(machine.Quota):
     """Needed calls go first, and pre-empt where they can, but no slot is kept for them."""
 
-    def _reserved_for(self, run):
-        return self._wants[run]
+    def _committed(self):
+        return self._busy + len(self._asking)
 
 
 POLICIES = {

@@ -5,7 +5,7 @@
     guess ─> HOPING ──> GUESSING ──────────────┘
 
 Each live run has a seat: a slot that no guess may take. So its next needed call finds a free slot, even
-if the server ignores hang-ups.
+if the server ignores hang-ups. `seats` says when guesses may borrow one.
 """
 
 from __future__ import annotations
@@ -16,7 +16,6 @@ from collections import Counter, OrderedDict
 from collections.abc import Hashable, Iterable
 from dataclasses import dataclass
 from enum import Enum
-from itertools import count
 from typing import Generic, NamedTuple, TypeVar
 
 from lookahead.quota.congestion import Congestion, Scope
@@ -24,6 +23,7 @@ from lookahead.quota.fairness import ANYONE, FairQueue, Owner
 from lookahead.quota.limit import Limit
 from lookahead.quota.peak import Peak
 from lookahead.quota.rates import WINDOW, Charge, Rates
+from lookahead.quota.seats import Seats
 
 H = TypeVar("H", bound=Hashable)
 
@@ -37,6 +37,7 @@ GUESS_BURST, GUESSES_A_SECOND = 300, 600
 """Guesses that start together also end together, and needed calls would queue for CPU behind that wave."""
 
 _MEMORY = 3600.0  # Seconds for which a long call is remembered.
+_WAKING_SECONDS = 5.0  # A sleeper's seat is free so long before it wakes, since its word may have come late.
 _TICK, _PACE_TICK = 0.05, 0.01
 _ANY_SCOPE = Scope()
 
@@ -79,6 +80,7 @@ class Demand(NamedTuple):
     oldest_wait: float
     seats: int
     empty_seats: int  # Slots kept for needed calls that are not in flight, those that wait included.
+    lent_seats: int  # Those that guesses may have, though their runs could want them back at any moment.
     guessing: int  # Slots held by guesses, wanted or not.
     guesses_waiting: int
     runs_waiting: int
@@ -113,12 +115,6 @@ class _Claim:
     scope: Scope = _ANY_SCOPE
 
 
-@dataclass(slots=True)
-class _Seat:
-    age: int
-    size: int = 1  # Grows to the most needed calls that the run's threads have had at once.
-
-
 class Quota(Generic[H]):
     """A holder is any hashable name for one try at one call."""
 
@@ -135,19 +131,17 @@ class Quota(Generic[H]):
         self._guessing: dict[H, _Claim] = {}
         self._flying: OrderedDict[H, float] = OrderedDict()  # When each call in flight started.
         self._cooling: list[tuple[float, bool]] = []  # A heap: until when, and whether it was a guess.
-        self._seats: dict[str, _Seat] = {}
+        self.seats = Seats()  # Tell it when a run will need no slot. It hears of runs and their calls from here.
         self._joining: dict[str, Owner] = {}
         self._returning: list[str] = []  # Those joining that still have a needed call, whose slot is their seat.
-        self._ages = count()
-        self._wants: Counter[str] = Counter()  # Each run's needed calls, waiting or in flight.
-        self._priorities: Counter[int] = Counter()  # The same, by priority.
-        self._reserved = 0  # The sum over runs of the larger of its seat and its needed calls.
+        self._priorities: Counter[int] = Counter()  # The needed calls of each priority, waiting or in flight.
         self._busy = self._needed = self._speculative = self._leaving = 0
         self._rates = Rates()
         self._paced_to = -math.inf  # When the guesses so far would all have started at an even pace.
         self._is_rationed = False  # The last step could have started more guesses than it was allowed.
         self._is_congested = False  # Or it was the controller that kept them back.
         self._first_start = math.inf
+        self._stated_longest = 0.0
         self._typical: float | None = None
         self.longest = Peak(_MEMORY)  # Of the calls that were seen to end.
 
@@ -156,14 +150,17 @@ class Quota(Generic[H]):
     def join(self, run: str, owner: Owner = ANYONE) -> None:
         """A run is about to start. It gets `Seated` once no guess is in its seat, or as soon as it needs a call."""
         self._joining[run] = owner
-        if self._wants[run]:
+        if self.seats.has_needs(run):
             self._returning.append(run)
+
+    def sleep(self, run: str, until: float, longest_call: float) -> None:
+        """A run will make no call until then. The server is said to work on no call for longer than `longest_call`."""
+        self._stated_longest = longest_call
+        self.seats.sleep(run, until)
 
     def leave(self, run: str) -> None:
         self._joining.pop(run, None)
-        self._reserved -= self._reserved_for(run)
-        self._seats.pop(run, None)
-        self._reserved += self._reserved_for(run)
+        self.seats.remove(run)
 
     def reached(self, now: float) -> None:
         """A script has reached a call, be it done, in flight or still to send. This measures the true demand."""
@@ -217,8 +214,7 @@ class Quota(Generic[H]):
         claim = self._claims[holder]
         claim.odds = odds
         if claim.state is State.HOPING:
-            seat = self._seats.get(claim.run)
-            self._hoping.put(holder, claim.owner, odds, seat.age if seat else 0, claim.number)
+            self._hoping.put(holder, claim.owner, odds, self.seats.age(claim.run), claim.number)
 
     def promote(self, holder: H) -> None:
         """The script has reached a guess that is in flight."""
@@ -288,8 +284,9 @@ class Quota(Generic[H]):
         """What to do now. Call it after any events, after changing `limit`, and at `wake_at`."""
         while self._cooling and self._cooling[0][0] <= now:
             self._free(heapq.heappop(self._cooling)[1])
+        self._advance_seats(now)
         if has_rates := self._has_rates():
-            self._rates.advance(now, self._reserved)
+            self._rates.advance(now, self.seats.total)
         slots = math.inf if self.limit.slots is None else self.limit.slots
         todo: list[Start[H] | Preempt[H] | Seated] = []
         while self._asking and self._busy < slots:
@@ -302,10 +299,8 @@ class Quota(Generic[H]):
             self._needed += 1
         self._note_blocked(slots)
         while (run := self._next_to_seat(slots, now)) is not None:
-            self.leave(run)
-            self._reserved -= self._reserved_for(run)
-            self._seats[run] = _Seat(next(self._ages))
-            self._reserved += self._reserved_for(run)
+            del self._joining[run]
+            self.seats.add(run)
             todo.append(Seated(run))
             if has_rates:
                 self._rates.note_run(now)
@@ -360,6 +355,8 @@ class Quota(Generic[H]):
     def wake_at(self, now: float) -> float | None:
         """When the passing of time alone may next give `step` something to say."""
         times = [self._cooling[0][0] if self._cooling else math.inf]
+        if self.limit.slots is not None and self.limit.cancellable and self._hoping:
+            times.append(self.seats.next_sweep())
         if self._paced_to >= now and self._may_guess():
             times.append(self._paced_to + _PACE_TICK)
         if self._hoping and (self._is_rationed or self._is_congested):
@@ -417,6 +414,14 @@ class Quota(Generic[H]):
             self._leaving += 1
         return [Preempt(holder) for holder, _ in victims]
 
+    def _advance_seats(self, now: float) -> None:
+        guess_lasts = max(self._stated_longest, 1.5 * self._longest_seen(now)) if self.drains else COOLING
+        self.seats.advance(now, guess_lasts + _WAKING_SECONDS, self.limit.cancellable)
+
+    def _longest_seen(self, now: float) -> float:
+        """Return the seconds of the longest recent call, counting those that are still in flight."""
+        return max(self.longest.at(now), now - next(iter(self._flying.values()), now))
+
     def _next_to_seat(self, slots: float, now: float) -> str | None:
         while self._returning:
             if (run := self._returning.pop()) in self._joining:
@@ -428,7 +433,7 @@ class Quota(Generic[H]):
     def _has_seat(self, slots: float, now: float) -> bool:
         if (self._speculative or self.limit.may_grow) and self._committed() >= slots:
             return False
-        return self._rates.admits_run(self.limit, self._pace(now), self._reserved + 1)
+        return self._rates.admits_run(self.limit, self._pace(now), self.seats.total + 1)
 
     def _may_guess(self) -> bool:
         is_full = self.limit.guesses is not None and self._speculative >= self.limit.guesses
@@ -444,24 +449,14 @@ class Quota(Generic[H]):
 
     def _committed(self) -> int:
         """Slots that are in use or kept for needed calls."""
-        return self._busy - self._needed + self._reserved
-
-    def _reserved_for(self, run: str) -> int:
-        seat = self._seats.get(run)
-        return max(self._wants[run], seat.size if seat else 0)
+        return self._busy - self._needed + self.seats.kept
 
     def _want(self, claim: _Claim, change: int) -> None:
         run, priority = claim.run, claim.owner.priority
         self._priorities[priority] += change
         if not self._priorities[priority]:
             del self._priorities[priority]
-        self._reserved -= self._reserved_for(run)
-        self._wants[run] += change
-        if seat := self._seats.get(run):
-            seat.size = max(seat.size, self._wants[run])
-        if not self._wants[run]:
-            del self._wants[run]
-        self._reserved += self._reserved_for(run)
+        self.seats.need(run, change)
 
     # Readings.
 
@@ -491,21 +486,23 @@ class Quota(Generic[H]):
         return {holder: claim.state for holder, claim in self._claims.items()}
 
     def demand(self, now: float) -> Demand:
-        self._rates.advance(now, self._reserved)
+        self._advance_seats(now)
+        self._rates.advance(now, self.seats.total)
         used, oldest = self._rates.used(), next((self._claims[holder] for holder in self._asking), None)
         return Demand(
             busy=self._busy,
             needed=self._needed,
             waiting=len(self._asking),
             oldest_wait=now - oldest.since if oldest else 0.0,
-            seats=len(self._seats),
-            empty_seats=self._reserved - self._needed,
+            seats=len(self.seats),
+            empty_seats=self.seats.kept - self._needed,
+            lent_seats=self.seats.lent_by_quiet_runs,
             guessing=self._speculative,
             guesses_waiting=len(self._hoping),
             runs_waiting=len(self._joining),
             requests=used.requests,
             tokens=used.tokens,
             next_tokens=self._tokens(self._claims[self._asking.best()]) if oldest else 0,
-            longest_call=max(self.longest.at(now), now - next(iter(self._flying.values()), now)),
+            longest_call=self._longest_seen(now),
             priorities=tuple(sorted(self._priorities.items())),
         )

@@ -1,0 +1,167 @@
+"""The slots that one quota keeps from guesses, for the needed calls of its live runs. It has no clock and does no I/O.
+
+A run's seat is in one of four states. A needed call of the run always puts it back in the first.
+
+    KEPT    No guess may take it.
+    UNUSED  The run's program does not use this quota, so guesses may have the seat.
+    ASLEEP  The run has said when it wakes. Guesses may have the seat if they are sure to be out of it by then.
+    QUIET   The run's last call ended a while ago, and nobody knows when its next will come. Quiet runs share a cushion
+            of free slots. Whenever one takes a slot from it, a guess is hung up on to fill it again.
+
+So seats become quiet only under a quota whose guesses can be cancelled. journal/seats.md has the figures.
+"""
+
+from __future__ import annotations
+
+import heapq
+import math
+from collections import Counter
+from dataclasses import dataclass
+from enum import Enum, auto
+from itertools import count
+
+QUIET_SECONDS = 2.0
+"""A seat becomes quiet once it has been empty for this long, or up to twice as long.
+
+By then a gateway has noticed a stalled store or a silent runner, whose runs would all come back at once.
+"""
+
+_LEAST_CUSHION = 8
+_QUIET_PER_SLOT = 3  # The cushion has one slot for this many quiet seats.
+
+
+class _State(Enum):
+    KEPT = auto()
+    UNUSED = auto()
+    ASLEEP = auto()
+    QUIET = auto()
+
+
+@dataclass(slots=True)
+class _Seat:
+    age: int
+    size: int = 1  # Grows to the most needed calls that the run's threads have had at once.
+    state: _State = _State.KEPT
+    wakes_at: float = math.inf
+
+
+class Seats:
+    def __init__(self) -> None:
+        self.total = 0  # The sum over runs of the larger of its seat and its needed calls.
+        self._absent = 0  # The part of `total` that is unused or asleep.
+        self._quiet = 0
+        self._seats: dict[str, _Seat] = {}
+        self._needs: Counter[str] = Counter()  # Each run's needed calls, waiting or in flight.
+        self._ages = count()
+        self._alarms: list[tuple[float, str]] = []  # A heap of `wakes_at`, which also holds entries that are stale.
+        self._emptied: set[str] = set()  # Runs whose last needed call has ended since the last sweep.
+        self._still_empty: set[str] = set()  # Those from before the last sweep, which the next one makes quiet.
+        self._sweep_at = -math.inf
+
+    def __len__(self) -> int:
+        return len(self._seats)
+
+    @property
+    def kept(self) -> int:
+        """The slots that no guess may take, those of needed calls included."""
+        return self.total - self._absent - self.lent_by_quiet_runs
+
+    @property
+    def lent_by_quiet_runs(self) -> int:
+        if self._quiet <= _LEAST_CUSHION:
+            return 0
+        return self._quiet - max(_LEAST_CUSHION, math.ceil(self._quiet / _QUIET_PER_SLOT))
+
+    def age(self, run: str) -> int:
+        """Return a number that is lower for a run that was seated earlier."""
+        seat = self._seats.get(run)
+        return seat.age if seat else 0
+
+    def has_needs(self, run: str) -> bool:
+        return run in self._needs
+
+    def next_sweep(self) -> float:
+        """Return when `advance` may next make a seat quiet."""
+        return self._sweep_at if self._emptied or self._still_empty else math.inf
+
+    # Events.
+
+    def add(self, run: str, is_unused: bool = False) -> None:
+        self.remove(run)
+        self._count(run, -1)
+        self._seats[run] = _Seat(next(self._ages), state=_State.UNUSED if is_unused else _State.KEPT)
+        self._count(run, 1)
+
+    def remove(self, run: str) -> None:
+        self._move(run, _State.KEPT)
+        self._count(run, -1)
+        self._seats.pop(run, None)
+        self._count(run, 1)
+
+    def need(self, run: str, change: int) -> None:
+        """Count one more needed call of a run, or one fewer. The run may have no seat."""
+        self._move(run, _State.KEPT)
+        self._count(run, -1)
+        needs = self._needs[run] = self._needs[run] + change
+        if seat := self._seats.get(run):
+            seat.size = max(seat.size, needs)
+        if not needs:
+            del self._needs[run]
+            if seat:
+                self._emptied.add(run)
+        self._count(run, 1)
+
+    def keep(self, run: str) -> None:
+        """Keep a run's whole seat until its next needed call has ended, if the run uses this quota."""
+        if (seat := self._seats.get(run)) and seat.state is not _State.UNUSED:
+            self._move(run, _State.KEPT)
+
+    def sleep(self, run: str, until: float) -> None:
+        """Note that a run will make no new call until then. One that has a needed call keeps its seat."""
+        if (seat := self._seats.get(run)) and seat.state is not _State.UNUSED and run not in self._needs:
+            self._move(run, _State.ASLEEP)
+            seat.wakes_at = until
+            heapq.heappush(self._alarms, (until, run))
+            if len(self._alarms) > 2 * len(self._seats):
+                self._alarms = sorted(
+                    (it.wakes_at, name) for name, it in self._seats.items() if it.state is _State.ASLEEP
+                )
+
+    def recall_quiet(self) -> None:
+        """Take back the seats of all quiet runs, and start to count their silence anew."""
+        self._emptied |= self._still_empty
+        self._still_empty.clear()
+        if self._quiet:
+            for run in [run for run, seat in self._seats.items() if seat.state is _State.QUIET]:
+                self.keep(run)
+                self._emptied.add(run)
+
+    def advance(self, now: float, notice: float, is_cancellable: bool) -> None:
+        """Make the changes of state that are due. It takes `notice` seconds to get a seat back from a guess."""
+        while self._alarms and self._alarms[0][0] <= now + notice:
+            wakes_at, run = heapq.heappop(self._alarms)
+            if (seat := self._seats.get(run)) and seat.state is _State.ASLEEP and seat.wakes_at == wakes_at:
+                self.keep(run)
+        if now >= self._sweep_at:
+            silent, self._still_empty, self._emptied = self._still_empty, self._emptied, set()
+            self._sweep_at = now + QUIET_SECONDS
+            if is_cancellable:
+                for run in silent:
+                    self._move(run, _State.QUIET)
+
+    def _move(self, run: str, state: _State) -> None:
+        self._emptied.discard(run)
+        self._still_empty.discard(run)
+        if (seat := self._seats.get(run)) and seat.state is not state:
+            self._count(run, -1)
+            seat.state = state
+            self._count(run, 1)
+
+    def _count(self, run: str, sign: int) -> None:
+        """Add a run's part to the sums, or take it out of them."""
+        seat = self._seats.get(run)
+        self.total += sign * max(self._needs.get(run, 0), seat.size if seat else 0)
+        if seat and seat.state in (_State.UNUSED, _State.ASLEEP):
+            self._absent += sign * seat.size
+        elif seat and seat.state is _State.QUIET:
+            self._quiet += sign * seat.size
