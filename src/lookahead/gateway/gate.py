@@ -32,6 +32,7 @@ class Gate:
     ) -> None:
         self.on_news: Callable[[], None] | None = None  # Called when other gateways should hear from its controller.
         self.quota: Quota[Holder] = Quota(limit, newcomers)
+        self.others_guess = False  # Whether guesses of other gateways hold slots of this quota.
         self._may_send, self._on_wait = may_send, on_wait
         self._loop = asyncio.get_running_loop()
         self._seating: dict[str, asyncio.Future[None]] = {}
@@ -69,6 +70,25 @@ class Gate:
     def leave(self, run: str) -> None:
         self.quota.leave(run)
         self._end_wait(run)
+        self.stir()
+
+    def has_guesses_out(self) -> bool:
+        """Tell whether any guess holds a slot of this quota, at any gateway."""
+        return self.others_guess or self.quota.has_guesses_out()
+
+    def sleep(self, run: str, seconds: float, longest_call: float) -> None:
+        """Lend the seat of a run that will make no call for so long."""
+        self.quota.sleep(run, self._loop.time() + seconds, longest_call)
+        self.stir()
+
+    def keep_seat(self, run: str) -> None:
+        """Stop lending the seat of a run that may be about to make a call."""
+        self.quota.seats.keep(run)
+        self.stir()
+
+    def recall_seats(self) -> None:
+        """Stop lending the seats of quiet runs, since a fault may be what has silenced them."""
+        self.quota.seats.recall_quiet()
         self.stir()
 
     def reached(self) -> None:

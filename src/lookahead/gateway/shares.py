@@ -7,11 +7,11 @@ gateway works out the same fair division from the demand that all of them report
 
 from __future__ import annotations
 
-from collections.abc import Mapping, Sequence
+from collections.abc import Collection, Mapping, Sequence
 from typing import NamedTuple
 
 from lookahead.quota.limit import Limit, reserve_of
-from lookahead.quota.machine import Demand
+from lookahead.quota.machine import Demand, least_of
 from lookahead.quota.peak import Peak
 from lookahead.store.members import Bid, Member, Want
 
@@ -30,8 +30,8 @@ class Pool(NamedTuple):
 
     @property
     def reserve(self) -> int:
-        """Where guesses can be cancelled, a newcomer takes one's slot. Elsewhere some have to stay free."""
-        return reserve_of(self.total) if self.kind == "slots" and not self.cancellable else 0
+        """The slots that stay free for newcomers. Half as many will do where hanging up on guesses frees more."""
+        return reserve_of(self.total) // (2 if self.cancellable else 1) if self.kind == "slots" else 0
 
     @property
     def window(self) -> float:
@@ -56,7 +56,8 @@ def want_of(pool: Pool, demand: Demand) -> Want:
         seats = demand.needed + demand.empty_seats + demand.runs_waiting
         guesses = seats + demand.guessing + demand.guesses_waiting
         want = Want(needed, seats, guesses, 0, waited, demand.longest_call, demand.busy, demand.guessing, scripts)
-        return want._replace(seated=seats - demand.runs_waiting, priorities=demand.priorities)
+        recent = guesses + demand.lent_seats  # Where slots are to spare, no seat need be lent.
+        return want._replace(recent=recent, seated=seats - demand.runs_waiting, priorities=demand.priorities)
     # Nobody knows what rate a waiting call will need, so ask for all of it.
     spent: int = getattr(demand, pool.kind)
     steady = spent + spent // 4 + pool.total // 10 if scripts else 0
@@ -136,6 +137,7 @@ class Share:
         self.target = 0
         self.size = 0  # Start no call that would take more than this.
         self.hold_guesses = False
+        self.others_guess = False  # Whether another gateway has guesses in flight.
         self._goal: int | None = None  # These three are as in `Limit`.
         self._may_grow = False
         self._reserve = 0
@@ -144,8 +146,11 @@ class Share:
         self._said_waiting = False
         self._recent = Peak(RECENT_SECONDS)
 
-    def plan(self, want: Want, others: Sequence[Member], now: float) -> None:
-        """`want.recent` and `want.turn` are filled in here."""
+    def plan(self, want: Want, others: Sequence[Member], now: float, failing: Collection[str] = ()) -> None:
+        """Work out this gateway's part. `want.recent` and `want.turn` are filled in here.
+
+        `failing` names the other gateways whose runs may be about to move.
+        """
         live = {other.boot: other.report.wants.get(self.name, Want()) for other in others if other.state == "live"}
         # Lengths of waits cannot set the order: each gateway sees its own as longer than the others last heard.
         turn = self.want.turn if want.waited else 0
@@ -156,19 +161,33 @@ class Share:
         total = max(
             0, self.pool.total - sum(other.held.get(self.name, 0) for other in others if other.boot not in live)
         )
-        firm, whole = divide(total, {**live, self._boot: want}, self.pool.reserve)
-        self._reserve = part_of(self.pool.reserve, len(live) + 1)
+        reserve = self.pool.reserve + self._reserve_for_moves(others, failing)
+        firm, whole = divide(total, {**live, self._boot: want}, reserve)
+        self._reserve = part_of(reserve, len(live) + 1)
         self.target = size = whole[self._boot]
         if self.pool.kind == "slots":
-            # Guesses in flight run on beside the seats. They are hung up on only for needed calls and seats elsewhere.
-            size = max(size, min(want.seats, size) + want.guessing)
+            # Guesses in flight run on beside the seats. They are not hung up on for guesses elsewhere.
+            free = least_of(self._reserve) if self.pool.cancellable and want.guessing else 0
+            size = max(size, min(want.seats, size) + want.guessing + free)
             if self.pool.cancellable:
-                size = min(size, max(self.target, total - sum(firm[boot] for boot in live)))
+                theirs = (max(it.held.get(self.name, 0), firm[it.boot] + free) for it in others if it.boot in live)
+                size = min(size, max(self.target, total - sum(theirs)))
             self._goal = min(size, self.held)
             size = max(size, self._seats_to_keep([(other, live[other.boot]) for other in others if other.boot in live]))
         self.size = min(size, self.held)
+        self.others_guess = any(other.guessing for other in live.values())
         self._waits = [other.waited for other in live.values()]
         self.hold_guesses = any(self._waits) or self.size > self.target
+
+    def _reserve_for_moves(self, others: Sequence[Member], failing: Collection[str]) -> int:
+        """Return how much to add to the reserve, so that the runs of failing gateways find free slots at the rest."""
+        if self.pool.kind != "slots" or not failing:
+            return 0
+        seats = sum(other.report.wants.get(self.name, Want()).seated for other in others if other.boot in failing)
+        live = [other.boot for other in others if other.state == "live"]
+        takers = 1 + sum(boot not in failing for boot in live)
+        # Each live gateway gets an equal part of the reserve, and frees half of that at once.
+        return min(self.pool.total // 2, 2 * -(-seats // takers) * (len(live) + 1))
 
     def _seats_to_keep(self, others: list[tuple[Member, Want]]) -> int:
         """While guesses are in flight anywhere, new runs wait for their slots rather than take a live script's seat."""

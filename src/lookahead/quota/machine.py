@@ -42,6 +42,11 @@ _TICK, _PACE_TICK = 0.05, 0.01
 _ANY_SCOPE = Scope()
 
 
+def least_of(reserve: int) -> int:
+    """Return the part of a reserve for which cancellable guesses are hung up on. The rest refills as they end."""
+    return -(-reserve // 2)
+
+
 class State(Enum):
     ASKING = "needed, waiting"
     HOPING = "guess, waiting"
@@ -307,7 +312,7 @@ class Quota(Generic[H]):
         if self.limit.cancellable:
             goal = slots if self.limit.goal is None else self.limit.goal
             excess = self._committed() + len(self._joining) - self._leaving - len(self._cooling) - goal
-            todo += self._preempt(excess, self._guessing.items())
+            todo += self._preempt(excess + least_of(self.limit.reserve), self._guessing.items())
         if not self.drains and (surplus := self.congestion.surplus(now)):
             guesses = ((holder, claim) for holder in self._flying if (claim := self._claims[holder]).guess)
             troubled = (each for each in guesses if self.congestion.is_troubled(each[1].scope, now))
