@@ -8,6 +8,7 @@ import pytest
 
 BENCHMARKS = Path(__file__).parents[2] / "benchmarks"
 ALONE = {
+    "batch_tail.py": "--slots 10 --minutes 1 --seeds 1 short",
     "calm_costs.py": "--seeds 1 --slots 10",
     "commands.py": "--size 0.001",
     "congestion.py": "--seeds 1 calm",

@@ -8,7 +8,7 @@ from contextlib import closing, suppress
 from typing import Any, NamedTuple
 
 from lookahead.core import proc, wire
-from lookahead.core.messages import BORROWS, Forked, Granted, Leave, Need
+from lookahead.core.messages import BORROWS, Asleep, Forked, Granted, Leave, Need
 
 
 class _Asker(NamedTuple):
@@ -34,6 +34,8 @@ class Forks:
         if kind is Forked:
             self._spawn(self._listen(message.address) if message.listen else self._connect(message.address))
             return True
+        if kind is Asleep:
+            return bool(self._tasks)  # A child may want the run's seat while the script sleeps.
         if kind is Need and message.key.startswith("slot."):
             self._askers[message.key] = _Asker(None, message.call.quota)
         elif kind is Leave:

@@ -61,6 +61,8 @@ class Attempt:
         owner = Owner(claim.job.submitter, claim.job.program, claim.job.priority)
         self._hub = hub
         self.session = Session(hub, claim.run, claim.epoch, self._send, claim.job.max_waste, orphan, owner, claim.base)
+        if not claim.job.routes:  # A route's mark may bring in a quota that no tool names.
+            self.session.never_uses = witness.program.never_uses
         self.cut: asyncio.Future[Cut] = asyncio.get_running_loop().create_future()
         if claim.job.time_limit:
             self.session.on_queued = lambda waiting: self._send(Queued(waiting))

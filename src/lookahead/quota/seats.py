@@ -112,8 +112,8 @@ class Seats:
         self._count(run, 1)
 
     def keep(self, run: str) -> None:
-        """Keep a run's whole seat until its next needed call has ended, if the run uses this quota."""
-        if (seat := self._seats.get(run)) and seat.state is not _State.UNUSED:
+        """Keep a run's whole seat until its next needed call has ended, unless it is known not to want it."""
+        if (seat := self._seats.get(run)) and seat.state in (_State.KEPT, _State.QUIET):
             self._move(run, _State.KEPT)
 
     def sleep(self, run: str, until: float) -> None:
@@ -141,7 +141,7 @@ class Seats:
         while self._alarms and self._alarms[0][0] <= now + notice:
             wakes_at, run = heapq.heappop(self._alarms)
             if (seat := self._seats.get(run)) and seat.state is _State.ASLEEP and seat.wakes_at == wakes_at:
-                self.keep(run)
+                self._move(run, _State.KEPT)
         if now >= self._sweep_at:
             silent, self._still_empty, self._emptied = self._still_empty, self._emptied, set()
             self._sweep_at = now + QUIET_SECONDS

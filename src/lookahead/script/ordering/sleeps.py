@@ -5,7 +5,9 @@ from __future__ import annotations
 from time import monotonic, sleep
 
 from lookahead.core import marks
+from lookahead.core.messages import Asleep
 from lookahead.core.threads import get_ident
+from lookahead.script import origin
 from lookahead.script.calls import alarms
 
 TYPE_CHECKING = False
@@ -16,6 +18,7 @@ if TYPE_CHECKING:
 SHORT = 0.01
 plain = sleep  # For modules that are imported once `time.sleep` has been replaced.
 _NUMBERS = int, float
+_LONG = 1.0  # From this many seconds, a gateway is told when the script will wake.
 
 
 def take(runtime: Runtime, seconds: float) -> None:
@@ -58,6 +61,8 @@ def _live(runtime: Runtime, scope: Scope, seconds: float) -> None:
     if seconds >= SHORT:
         deadline = monotonic() + seconds
         runtime.release()
+        if seconds >= _LONG and not (runtime.local or runtime.detached or origin.other_threads() or alarms.is_set()):
+            runtime.tell(Asleep(float(deadline - monotonic())))
         if body and not body.exchanged:
             runtime.wait(bool, body.key, deadline - 0.002)  # A poll's timeout is too coarse for the last bit.
         seconds = max(0.0, deadline - monotonic())
