@@ -71,6 +71,12 @@ class LeaderKey:
         if named != str(system):
             await self._write_if("initialize", revision, key=_key("initialize"), value=encode(str(system)))
 
+    async def announce_settings(self, settings: dict[str, Any]) -> None:
+        """Patroni stores its shared settings only once, so add those that an earlier release did not have."""
+        text, revision = await self._read("config")
+        if text and settings.keys() - (stored := json.loads(text)).keys():
+            await self._write_if("config", revision, key=_key("config"), value=encode(json.dumps(settings | stored)))
+
     async def announce_timeline(self, timeline: int) -> None:
         """Patroni does not let a primary take the key back once the history has passed its timeline."""
         _, revision = await self._read("history")

@@ -14,7 +14,7 @@ import psutil
 import psycopg
 from psycopg.conninfo import conninfo_to_dict, make_conninfo
 
-from lookahead.cluster import programs, scrub, settings
+from lookahead.cluster import programs, scrub, settings, slots
 from lookahead.cluster.leader_key import SCOPE
 from lookahead.cluster.peers import SILENCE, log, write_if_changed
 from lookahead.cluster.rules import Position, Replica
@@ -193,6 +193,12 @@ class Postgres:
             return "has a page with a wrong checksum"
         path = await scrub.lost_page(self.pgdata, self._login(self._node), [*map(self._login, others)], timeline)
         return path and f"has lost a page of {path}"
+
+    async def keep_log_for(self, positions: dict[str, int]) -> None:
+        try:
+            await slots.keep_log(self._login(self._node), positions, shutil.disk_usage(self.pgdata).free)
+        except (psycopg.Error, OSError) as error:
+            log.warning("cannot move the other replicas' slots on: %s", error)
 
     async def rebuild_indexes(self) -> None:
         try:

@@ -10,7 +10,7 @@ from typing import Any
 
 from psycopg.conninfo import conninfo_to_dict
 
-from lookahead.cluster import leader_key, programs
+from lookahead.cluster import leader_key, programs, slots
 from lookahead.core.config import Config, Node, join_address
 
 # Every commit waits while a new file of the log is filled with zeros, first at the primary and then at the standbys.
@@ -31,6 +31,7 @@ def postgres_parameters(config: Config, credentials: Path) -> dict[str, str | in
         "min_wal_size": "1GB",  # Old files are kept for reuse up to this, which needs no filling.
         "wal_buffers": "16MB",  # The default would be one file.
         "wal_keep_size": "1GB",
+        "max_slot_wal_keep_size": f"{slots.MOST_MEGABYTES}MB",
         "wal_log_hints": "on",
         # After a checkpoint, vacuum logs each page that it marks in full, and commits queue behind those pages on
         # their way to the standbys. This holds it to 20 to 40 MB a second, which just keeps up with 10,000 results.
@@ -103,6 +104,7 @@ def patroni_settings(config: Config, node: Node, pgdata: Path, authority: Path, 
                 "primary_start_timeout": 0,
                 "failsafe_mode": True,
                 "max_timelines_history": 10,
+                "ignore_slots": [{"type": "physical"}],  # Or Patroni would drop those of `cluster.slots`.
                 "postgresql": {"use_slots": False, "use_pg_rewind": False, "parameters": parameters},
             },
         },

@@ -28,6 +28,7 @@ _RETRY_COPY_SECONDS = 2.0
 _THIRD_SECONDS = 10.0  # For a replica that is answering to catch up. Without it, a whole copy replaces a rewind.
 _CHECKING = "checking its disk"
 _INSPECT_SECONDS = 6 * 3600.0
+_SLOT_SECONDS = 5.0
 _MEND_AGAIN_SECONDS = 3600.0  # Damage that a new copy still has is on every disk, and another copy would do no better.
 
 
@@ -51,6 +52,7 @@ class StoreNode(Supervisor[Replica]):
         self._inspected_at: float | None = None
         self._inspecting: asyncio.Task[None] | None = None
         self._rebuilding: asyncio.Task[None] | None = None
+        self._keeping_log: asyncio.Task[None] | None = None
         self._doubts_indexes = False  # A damaged primary has given way.
         self.app.router.add_post("/vote", self._vote)
         self.app.router.add_post("/elect", self._elect)
@@ -104,7 +106,7 @@ class StoreNode(Supervisor[Replica]):
         return me.ready and not self._still_ticks
 
     async def stop(self) -> None:
-        for task in filter(None, (self._inspecting, self._rebuilding)):
+        for task in filter(None, (self._inspecting, self._rebuilding, self._keeping_log)):
             task.cancel()
         await programs.kill(self._patroni)
         await self._postgres.stop(_CLEAN_STOP_SECONDS)
@@ -206,6 +208,7 @@ class StoreNode(Supervisor[Replica]):
         chosen = settings.patroni_settings(
             self.config, self.node, self._postgres.pgdata, self.authority, self.credentials
         )
+        await self._key.announce_settings(chosen["bootstrap"]["dcs"])
         write_if_changed(path, json.dumps(chosen, ensure_ascii=False))
         (self._postgres.pgdata / "patroni.dynamic.json").unlink(missing_ok=True)
         self._postgres.correct_start_time()
@@ -258,10 +261,12 @@ class StoreNode(Supervisor[Replica]):
             await self._return_to_gate("its disk is full")
             await asyncio.sleep(_ELECTION_SECONDS)  # Or it could win again.
         elif primary is not None:
-            if self._doubts_indexes and me.primary and not (self._rebuilding and not self._rebuilding.done()):
+            if self._doubts_indexes and me.primary and not _is_going(self._rebuilding):
                 self._rebuilding = asyncio.create_task(self._rebuild_indexes())
             self._doubts_indexes &= me.primary or me.promoting
-            if time.monotonic() > (self._inspected_at or 0) + _INSPECT_SECONDS:
+            if not _is_going(self._keeping_log):
+                self._keeping_log = asyncio.create_task(self._keep_log(me, others))
+            if time.monotonic() > (self._inspected_at or 0) + _INSPECT_SECONDS and not _is_going(self._inspecting):
                 self._inspected_at = time.monotonic()
                 self._inspecting = asyncio.create_task(self._inspect(me, others, gently=True))
             if me.primary:
@@ -276,6 +281,13 @@ class StoreNode(Supervisor[Replica]):
             self.say(f"waiting for {self.absent()}")
         else:
             self.say("electing a primary")
+
+    async def _keep_log(self, me: Replica, others: list[Replica]) -> None:
+        """A replica on another timeline, or with no position, may need any part of the log that is still here."""
+        timeline = (me.position or NOTHING).timeline
+        positions = {other.name: other.position or NOTHING for other in others}
+        await self._postgres.keep_log_for({name: at.lsn * (at.timeline == timeline) for name, at in positions.items()})
+        await asyncio.sleep(_SLOT_SECONDS)
 
     async def _claim(self, others: list[Replica]) -> None:
         """Taking the key from a replica that has just taken it would depose that one, so I say so and ask afresh."""
@@ -359,3 +371,7 @@ class StoreNode(Supervisor[Replica]):
                 return answer(me)
             await asyncio.sleep(TICK / 8)
         raise web.HTTPConflict
+
+
+def _is_going(task: asyncio.Task[None] | None) -> bool:
+    return task is not None and not task.done()

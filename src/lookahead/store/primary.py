@@ -7,6 +7,10 @@ A primary that is cut off goes on answering reads. One rule covers all three: no
 server's settings can end that wait with no warning, so a commit counts only if none was loaded around it.
 
 Each transaction is a single statement, so a client that is paused holds no locks.
+
+A server has only so many connections, so a process's lanes draw on a few small pools. A gateway has ten connections at
+most: one for notices, one for its heartbeat, three for saves, three for other work that runs wait on, and two
+for all else.
 """
 
 from __future__ import annotations
@@ -108,6 +112,17 @@ class _Link:
             end.shutdown(socket.SHUT_RDWR)
 
 
+Pool = asyncio.LifoQueue[_Link | None]
+"""The connections that are idle, and a None for each one that may yet be opened."""
+
+
+def new_pool(size: int) -> Pool:
+    pool = Pool()
+    for _ in range(size):
+        pool.put_nowait(None)
+    return pool
+
+
 class Primary:
     """Finds the one server that can commit."""
 
@@ -119,6 +134,7 @@ class Primary:
         self._search: asyncio.Task[Server] | None = None
         self._complained = time.monotonic() - _COMPLAIN_SECONDS + 1
         self.address: Server | None = None
+        self.for_runs, self.for_the_rest = new_pool(3), new_pool(2)
         self.troubles: dict[Server, Exception] = {}  # Why each server was last passed over.
         self.on_found: Callable[[Execute], Awaitable[None]] | None = None  # Looks at a primary before any lane uses it.
 
@@ -220,13 +236,11 @@ class Primary:
 
 
 class Lane:
-    """Connections for one kind of work, so that no kind waits behind another."""
+    """One kind of work, which uses at most `width` of its pool's connections at once."""
 
-    def __init__(self, primary: Primary, width: int = 1, seconds: float = 30.0) -> None:
-        self._primary, self._seconds = primary, seconds
-        self._free: asyncio.LifoQueue[_Link | None] = asyncio.LifoQueue()
-        for _ in range(width):
-            self._free.put_nowait(None)
+    def __init__(self, primary: Primary, width: int = 1, seconds: float = 30.0, pool: Pool | None = None) -> None:
+        self._primary, self._seconds, self._turns = primary, seconds, asyncio.Semaphore(width)
+        self._free = pool or primary.for_the_rest
 
     async def run(self, statement: str, values: Any = (), *, barrier: bool = True) -> Rows:
         """Waits out any failure of the store. The statement may be run more than once.
@@ -236,7 +250,8 @@ class Lane:
         """
         while True:
             try:
-                return await self._try(statement, values, barrier)
+                async with self._turns:
+                    return await self._try(statement, values, barrier)
             except _DAMAGE as error:  # Other statements go on meanwhile, and this one waits for another primary.
                 self._primary.complain(f"the disk of the store's primary is damaged: {_first_line(error)}")
                 await asyncio.sleep(_MENDING_SECONDS)
@@ -250,7 +265,7 @@ class Lane:
         return await answer
 
     async def close(self) -> None:
-        """Hang up the connections that are idle. The lane cannot be used again."""
+        """Hang up the idle connections of its pool, which cannot be used again."""
         while not self._free.empty():
             if link := self._free.get_nowait():
                 await self._primary.hang_up(link)

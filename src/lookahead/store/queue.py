@@ -25,6 +25,7 @@ from lookahead.core.sealing import Seal
 from lookahead.core.wire import pack, record, unpack
 from lookahead.store.base import UNFENCED, Ending, Kind, Row, Run
 from lookahead.store.cipher import UNREADABLE, Cipher
+from lookahead.store.lines import read_lines
 from lookahead.store.postgres import TURN
 from lookahead.store.primary import Lane, Primary
 from lookahead.store.search import words_of
@@ -41,20 +42,7 @@ _CANCEL = "UPDATE runs SET state = 'cancelled', ending = NULL, ended = now()"
 _STOPPABLE = ["queued", "running", "parked"]
 _NO_JOB = Job("", "")  # For one that was encrypted under another secret, as its environment then was.
 _CANCEL_PAGE = 2000
-_IDLE_LINES = 200  # Of one submitter's lines with no run going, only so many are looked at.
-_LINES = f"""
-    SELECT priority, submitter, program, queued, returned, running, oldest FROM (
-        SELECT *, rank() OVER (PARTITION BY submitter, running + returned > 0 ORDER BY priority DESC, oldest) AS nth
-        FROM (
-            SELECT priority, submitter, program,
-                count(*) FILTER (WHERE state = 'queued') AS queued,
-                count(*) FILTER (WHERE state = 'queued' AND admitted) AS returned,
-                count(*) FILTER (WHERE state = 'running') AS running,
-                coalesce(extract(epoch FROM min(submitted) FILTER (WHERE state = 'queued'))::float8, 0) AS oldest
-            FROM runs WHERE state IN ('queued', 'running') GROUP BY priority, submitter, program
-        ) counted
-    ) ranked WHERE running + returned > 0 OR nth <= {_IDLE_LINES}
-"""
+_COUNTED = 2000  # A claim counts so many runs of a line, as a heartbeat does of the whole queue.
 _OUTCOME_KINDS = ", ".join(str(int(kind)) for kind in sorted(UNFENCED))
 
 
@@ -111,7 +99,8 @@ class Queue:
     """One gateway's side. A statement may run twice, so a claim can be made and its answer lost: see `owned`."""
 
     def __init__(self, primary: Primary, boot: str, environments: Seal, cipher: Cipher) -> None:
-        self._lane, self._submits = Lane(primary, 2), Lane(primary, 4)  # A flood of submits holds up no takeover.
+        self._lane = Lane(primary, 2, pool=primary.for_runs)
+        self._submits = Lane(primary, 2, pool=primary.for_runs)  # So a flood of submits holds up no takeover.
         self._boot, self._seal, self._cipher = boot, environments, cipher
         self.waited = 0.0  # Seconds that the runs which this gateway has claimed had spent in the queue.
         self.before_submit: Callable[[], Awaitable[None]] | None = None
@@ -232,8 +221,8 @@ class Queue:
         found = await self._lane.run("SELECT env FROM runs WHERE id = %s", [run], barrier=False)
         return self._unseal(run, found[0][0]) if found else None
 
-    async def lines(self) -> list[Line]:
-        return [Line(*row) for row in await self._lane.run(_LINES, barrier=False)]
+    async def lines(self, enough: int | None = None) -> list[Line]:
+        return await read_lines(self._lane, enough)
 
     async def place(self, run: str) -> int | None:
         """About how far a queued run is from the front, counted from 1."""
@@ -254,7 +243,7 @@ class Queue:
         self, most: int, deal: Callable[[Sequence[Line], int], Mapping[Line, int]] | None = None
     ) -> list[Claim]:
         """`deal` says how many to take from each line. By default it is by turns alone."""
-        if not (dealt := (deal or Turns().deal)(await self.lines(), most)):
+        if not (dealt := (deal or Turns().deal)(await self.lines(max(most, _COUNTED)), most)):
             return []
         priorities, submitters, programs = ([line[field] for line in dealt] for field in range(3))
         found = await self._lane.run(

@@ -8,7 +8,7 @@ import psycopg
 
 from lookahead.core.errors import UsageError
 from lookahead.store import migrations
-from lookahead.store.primary import Lane, Primary
+from lookahead.store.primary import Lane, Primary, new_pool
 
 _LONGEST_SECONDS = 3600.0  # An index on a week of runs takes longer than any other statement may.
 _STILL_RUNNING = "LA001"
@@ -57,7 +57,7 @@ class Schema:
 
     async def upgrade(self, primary: Primary) -> None:
         """Run the steps that the store has not had. Raises `UsageError` if this release cannot use it."""
-        lane = Lane(primary, seconds=_LONGEST_SECONDS)
+        lane = Lane(primary, seconds=_LONGEST_SECONDS, pool=new_pool(1))
         try:
             await lane.run(self.program, None)
             [(needed,)] = await lane.run("SELECT max(version) FROM version")

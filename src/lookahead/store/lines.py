@@ -1,0 +1,47 @@
+"""Sums up each line of the queue, at a cost that does not grow with the queue's length.
+
+The query steps through the index from the front of one line to the front of the next. To deal turns, it is enough to
+know that a line has more runs waiting than there are runs going, so its count stops there. Counters in a table would
+be exact, but every submit and claim of a line would then wait for one row.
+"""
+
+from __future__ import annotations
+
+from lookahead.store.primary import Lane
+from lookahead.store.turns import Line
+
+_IDLE_LINES = 200  # Of one submitter's lines with no run going, only so many are looked at.
+_KEY = "priority, submitter, program"
+_IN_LINE = f"FROM runs WHERE state = 'queued' AND ({_KEY}) = (line.priority, line.submitter, line.program)"
+_LINES = f"""
+    WITH RECURSIVE line AS (
+        (SELECT {_KEY} FROM runs WHERE state = 'queued' ORDER BY {_KEY} LIMIT 1)
+        UNION ALL
+        SELECT next.* FROM line, LATERAL (
+            SELECT {_KEY} FROM runs
+            WHERE state = 'queued' AND ({_KEY}) > (line.priority, line.submitter, line.program) ORDER BY {_KEY} LIMIT 1
+        ) next
+    ), going AS (
+        SELECT {_KEY}, count(*) AS running FROM runs WHERE state = 'running' GROUP BY {_KEY}
+    ), waiting AS (
+        SELECT line.*, counts.* FROM line, LATERAL (
+            SELECT count(*) AS queued, count(*) FILTER (WHERE admitted) AS returned, min(submitted) AS oldest FROM (
+                SELECT admitted, submitted {_IN_LINE} ORDER BY admitted DESC, submitted
+                LIMIT %s::bigint + (SELECT coalesce(sum(running), 0) FROM going)
+            ) front
+        ) counts
+    ), counted AS (
+        SELECT {_KEY}, coalesce(queued, 0) AS queued, coalesce(returned, 0) AS returned,
+            coalesce(running, 0) AS running, coalesce(extract(epoch FROM oldest)::float8, 0) AS oldest
+        FROM waiting FULL JOIN going USING ({_KEY})
+    )
+    SELECT {_KEY}, queued, returned, running, oldest FROM (
+        SELECT *, rank() OVER (PARTITION BY submitter, running + returned > 0 ORDER BY priority DESC, oldest) AS nth
+        FROM counted
+    ) ranked WHERE running + returned > 0 OR nth <= {_IDLE_LINES}
+"""
+
+
+async def read_lines(lane: Lane, enough: int | None) -> list[Line]:
+    """A line's count of queued runs stops at `enough` more than all the runs that are going. With None it is exact."""
+    return [Line(*row) for row in await lane.run(_LINES, [enough], barrier=False)]
