@@ -265,10 +265,12 @@ class Lane:
         return await answer
 
     async def close(self) -> None:
-        """Hang up the idle connections of its pool, which cannot be used again."""
-        while not self._free.empty():
-            if link := self._free.get_nowait():
-                await self._primary.hang_up(link)
+        """Hang up the idle connections of its pool."""
+        idle = [self._free.get_nowait() for _ in range(self._free.qsize())]
+        for _ in idle:
+            self._free.put_nowait(None)
+        for link in filter(None, idle):
+            await self._primary.hang_up(link)
 
     async def _run(
         self, link: _Link | None, statement: str, values: Any, barrier: bool, is_abandoned: Callable[[], bool]
