@@ -72,7 +72,8 @@ def test_a_released_store_opens_whole_and_its_unfinished_runs_go_on(tmp_path, du
         options = ["--format=custom", "--schema=lookahead", "--file", tmp_path / "released.backup"]  # As it did.
         subprocess.run([postgres_folder() / "pg_dump", *options, replicas.conninfo("postgres", "primary")], check=True)
         cluster.command("init", "--gateways=1", "--runners=1", "--postgres", replicas.conninfo("postgres"))
-        cluster.config.write_text(cluster.config.read_text().replace(load(tmp_path).secret, SECRET))
+        as_rows = "seal_after_minutes = inf\n"  # test_sealed_runs.py has the same stores sealed.
+        cluster.config.write_text(as_rows + cluster.config.read_text().replace(load(tmp_path).secret, SECRET))
         try:
             cluster.command("up")
             client = Client(cluster.config)

@@ -13,8 +13,8 @@ REPORT = Report("gateway", Process.current(), {})
 
 
 @asynccontextmanager
-async def joined(conninfo, boot="a", key=b"k" * 32):
-    store = PostgresStore(conninfo, boot, key)
+async def joined(conninfo, boot="a", key=b"k" * 32, bucket=None):
+    store = PostgresStore(conninfo, boot, key, bucket=bucket)
     try:
         await store.open()
         store.queue, store.members = Queue(store.primary, boot, Seal(key), store.cipher), Members(store.primary, boot)

@@ -2,6 +2,7 @@
 
 A backup is a dump in PostgreSQL's custom format, followed by a trailer that `pg_restore` never reaches: the dump's
 SHA-256, a value that tells which secret its contents need, and `_MARK`. Releases up to 0.2.0 wrote no trailer.
+If runs are sealed in a bucket, their objects come before the trailer, which then ends in `_MARK_WITH_OBJECTS`.
 """
 
 from __future__ import annotations
@@ -13,8 +14,8 @@ import os
 import re
 import subprocess
 import time
-from collections.abc import Iterator
-from contextlib import contextmanager, suppress
+from collections.abc import Generator, Iterator
+from contextlib import closing, contextmanager, suppress
 from io import FileIO
 from pathlib import Path
 from typing import Any, NamedTuple
@@ -23,15 +24,16 @@ import psycopg
 from psycopg.conninfo import conninfo_to_dict, make_conninfo
 from psycopg.sql import SQL
 
-from lookahead.cluster import programs
+from lookahead.cluster import backup_objects, programs
 from lookahead.core import disk
 from lookahead.core.config import Config, Node
 from lookahead.core.errors import UsageError
 from lookahead.store import memory, rollback
+from lookahead.store.bucket import Bucket
 from lookahead.store.primary import Lane, Primary
 from lookahead.store.schema import HAS_VERSION, Schema
 
-_MARK = b"lookahead backup 2\n"
+_MARK, _MARK_WITH_OBJECTS = b"lookahead backup 2\n", b"lookahead backup 3\n"
 _TRAILER = 32 + 32 + len(_MARK)
 _STEPS_WITHOUT_TRAILER = 6  # The migrations of 0.2.0.
 _FIRST_TABLES = {b"version", b"bundles", b"runs", b"records", b"gateways"}
@@ -65,6 +67,7 @@ _REFUSE = """
 _BEFORE = f"""
 SET LOCAL client_min_messages = warning;
 CREATE TEMPORARY TABLE replaced (id text COLLATE "C", base int) ON COMMIT DROP;
+CREATE TEMPORARY TABLE replaced_volumes (id text COLLATE "C", until timestamptz) ON COMMIT DROP;
 DO $$ BEGIN
     {_REFUSE}
     BEGIN
@@ -75,6 +78,9 @@ DO $$ BEGIN
         END IF;
         IF to_regclass('lookahead.forgotten') IS NOT NULL THEN
             INSERT INTO replaced SELECT id FROM lookahead.forgotten;
+        END IF;
+        IF to_regclass('lookahead.volumes') IS NOT NULL THEN  -- So that what the bucket has in them still expires.
+            INSERT INTO replaced_volumes SELECT * FROM lookahead.volumes WHERE starts_with(id, '{Bucket.place}');
         END IF;
     EXCEPTION WHEN data_corrupted OR index_corrupted THEN  -- That may be the reason for the restore.
     END;
@@ -119,17 +125,55 @@ def backup(config: Config, path: Path) -> None:
     try:
         with _replacing(Path(os.path.realpath(path))) as file:
             *spares, last = asyncio.run(_complete_servers(config))
-            for server in spares:
-                with suppress(UsageError):  # Its disk may be damaged.
-                    dump(_login(config, **server), file)
-                    break
-            else:
-                dump(_login(config, **last), file)
-            trailer = _digest(file, file.seek(0, os.SEEK_END)) + config.data_keys("backup check")[-1] + _MARK
+            with _nothing_discarded(_conninfo(config, **last)):
+                for server in spares:
+                    with suppress(UsageError):  # Its disk may be damaged.
+                        dump(source := _login(config, **server), file)
+                        break
+                else:
+                    dump(source := _login(config, **last), file)
+                with closing(_runs_in_bucket(source.folder, _partial(path))) as runs:
+                    mark = _MARK_WITH_OBJECTS if asyncio.run(backup_objects.append(config, runs, file)) else _MARK
+            trailer = _digest(file, file.seek(0, os.SEEK_END)) + config.data_keys("backup check")[-1] + mark
             while trailer:
                 trailer = trailer[file.write(trailer) :]
     except OSError as error:
         raise UsageError(f"cannot write {path} ({error.strerror}): choose another file") from None
+
+
+@contextmanager
+def _nothing_discarded(primary: str) -> Iterator[None]:
+    """Keep the gateways from emptying or dropping a table, which would end a dump, and from deleting objects."""
+    try:
+        holder = psycopg.connect(primary, autocommit=True)
+        holder.execute("SET statement_timeout = 0; SET lock_timeout = 0")
+        holder.execute("SELECT pg_advisory_lock_shared(hashtext('lookahead backup'))")
+    except psycopg.OperationalError as error:
+        raise UsageError(f"the store failed during the backup, so try again: {error}") from None
+    with closing(holder):
+        yield
+
+
+def _runs_in_bucket(folder: Path, dumped: Path) -> Generator[tuple[str, str], None, None]:
+    """Yield the id and prefix of each run of a dump that is sealed in the bucket."""
+    with FileIO(dumped) as file, _read(folder, file, subprocess.PIPE, "--data-only", "--table=runs") as reader:
+        assert reader.stdout
+        columns: list[str] = []
+        for line in reader.stdout:
+            if found := re.match(rb"COPY lookahead\.runs \((.*)\) FROM stdin;$", line):
+                columns = found[1].decode().split(", ")
+            elif f"\t{Bucket.place}_".encode() in line:
+                row = dict(zip(columns, line.decode(errors="replace").removesuffix("\n").split("\t"), strict=True))
+                if row.get("object", "").startswith(Bucket.place):
+                    yield row["id"].replace("\\\\", "\\"), row["object"]  # An id has nothing else that COPY escapes.
+        _finish(reader)
+
+
+def restore_objects(config: Config, path: Path) -> None:
+    """Put the objects that a checked backup has, if any, in the bucket. Call it before the store names them."""
+    with FileIO(path) as file:
+        if _mark_of(file) == _MARK_WITH_OBJECTS:
+            asyncio.run(backup_objects.put_back(config, file, file.seek(0, os.SEEK_END) - _TRAILER))
 
 
 def dump(source: Login, file: FileIO) -> None:
@@ -137,7 +181,8 @@ def dump(source: Login, file: FileIO) -> None:
     with source.start("psql", *_PSQL, f"--command={_CHECK}", stdout=subprocess.DEVNULL) as counting:
         _finish(counting)
     file.truncate(file.seek(0))
-    with source.start("pg_dump", "--format=custom", "--compress=1", "--schema=lookahead", stdout=file) as dumping:
+    options = "--format=custom", "--compress=1", "--encoding=UTF8", "--schema=lookahead"
+    with source.start("pg_dump", *options, stdout=file) as dumping:
         _finish(dumping)
 
 
@@ -158,6 +203,8 @@ def check_target(config: Config, replace: bool) -> None:
 def restore(config: Config, path: Path, replace: bool) -> None:
     """The file is proved first, and then loaded in one transaction. Runs that could be resumed are parked."""
     check(config, path)
+    check_target(config, replace)
+    restore_objects(config, path)
     with FileIO(path) as file:
         first = "" if _has_trailer(file) else _NEEDS_TRAILER
         load(config, file, replace, is_whole=False, source="a backup", first=first)
@@ -173,6 +220,8 @@ def load(config: Config, file: FileIO, replace: bool, is_whole: bool, source: st
         Schema().program,
         memory.await_gateways([node.name for node in config.of_role("gateway")]),
         "DELETE FROM gateways",
+        "INSERT INTO volumes TABLE replaced_volumes ON CONFLICT DO NOTHING",
+        "UPDATE loose_objects SET volume = NULL, due = now() WHERE volume IS NOT NULL",  # Their writers are gone.
         "" if is_whole else rollback.park_unfinished(_RESTORED),
         "" if is_whole else rollback.stop_batches(_RESTORED),
         rollback.remember_lost(_RESTORED, "SELECT * FROM replaced"),
@@ -207,10 +256,14 @@ def _load(target: Login, file: FileIO, before: str, after: list[str]) -> None:
             raise UsageError("pg_restore was ended early, so nothing was changed: try again")
 
 
+def _partial(path: Path) -> Path:
+    return Path(f"{os.path.realpath(path)}.partial")
+
+
 @contextmanager
 def _replacing(path: Path) -> Iterator[FileIO]:
     """Only one backup at a time may write a file, or the one that began first could replace a later one."""
-    partial = path.with_name(f"{path.name}.partial")
+    partial = _partial(path)
     with FileIO(os.open(partial, os.O_RDWR | os.O_CREAT | os.O_NOFOLLOW, 0o600), "r+") as file:
         try:
             fcntl.flock(file, fcntl.LOCK_EX | fcntl.LOCK_NB)
@@ -263,8 +316,12 @@ def _digest(file: FileIO, length: int) -> bytes:
 
 
 def _has_trailer(file: FileIO) -> bool:
+    return _mark_of(file) in (_MARK, _MARK_WITH_OBJECTS)
+
+
+def _mark_of(file: FileIO) -> bytes:
     file.seek(max(0, file.seek(0, os.SEEK_END) - len(_MARK)))
-    return file.readall() == _MARK
+    return file.readall()
 
 
 def _check_trailer(config: Config, path: Path, file: FileIO) -> None:
@@ -297,15 +354,17 @@ def _check_tables(folder: Path, path: Path, file: FileIO) -> str | None:
         complaint = reader.communicate()[1]
     if reader.returncode:
         raise _not_whole(path, complaint.decode(errors="replace"))
-    if lacking := (seen[b"CREATE TABLE"] | _FIRST_TABLES) - seen[b"COPY"]:
+    if (
+        lacking := (seen[b"CREATE TABLE"] | _FIRST_TABLES) - seen[b"COPY"] - {b"objects"}
+    ):  # Its partitions have the rows.
         raise _not_whole(path, f"it lacks the store's tables {b', '.join(sorted(lacking)).decode()}")
     return lineage
 
 
-def _read(folder: Path, file: FileIO, into: Any) -> subprocess.Popen[bytes]:
+def _read(folder: Path, file: FileIO, into: Any, *more: str) -> subprocess.Popen[bytes]:
     """Turns the part of a dump that is the store's into SQL."""
     file.seek(0)
-    options = ["--no-owner", "--no-privileges", "--schema=lookahead", "--file=-"]
+    options = ["--no-owner", "--no-privileges", "--schema=lookahead", "--file=-", *more]
     return subprocess.Popen([folder / "pg_restore", *options], stdin=file, stdout=into, stderr=subprocess.PIPE)
 
 
@@ -314,12 +373,16 @@ def _not_whole(path: object, why: str) -> UsageError:
 
 
 def _login(config: Config, target_session_attrs: str = "any", **server: str) -> Login:
+    return Login.of(_conninfo(config, target_session_attrs, **server))
+
+
+def _conninfo(config: Config, target_session_attrs: str = "any", **server: str) -> str:
     if config.postgres is None:
         programs.forget_outside_settings()
     login = conninfo_to_dict(config.conninfo())
     login |= {key: value for key, value in server.items() if value or key in login}
     login |= {"target_session_attrs": target_session_attrs, "connect_timeout": 10}
-    return Login.of(make_conninfo("", **login))
+    return make_conninfo("", **login)
 
 
 def _finish(process: subprocess.Popen[bytes]) -> None:

@@ -33,7 +33,10 @@ from lookahead.store.schema import Schema
 
 _LINEAGE = "SELECT to_jsonb(v) ->> 'lineage' FROM lookahead.version v"
 _LAST_MARK = "SELECT coalesce(max(at), 0) FROM marks"
-_PROGRESS = "SELECT id, epoch, coalesce(rows, 0), state = 'finished' FROM runs LEFT JOIN sizes ON run = id"
+_PROGRESS = """
+    SELECT id, epoch, coalesce(rows, 0) + coalesce(sealed_rows, 0), state = 'finished'
+    FROM runs LEFT JOIN sizes ON run = id
+"""
 _DEEDS = f"""
     SELECT id, base, state = 'finished', (SELECT count(*) FROM records WHERE run = id AND kind = {Kind.INTENT:d})
     FROM runs WHERE id = ANY (%s)
@@ -66,6 +69,7 @@ def restore(config: Config, file: Path | None, replace: bool, source: Path | Non
                         f"an earlier restore has set back {', '.join(behind[:10])} in the archive, and {file} has "
                         "more, so nothing was changed: add --backup-only for the file, or leave it out for the archive"
                     )
+                backup.restore_objects(config, file)
             return _restore_from(config, chain, scratch, file is not None, replace, report)
     if file is None:
         raise UsageError("the archive has no store with runs, so nothing was changed: give a backup's file alone")

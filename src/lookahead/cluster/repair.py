@@ -23,16 +23,24 @@ _SMALLEST_RECORD = 24  # Bytes of the log.
 _NO_INDEXES = (
     "SET LOCAL enable_indexscan = off; SET LOCAL enable_indexonlyscan = off; SET LOCAL enable_bitmapscan = off"
 )
+# A shelf may still have a sealed run's rows, which are no longer counted. The slices of its objects count as pieces.
 _COUNTED = """
-    SELECT run, sizes.xmin::text, rows - coalesce(present, 0), pieces - coalesce(kept, 0), id IS NOT NULL,
-        hash IS NOT NULL
+    SELECT run, sizes.xmin::text,
+        greatest(rows - coalesce(present, 0), CASE WHEN object IS NOT NULL THEN 0 END),
+        pieces - coalesce(kept, 0) + slices - coalesce(sliced, 0), id IS NOT NULL, hash IS NOT NULL
     FROM lookahead.sizes
     LEFT JOIN (SELECT run, count(*) AS present FROM lookahead.records GROUP BY run) records USING (run)
     LEFT JOIN (SELECT run, count(*) AS kept FROM lookahead.files GROUP BY run) files USING (run)
     LEFT JOIN lookahead.runs ON id = run LEFT JOIN lookahead.bundles ON hash = bundle
 """
-_DAMAGED = f"{_COUNTED} WHERE rows > coalesce(present, 0) OR pieces > coalesce(kept, 0) OR hash IS NULL"
-_NAMED = f"{_COUNTED} WHERE run = ANY (%s)"
+_SLICES = """
+    LEFT JOIN (
+        SELECT substring(name FROM '.*/') AS prefix, count(*) AS sliced FROM lookahead.objects GROUP BY 1
+    ) objects ON prefix = object
+"""
+_BEFORE_SEALING = "CROSS JOIN (SELECT NULL::text AS object, 0 AS slices, 0 AS sliced) objects"  # In an older archive.
+_DAMAGED = "rows > coalesce(present, 0) OR pieces > coalesce(kept, 0) OR slices > coalesce(sliced, 0) OR hash IS NULL"
+_NAMED = "run = ANY (%s)"
 
 
 class _Count(NamedTuple):
@@ -127,7 +135,9 @@ def _copy_back(store: psycopg.Connection[Any], chain: Chain, position: int, runs
                 raise psycopg.Rollback
 
 
-def _count(store: psycopg.Connection[Any], query: str, *values: object) -> dict[str, _Count]:
+def _count(store: psycopg.Connection[Any], condition: str, *values: object) -> dict[str, _Count]:
     with store.transaction():
         store.execute(_NO_INDEXES)
+        [(has_objects,)] = store.execute("SELECT to_regclass('lookahead.objects') IS NOT NULL")
+        query = f"{_COUNTED} {_SLICES if has_objects else _BEFORE_SEALING} WHERE {condition}"
         return {run: _Count(*rest) for run, *rest in store.execute(query.encode(), values).fetchall()}

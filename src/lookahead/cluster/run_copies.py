@@ -8,6 +8,8 @@ from typing import Any
 import psycopg
 from psycopg import sql
 
+from lookahead.store import shelves
+
 # Each table with rows of a run, and its condition for those: tables that refer to `runs`, and those that it refers to.
 _TABLES = """
     SELECT child.relname::text, format('%I = ANY (%%1$s)', own.attname)
@@ -22,7 +24,12 @@ _TABLES = """
     JOIN pg_attribute theirs ON (theirs.attrelid, theirs.attnum) = (confrelid, confkey[1])
     WHERE contype = 'f' AND conrelid = 'lookahead.runs'::regclass
     UNION ALL VALUES ('runs', 'id = ANY (%1$s)'), ('records', 'run = ANY (%1$s)'), ('sizes', 'run = ANY (%1$s)')
+    UNION ALL SELECT 'objects', $$name = ANY (ARRAY(
+        SELECT name FROM lookahead.runs, lookahead.objects
+        WHERE id = ANY (%1$s) AND name >= object AND name < object || '~'
+    ))$$ WHERE to_regclass('lookahead.objects') IS NOT NULL
 """
+_ON_SHELF = "coalesce((SELECT shelf FROM lookahead.runs WHERE id = run), 0) = {}"
 _COLUMNS = """
     SELECT array_agg(attname::text ORDER BY attnum) FROM pg_attribute
     WHERE attrelid = format('lookahead.%%I', %s::text)::regclass AND attnum > 0 AND NOT attisdropped
@@ -45,5 +52,10 @@ def copy_runs(source: psycopg.Connection[Any], target: psycopg.Connection[Any], 
         with source.cursor().copy(reading.encode()) as rows, target.cursor().copy("COPY copied FROM STDIN") as copied:
             for data in rows:
                 copied.write(data)
-        target.execute(sql.SQL("INSERT INTO {} ({}) TABLE copied ON CONFLICT DO NOTHING").format(table, columns))
+        homes = {name: "true"}
+        if name == "records":
+            homes = {shelf: _ON_SHELF.format(number) for number, shelf in enumerate(shelves.TABLES)}
+        for home, belongs in homes.items():
+            adding = sql.SQL("INSERT INTO {} ({}) SELECT * FROM copied WHERE {} ON CONFLICT DO NOTHING")
+            target.execute(adding.format(sql.Identifier("lookahead", home), columns, sql.SQL(belongs)))
         target.execute("DROP TABLE copied")

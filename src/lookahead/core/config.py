@@ -49,6 +49,20 @@ class Node(NamedTuple):
         return join_address(self.host, self.ports[port])
 
 
+class ObjectStore(NamedTuple):
+    """A bucket of an S3-compatible server."""
+
+    endpoint: str
+    bucket: str
+    access_key_id: str
+    secret_access_key: str
+    region: str = "us-east-1"
+    prefix: str = ""
+
+    def __repr__(self) -> str:
+        return f"<ObjectStore {self.bucket}>"
+
+
 class Config(NamedTuple):
     path: str
     secret: str
@@ -60,6 +74,8 @@ class Config(NamedTuple):
     postgres: str | None = None  # The connection string of an existing PostgreSQL, in place of store nodes.
     keys: tuple[str, ...] = ()  # The data keys, wrapped by the secret: see `core.data_keys`.
     trust_scripts: bool = False  # A runner that cannot hide the secret from its scripts may run them all the same.
+    seal_after_seconds: float = 8 * 60.0  # At most so long does a finished run stay as rows.
+    object_store: ObjectStore | None = None  # Where sealed runs go, in place of PostgreSQL.
 
     def __repr__(self) -> str:
         return f"<Config {self.path}>"
@@ -165,6 +181,7 @@ def parse(document: dict[str, Any], path: str) -> Config:
         top.fail(f"version is {version}, but this lookahead reads version {VERSION}: install the cluster's release")
     top.allow(
         *("version", "secret", "keys", "tls", "trust_scripts", "keep_runs_hours", "longest_call_seconds"),
+        *("seal_after_minutes", "object_store"),
         *("postgres", "quotas", "nodes"),
     )
     secret = top.need("secret", str)
@@ -177,6 +194,7 @@ def parse(document: dict[str, Any], path: str) -> Config:
     config = Config(path, secret, nodes, {name: _quota(table) for name, table in top.tables("quotas")})
     tls = top.get("tls", bool)
     hours = top.positive("keep_runs_hours", float)
+    minutes = top.positive("seal_after_minutes", float)
     config = config._replace(
         tls=not all(is_loopback(node.host) and is_loopback(node.listen) for node in nodes) if tls is None else tls,
         keep_runs_seconds=hours * 3600.0 if hours else config.keep_runs_seconds,
@@ -184,9 +202,32 @@ def parse(document: dict[str, Any], path: str) -> Config:
         postgres=top.get("postgres", str),
         keys=tuple(keys),
         trust_scripts=top.get("trust_scripts", bool) or False,
+        seal_after_seconds=minutes * 60.0 if minutes else config.seal_after_seconds,
+        object_store=_object_store(top),
     )
     _check_layout(config, top)
     return config
+
+
+def _object_store(top: _Table) -> ObjectStore | None:
+    if (values := top.get("object_store", dict)) is None:
+        return None
+    table = _Table(values, top.path, "object_store")
+    table.allow(*ObjectStore._fields)
+    names = [name for name in ObjectStore._fields if name in values or name not in ObjectStore._field_defaults]
+    store = ObjectStore(**{name: table.need(name, str) for name in names})
+    address = r"https?://([\w.-]+|\[[\w:.]+\])(:\d{1,5})?(/[\w-]+)*/?"
+    for text, form, remedy in (
+        (store.endpoint, address, "endpoint must be like https://s3.example.com"),
+        (store.bucket, r"\w[\w.-]*", "bucket must be the name of a bucket alone, with no s3:// and no slash"),
+        (store.prefix, r"(\w[\w.-]*(/|$))*", "prefix must be like teams/lookahead"),
+        (store.region, r"[\w-]+", "region must be like us-east-1"),
+        (store.access_key_id, r"[!-~]+", "access_key_id must be ASCII with no spaces"),
+        (store.secret_access_key, r".+", "secret_access_key must be one line, and not empty"),
+    ):
+        if not re.fullmatch(form, text, re.ASCII):
+            table.fail(remedy)
+    return store
 
 
 def _quota(table: _Table) -> Quota:

@@ -24,7 +24,7 @@ _UPLOADS_AT_ONCE = 4  # Each is unpacked in memory to be checked.
 
 class Bundles:
     def __init__(self, store: PostgresStore, *keys: bytes) -> None:
-        self._store, self._files, self._seal = store, Files(store.primary), Seal(*keys)
+        self._store, self._files, self._seal = store, Files(store.primary, store.sealed), Seal(*keys)
         self._recent: dict[str, asyncio.Task[bytes | None]] = {}
         self._keeping: set[FilePieceKept] = set()
         self._large = asyncio.Semaphore(_LARGE_AT_ONCE)

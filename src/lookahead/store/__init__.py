@@ -7,4 +7,7 @@ its attempt, and a store refuses all but the latest. That is what fences a gatew
 There are two stores. `sqlite` keeps one file for each local run. `postgres` keeps a cluster's runs, with `queue` for
 their states and `members` for the gateways. All of its statements go through `primary`, which repeats each until a
 quorum of the replicas is known to have it. The tables of both come from `migrations`.
+
+On a cluster, only runs that can still go on stay as rows. `sealer` turns a finished run into `objects`, which `sealed`
+reads. Its rows then go with their table (`shelves`), and at expiry its objects with their volume (`sweeper`).
 """

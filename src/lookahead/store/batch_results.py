@@ -2,6 +2,7 @@
 
 from __future__ import annotations
 
+import asyncio
 from collections import defaultdict
 from collections.abc import AsyncGenerator, Collection, Iterator, Sequence
 
@@ -12,8 +13,10 @@ from lookahead.store.cluster_batches import row_name, shown_outcome
 from lookahead.store.postgres import RUN_COLUMNS, PostgresStore, run_of
 from lookahead.store.primary import Lane
 from lookahead.store.record import Record
+from lookahead.store.sealed import POINTER
 
 _PAGE, _PAGE_BYTES = 200, 8 << 20
+_SEALED_BYTES = _PAGE_BYTES // 8  # What a sealed run's output counts as, since only its object has the size.
 _ROW_STATES = ("waiting", "ended", *batches.OUTCOMES)
 _ROWS = f"""
     SELECT b.state, r.number, r.state, r.data, own.* FROM batches b LEFT JOIN LATERAL (
@@ -21,8 +24,9 @@ _ROWS = f"""
             SELECT * FROM batch_rows WHERE batch = name AND number > %(after)s AND number <= %(until)s OFFSET 0
         ) page WHERE state = ANY (%(states)s)
     ) r ON true LEFT JOIN LATERAL (
-        SELECT (SELECT sum(length(data)) FROM records WHERE run = id AND kind = {Kind.OUTPUT} AND key = '1')::bigint,
-            {RUN_COLUMNS}
+        SELECT CASE WHEN object IS NOT NULL THEN {_SEALED_BYTES} ELSE (
+            SELECT sum(length(data)) FROM records WHERE run = id AND kind = {Kind.OUTPUT} AND key = '1'
+        )::bigint END, {RUN_COLUMNS}
         FROM runs WHERE id = r.run OFFSET 0
     ) own ON true WHERE name = %(name)s AND ticket = %(ticket)b ORDER BY r.number
 """
@@ -37,13 +41,14 @@ _RECORDS = f"""
             SELECT coalesce(max(number), 0) {_STDERR}
                 AND number <= (SELECT max(number) {_STDERR}) - {batches.STDERR_TAIL}
         )
+        UNION ALL SELECT id, {POINTER} WHERE object IS NOT NULL AND (%(whole)s OR has_errored)
     ) found ON true WHERE is_whole(id, %(whole)s AND state NOT IN ('queued', 'running'))
 """
 
 
 class BatchResults:
     def __init__(self, store: PostgresStore) -> None:
-        self._lane, self._cipher = Lane(store.primary, 2), store.cipher
+        self._lane, self._cipher, self._sealed = Lane(store.primary, 2), store.cipher, store.sealed
 
     async def read(
         self, batch: BatchStatus, after: int, outcomes: Collection[str], whole: bool
@@ -80,15 +85,19 @@ class BatchResults:
         values["errored"] = [endings.outcome_of(run) == "errored" for run in runs]
         records: dict[str, list[Row]] = defaultdict(list)
         for run, *row in await self._lane.run(_RECORDS, values):
-            records[run] += [] if row[0] is None else [self._cipher.open_row(run, Row(*row))]
-        completed = []
-        for result in results:
-            if result.run.id in records:
-                result = _with_record(result, records[result.run.id])
-            elif result.run.turn:  # It has been deleted since it was read.
-                result = batches.stand_in(batch, result.number, None, "deleted")
-            completed.append(result)
-        return completed
+            records[run] += [] if row[0] is None else [Row(*row)]
+        kinds, key = ([Kind.OUTPUT, Kind.TIMELINE], None) if whole else ([Kind.OUTPUT], "2")
+
+        async def complete_one(result: RowResult) -> RowResult:
+            if not result.run.turn:
+                return result
+            if result.run.id not in records:  # It has been deleted since it was read.
+                return batches.stand_in(batch, result.number, None, "deleted")
+            if (rows := await self._sealed.complete(result.run.id, records[result.run.id], kinds, key)) is None:
+                return (await self._complete(batch, [result], whole))[0]
+            return _with_record(result, rows)
+
+        return await asyncio.gather(*map(complete_one, results))
 
 
 def _with_record(result: RowResult, rows: Sequence[Row]) -> RowResult:

@@ -38,7 +38,14 @@ class Cipher:
             return row
         if (data := self._seal.open(_row_name(run, row), row.data[len(mark) :])) is None:
             raise UsageError(f"the record of run {run} was {_ANOTHER_SECRET}")
-        return row._replace(data=data)
+        return Row(row.kind, row.key, row.number, data)
+
+    def close_object(self, run: str, name: str, data: bytes) -> bytes:
+        assert self._seal
+        return self._seal.close(f"object {name} {run}", data)
+
+    def open_object(self, run: str, name: str, stored: bytes) -> bytes | None:
+        return self._seal.open(f"object {name} {run}", stored) if self._seal else None
 
     def pack(self, run: str, value: object) -> bytes:
         """For a column of `runs`."""

@@ -1,4 +1,4 @@
-"""The pieces of the files that runs made or changed. `core.kept` describes them. They go when their run is deleted."""
+"""The pieces of the files that runs made or changed. `core.kept` describes them. They are sealed with their run."""
 
 from __future__ import annotations
 
@@ -8,10 +8,12 @@ from functools import partial
 import psycopg
 
 from lookahead.store.primary import Lane, Primary
+from lookahead.store.sealed import SealedRuns
 
 
 class Files:
-    def __init__(self, primary: Primary) -> None:
+    def __init__(self, primary: Primary, sealed: SealedRuns | None = None) -> None:
+        self._sealed = sealed
         self._lane = Lane(primary, 2)  # Large pieces hold up no call's result.
 
     async def put(self, run: str, attempt: int, number: int, data: bytes) -> None:
@@ -37,6 +39,12 @@ class Files:
             barrier=False,  # The ending that names it was read with one.
         )
         if not (found := await read()):
+            if piece := await self._sealed_piece(run, attempt, number):
+                return piece
             await self._lane.run("SELECT has_files(%s)", [run], barrier=False)  # Waits if the disk has lost it.
             found = await read()
         return found[0][0] if found else None
+
+    async def _sealed_piece(self, run: str, attempt: int, number: int) -> bytes | None:
+        found = await self._lane.run("SELECT object FROM runs WHERE id = %s AND object IS NOT NULL", [run])
+        return await self._sealed.piece(run, found[0][0], attempt, number) if found and self._sealed else None

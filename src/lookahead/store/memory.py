@@ -51,8 +51,8 @@ _BEGIN_SEALING = """
 
 
 def new_boot(gateway: str) -> str:
-    """A name for one life of a gateway, and for its sessions. Those of 0.2.0 ended in 16 hex digits."""
-    return f"{gateway}/s{secrets.token_hex(8)[1:]}"
+    """Name one life of a gateway, and its sessions. In 0.2.0 that ended in 16 hex digits, and in 0.3.0 in s and 15."""
+    return f"{gateway}/t{secrets.token_hex(8)[1:]}"
 
 
 def await_gateways(names: Collection[str]) -> str:

@@ -99,6 +99,19 @@ def _decode(data: bytes) -> Any:
     return unpack(zlib.decompress(body) if form == _DEFLATED else body)
 
 
+def inflated(row: Row) -> Row:
+    """Return an equal row that is not compressed by itself, so that it can be compressed together with others."""
+    if row.kind != Kind.OUTPUT and row.data.startswith(_DEFLATED):
+        return Row(row.kind, row.key, row.number, _PLAIN + zlib.decompress(row.data[1:]))
+    return row
+
+
+def whole_outcomes(rows: Iterable[Row]) -> set[str]:
+    """Return the keys of the side effects whose whole outcome is among these rows."""
+    outcomes = Record(row for row in rows if row.kind == Kind.OUTCOME)
+    return set(filter(outcomes.whole, outcomes.parts))
+
+
 def part_row(part: Part, effect: bool, mark: Mark | None = None, span: Span | None = None) -> Row:
     """A call's last part may keep its `span`, so that a result is never saved without one."""
     body = (mark and tuple(mark), *part[2:], *([{"span": tuple(span[1:])}] if span else ()))

@@ -1,0 +1,75 @@
+"""The part of a backup that holds the objects of runs which are sealed in a bucket. With it, the file is all one needs.
+
+It follows the dump. Each object is a MessagePack pair of its name and its bytes, and after the last comes the offset at
+which the first begins.
+"""
+
+from __future__ import annotations
+
+import asyncio
+import os
+from collections.abc import Iterator, Mapping
+from io import FileIO
+from itertools import islice
+
+import msgpack
+
+from lookahead.core.config import Config
+from lookahead.core.errors import UsageError
+from lookahead.store import sealed
+from lookahead.store.bucket import Bucket
+from lookahead.store.cipher import Cipher
+
+_OBJECTS_AT_ONCE = 32
+_READ_BYTES = 8 << 20
+_OFFSET_BYTES = 8
+
+
+async def append(config: Config, runs: Iterator[tuple[str, str]], file: FileIO) -> bool:
+    """Add to a dump the objects of these runs, each given as its id and prefix. Returns whether there were any."""
+    start, cipher = file.seek(0, os.SEEK_END), Cipher(*config.data_keys("records"))
+    if not (page := list(islice(runs, _OBJECTS_AT_ONCE))):
+        return False
+    bucket = _bucket(config, "the store")
+    with open(file.fileno(), "wb", closefd=False) as buffered:
+
+        async def copy(owners: Mapping[str, str]) -> list[sealed.Contents]:
+            """Copy objects, which are given by name with their runs, and return what each one holds."""
+            found, proved = await bucket.get(list(owners)), []
+            for name, run in owners.items():
+                if not (contents := await asyncio.to_thread(sealed.decode, cipher, run, name, found.get(name, b""))):
+                    raise UsageError(
+                        f"the bucket has lost or changed the object {name} of run {run}: "
+                        "put it back or delete the run, and back up again"
+                    )
+                buffered.write(msgpack.packb((name, found[name])))
+                proved.append(contents)
+            return proved
+
+        while page:
+            heads = await copy({prefix + sealed.HEAD: run for run, prefix in page})
+            others = (
+                (name, run) for (run, prefix), head in zip(page, heads, strict=True) for name in head.others(prefix)
+            )
+            while some := dict(islice(others, _OBJECTS_AT_ONCE)):
+                await copy(some)
+            page = list(islice(runs, _OBJECTS_AT_ONCE))
+        buffered.write(start.to_bytes(_OFFSET_BYTES))
+    return True
+
+
+async def put_back(config: Config, file: FileIO, end: int) -> None:
+    """Write a backup's objects to the bucket, and read them back. This part of the file stops at the offset `end`."""
+    bucket, end = _bucket(config, "the backup"), end - _OFFSET_BYTES
+    pairs = msgpack.Unpacker(max_buffer_size=0)
+    for offset in range(int.from_bytes(os.pread(file.fileno(), _OFFSET_BYTES, end)), end, _READ_BYTES):
+        pairs.feed(os.pread(file.fileno(), min(_READ_BYTES, end - offset), offset))
+        await bucket.put(objects := dict(pairs))
+        if await bucket.get(list(objects)) != objects:
+            raise UsageError("the bucket does not give back what it was given, so the store was not changed")
+
+
+def _bucket(config: Config, holder: str) -> Bucket:
+    if config.object_store is None:
+        raise UsageError(f"{holder} has runs that are sealed in a bucket: add an [object_store] to {config.path}")
+    return Bucket(config.object_store)

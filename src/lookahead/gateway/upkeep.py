@@ -1,0 +1,47 @@
+"""A gateway's work on finished runs: sealing them, emptying their shelves, and deleting the objects of deleted ones."""
+
+from __future__ import annotations
+
+import asyncio
+import logging
+from collections.abc import Awaitable, Callable
+
+from lookahead.core.config import Config
+from lookahead.store import shelves
+from lookahead.store.objects import Unavailable
+from lookahead.store.postgres import PostgresStore
+from lookahead.store.primary import Lane
+from lookahead.store.sealer import Sealer
+from lookahead.store.sweeper import Sweeper
+
+log = logging.getLogger(__name__)
+
+_PAUSE_SECONDS, _LONGEST_PAUSE_SECONDS = 1.0, 16.0
+
+
+async def keep_up(store: PostgresStore, config: Config, leads: Callable[[], bool]) -> None:
+    """Work until cancelled. Every gateway seals runs, and the one that `leads` does the rest."""
+    lane = Lane(store.primary, 2)
+    sealer = Sealer(store, lane, config.seal_after_seconds, config.keep_runs_seconds)
+    sweeper = Sweeper(store, lane, config.keep_runs_seconds)
+    await asyncio.gather(
+        _repeat(sealer.seal_due, lambda: True),
+        _repeat(lambda: shelves.tend(lane, config.seal_after_seconds), lambda: sealer.has_begun and leads()),
+        _repeat(sweeper.sweep, lambda: sealer.has_begun and leads()),
+    )
+
+
+async def _repeat(work: Callable[[], Awaitable[None]], is_due: Callable[[], bool]) -> None:
+    """No live run depends on this work, so a failure only puts it off."""
+    pause = _PAUSE_SECONDS
+    while True:
+        await asyncio.sleep(pause)
+        pause = min(2 * pause, _LONGEST_PAUSE_SECONDS)
+        try:
+            if is_due():
+                await work()
+            pause = _PAUSE_SECONDS
+        except Unavailable as error:
+            log.warning("the upkeep of finished runs is put off: %s", error)
+        except Exception:
+            log.exception("the upkeep of finished runs has failed, and will be tried again")

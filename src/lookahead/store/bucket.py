@@ -1,0 +1,74 @@
+"""The object store that keeps its objects in a bucket of an S3-compatible server."""
+
+from __future__ import annotations
+
+import asyncio
+from collections.abc import Awaitable, Callable, Iterable, Mapping, Sequence
+from contextlib import suppress
+from datetime import timedelta
+
+from obstore.exceptions import BaseError
+from obstore.store import S3Store
+
+from lookahead.core.config import ObjectStore
+from lookahead.store.objects import Unavailable
+
+_REQUESTS_AT_ONCE = 16
+_RETRIES = 3
+
+
+class Bucket:
+    """See `objects.Objects` for its methods."""
+
+    place = "bucket"
+
+    def __init__(self, settings: ObjectStore) -> None:
+        self._name = settings.bucket
+        self._client = S3Store(
+            settings.bucket,
+            prefix=settings.prefix or None,
+            endpoint=settings.endpoint,
+            region=settings.region,
+            access_key_id=settings.access_key_id,
+            secret_access_key=settings.secret_access_key,
+            client_options={"allow_http": settings.endpoint.startswith("http://")},
+            retry_config={"max_retries": _RETRIES, "retry_timeout": timedelta(seconds=20)},
+        )
+
+    async def put(self, objects: Mapping[str, bytes]) -> None:
+        await self._for_each(objects, lambda name: self._client.put_async(name, objects[name], use_multipart=False))
+
+    async def get(self, names: Sequence[str]) -> dict[str, bytes]:
+        found = {}
+
+        async def get_one(name: str) -> None:
+            with suppress(FileNotFoundError):
+                found[name] = bytes(await (await self._client.get_async(name)).bytes_async())
+
+        await self._for_each(names, get_one)
+        return found
+
+    async def delete(self, prefixes: Sequence[str]) -> None:
+        async def delete_below(prefix: str) -> None:
+            async for page in self._client.list(prefix, chunk_size=1000):
+                await self._client.delete_async([each["path"] for each in page])
+
+        await self._for_each(prefixes, delete_below)
+
+    async def _for_each(self, names: Iterable[str], request: Callable[[str], Awaitable[object]]) -> None:
+        """Make a request for each name, several at once. None is still under way when this returns or raises."""
+        waiting = iter(names)
+
+        async def work() -> None:
+            for name in waiting:
+                await request(name)
+
+        for error in await asyncio.gather(*(work() for _ in range(_REQUESTS_AT_ONCE)), return_exceptions=True):
+            if isinstance(error, BaseError | OSError):
+                reason = str(error).partition("\n")[0]
+                raise Unavailable(
+                    f"the bucket {self._name}, which has the sealed runs, cannot be used ({reason}): "
+                    "see to its server or to [object_store] in cluster.toml, and try again"
+                ) from None
+            if error:
+                raise error
