@@ -10,7 +10,7 @@ from lookahead.core.config import Config
 from lookahead.store import shelves
 from lookahead.store.objects import Unavailable
 from lookahead.store.postgres import PostgresStore
-from lookahead.store.primary import Lane
+from lookahead.store.primary import Lane, new_pool
 from lookahead.store.sealer import Sealer
 from lookahead.store.sweeper import Sweeper
 
@@ -21,7 +21,7 @@ _PAUSE_SECONDS, _LONGEST_PAUSE_SECONDS = 1.0, 16.0
 
 async def keep_up(store: PostgresStore, config: Config, leads: Callable[[], bool]) -> None:
     """Work until cancelled. Every gateway seals runs, and the one that `leads` does the rest."""
-    lane = Lane(store.primary, 2)
+    lane = Lane(store.primary, pool=new_pool(1))
     sealer = Sealer(store, lane, config.seal_after_seconds, config.keep_runs_seconds)
     sweeper = Sweeper(store, lane, config.keep_runs_seconds)
     await asyncio.gather(
