@@ -108,17 +108,9 @@ def test_passes_rest_while_sure_calls_cannot_start_and_wake_when_one_has(monkeyp
     guesses.needed(keys[0], MODEL)
     end(keys[0], ahead=0.0)
     assert (guesses.gain(), guesses.policy.typical, budget.allows_trial()) == (0, 1, False)
-    assert budget.rest_after_pass(is_waiting=True) == STARVED_REST
+    assert budget.rest() == STARVED_REST
     end(keys[1], ahead=1.0)
-    assert (guesses.gain(), budget.rest_after_pass(is_waiting=True), budget.allows_trial()) == (1, 0, True)
-
-
-def test_nothing_is_forked_or_tried_while_the_cores_are_full():
-    machine = SimpleNamespace(is_crowded=True)
-    budget = Budget(Guesses(lambda plan: None), lambda: machine.is_crowded)
-    assert budget.megabytes() == 0 and not budget.allows_trial()
-    machine.is_crowded = False
-    assert budget.megabytes() > 100 and budget.allows_trial()
+    assert (guesses.gain(), budget.rest(), budget.allows_trial()) == (1, 0, True)
 
 
 @pytest.mark.parametrize("is_behind", [False, True])

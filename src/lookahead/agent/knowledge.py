@@ -5,7 +5,9 @@ from __future__ import annotations
 from collections.abc import Iterable
 from pathlib import Path
 
+from lookahead.agent.condense import condensed
 from lookahead.agent.odds import BranchCounts
+from lookahead.core.identity import is_lookup_key
 from lookahead.core.messages import Part
 from lookahead.shadow.processes.protocol import Facts, Findings
 
@@ -34,12 +36,16 @@ class Knowledge:
         self._wakes: list[int] = []
         self._arrived = self._large_bytes = 0
         self._since_step: list[str] = []
+        self._condenses = True
+        self._as_they_came: dict[str, tuple[Part, ...]] = {}  # The results that the passes get condensed.
 
     def learn(self, facts: Facts) -> None:
         self.all.absorb(facts)
         self._news.absorb(facts)
 
     def add_result(self, key: str, parts: tuple[Part, ...]) -> None:
+        if self._condenses and not is_lookup_key(key) and (short := condensed(parts)) is not parts:
+            self._as_they_came[key], parts = parts, short
         size = size_of(parts)
         if size > _LARGE and self._large_bytes + size > _MOST_LARGE_BYTES:
             return  # Every shadow process would hold a copy. A later snapshot will see what the script made of it.
@@ -98,6 +104,14 @@ class Knowledge:
     def _data(self, key: str) -> bytes:
         return b"".join(part.data for part in self.all.results[key])
 
+    def stop_condensing(self) -> bool:
+        """Give later snapshots each stream as it came. Returns whether the present one has had any condensed."""
+        whole, self._condenses = dict(self._as_they_came), False
+        self.forget(whole)
+        for key, parts in whole.items():
+            self.add_result(key, parts)
+        return bool(whole)
+
     def forget_requests(self) -> None:
         """Something unseen has changed what a library sends, such as a cookie."""
         self.all.asks.clear()
@@ -107,6 +121,7 @@ class Knowledge:
         """Keep these results, and what tools made of them, from the next snapshot."""
         facts, gone = self.all, set(keys)
         for key in gone:
+            self._as_they_came.pop(key, None)
             size = size_of(facts.results.pop(key, ()))
             self._large_bytes -= size * (size > _LARGE)
         for name in [name for name in facts.values if name.rpartition("/")[2] in gone] if gone else ():

@@ -50,13 +50,13 @@ class Agent:
         cache: Path | None = None,
         before_rest: Callable[[], None] | None = None,
         for_shadow: Send | None = None,
-        is_crowded: Callable[[], bool] = bool,
+        demand: Callable[[], float] = float,
     ) -> None:
         """`cache` is a folder in which branch counts are kept from run to run.
 
         With `before_rest`, a script that gains nothing is left to send its reads itself.
         `for_shadow` takes the place of `to_gateway` for the messages that are about guesses.
-        Looking ahead pauses while `is_crowded`.
+        `demand` tells how many scripts and shadows want each core, which sets the price of looking ahead.
         """
         self._to_script, self._to_gateway, self._before_rest = to_script, to_gateway, before_rest
         self._streak, self._asked_at, self._rest = 0, 0.0, _FIRST_REST
@@ -65,9 +65,12 @@ class Agent:
         self._needed: set[str] = set()
         self._forks = Forks(to_script, to_gateway)
         self._for_shadow = for_shadow or to_gateway
-        self._director = (
-            None if sequential or unsupported() else Director(to_script, self._for_shadow, cache, is_crowded)
-        )
+        self._director = None if sequential or unsupported() else Director(to_script, self._for_shadow, cache, demand)
+
+    @property
+    def is_passing(self) -> bool:
+        """Whether the shadow wants a core for a pass."""
+        return self._director is not None and self._director.is_passing
 
     def from_script(self, message: Any) -> None:
         if self._forks.take(message):

@@ -184,7 +184,8 @@ class Runner:
         while True:
             scripts = [attempt.pid for attempt in self._attempts if attempt.pid]
             expected = sum(attempt.assign.cores for attempt in self._attempts if not attempt.over)
-            await asyncio.to_thread(self._pressure.sample, scripts, expected)
+            passing = sum(attempt.is_passing for attempt in self._attempts)
+            await asyncio.to_thread(self._pressure.sample, scripts, expected, passing)
             for attempt in self._attempts:
                 attempt.look_for_rest()
             await asyncio.sleep(BEAT_SECONDS)

@@ -42,7 +42,8 @@ class _Row(NamedTuple):
 class Reading(NamedTuple):
     capacity: int  # This runner's part of the scripts that the machine can hold.
     load: float = 0.0  # As in `Beat`.
-    is_crowded: bool = False  # The scripts' own work fills the cores, so looking ahead could only delay it.
+    is_crowded: bool = False  # The scripts' own work fills the cores.
+    demand: float = 0.0  # The scripts and shadows that are computing or waiting to, for each core.
 
 
 class Pressure:
@@ -50,7 +51,7 @@ class Pressure:
         self._groups, self._cpus = groups or cgroups.Cgroups(), sorted(os.sched_getaffinity(0))
         self._read_limits()
         self._board, self._place = _join(board)
-        self._runnable = self._load = 0.0
+        self._runnable = self._passing = self._load = 0.0
         self._counts = self._read_counts()
         self.reading = Reading(1)
         self.sample((), 0.0)
@@ -64,13 +65,14 @@ class Pressure:
         """Equal for the runners of one machine that use the same cores."""
         return _name(self._cores.group, self._cpus)
 
-    def sample(self, scripts: Sequence[int], expected: float) -> None:
-        """Renew `reading`, given the process ids of this runner's scripts. It blocks."""
+    def sample(self, scripts: Sequence[int], expected: float, passing: int = 0) -> None:
+        """Renew `reading`, given the process ids of this runner's scripts, and its shadows in a pass. It blocks."""
         now = time.monotonic()
         if now - self._limits_read > _LIMITS_SECONDS:
             self._read_limits()
         runnable = sum(proc.status(pid)[:1] == [b"R"] for pid in scripts)
         self._runnable += _WEIGHT * (runnable - self._runnable)
+        self._passing += _WEIGHT * (passing - self._passing)
         self._load += _WEIGHT * (self._measure_load() - self._load)
         shared = _name(self._memory.group), _name(self._processes.group), self.cores_name
         rows = self._exchange(own := _Row(now, *shared, self._runnable, expected))
@@ -82,7 +84,8 @@ class Pressure:
             self._processes.size / TASKS_PER_SCRIPT / sum(row.processes == own.processes for row in rows),
         )
         load = max(self._load, runnable_here / self.cores, expected_here / self.cores)
-        self.reading = Reading(max(1, int(capacity)), round(load, 1), runnable_here > self.cores + 1)
+        demand = (runnable_here + self._passing * len(near)) / self.cores  # Its neighbours' shadows are like its own.
+        self.reading = Reading(max(1, int(capacity)), round(load, 1), runnable_here > self.cores + 1, demand)
 
     def _read_limits(self) -> None:
         self._memory, self._processes = self._groups.memory(), self._groups.processes()
