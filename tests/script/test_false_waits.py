@@ -16,12 +16,12 @@ class Machine:
         self.now, self.ran, self.queued, self.has_blocked, self.queued_in_reading = 100.0, 1.0, 0.0, False, 0.0
         for module in waits, writer:
             monkeypatch.setattr(module, "monotonic", lambda: self.now)
-        monkeypatch.setattr(writer, "clock_gettime", lambda _: self.ran)
-        monkeypatch.setattr(waits, "proc", SimpleNamespace(cpu_seconds=self._cpu_seconds))
+            kernel = SimpleNamespace(cpu_seconds=self._cpu_seconds, clock_gettime=lambda _: self.ran)
+            monkeypatch.setattr(module, "proc", kernel)
         monkeypatch.setattr(waits, "origin", SimpleNamespace(other_threads=lambda: 0))
         switches = SimpleNamespace(read=lambda _: (), has_kept_core_since=lambda _: not self.has_blocked)
         monkeypatch.setattr(waits, "brief_waits", switches)
-        slow_disk = SimpleNamespace(write=lambda _: None, sync=lambda: self.block(0.3))
+        slow_disk = SimpleNamespace(write=lambda _: None, sync=lambda: (self.block(0.3), self.queue(0.1)))
         link = SimpleNamespace(wait=None)
         self.journal = writer.Journal(link, slow_disk, 0, Ledger(), pytest.fail)
         self.watch = waits.Watch("self", SimpleNamespace(link=link, journal=self.journal))
@@ -59,6 +59,7 @@ def test_time_that_the_host_takes_is_no_work(machine):
 def test_saving_the_trail_to_a_slow_disk_is_no_wait(machine):
     machine.watch.start()
     machine.journal.save()
+    machine.queue(0.1)
     assert max(machine.watch.stop()) < 0.02
 
 

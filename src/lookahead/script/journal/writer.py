@@ -2,11 +2,12 @@
 
 from __future__ import annotations
 
+from contextlib import contextmanager
 from time import CLOCK_THREAD_CPUTIME_ID, monotonic
 
+from lookahead.core import proc
 from lookahead.core.identity import Ledger, Place
 from lookahead.core.messages import Trail
-from lookahead.core.proc import clock_gettime
 from lookahead.core.threads import RLock, get_ident
 from lookahead.script.journal import trail
 from lookahead.script.journal.spool import Spool
@@ -14,7 +15,7 @@ from lookahead.script.link import Link
 
 TYPE_CHECKING = False
 if TYPE_CHECKING:
-    from collections.abc import Callable
+    from collections.abc import Callable, Iterator
     from typing import Any, NoReturn
 
 _BATCH = 512
@@ -22,7 +23,7 @@ _BATCH = 512
 
 def _idle_clock() -> float:
     """Read a clock that runs only while the calling thread does not."""
-    return monotonic() - clock_gettime(CLOCK_THREAD_CPUTIME_ID)
+    return monotonic() - proc.clock_gettime(CLOCK_THREAD_CPUTIME_ID)
 
 
 class Journal:
@@ -41,7 +42,7 @@ class Journal:
         self._pending: list[bytes] = []
         self.await_cluster: Callable[[Callable[[], object]], None] = link.wait
         self.delays: dict[int, float] = {}
-        """By thread: the seconds for which it has stood still so far, while the disk or the store took entries."""
+        """By thread: the seconds for which it has been blocked so far, while the disk or the store saved entries."""
 
     def add(self, entry: object) -> None:
         with self.lock:
@@ -56,17 +57,16 @@ class Journal:
             if not (entries or (sync and self._spool)):
                 return
             first, self._length = self._length, self._length + len(entries)
-            began = _idle_clock()
             if self._spool is None:
                 self._link.send(Trail(first, tuple(entries), False))
-            else:
-                try:
-                    self._spool.write(entries)
-                    if sync:
+                return
+            try:
+                self._spool.write(entries)
+                if sync:
+                    with self._noting_delay():
                         self._spool.sync()
-                except OSError as error:
-                    self._fail(f"cannot save the run's record ({error}); make room in the state folder")
-            self._note_delay(began)
+            except OSError as error:
+                self._fail(f"cannot save the run's record ({error}); make room in the state folder")
 
     def save(self, sync: bool = True) -> None:
         """Return once every entry is saved. Locally, they outlast a power cut only with `sync`."""
@@ -78,13 +78,16 @@ class Journal:
             length = self._length = first + len(entries)
             if self._link.trail_kept < length:
                 self._link.send(Trail(first, tuple(entries), True))
-        began = _idle_clock()
-        self.await_cluster(lambda: self._link.trail_kept >= length)
-        self._note_delay(began)
+        with self._noting_delay():
+            self.await_cluster(lambda: self._link.trail_kept >= length)
 
-    def _note_delay(self, began: float) -> None:
-        thread = get_ident()
-        self.delays[thread] = self.delays.get(thread, 0.0) + _idle_clock() - began
+    @contextmanager
+    def _noting_delay(self) -> Iterator[None]:
+        """Add to `delays`. The readings come in such an order that an interruption can only make it less."""
+        thread, queued, began = get_ident(), proc.cpu_seconds("thread-self")[1], _idle_clock()
+        yield
+        blocked = _idle_clock() - began - (proc.cpu_seconds("thread-self")[1] - queued)
+        self.delays[thread] = self.delays.get(thread, 0.0) + max(0.0, blocked)
 
     def pause(self) -> None:
         if not self.ledger.is_paused:
