@@ -14,6 +14,7 @@ from typing import Any
 
 from lookahead.shadow import entries, totals, undo
 from lookahead.shadow.chance import MOST_OPTIONS, one_of, sample
+from lookahead.shadow.guesses import success
 from lookahead.shadow.source import has_own, is_users_class
 from lookahead.shadow.state import MADE_UP, S
 from lookahead.shadow.values import (
@@ -271,6 +272,8 @@ def get_attribute(target: Any, name: str) -> Any:
         if name in entries.own_methods():
             S.wakes.add(target.deps)  # It may well make calls.
         is_looking = target.valid is not None and name in _LOOKING and type(target.about.target) in (dict, list)
+        if name in success.BY_ATTRIBUTE and target.valid is None:
+            target.part(name).hope = success.BY_ATTRIBUTE[name]
         return Unknown(target.deps) if is_looking else target.part(name)
     if kind is Split:
         return by_case(target.cases, target.deps, lambda one: get_attribute(view(one), name))

@@ -53,6 +53,12 @@ def prior_of(branch: ast.If) -> float:
     return 0.3 if isinstance(branch.body[-1], ast.Continue) else 0.5
 
 
+def is_check(branch: ast.If) -> bool:
+    """Tell whether an arm leaves its loop or its function, or sleeps as before another try."""
+    arms = [*branch.body, *branch.orelse]
+    return any(isinstance(one, ast.Break | ast.Return) or _called(one) == "sleep" for one in arms)
+
+
 def leaf_prior(test: ast.expr, prior: float) -> float:
     """Adjusts a branch's odds for the comparison that decides it."""
     if prior in (0.0, 1.0) or not isinstance(test, ast.Compare):

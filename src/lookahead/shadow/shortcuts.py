@@ -41,6 +41,8 @@ _askers: set[tuple[str, str]] = set()
 """Functions, with their call sites, that have waited for an argument to make their call."""
 _storeless: set[tuple[str, str]] = set()
 """Functions, with their call sites, that store nothing while their call has no result."""
+_hopes: dict[Any, int] = {}
+"""What those that give an Unknown will give if their request succeeds."""
 _simplicity: Counter[str] = Counter()
 """By function: its runs that did nothing but make one call, less the others."""
 
@@ -83,7 +85,7 @@ def through(routine: str, function: Any, invoke: Invoke, args: Args, kwargs: Kwa
         note_blocked_call(deps, 0, is_model)
         S.foreseen += S.odds() * has_quota
         redo.again(changes, deps)
-        return Unknown(deps)
+        return _awaited(name, deps)
     if S.murky is not None:
         return run()
     # Equal arguments may meet other globals, so each occurrence is run once for itself.
@@ -100,7 +102,7 @@ def through(routine: str, function: Any, invoke: Invoke, args: Args, kwargs: Kwa
         may_ask_again, changes = _waiting[name]
         S.wakes.update([reached.deps] * may_ask_again)
         redo.again(changes, reached.deps)
-        return Unknown(reached.deps)
+        return _awaited(name, reached.deps)
     if kept := _values.get((name, reached.key)):
         redo.again(kept[1], 0)
         return kept[0]()
@@ -111,6 +113,12 @@ def through(routine: str, function: Any, invoke: Invoke, args: Args, kwargs: Kwa
         return _observe(name, 0, run)
     finally:
         S.recalled = None
+
+
+def _awaited(name: Any, deps: int) -> Unknown:
+    value = Unknown(deps)
+    value.hope = _hopes.get(name)
+    return value
 
 
 def _is_worth_parting(routine: str, value: Split) -> bool:
@@ -181,6 +189,8 @@ def _observe(name: Any, deps: int, run: Callable[[], Any]) -> Any:
     waits = value.deps if type(value) is Unknown else 0
     if touched & ~waits or not redo.waits_only_on(changes, waits or -1):  # A later pass may see more to change.
         return value
+    if type(value) is Unknown and value.hope is not None:
+        _hopes[name] = value.hope
     calls, blocked = S.trace[traced:], S.blocked - blocked
     if deps and not calls and blocked == 1 and type(value) is Unknown and value.deps == deps:
         _blocked[name] = S.foreseen > foreseen, S.reached[-1] == UNNAMED, changes

@@ -50,12 +50,13 @@ for _name in [*_PROTOCOLS.split(), *OPERATORS]:
 class Unknown(Abstract):
     """A value that is not here yet."""
 
-    __slots__ = ("about", "derived", "odds", "truth", "valid")
+    __slots__ = ("about", "derived", "hope", "odds", "truth", "valid")
 
     def __init__(self, deps: int) -> None:
         self.deps = deps
         self.truth: int | None = None  # The worlds in which it is true, once a branch has asked.
         self.odds: float | None = None  # That it is true, if more is known than the shape of the branch tells.
+        self.hope: int | None = None  # What it is if a request or a command succeeds.
         self.derived: dict[Any, Any] | None = None
         self.about: Any = None  # What little is known: `bool`, a `Shuffled`, an `AtLeast`, a `Total` or a `Spoilt`.
         self.valid: int | None = None  # If it stands for a spoilt object: the worlds in which that is still right.

@@ -11,23 +11,24 @@ import gc
 import os
 import sys
 import weakref
-from collections.abc import Iterable
+from collections.abc import Callable, Iterable
 from typing import Any
 
-from lookahead.shadow import heap, undo
+from lookahead.shadow import heap, memory, undo
 from lookahead.shadow.chance import sample
 from lookahead.shadow.heap import fresh, has_gaps, spoil, view
 from lookahead.shadow.iteration import drain
 from lookahead.shadow.models import sql as text
 from lookahead.shadow.models.registry import model, natively
-from lookahead.shadow.state import MADE_UP, S
-from lookahead.shadow.values import ALL, Rest, Split, Unknown, choice, identity
-from lookahead.shadow.worlds import deps_of, is_known, openers
+from lookahead.shadow.state import MADE_UP, S, cpu_time
+from lookahead.shadow.values import ABSTRACT, ALL, ATOMS, Rest, Split, Unknown, choice, identity
+from lookahead.shadow.worlds import deps_of, is_known, openers, settle
 
 STILL_MISSING = 0.9
 """The odds that a row which is looked up by its key is not among those that could not be written."""
 _LARGEST = 32 << 20
 _MOST_ROWS_LEFT = 500
+_MOST_CELLS = 20_000  # Of a query whose rows are kept for later passes.
 _MAGIC = b"SQLite format 3"
 _kept: dict[str, bytearray] = {}  # By path.
 _files: dict[int, tuple[Any, Any]] = {}  # Each connection, and the path of its file if it has one.
@@ -94,13 +95,22 @@ def move_to_memory(connection: Any) -> str:
     path = ""
     with contextlib.suppress(OSError, connection.Error):
         path = _bare_cursor(connection).execute("pragma database_list").fetchone()[-1]
-        if path:
-            load_file(connection, path)
+        load_file(connection, path)
     return path
 
 
+def _sort_in_memory(connection: Any) -> None:
+    """Have large sorts and temporary tables do without a file. To change that would drop any such table."""
+    with contextlib.suppress(connection.Error):
+        cursor = _bare_cursor(connection)
+        is_in_use = any(name in ("temp", b"temp") for _, name, _ in cursor.execute("pragma database_list").fetchall())
+        if not (is_in_use and cursor.execute("select 1 from sqlite_temp_master").fetchall()):
+            cursor.execute("pragma temp_store = memory")
+
+
 def load_file(connection: Any, path: str) -> None:
-    if os.path.getsize(path) <= _LARGEST:
+    _sort_in_memory(connection)
+    if path and os.path.getsize(path) <= _LARGEST:
         _load(connection, connection.serialize() if connection.in_transaction else _kept.get(path) or _content(path))
 
 
@@ -192,7 +202,10 @@ def _execute(name: str, receiver: Any, sql: Any, values: Any = ()) -> Any:
             unsettled &= ~sample(STILL_MISSING, "row")
         if not is_known(values) or not S.guard & ~unsettled:
             return _unknown(receiver, deps | waits)
-        cursor = run(values) if receiver is not connection else fresh(run(values))
+        is_unchanged = name == "execute" and database.writer is None
+        cursor = _query_once(receiver, sql, values, run) if is_unchanged else run(values)
+        if receiver is connection:
+            fresh(cursor)
         if unsettled:
             spoil(cursor, waits, done=False)
             S.spoilt[identity(cursor)].valid = ALL & ~unsettled
@@ -210,6 +223,28 @@ def _execute(name: str, receiver: Any, sql: Any, values: Any = ()) -> Any:
             return run(rows if name == "executemany" else rows[0])
     database.doubt(sql, guard if S.murky is None else S.murky.mask, deps | waits)
     return _unknown(receiver, deps | waits)
+
+
+def _query_once(receiver: Any, sql: str, values: Any, run: Callable[[Any], Any]) -> Any:
+    """Run a query on a database that is as the snapshot has it. Later passes are given a slow one's rows."""
+    connection = getattr(receiver, "connection", receiver)
+    name = f"rows {os.getppid()} {identity(connection)} {memory.fingerprint(sql, settle(values))}"
+    is_kept, listing = memory.recall(name)
+    if is_kept:
+        return receiver.execute(*listing)
+    began, callbacks, cursor = cpu_time(), S.callbacks, run(values)
+    if type(cursor) in ABSTRACT or cpu_time() - began < memory.SLOW or name in S.facts.values:
+        return cursor
+    factory, cursor.row_factory = cursor.row_factory, None
+    names = [column[0] for column in cursor.description]
+    rows = natively(cursor.fetchmany, most := _MOST_CELLS // len(names))
+    cursor.row_factory = factory
+    cells = [cell for row in rows for cell in row] if type(rows) is list and len(rows) < most else [rows]
+    if callbacks != S.callbacks or not ATOMS.issuperset(map(type, cells)):
+        S.facts.values[name] = S.learnt.values[name] = None
+        return run(values)
+    memory.remember(name, listing := (text.listing(names, len(rows)), cells))
+    return cursor.execute(*listing)
 
 
 def _likeliest(row: Any, worlds: int) -> tuple[int, Any]:

@@ -79,4 +79,5 @@ def destinations(sql: str, names: list[str]) -> dict[int | str, str]:
 def listing(names: list[str], rows: int) -> str:
     """A query that gives its own parameters, as so many rows with these columns."""
     columns = (f"""column{place} as "{name.replace('"', '""')}" """ for place, name in enumerate(names, 1))
-    return f"select {', '.join(columns)} from (values {', '.join(['(' + ', '.join('?' * len(names)) + ')'] * rows)})"
+    row = f"({', '.join(['?' if rows else 'null'] * len(names))})"
+    return f"select {', '.join(columns)} from (values {', '.join([row] * max(rows, 1))}) limit {rows}"

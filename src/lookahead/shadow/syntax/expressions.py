@@ -10,7 +10,7 @@ from typing import Any
 
 from lookahead.shadow import heap, members, redo, totals
 from lookahead.shadow.branches import exit_site, truth
-from lookahead.shadow.guesses import labels
+from lookahead.shadow.guesses import labels, success
 from lookahead.shadow.heap import fresh, get_attribute, get_item
 from lookahead.shadow.iteration import drain, unpack
 from lookahead.shadow.shapes import leaf_prior
@@ -40,6 +40,16 @@ class Given(ast.expr):
 
 
 def _comparison(op: ast.cmpop) -> Callable[[Any, Any], Any]:
+    compare = _plain_comparison(op)
+
+    def run(left: Any, right: Any) -> Any:
+        verdict = compare(left, right)
+        return success.carried(compare, left, right, verdict) if type(verdict) is Unknown else verdict
+
+    return run
+
+
+def _plain_comparison(op: ast.cmpop) -> Callable[[Any, Any], Any]:
     if isinstance(op, ast.In):
         return lambda item, container: members.contains(container, item)
     if isinstance(op, ast.NotIn):
@@ -154,7 +164,8 @@ class Expressions(Variables):
             if type(a) is dict and type(b) is Unknown and operation is operator.or_:
                 heap.add_entries(table := fresh(dict(a)), b.deps)
                 return heap.view(table)
-            return fresh(totals.worked_out(operation, a, b, apply(operation, a, b)))
+            value = success.carried(operation, a, b, apply(operation, a, b))
+            return fresh(totals.worked_out(operation, a, b, value))
 
         return run
 
@@ -176,7 +187,8 @@ class Expressions(Variables):
             left, verdict = first(f), True
             for compare, produce in steps:
                 right = produce(f)
-                verdict, left = apply(operator.and_, verdict, compare(left, right)), right
+                step, left = compare(left, right), right
+                verdict = success.carried(operator.and_, verdict, step, apply(operator.and_, verdict, step))
                 if verdict is False:
                     break
             return verdict
@@ -281,19 +293,24 @@ class Expressions(Variables):
 
     # Branches.
 
-    def test(self, node: ast.expr, prior: float, ends_loop: bool = False) -> Test:
-        """Gives the current worlds in which `node` is true. `prior` is the odds of that."""
+    def test(self, node: ast.expr, prior: float, ends_loop: bool = False, is_check: bool = False) -> Test:
+        """Gives the current worlds in which `node` is true. `prior` is the odds of that.
+
+        One that `is_check` decides whether the script goes on, so a side effect in it is taken to succeed.
+        """
         if isinstance(node, ast.UnaryOp) and isinstance(node.op, ast.Not):
-            inner = self.test(node.operand, 1 - prior, ends_loop)
+            inner = self.test(node.operand, 1 - prior, ends_loop, is_check)
             return lambda f: ~inner(f) & S.guard
         if not isinstance(node, ast.BoolOp):
             produce, site = self.expression(node), self.site(node, leaf_prior(node, prior))
             if ends_loop:
-                return lambda f: truth(produce(f), exit_site(site, f.turn))
+                return lambda f: truth(success.assumed(produce(f)), exit_site(site, f.turn))
+            if is_check:
+                return lambda f: truth(success.assumed(produce(f)), site)
             return lambda f: truth(produce(f), site)
         is_and, share = isinstance(node.op, ast.And), 1 / len(node.values)
         each = prior**share if is_and else 1 - (1 - prior) ** share
-        tests = [self.test(part, each, ends_loop) for part in node.values]
+        tests = [self.test(part, each, ends_loop, is_check) for part in node.values]
 
         def run(f: Frame) -> int:
             decided = 0

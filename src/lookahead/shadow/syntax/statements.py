@@ -19,7 +19,7 @@ from lookahead.shadow.heap import view
 from lookahead.shadow.hot_loops import HotLoop, is_movable
 from lookahead.shadow.iteration import iterate, iterate_for_calls
 from lookahead.shadow.loops import FOREVER, Block, run_loop
-from lookahead.shadow.shapes import drains, prior_of
+from lookahead.shadow.shapes import drains, is_check, prior_of
 from lookahead.shadow.state import SCRIPT_ERRORS, Frame, S
 from lookahead.shadow.syntax.bindings import nothing
 from lookahead.shadow.syntax.unwinding import Unwinding
@@ -58,7 +58,7 @@ class Compiler(Unwinding):
     # Branches and loops.
 
     def _If(self, node: ast.If) -> Block:
-        test = self.test(node.test, prior_of(node), ends_loop=isinstance(node.body[-1], ast.Break | ast.Return))
+        test = self.test(node.test, prior_of(node), isinstance(node.body[-1], ast.Break | ast.Return), is_check(node))
         body, orelse = self.block(node.body), self._optional(node.orelse)
         return lambda f: _both(f, test(f), body, orelse)
 

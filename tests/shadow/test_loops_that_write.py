@@ -1,0 +1,156 @@
+"""A loop's model calls overlap though each round has a side effect that it checks, or reads that have no mark."""
+
+import textwrap
+
+import pytest
+from support.waves import TOOLS, Waves, _Handler, check_waves
+
+from lookahead.core.errors import UsageError
+from lookahead.transport.routes import Routes
+
+HEAD = """
+import http, os, subprocess, time, urllib.request, requests
+URL = os.environ["FILES"] + "/write"
+def post(text):
+    return requests.post(URL, json=["note", text])
+def sent(text):
+    return post(text).status_code // 100 == 2
+"""
+CHECKS = {
+    "a retry loop": """
+        for attempt in range(3):
+            if post(text).status_code == 200:
+                break
+            time.sleep(30)
+        else:
+            raise RuntimeError
+    """,
+    "a back-off that goes round": """
+        while True:
+            status = post(text).status_code
+            if status not in (200, 201):
+                time.sleep(30)
+                continue
+            break
+    """,
+    "a loop's own test": "while not post(text).ok:\n    time.sleep(30)",
+    "a helper's verdict": "if not sent(text):\n    break",
+    "a range of statuses": "if 200 <= post(text).status_code < 300:\n    print('sent')\nelse:\n    break",
+    "a named status": "if post(text).status_code != http.HTTPStatus.OK:\n    break",
+    "urllib": "with urllib.request.urlopen(URL, b'[\"a\", 1]') as reply:\n    if reply.status >= 400:\n        break",
+    "a command": "if subprocess.run(['true', text]).returncode:\n    break",
+    "a shell's code": "if os.system('true') != 0:\n    break",
+}
+
+
+@pytest.mark.parametrize("check", CHECKS)
+def test_a_side_effect_is_taken_to_succeed(scripts, check):
+    body = textwrap.indent(textwrap.dedent(CHECKS[check]), "    ")
+    check_waves(scripts, f"{HEAD}\nfor n in range(12):\n    print(text := ask(n))\n{body}\n", [12])
+
+
+def test_one_that_fails_after_all_changes_no_result(scripts):
+    source = "for n in range(6):\n    print(ask(n))\n    if os.system(f'test {n} != 2'):\n        break\n"
+    check_waves(scripts, HEAD + source, [6], wasted=3)
+
+
+ORM = """
+from sqlalchemy import create_engine, select
+from sqlalchemy.orm import DeclarativeBase, Mapped, Session, mapped_column
+class Base(DeclarativeBase):
+    pass
+class Note(Base):
+    __tablename__ = "notes"
+    id: Mapped[int] = mapped_column(primary_key=True)
+    text: Mapped[str]
+    reply: Mapped[str] = mapped_column(default="")
+engine = create_engine("sqlite:///notes.db")
+Base.metadata.drop_all(engine)
+Base.metadata.create_all(engine)
+session = Session(engine)
+session.add_all(Note(text=f"note {n}") for n in range(6))
+session.commit()
+"""
+ORM_LOOPS = {
+    "loaded at once": ("for note in session.scalars(select(Note)).all():\n    note.reply = ask(note.text)", [6]),
+    "by key": ("for n in range(1, 7):\n    note = session.get(Note, n)\n    note.reply = ask(note.text)", [6]),
+    "adding": ("for note in session.query(Note).all():\n    session.add(Note(text=ask(note.text)))", [6]),
+    "a queue": ("while note := session.query(Note).filter_by(reply='').first():\n    note.reply = ask(note.text)", []),
+    "new keys": (
+        "for n in range(3):\n    session.add(note := Note(text=''))\n    session.commit()\n    ask([n, note.id])",
+        [],
+    ),
+}
+
+
+@pytest.mark.parametrize("loop", ORM_LOOPS)
+def test_an_orms_commit_holds_no_call_back_and_wastes_none(scripts, loop):
+    source, waves = ORM_LOOPS[loop]
+    ending = "\n    session.commit()\nprint([(note.text, note.reply) for note in session.query(Note)])\n"
+    check_waves(scripts, ORM + source + ending, waves)
+
+
+def test_sqlite_sorts_more_than_its_cache_holds(scripts):
+    source = """
+import sqlite3
+db = sqlite3.connect(":memory:")
+db.row_factory = sqlite3.Row
+db.execute("pragma cache_size = 10")
+db.execute("create table t (n, text)")
+db.executemany("insert into t values (?, ?)", ((n, f"{n % 7:0200}") for n in range(20_000)))
+for n in range(3):
+    ask(n)
+    rows = db.execute("select sum(n) as total from t where n != ? group by text order by 1", [n]).fetchmany(7)
+    print(ask([row["total"] for row in rows]))
+"""
+    check_waves(scripts, source, [6])
+
+
+class Site(_Handler):
+    def do_GET(self):
+        self.server.got.append(self.path)
+        body = self.server.files.get(self.path, self.path).encode()
+        self.send_response(200)
+        self.send_header("Content-Length", str(len(body)))
+        self.end_headers()
+        self.wfile.write(body)
+
+
+def run_peeking(scripts, source, waves=(), mark="GET */pages/* peek"):
+    """Return what the script printed, the model's prompts and the site's GETs."""
+    scripts.write(TOOLS, "wave_tools.py")
+    head = "import os, time, requests\nfrom wave_tools import ask\nSITE = os.environ['SITE']\n"
+    with Waves(waves) as model, Waves() as site:
+        site.RequestHandlerClass, site.got = Site, []
+        script = scripts.write(head + textwrap.dedent(source))
+        run = scripts.ahead(script, options=["--prefetch", mark], env={"WAVES": model.url, "SITE": site.url})
+    assert (run.code, model.stalled) == (0, None), run.stderr
+    return run.stdout.split(), model.asked, site.got
+
+
+def test_a_stale_copy_of_a_get_only_wastes_a_call(scripts):
+    source = """
+        for n in range(5):
+            print(ask(requests.get(f"{SITE}/pages/{n}").text))
+            requests.post(f"{SITE}/write", json=["/pages/3", "edited"])
+    """
+    printed, asked, _ = run_peeking(scripts, source, [5])
+    assert printed == ["</pages/0>", "</pages/1>", "</pages/2>", "<edited>", "</pages/4>"]
+    assert set(asked) == {"edited", *(f"/pages/{n}" for n in range(5))}
+
+
+@pytest.mark.parametrize(
+    ("path", "pause"), [("pages/next", "pass"), ("other/{n}", "pass"), ("pages/{n}", "time.sleep(0.01)")]
+)
+def test_a_get_that_is_repeated_unmarked_or_paced_gets_no_copy(scripts, path, pause):
+    _, asked, got = run_peeking(
+        scripts, f"for n in range(4):\n    ask(requests.get(f'{{SITE}}/{path}').text)\n    {pause}"
+    )
+    assert len(got) == 4
+    assert asked == got
+
+
+@pytest.mark.parametrize("mark", ["POST * peek", "* * peek", "models peek", "GET * peek quota=docs", "sql"])
+def test_only_a_plain_get_can_be_peeked_at(mark):
+    with pytest.raises(UsageError):
+        Routes([mark])
