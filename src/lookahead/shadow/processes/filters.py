@@ -6,7 +6,9 @@ import contextlib
 import errno
 import fcntl
 import functools
+import mmap
 import os
+import time
 
 from lookahead.shadow.processes.protocol import Filters
 
@@ -24,6 +26,9 @@ _NETWORK = """
     bind connect epoll_create1 epoll_ctl epoll_pwait epoll_wait eventfd2 getpeername getsockname getsockopt ioctl
     recvfrom recvmsg sendmmsg sendmsg sendto setsockopt shutdown socket socketpair
 """.split()
+_SEALED = "brk exit_group futex madvise mprotect mremap munmap rt_sigaction rt_sigprocmask rt_sigreturn".split()
+SEALED_LINK = 0
+"""The one descriptor that a sealed worker may write to."""
 _WRITING = os.O_WRONLY | os.O_RDWR | os.O_CREAT | os.O_TRUNC | os.O_APPEND
 
 
@@ -50,6 +55,15 @@ def compile_filters() -> Filters:
             rules.add_rule(seccomp.ERRNO(errno.ENOTTY), "ioctl")
         return export(rules)
 
+    def sealed() -> bytes:
+        rules = seccomp.SyscallFilter(seccomp.KILL_PROCESS)
+        for name in _SEALED:
+            rules.add_rule(seccomp.ALLOW, name)
+        rules.add_rule(seccomp.ALLOW, "write", seccomp.Arg(0, seccomp.EQ, SEALED_LINK))
+        rules.add_rule(seccomp.ALLOW, "mmap", seccomp.Arg(3, seccomp.MASKED_EQ, mmap.MAP_ANON, mmap.MAP_ANON))
+        rules.add_rule(seccomp.ALLOW, "clock_gettime", seccomp.Arg(0, seccomp.EQ, time.CLOCK_THREAD_CPUTIME_ID))
+        return export(rules)
+
     def export(rules: seccomp.SyscallFilter) -> bytes:
         source, sink = os.pipe()
         with open(sink, "wb") as file:
@@ -68,4 +82,5 @@ def compile_filters() -> Filters:
         opens=export(opens),
         seccomp_number=seccomp.resolve_syscall(seccomp.Arch.NATIVE, "seccomp"),
         openat_number=seccomp.resolve_syscall(seccomp.Arch.NATIVE, "openat"),
+        sealed=sealed(),
     )
