@@ -10,8 +10,10 @@ from __future__ import annotations
 
 import contextlib
 from collections.abc import Callable
+from itertools import islice
 from typing import Any
 
+from lookahead.core.identity import is_lookup_key
 from lookahead.shadow.state import S
 from lookahead.shadow.values import Unknown
 
@@ -48,10 +50,16 @@ def carried(operation: Callable[[Any, Any], Any], left: Any, right: Any, value: 
 
 def assumed(value: Any) -> Any:
     """Return `value`, which a way out or a retry is about to test, with the odds that its hope gives."""
-    if _has_hope(value) and not S.body:  # A tool's own retries are not guessed at.
+    if _has_hope(value) and not (S.body or _is_of_lookup(value)):  # A tool's own retries are not guessed at.
         value.odds = float(bool(value.hope))
         S.wakes.add(value.deps)
     return value
+
+
+def _is_of_lookup(value: Unknown) -> bool:
+    """Tell whether it waits on a lookup. Such a status is data, as after a last page, and passes do learn it."""
+    newest = next(islice(S.names, max(0, value.deps.bit_length() - 1), None), "")
+    return is_lookup_key(newest) or newest.endswith(".early")
 
 
 def _has_hope(value: Any) -> bool:
