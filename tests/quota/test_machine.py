@@ -185,10 +185,10 @@ def test_reported_tokens_count_and_an_outsize_call_goes_alone():
 
 
 def test_a_call_larger_than_a_share_waits_for_a_larger_share():
-    quota = seated(Limit(tokens=1000, partial=True), "a")
+    quota = seated(Limit(tokens=1000, partial=("tokens",)), "a")
     quota.need(1, "a", 0, tokens=1500)
-    assert quota.step(0) == [] and quota.demand(0).next_tokens == 1500
-    quota.limit = Limit(tokens=1500, partial=True)
+    assert quota.step(0) == [] and quota.demand(0).rates["tokens"].lump == 1500
+    quota.limit = Limit(tokens=1500, partial=("tokens",))
     assert started(quota.step(1)) == [1]
 
 

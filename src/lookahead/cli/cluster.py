@@ -5,6 +5,7 @@ from __future__ import annotations
 import contextlib
 import shlex
 from collections.abc import Callable, Iterator
+from functools import partial
 from pathlib import Path
 from typing import Any
 
@@ -102,6 +103,29 @@ def init(
     if config.postgres is None and not config.of_role("archive"):
         _tell("A restore will lose what came after its backup, unless you add an archive: see `cluster add-archive`.")
     click.echo(f"Wrote {config.path}. Copy it to each machine, and start its nodes: by systemd, or by `cluster up`.")
+
+
+@cluster.command()
+@click.argument("sizes", metavar="[NAME=N]...", nargs=-1)
+@_folder
+@click.option("--cancellable", multiple=True, metavar="NAME", help="Its server frees a slot on a hang-up.")
+def quota(sizes: tuple[str, ...], folder: Path, cancellable: tuple[str, ...]) -> None:
+    """Change quotas while the cluster runs, and print them all.
+
+    Write each as for --quota: model=32, model=600rpm,90000tpm, or 'model[gpt-5*]=8000otpm'. A limit that is not given
+    stays as it is. The change outlasts restarts.
+    """
+    from lookahead.cluster.quotas import change
+    from lookahead.quota.limit import RATES, parse_quotas
+
+    parse_quotas(sizes)
+    quotas, late = change(load(folder), partial(_quotas, sizes, cancellable) if sizes or cancellable else None)
+    for name, each in sorted(quotas.items()):
+        limits = zip((each.slots, *each.rates), ("", *RATES.values()), strict=False)
+        terms = ",".join(f"{size}{unit}" for size, unit in limits if size)
+        click.echo(f"{name}={terms or 'unlimited'}{' (cancellable)' if each.cancellable else ''}")
+    if late:
+        _tell(f"These gateways have not answered, and will obey from their next beat: {', '.join(late)}")
 
 
 @cluster.command()
@@ -331,7 +355,7 @@ def _quotas(sizes: tuple[str, ...], cancellable: tuple[str, ...], before: dict[s
     slots, rates = parse_quotas(sizes)
     quotas = dict(before)
     for name in [*slots, *rates]:
-        given = Quota(slots.get(name), False, *rates.get(name, (None, None)))._asdict()
+        given = Quota(slots.get(name), False, *rates.get(name, ()))._asdict()
         quotas[name] = before.get(name, Quota())._replace(**{limit: size for limit, size in given.items() if size})
     for name in cancellable:
         if name not in quotas and (meant := likeliest(name, quotas.keys() - cancellable)):
@@ -357,7 +381,7 @@ def _amend(config: Config, quotas: dict[str, Quota], given: dict[str, Any]) -> C
     if any(pid_of(config, node) for node in config.nodes):
         raise UsageError(
             f"these options differ from {config.path}, and that cluster is running: leave them out, "
-            "or run `lookahead cluster down` first"
+            "change a quota with `lookahead cluster quota`, or run `lookahead cluster down` first"
         )
     for role, number in extra.items():
         if number < 0:

@@ -41,6 +41,10 @@ def _rules(context: click.Context, option: click.Parameter, file: IO[bytes] | No
 @click.option("--quota", type=int, help="Model calls at once. More get 429.")
 @click.option("--requests-per-minute", type=int, help="Model calls in any minute. More get 429.")
 @click.option("--tokens-per-minute", type=int, help="Words of prompts and answers in any minute. More get 429.")
+@click.option("--input-tokens-per-minute", type=int, help="Words of prompts, as a bucket that refills all the time.")
+@click.option("--output-tokens-per-minute", type=int, help="Words of answers, as such a bucket.")
+@click.option("--refill", is_flag=True, help="Requests and tokens a minute are such buckets too.")
+@click.option("--rates-apart", is_flag=True, help="Each API key and model has limits by the minute of its own.")
 @click.option("--minute", default=60.0, help="The length of that minute in seconds.")
 @click.option(
     "--shrink", type=(float, int), metavar="SECONDS N", help="So long after the first call, --quota becomes N."

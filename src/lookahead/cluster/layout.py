@@ -8,6 +8,7 @@ import random
 import secrets
 import socket
 import tempfile
+import time
 from collections.abc import Iterator, Mapping, Sequence
 from contextlib import contextmanager, suppress
 from itertools import chain, count
@@ -87,10 +88,20 @@ def remove_nodes(config: Config, names: Sequence[str]) -> Config:
     return load(config.path)
 
 
-def set_quotas(config: Config, quotas: Mapping[str, Quota]) -> Config:
+def set_quotas(config: Config, quotas: Mapping[str, Quota], revision: int | None = None) -> Config:
+    """Save quotas under the revision that the store has for them, or else under a new one if they differ."""
+    if revision is None:
+        revision = config.quota_revision if quotas == config.quotas else next_revision(config.quota_revision)
     with _editing(config) as document:
-        _set_quotas(document, quotas)
+        if revision > document.get("quota_revision", 0):
+            document["quota_revision"] = revision
+            _set_quotas(document, quotas)
     return load(config.path)
+
+
+def next_revision(last: int) -> int:
+    """Number a change of the quotas by the time, so that it also outranks those that this machine has not heard of."""
+    return max(last + 1, time.time_ns() // 1_000_000)
 
 
 def stage_secret(config: Config) -> Config:

@@ -11,6 +11,7 @@ import tomllib
 from typing import TYPE_CHECKING, Any, NamedTuple, NoReturn
 
 from lookahead.core.errors import UsageError, likeliest
+from lookahead.core.quotas import Rated, rated, selector_of
 
 if TYPE_CHECKING:
     import ssl
@@ -34,6 +35,12 @@ class Quota(NamedTuple):
     cancellable: bool = False
     requests_per_minute: int | None = None
     tokens_per_minute: int | None = None
+    input_tokens_per_minute: int | None = None
+    output_tokens_per_minute: int | None = None
+
+    @property
+    def rates(self) -> Rated:
+        return rated(*self[2:])
 
 
 class Node(NamedTuple):
@@ -76,6 +83,7 @@ class Config(NamedTuple):
     trust_scripts: bool = False  # A runner that cannot hide the secret from its scripts may run them all the same.
     seal_after_seconds: float = 8 * 60.0  # At most so long does a finished run stay as rows.
     object_store: ObjectStore | None = None  # Where sealed runs go, in place of PostgreSQL.
+    quota_revision: int = 0  # As in `cluster.quotas`.
 
     def __repr__(self) -> str:
         return f"<Config {self.path}>"
@@ -182,7 +190,7 @@ def parse(document: dict[str, Any], path: str) -> Config:
     top.allow(
         *("version", "secret", "keys", "tls", "trust_scripts", "keep_runs_hours", "longest_call_seconds"),
         *("seal_after_minutes", "object_store"),
-        *("postgres", "quotas", "nodes"),
+        *("postgres", "quota_revision", "quotas", "nodes"),
     )
     secret = top.need("secret", str)
     if not re.fullmatch(r"[!-~]{20,}", secret):
@@ -191,7 +199,7 @@ def parse(document: dict[str, Any], path: str) -> Config:
     if not all(type(key) is str and re.fullmatch(r"([0-9a-f]{2})+", key) for key in keys):
         top.fail("keys is not as `lookahead cluster rotate-secret` wrote it: copy the file from another machine")
     nodes = tuple(_node(name, table) for name, table in top.tables("nodes"))
-    config = Config(path, secret, nodes, {name: _quota(table) for name, table in top.tables("quotas")})
+    config = Config(path, secret, nodes, {name: _quota(name, table) for name, table in top.tables("quotas")})
     tls = top.get("tls", bool)
     hours = top.positive("keep_runs_hours", float)
     minutes = top.positive("seal_after_minutes", float)
@@ -201,6 +209,7 @@ def parse(document: dict[str, Any], path: str) -> Config:
         longest_call_seconds=top.positive("longest_call_seconds", float) or config.longest_call_seconds,
         postgres=top.get("postgres", str),
         keys=tuple(keys),
+        quota_revision=top.positive("quota_revision", int) or 0,
         trust_scripts=top.get("trust_scripts", bool) or False,
         seal_after_seconds=minutes * 60.0 if minutes else config.seal_after_seconds,
         object_store=_object_store(top),
@@ -230,13 +239,16 @@ def _object_store(top: _Table) -> ObjectStore | None:
     return store
 
 
-def _quota(table: _Table) -> Quota:
+def _quota(name: str, table: _Table) -> Quota:
+    selector_of(name)
     table.allow(*Quota._fields)
     return Quota(
         table.positive("slots", int),
         table.get("cancellable", bool) or False,
         table.positive("requests_per_minute", int),
         table.positive("tokens_per_minute", int),
+        table.positive("input_tokens_per_minute", int),
+        table.positive("output_tokens_per_minute", int),
     )
 
 

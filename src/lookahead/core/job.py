@@ -64,11 +64,7 @@ class Job(NamedTuple):
             run,
             sequential=self.sequential,
             quotas={name: quota.slots for name, quota in quotas.items() if quota.slots},
-            rates={
-                name: (quota.requests_per_minute, quota.tokens_per_minute)
-                for name, quota in quotas.items()
-                if quota.requests_per_minute or quota.tokens_per_minute
-            },
+            rates={name: quota.rates for name, quota in quotas.items() if any(quota.rates)},
             cancellable=tuple(name for name, quota in quotas.items() if quota.cancellable),
             routes=self.routes,
             volatile_headers=self.volatile_headers,

@@ -24,7 +24,7 @@ class Settings(NamedTuple):
     volatile_headers: tuple[str, ...] = ()  # Left out of a request's identity.
     max_waste: float | None = None  # Most time in unused calls, as a share of the time in needed ones.
     loopback_is_remote: bool = False  # The gateway is on another machine, so it cannot reach this one's loopback.
-    rates: dict[str, tuple[int | None, int | None]] = {}  # noqa: RUF012  # Requests and tokens a minute, by quota.
+    rates: dict[str, tuple[int | None, ...]] = {}  # noqa: RUF012  # By quota, as in `core.quotas.Rated`.
     time_limit: float | None = None  # Seconds, for each attempt.
     memory_limit: int | None = None  # Resident bytes of the script and its children.
     install: bool = False  # A local script gets its PEP 723 dependencies.

@@ -51,5 +51,6 @@ MESSAGES = Dialect(
     limit_headers=tuple(
         f"anthropic-ratelimit-{what}-{{}}" for what in ("requests", "tokens", "input-tokens", "output-tokens")
     ),
+    counts_usage=True,
 )
 DIALECTS = (MESSAGES,)

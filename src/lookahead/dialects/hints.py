@@ -31,6 +31,26 @@ class Budget(NamedTuple):
     def counts_tokens(self) -> bool:
         return "tokens" in self.name
 
+    @property
+    def kind(self) -> str:
+        """What it counts, as a field of `quota.limit.Limit`."""
+        if not self.counts_tokens:
+            return "requests"
+        return next((f"{side}_tokens" for side in ("input", "output") if side in self.name), "tokens")
+
+    @property
+    def refills(self) -> bool | None:
+        """Whether it is a bucket that refills evenly in a minute, or None if this reading does not tell.
+
+        Such a bucket is whole again in the same share of a minute as is missing of it. A window takes longer.
+        """
+        if not self.limit or self.reset is None:
+            return None
+        late = self.reset - 60 * (1 - self.remaining / self.limit)
+        if late > 5:
+            return False
+        return True if abs(late) <= 2 and self.reset < 30 else None
+
 
 class Hints(NamedTuple):
     retry_after: float | None = None

@@ -10,6 +10,7 @@ from typing import Protocol
 from lookahead.quota.fairness import Owner
 from lookahead.quota.limit import Limit
 from lookahead.quota.machine import GUESS_BURST, Demand, Preempt, Quota, Start
+from lookahead.quota.rates import Charge
 
 _LONG_TURN = 0.05  # When one turn of the event loop takes this long, needed calls are waiting for the CPU.
 _FEW_GUESSES = 4
@@ -91,8 +92,8 @@ class Gate:
         self.quota.seats.recall_quiet()
         self.stir()
 
-    def reached(self) -> None:
-        self.quota.reached(self._loop.time())
+    def reached(self, guess: Charge | None) -> None:
+        self.quota.reached(self._loop.time(), guess)
 
     def stir(self) -> None:
         """Step once the events at hand are all in, so that a plan's guesses are ranked together."""

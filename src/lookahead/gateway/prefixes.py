@@ -41,6 +41,10 @@ class Prefixes:
         shared = sum(prefix in self._warm or prefix in self._followers for prefix in prompt.prefixes)
         return (SHORTEST_PREFIX << shared) // 2 // 4 if shared else 0
 
+    def cold(self, prompt: Prompt) -> int:
+        """Return how many of this prompt's prefixes the provider is not known to have read."""
+        return sum(prefix not in self._warm for prefix in prompt.prefixes)
+
     def lead(self, call: Hashable, prompt: Prompt) -> None:
         """Make a call the leader of those of its prefixes that are new. Guesses with them wait for its `release`."""
         now = time.monotonic()

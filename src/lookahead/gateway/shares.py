@@ -8,14 +8,15 @@ gateway works out the same fair division from the demand that all of them report
 from __future__ import annotations
 
 from collections.abc import Collection, Mapping, Sequence
-from typing import NamedTuple
+from typing import Any, NamedTuple
 
-from lookahead.quota.limit import Limit, reserve_of
+from lookahead.quota.limit import RATES, Limit, reserve_of
 from lookahead.quota.machine import Demand, least_of
+from lookahead.quota.meter import MINUTE
 from lookahead.quota.peak import Peak
+from lookahead.quota.rates import Appetite
 from lookahead.store.members import Bid, Member, Want
 
-MINUTE = 60.0
 RECENT_SECONDS = 5.0
 SMALL_SHARE = 16  # Below this, one slot that idles until the next beat is a loss that shows.
 
@@ -24,7 +25,7 @@ class Pool(NamedTuple):
     """One limit of one quota."""
 
     quota: str
-    kind: str  # The field of `Limit`: slots, requests or tokens.
+    kind: str  # The field of `Limit`: slots, or one of `RATES`.
     total: int
     cancellable: bool
 
@@ -43,7 +44,7 @@ def pools_of(limits: Mapping[str, Limit]) -> dict[str, Pool]:
     return {
         f"{kind}:{quota}": Pool(quota, kind, total, limit.cancellable)
         for quota, limit in limits.items()
-        for kind in ("slots", "requests", "tokens")
+        for kind in ("slots", *RATES)
         if (total := getattr(limit, kind)) is not None
     }
 
@@ -58,13 +59,11 @@ def want_of(pool: Pool, demand: Demand) -> Want:
         want = Want(needed, seats, guesses, 0, waited, demand.longest_call, demand.busy, demand.guessing, scripts)
         recent = guesses + demand.lent_seats  # Where slots are to spare, no seat need be lent.
         return want._replace(recent=recent, seated=seats - demand.runs_waiting, priorities=demand.priorities)
-    # Nobody knows what rate a waiting call will need, so ask for all of it.
-    spent: int = getattr(demand, pool.kind)
-    steady = spent + spent // 4 + pool.total // 10 if scripts else 0
-    first = pool.total if demand.waiting else steady if needed else 0
-    guesses = pool.total if demand.guesses_waiting else max(first, steady)
-    lump = min(pool.total, spent + demand.next_tokens) if pool.kind == "tokens" and demand.waiting else 0
-    want = Want(first, max(first, steady), guesses, pool.total, waited, demand.longest_call, spent, 0, scripts, lump)
+    appetite = demand.rates.get(pool.kind, Appetite())
+    first = min(pool.total, appetite.needed)
+    seats, guesses = (max(first, min(pool.total, level)) for level in (appetite.forecast, appetite.guesses))
+    lump = min(pool.total, appetite.lump)
+    want = Want(first, seats, guesses, pool.total, waited, demand.longest_call, appetite.pinned, 0, scripts, lump)
     return want._replace(priorities=tuple((priority, first) for priority, _ in demand.priorities[-1:]))
 
 
@@ -162,7 +161,10 @@ class Share:
             0, self.pool.total - sum(other.held.get(self.name, 0) for other in others if other.boot not in live)
         )
         reserve = self.pool.reserve + self._reserve_for_moves(others, failing)
-        firm, whole = divide(total, {**live, self._boot: want}, reserve)
+        wants = {**live, self._boot: want}
+        if self.pool.kind != "slots":  # A rate is spent over a minute, so a moment's count of scripts must not move it.
+            wants = {boot: each._replace(scripts=1) for boot, each in wants.items()}
+        firm, whole = divide(total, wants, reserve)
         self._reserve = part_of(reserve, len(live) + 1)
         self.target = size = whole[self._boot]
         if self.pool.kind == "slots":
@@ -174,7 +176,9 @@ class Share:
                 size = min(size, max(self.target, total - sum(theirs)))
             self._goal = min(size, self.held)
             size = max(size, self._seats_to_keep([(other, live[other.boot]) for other in others if other.boot in live]))
-        self.size = min(size, self.held)
+        # If the pool has just been made smaller, the shares may still add up to more than it.
+        left = self.pool.total - sum(other.held.get(self.name, 0) for other in others)
+        self.size = max(0, min(size, self.held, left))
         self.others_guess = any(other.guessing for other in live.values())
         self._waits = [other.waited for other in live.values()]
         self.hold_guesses = any(self._waits) or self.size > self.target
@@ -202,9 +206,8 @@ class Share:
         """This gateway's part of a limit."""
         if self.pool.kind == "slots":
             return limit._replace(slots=self.size, goal=self._goal, may_grow=self._may_grow, reserve=self._reserve)
-        if self.pool.kind == "requests":
-            return limit._replace(requests=self.size)
-        return limit._replace(tokens=self.size, partial=self.size != self.pool.total)
+        part: dict[str, Any] = {self.pool.kind: self.size}
+        return limit._replace(partial=limit.partial + (self.pool.kind,) * (self.size != self.pool.total), **part)
 
     def bid(self, busy: int) -> Bid:
         """`busy` is what is in use now that `size` applies. What the bid gives up is gone from this moment."""

@@ -10,7 +10,9 @@ from __future__ import annotations
 from collections import Counter
 from typing import NamedTuple
 
+from lookahead.dialects import dialect_of
 from lookahead.dialects.size import Size
+from lookahead.quota.estimates import Weight
 
 _Kind = tuple[str, str, bool, int]
 
@@ -25,6 +27,17 @@ class Order(NamedTuple):
     def kind(self) -> _Kind:
         """Answers of one kind are taken to be alike. A limit that is worked out for each call differs a little."""
         return self.line, self.size.model, self.size.may_reason, self.size.longest_answer.bit_length()
+
+
+def weight_of(size: Size, order: Order | None, url: str, cold_prefixes: int) -> Weight:
+    """Return what a request shows of its count under a limit by the minute. It has an `order` if it asks a model.
+
+    A prompt with prefixes that are new to the provider is of another kind than one that may come from its cache.
+    """
+    output = size._replace(may_reason=False).longest_answer
+    least = 0 if (dialect := dialect_of(url)) and dialect.counts_usage else size.least
+    kind = order and (order.kind, cold_prefixes)
+    return Weight(size.most - output, output, bool(order) and not size.most_output, least, kind)
 
 
 class Tariff:

@@ -24,11 +24,18 @@ class Spent(NamedTuple):
 
     requests: int = 0
     tokens: int = 0
+    input_tokens: int = 0
+    output_tokens: int = 0
+
+    def plus(self, tokens: int, output: int) -> Spent:
+        """Add a call. `output` is the part of its tokens that the model may write."""
+        requests, total, inputs, outputs = self
+        return Spent(requests + 1, total + tokens, inputs + tokens - output, outputs + output)
 
 
 @dataclass(slots=True)
 class _Reading:
-    counts_tokens: bool
+    kind: int  # Which field of `Spent` it counts.
     limit: float
     remaining: float
     spent: Spent  # When the provider counted.
@@ -43,12 +50,12 @@ class Budgets:
         self._settled_at = -math.inf
         self._readings: dict[int, dict[str, _Reading]] = {}  # By the key of a `Scope`, and then by name.
 
-    def spend(self, tokens: int, now: float) -> Spent:
+    def spend(self, tokens: int, output: int, now: float) -> Spent:
         """Returns what the provider will surely have counted by then. Requests sent together come in any order."""
         if now - self._settled_at > _TOGETHER:
             self._settled, self._settled_at = self._spent, now
-        self._spent = Spent(self._spent.requests + 1, self._spent.tokens + tokens)
-        return Spent(self._settled.requests + 1, self._settled.tokens + tokens)
+        self._spent = self._spent.plus(tokens, output)
+        return self._settled.plus(tokens, output)
 
     def note(self, key: int, budgets: tuple[Budget, ...], spent: Spent, now: float) -> None:
         """A slow answer has old news. Of the latest requests, the one that came first has the most exact."""
@@ -67,22 +74,22 @@ class Budgets:
                 used = limit - budget.remaining
                 refill = min(limit / period, used / reset) if used > 0 and reset else limit / max(period, WINDOW)
                 readings[budget.name] = _Reading(
-                    budget.counts_tokens, limit, budget.remaining, spent, now + reset, period, refill
+                    Spent._fields.index(budget.kind), limit, budget.remaining, spent, now + reset, period, refill
                 )
 
     def knows(self, key: int) -> bool:
         return key in self._readings
 
-    def admit(self, key: int, now: float, tokens: int, calls_a_second: float, gateways: int) -> bool:
+    def admit(self, key: int, now: float, cost: Spent, calls_a_second: float, gateways: int) -> bool:
         """Keep room for `calls_a_second`. Each of the `gateways` is taken to have spent as much as this one.
 
         Until the provider has stated the limits for a key, it may share those of any other.
         """
         for each in self._readings[key].values() if key in self._readings else self._all():
-            kind = int(each.counts_tokens)
+            kind = each.kind
             if now >= each.resets_at:
                 self._renew(each, now, gateways)
-            spent = (self._spent[kind] - each.spent[kind]) * gateways + (tokens if kind else 1)
+            spent = (self._spent[kind] - each.spent[kind]) * gateways + cost[kind]
             usual = self._spent[kind] / max(1, self._spent.requests)
             # A limit for an hour or a day cannot be kept for runs that will have ended long before.
             expected = _MARGIN * calls_a_second * usual * min(each.resets_at - now, WINDOW)
@@ -98,7 +105,7 @@ class Budgets:
 
     def _renew(self, old: _Reading, now: float, gateways: int) -> None:
         """Replace a reading whose reset has passed by what the provider would state now."""
-        kind = int(old.counts_tokens)
+        kind = old.kind
         owed = max(0.0, (self._spent[kind] - old.spent[kind]) * gateways - old.refill * (now - old.resets_at))
         owed = min(owed, old.limit)
         old.remaining, old.spent = old.limit - owed, self._spent

@@ -146,8 +146,10 @@ class Congestion:
 
     # Events.
 
-    def sent(self, call: Hashable, run: str, now: float, guess: bool, tokens: int, scope: Scope = _UNKNOWN) -> None:
-        level, spent = len(self._calls) + 1, self._budgets.spend(tokens, now)
+    def sent(
+        self, call: Hashable, run: str, now: float, guess: bool, tokens: int, scope: Scope = _UNKNOWN, output: int = 0
+    ) -> None:
+        level, spent = len(self._calls) + 1, self._budgets.spend(tokens, output, now)
         self._calls[call] = _Call(run, now, guess, guess, level, next(self._numbers), spent, scope.key)
         self._guesses += guess
         self._early += guess
@@ -265,7 +267,9 @@ class Congestion:
 
     # Decisions.
 
-    def admits_guess(self, now: float, run: str, tokens: int, is_unknown: bool, scope: Scope = _UNKNOWN) -> bool:
+    def admits_guess(
+        self, now: float, run: str, tokens: int, is_unknown: bool, scope: Scope = _UNKNOWN, output: int = 0
+    ) -> bool:
         """`is_unknown` says that nobody has declared a limit for this provider."""
         self._advance(now)
         phase = self.phase if self.is_troubled(scope, now) else Phase.CALM
@@ -279,7 +283,7 @@ class Congestion:
         gateways = 1 + sum(signal.guessed for signal in self._others.values())
         # Once guesses stop, every run makes its calls one by one, and none of them may cost an exposed run its turn.
         seats = self._seats() + sum(signal.seats for signal in self._others.values()) if self._all_exposed() else 0
-        return self._budgets.admit(scope.key, now, tokens, seats / self.typical, gateways)
+        return self._budgets.admit(scope.key, now, Spent().plus(tokens, output), seats / self.typical, gateways)
 
     def is_troubled(self, scope: Scope, now: float) -> bool:
         """Tell whether the `phase` holds for calls in this scope. One key's long pause stops no other for long."""

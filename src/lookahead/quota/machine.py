@@ -19,10 +19,11 @@ from enum import Enum
 from typing import Generic, NamedTuple, TypeVar
 
 from lookahead.quota.congestion import Congestion, Scope
+from lookahead.quota.estimates import Estimates, Tokens, Weight
 from lookahead.quota.fairness import ANYONE, FairQueue, Owner
 from lookahead.quota.limit import Limit
 from lookahead.quota.peak import Peak
-from lookahead.quota.rates import WINDOW, Charge, Rates
+from lookahead.quota.rates import WINDOW, Appetite, Charge, Rates
 from lookahead.quota.seats import Seats
 
 H = TypeVar("H", bound=Hashable)
@@ -38,8 +39,8 @@ GUESS_BURST, GUESSES_A_SECOND = 300, 600
 
 _MEMORY = 3600.0  # Seconds for which a long call is remembered.
 _WAKING_SECONDS = 5.0  # A sleeper's seat is free so long before it wakes, since its word may have come late.
-_TICK, _PACE_TICK = 0.05, 0.01
-_ANY_SCOPE = Scope()
+_PACE_TICK = 0.01
+_ANY_SCOPE, _WEIGHTLESS = Scope(), Weight()
 
 
 def least_of(reserve: int) -> int:
@@ -89,9 +90,7 @@ class Demand(NamedTuple):
     guessing: int  # Slots held by guesses, wanted or not.
     guesses_waiting: int
     runs_waiting: int
-    requests: int  # Sent in the last minute. This and `tokens` are counted only under a limit on either.
-    tokens: int
-    next_tokens: int  # The estimate for the needed call that goes next.
+    rates: dict[str, Appetite]  # For each limit by the minute that it has any use for.
     priorities: tuple[tuple[int, int], ...]  # Each priority, and its needed calls in flight or waiting.
     longest_call: float  # Those still in flight included.
 
@@ -106,7 +105,7 @@ class _Claim:
     run: str
     owner: Owner
     state: State
-    tokens: int
+    weight: Weight
     since: float  # When it was asked for, and later when it started.
     odds: float = 1.0
     guess: bool = False  # Its slot counts as speculation.
@@ -115,7 +114,6 @@ class _Claim:
     leaving: bool = False  # It has been told to hang up.
     charge: Charge | None = None
     number: int | None = None
-    is_open: bool = False  # Its request does not limit the length of its answer, so `tokens` may be far too few.
     leaves_later: bool = False
     scope: Scope = _ANY_SCOPE
 
@@ -125,7 +123,7 @@ class Quota(Generic[H]):
 
     def __init__(self, limit: Limit, newcomers: int = 0) -> None:
         """Under a limit by the minute, guesses leave room for this many more runs than are seated."""
-        self.limit, self._newcomers = limit, newcomers
+        self.limit = limit
         self.hold_guesses = False  # Set while a needed call or a new run waits for another share of this quota.
         self._claims: dict[H, _Claim] = {}
         self.congestion = Congestion()  # Tell it what the server says. It hears of starts and ends from here.
@@ -141,7 +139,8 @@ class Quota(Generic[H]):
         self._returning: list[str] = []  # Those joining that still have a needed call, whose slot is their seat.
         self._priorities: Counter[int] = Counter()  # The needed calls of each priority, waiting or in flight.
         self._busy = self._needed = self._speculative = self._leaving = 0
-        self._rates = Rates()
+        self._estimates = Estimates()
+        self._rates = Rates(self._estimates, newcomers)
         self._paced_to = -math.inf  # When the guesses so far would all have started at an even pace.
         self._is_rationed = False  # The last step could have started more guesses than it was allowed.
         self._is_congested = False  # Or it was the controller that kept them back.
@@ -167,10 +166,17 @@ class Quota(Generic[H]):
         self._joining.pop(run, None)
         self.seats.remove(run)
 
-    def reached(self, now: float) -> None:
-        """A script has reached a call, be it done, in flight or still to send. This measures the true demand."""
+    def reached(self, now: float, guess: Charge | None = None) -> None:
+        """Note that a script has reached a call, be it done, in flight or still to send. This is the true demand.
+
+        If the call was sent as a guess, pass its `charge_of`.
+        """
         if self._has_rates():
-            self._rates.note_reached(now)
+            self._rates_at(now).note_reached(guess)
+
+    def refills(self, kind: str, refills: bool) -> None:
+        """Note whether the provider has shown one of its limits by the minute to refill all the time."""
+        self._rates.note_refills(kind, refills)
 
     def need(
         self,
@@ -179,12 +185,16 @@ class Quota(Generic[H]):
         now: float,
         tokens: int = 0,
         owner: Owner = ANYONE,
-        is_open: bool = False,
+        weight: Weight | None = None,
         leaves_later: bool = False,
         scope: Scope = _ANY_SCOPE,
     ) -> None:
-        """If it `leaves_later` than its start, it counts against the rates until a minute after it has `left`."""
-        claim = _Claim(run, owner, State.ASKING, tokens, now, is_open=is_open, leaves_later=leaves_later, scope=scope)
+        """If it `leaves_later` than its start, it counts against the rates until a minute after it has `left`.
+
+        A call with no `weight` counts for exactly so many `tokens`.
+        """
+        weight = weight or Weight(tokens)
+        claim = _Claim(run, owner, State.ASKING, weight, now, leaves_later=leaves_later, scope=scope)
         self._claims[holder] = claim
         self._asking.put(holder, owner)
         self._unblocked.append(claim)
@@ -194,7 +204,7 @@ class Quota(Generic[H]):
 
     def left(self, holder: H, now: float) -> None:
         if charge := self._claims[holder].charge:
-            charge.date(now)
+            self._rates_at(now).date(charge)
 
     def guess(
         self,
@@ -205,13 +215,12 @@ class Quota(Generic[H]):
         tokens: int = 0,
         owner: Owner = ANYONE,
         number: int | None = None,
-        is_open: bool = False,
+        weight: Weight | None = None,
         scope: Scope = _ANY_SCOPE,
     ) -> None:
         """Of a run's guesses with equal odds, the lowest `number` goes first."""
-        self._claims[holder] = _Claim(
-            run, owner, State.HOPING, tokens, now, guess=True, number=number, is_open=is_open, scope=scope
-        )
+        weight = weight or Weight(tokens)
+        self._claims[holder] = _Claim(run, owner, State.HOPING, weight, now, guess=True, number=number, scope=scope)
         self._hoping_keys[scope.key] += 1
         self.rank(holder, odds)
 
@@ -248,11 +257,13 @@ class Quota(Generic[H]):
         *,
         hung_up: bool = False,
         tokens: int | None = None,
+        output: int = 0,
         rest: float = 0.0,
         unused: bool = False,
     ) -> None:
         """A call has ended, or is withdrawn before its start. Give the `tokens` it used, or 0, if it ended well.
 
+        `output` is how many of those the model wrote.
         If it was `hung_up` on, the server may work on it for `rest` more seconds. If `unused`, it sent nothing.
         """
         claim = self._claims[holder]
@@ -273,14 +284,14 @@ class Quota(Generic[H]):
             else:
                 self._free(claim.guess)
                 self.longest.note(took, now)
-            if claim.charge:
-                claim.charge.refund(now) if unused else claim.charge.date(now)
-            if tokens is not None:
+            stated = None if tokens is None else Tokens(tokens - output, output)
+            if claim.charge and unused:
+                self._rates_at(now).refund(claim.charge)
+            elif claim.charge:
+                self._rates_at(now).settle(claim.charge, stated)
+            if stated is not None:
+                self._estimates.learn(claim.weight, stated)
                 self._typical = took if self._typical is None else 0.9 * self._typical + 0.1 * took
-                if claim.charge:
-                    claim.charge.amend(tokens, now)
-                if claim.is_open:
-                    self._rates.note_overrun(tokens - claim.tokens)
         del self._claims[holder]
 
     # Instructions.
@@ -290,13 +301,13 @@ class Quota(Generic[H]):
         while self._cooling and self._cooling[0][0] <= now:
             self._free(heapq.heappop(self._cooling)[1])
         self._advance_seats(now)
-        if has_rates := self._has_rates():
-            self._rates.advance(now, self.seats.total)
+        has_rates = self._has_rates()
+        self._rates_at(now)
         slots = math.inf if self.limit.slots is None else self.limit.slots
         todo: list[Start[H] | Preempt[H] | Seated] = []
         while self._asking and self._busy < slots:
             claim = self._claims[holder := self._asking.best()]
-            if not self._rates.admits_needed(self.limit, self._tokens(claim)):
+            if not self._rates.admits_needed(claim.weight):
                 break
             self._asking.discard(holder)
             todo.append(Start(holder, now - claim.since if claim.blocked else 0.0, claim.behind_guess))
@@ -308,7 +319,7 @@ class Quota(Generic[H]):
             self.seats.add(run)
             todo.append(Seated(run))
             if has_rates:
-                self._rates.note_run(now)
+                self._rates.note_run()
         if self.limit.cancellable:
             goal = slots if self.limit.goal is None else self.limit.goal
             excess = self._committed() + len(self._joining) - self._leaving - len(self._cooling) - goal
@@ -326,10 +337,10 @@ class Quota(Generic[H]):
                 break
             holder = self._hoping.best()
             claim = self._claims[holder]
-            if has_rates and not self._has_rate_for_guess(claim, now):
+            if has_rates and not self._rates.admits_guess(claim.weight, self._pace(now)):
                 break
             is_unknown = slots == math.inf and not has_rates
-            if not self.congestion.admits_guess(now, claim.run, claim.tokens, is_unknown, claim.scope):
+            if not self._provider_admits(claim, claim.scope, now, is_unknown):
                 self._is_congested = True
                 if not self._admits_other_key(claim, now, is_unknown):
                     break
@@ -349,7 +360,16 @@ class Quota(Generic[H]):
     def _admits_other_key(self, stuck: _Claim, now: float, is_unknown: bool) -> bool:
         """Tell whether a guess for another key or model waits behind this one, and may have room at the provider."""
         others = (Scope(key) for key in self._hoping_keys if key != stuck.scope.key)
-        return any(self.congestion.admits_guess(now, stuck.run, stuck.tokens, is_unknown, scope) for scope in others)
+        return any(self._provider_admits(stuck, scope, now, is_unknown) for scope in others)
+
+    def _provider_admits(self, guess: _Claim, scope: Scope, now: float, is_unknown: bool) -> bool:
+        tokens, output = self._tokens(guess.weight)
+        return self.congestion.admits_guess(now, guess.run, tokens, is_unknown, scope, output)
+
+    def _tokens(self, weight: Weight) -> tuple[int, int]:
+        """Return how many tokens a call may count for in all, and how many of those are output."""
+        tokens = self._estimates.set_aside(weight)
+        return max(weight.least, sum(tokens)), tokens.output
 
     def _end_hope(self, holder: H) -> None:
         self._hoping.discard(holder)
@@ -367,9 +387,7 @@ class Quota(Generic[H]):
         if self._hoping and (self._is_rationed or self._is_congested):
             times.append(now if self._is_rationed else self.congestion.wake_at(now))
         if self._has_rates() and self.is_short():
-            times.append(self._rates.next_expiry())
-            if self._typical is None and self._busy:
-                times.append(now + _TICK)
+            times.append(self._rates.wake_at(self._next_of(self._asking)[0] if self._asking else None))
         return min(times) if min(times) < math.inf else None
 
     def _start(self, holder: H, claim: _Claim, state: State, now: float) -> None:
@@ -377,18 +395,21 @@ class Quota(Generic[H]):
         claim.since = self._flying[holder] = now
         self._busy += 1
         (self._hoping if claim.guess else self._asking).took(claim.owner)
-        self.congestion.sent(holder, claim.run, now, claim.guess, claim.tokens, claim.scope)
+        tokens, output = self._tokens(claim.weight)
+        self.congestion.sent(holder, claim.run, now, claim.guess, tokens, claim.scope, output)
         self._first_start = min(self._first_start, now)
         if self._has_rates():
-            claim.charge = self._rates.charge(now, self._tokens(claim), claim.guess, claim.leaves_later)
+            claim.charge = self._rates.charge(claim.weight, claim.guess)
+            if not claim.leaves_later:
+                self._rates.date(claim.charge)
 
-    def _tokens(self, claim: _Claim) -> int:
-        return claim.tokens + (self._rates.overrun or 0) * claim.is_open
+    def _rates_at(self, now: float) -> Rates:
+        self._rates.advance(now, self.limit, self.seats.total)
+        return self._rates
 
-    def _has_rate_for_guess(self, claim: _Claim, now: float) -> bool:
-        if claim.is_open and self.limit.tokens is not None and self._rates.overrun is None:
-            return False  # Nobody knows yet how long an answer is.
-        return self._rates.admits_guess(self.limit, self._tokens(claim), self._pace(now), self._newcomers)
+    def _next_of(self, queue: FairQueue[H]) -> tuple[Weight, int]:
+        """Return the weight of the call that goes next, and how many wait."""
+        return self._claims[queue.best()].weight if queue else _WEIGHTLESS, len(queue)
 
     def _free(self, guess: bool) -> None:
         self._busy -= 1
@@ -399,9 +420,9 @@ class Quota(Generic[H]):
             if claim.state is State.ASKING:
                 claim.blocked = True
                 short_of_slots = self._busy >= slots and self._speculative > 0
-                short_of_rate = not self._rates.admits_needed(self.limit, self._tokens(claim))
+                short_of_rate = not self._rates.admits_needed(claim.weight)
                 claim.behind_guess = short_of_slots or (
-                    short_of_rate and self._rates.admits_needed(self.limit, self._tokens(claim), without_guesses=True)
+                    short_of_rate and self._rates.admits_needed(claim.weight, without_guesses=True)
                 )
         self._unblocked.clear()
 
@@ -438,14 +459,14 @@ class Quota(Generic[H]):
     def _has_seat(self, slots: float, now: float) -> bool:
         if (self._speculative or self.limit.may_grow) and self._committed() >= slots:
             return False
-        return self._rates.admits_run(self.limit, self._pace(now), self.seats.total + 1)
+        return self._rates.admits_run(self._pace(now), self.seats.total + 1)
 
     def _may_guess(self) -> bool:
         is_full = self.limit.guesses is not None and self._speculative >= self.limit.guesses
         return bool(self._hoping) and not (self._asking or self._joining or self.hold_guesses or is_full)
 
     def _has_rates(self) -> bool:
-        return self.limit.requests is not None or self.limit.tokens is not None
+        return self.limit.has_rates
 
     def _pace(self, now: float) -> float:
         """How many calls one script can make in a minute. Until a call has ended, go by the age of the first."""
@@ -487,13 +508,17 @@ class Quota(Generic[H]):
     def has_guesses_out(self) -> bool:
         return self._speculative > 0
 
+    def charge_of(self, holder: H) -> Charge | None:
+        """Return what a call that has started counts for under the limits by the minute."""
+        return self._claims[holder].charge
+
     def holders(self) -> dict[H, State]:
         return {holder: claim.state for holder, claim in self._claims.items()}
 
     def demand(self, now: float) -> Demand:
         self._advance_seats(now)
-        self._rates.advance(now, self.seats.total)
-        used, oldest = self._rates.used(), next((self._claims[holder] for holder in self._asking), None)
+        scripts, waiting = self.seats.total + len(self._joining), map(self._next_of, (self._asking, self._hoping))
+        oldest = next((self._claims[holder] for holder in self._asking), None)
         return Demand(
             busy=self._busy,
             needed=self._needed,
@@ -505,9 +530,7 @@ class Quota(Generic[H]):
             guessing=self._speculative,
             guesses_waiting=len(self._hoping),
             runs_waiting=len(self._joining),
-            requests=used.requests,
-            tokens=used.tokens,
-            next_tokens=self._tokens(self._claims[self._asking.best()]) if oldest else 0,
+            rates=self._rates_at(now).appetites(self._pace(now), scripts, *waiting) if self._has_rates() else {},
             longest_call=self._longest_seen(now),
             priorities=tuple(sorted(self._priorities.items())),
         )

@@ -1,93 +1,86 @@
-"""Requests and tokens a minute. A cancel refunds neither, so guesses get only what needed calls cannot use."""
+"""A quota's limits by the minute. A cancel refunds nothing, so guesses get only what needed calls will not use.
+
+Each limit has a `Meter`. A call is charged an estimate as it starts, and its stated usage replaces that as it ends.
+A needed call goes when it fits. A guess must also leave room for the next minute's needed calls, as they are forecast.
+A guess that its script has reached counts once: as a part of that forecast, or else as a guess.
+"""
 
 from __future__ import annotations
 
 import math
 from collections import deque
-from dataclasses import dataclass
 from typing import NamedTuple
 
-from lookahead.quota.limit import Limit
+from lookahead.quota.estimates import Estimates, Tokens, Weight, amounts
+from lookahead.quota.limit import RATES, Limit
+from lookahead.quota.meter import TRAVEL, Entry, Meter
+from lookahead.quota.meter import WINDOW as WINDOW
 
-WINDOW = 61.0  # The server counts a request a little later than we do.
+_BUCKETS = "input_tokens", "output_tokens"  # The others are windows, until the provider shows that they refill.
 _RECENT = 10.0
 _SEAT_MARGIN = 1.5  # On the rate at which the seated scripts could make calls one after another.
 _DEMAND_MARGIN = 1.15  # On the rate at which scripts have been reaching calls.
-_LEAST_HEADROOM = 0.25
-_ANSWERS = 64  # The length of an answer with no `max_tokens` is judged by so many before it.
+_HEADROOM = 0.25  # Of the limit, which only needed calls may use.
+_LEAST_FREE = 0.1  # Of the limit, since needed calls do not come evenly.
 _STREAM_OF_RUNS = 3  # With this many new runs in a minute, more are to be expected.
+_LOOK_SECONDS = 0.05  # A forecast changes all the time, so whatever waits for it looks again so often.
 
 
-class Use(NamedTuple):
-    requests: int
-    tokens: int
+class Charge(NamedTuple):
+    """What one call counts for."""
+
+    weight: Weight
+    entries: dict[str, Entry]  # By the kind of limit.
 
 
-@dataclass(slots=True, eq=False)
-class Charge:
-    window: _Window
-    at: float  # Infinite until its request has left.
-    tokens: int
+class Appetite(NamedTuple):
+    """The shares of one limit that a gateway could use. Each of the first four includes the one before."""
 
-    def date(self, now: float) -> None:
-        """Its request has left, if it had not yet."""
-        if self.at == math.inf:
-            self.at, self.window.undated = now, self.window.undated - 1
-            self.window.charges.append(self)
-
-    def refund(self, now: float) -> None:
-        """No request was made."""
-        if self.at + self.window.seconds > now:
-            self.date(now)
-            self.window.charges.remove(self)
-            self.window.tokens -= self.tokens
-
-    def amend(self, tokens: int, now: float) -> None:
-        """The server counted this many tokens, or with 0, nobody knows how many."""
-        if tokens and self.at + self.window.seconds > now:
-            self.window.tokens += tokens - self.tokens
-            self.tokens = tokens
-
-
-class _Window:
-    def __init__(self, seconds: float) -> None:
-        self.seconds, self.tokens, self.undated = seconds, 0, 0
-        self.charges: deque[Charge] = deque()
-
-    def __len__(self) -> int:
-        return len(self.charges) + self.undated
-
-    def add(self, now: float | None, tokens: int = 0) -> Charge:
-        charge = Charge(self, math.inf, tokens)
-        self.tokens, self.undated = self.tokens + tokens, self.undated + 1
-        if now is not None:
-            charge.date(now)
-        return charge
-
-    def next_expiry(self) -> float:
-        return self.charges[0].at + self.seconds if self.charges else math.inf
-
-    def expire(self, now: float) -> None:
-        while self.next_expiry() <= now:
-            self.tokens -= self.charges.popleft().tokens
+    pinned: int = 0  # What it cannot give up.
+    needed: int = 0  # With its needed calls that wait, and the next call of each script.
+    forecast: int = 0  # With the room that guesses must leave.
+    guesses: int = 0  # With its guesses that wait.
+    lump: int = 0  # The least with which the needed call that goes next can start, if that call is a large one.
 
 
 class Rates:
-    """What was sent in the last minute. A sliding window is within any token bucket or fixed window of its size."""
+    """Call `advance` before any reading or event."""
 
-    def __init__(self) -> None:
-        self._needed, self._guessed, self._reached, self._joined = (_Window(WINDOW) for _ in range(4))
-        self._just_guessed, self._just_reached = _Window(_RECENT), _Window(_RECENT)
-        self._all = (self._needed, self._guessed, self._reached, self._joined, self._just_guessed, self._just_reached)
+    def __init__(self, estimates: Estimates, newcomers: int) -> None:
+        """Guesses leave room for this many more runs than are seated."""
+        self._newcomers = newcomers
+        self._limit = Limit()
+        self._all_meters = {kind: Meter(TRAVEL if kind == "requests" else WINDOW) for kind in RATES}
+        self._meters: dict[str, Meter] = {}  # Those of the limits that are set.
+        self._estimates = estimates
+        self._refills: dict[str, bool] = {}  # What the provider's headers have shown of each limit.
+        self._typical: dict[str, float] = {}  # What a call has lately counted for.
+        self._flying = 0
+        self._waited_at = -math.inf  # When a needed call was last seen to wait.
+        self._reached: deque[float] = deque()
+        self._just_reached: deque[float] = deque()
+        self._joined: deque[float] = deque()
+        self._fresh_guesses: deque[tuple[float, Charge]] = deque()  # Those of the last few seconds.
+        self._fresh: dict[str, dict[Entry, int]] = {kind: {} for kind in RATES}  # The unused ones, as estimated.
+        self._fresh_total = dict.fromkeys(RATES, 0)
         self._seats: deque[tuple[float, int]] = deque([(math.inf, 0)])  # Falling counts, and until when each stood.
         self._now = 0.0
-        self._overruns: deque[int] = deque(maxlen=_ANSWERS)
-        self.overrun: int | None = None  # The most by which such an answer has lately passed its estimate.
 
-    def advance(self, now: float, seats: int) -> None:
+    def advance(self, now: float, limit: Limit, seats: int) -> None:
         self._now = now
-        for window in self._all:
-            window.expire(now)
+        if limit is not self._limit:
+            self._limit = limit
+            self._meters = {kind: it for kind, it in self._all_meters.items() if getattr(limit, kind) is not None}
+        if not self._meters:
+            return
+        for kind, meter in self._meters.items():
+            meter.refills = self._refills.get(kind, kind in _BUCKETS)
+            meter.advance(now, getattr(limit, kind))
+        for times, seconds in (self._reached, WINDOW), (self._joined, WINDOW), (self._just_reached, _RECENT):
+            while times and times[0] + seconds <= now:
+                times.popleft()
+        while self._fresh_guesses and self._fresh_guesses[0][0] + _RECENT <= now:
+            self._forget_fresh(self._fresh_guesses.popleft()[1])
         self._seats[-1] = (now, self._seats[-1][1])
         while self._seats and self._seats[-1][1] <= seats:
             self._seats.pop()
@@ -95,73 +88,175 @@ class Rates:
         while self._seats[0][0] + WINDOW <= now:
             self._seats.popleft()
 
-    def next_expiry(self) -> float:
-        return min(window.next_expiry() for window in self._all)
+    # Events.
 
-    def charge(self, now: float, tokens: int, guess: bool, leaves_later: bool) -> Charge:
+    def note_run(self) -> None:
+        self._joined.append(self._now)
+
+    def note_reached(self, guess: Charge | None) -> None:
+        """Note that a script has reached a call. If it was sent as a guess, pass what that was charged."""
+        self._reached.append(self._now)
+        self._just_reached.append(self._now)
         if guess:
-            self._just_guessed.add(now, tokens)
-        return (self._guessed if guess else self._needed).add(None if leaves_later else now, tokens)
+            self._forget_fresh(guess)
+            for _, meter, entry in self._parts(guess):
+                meter.use(entry)
 
-    def note_overrun(self, tokens: int) -> None:
-        self._overruns.append(max(0, tokens))
-        self.overrun = max(self._overruns)
+    def note_refills(self, kind: str, refills: bool) -> None:
+        """Note what the provider has shown of one of its limits. One that has ever failed to refill is a window."""
+        self._refills[kind] = refills and self._refills.get(kind, True)
 
-    def note_reached(self, now: float) -> None:
-        self._reached.add(now)
-        self._just_reached.add(now)
+    def charge(self, weight: Weight, is_guess: bool) -> Charge:
+        cost = self._cost(weight, is_guess)
+        charge = Charge(weight, {kind: meter.add(cost[kind], is_guess) for kind, meter in self._meters.items()})
+        self._flying += 1
+        if is_guess:
+            self._fresh_guesses.append((self._now, charge))
+            for kind, entry in charge.entries.items():
+                self._fresh[kind][entry] = entry.amount
+                self._fresh_total[kind] += entry.amount
+        return charge
 
-    def note_run(self, now: float) -> None:
-        self._joined.add(now)
+    def date(self, charge: Charge) -> None:
+        """Note that a request has left, if it had not yet."""
+        for _, meter, entry in self._parts(charge):
+            meter.date(entry)
 
-    def used(self) -> Use:
-        return Use(len(self._needed) + len(self._guessed), self._needed.tokens + self._guessed.tokens)
+    def settle(self, charge: Charge, stated: Tokens | None) -> None:
+        """Note that a call has ended. `stated` is None unless it was answered, and all 0 if no usage was given."""
+        self._flying -= 1
+        self.date(charge)
+        counted = amounts(charge.weight, stated) if stated and any(stated) else {}
+        for kind, meter, entry in self._parts(charge):
+            # A request that was hung up on at once may still be on its way.
+            if stated is not None or entry.at + TRAVEL <= self._now:
+                meter.settle(entry, counted.get(kind, entry.amount))
+            if stated is not None:
+                self._typical[kind] = 0.95 * self._typical.get(kind, entry.amount) + 0.05 * entry.amount
 
-    def admits_needed(self, limit: Limit, tokens: int, without_guesses: bool = False) -> bool:
-        requests, used = (len(self._needed), self._needed.tokens) if without_guesses else self.used()
-        if limit.requests is not None and requests >= limit.requests:
-            return False
-        # A call that is larger than the whole limit goes alone, and the server gives the verdict.
-        goes_alone = not requests and not limit.partial and bool(limit.tokens)
-        return limit.tokens is None or used + tokens <= limit.tokens or goes_alone
+    def refund(self, charge: Charge) -> None:
+        """Note that a tool has given its slot to a request, which is reached and charged by itself."""
+        self._flying -= 1
+        self.date(charge)
+        self._forget_fresh(charge)
+        for _, meter, entry in self._parts(charge):
+            meter.settle(entry, 0)
+        if not any(entry.is_unused for entry in charge.entries.values()):
+            for times in filter(None, (self._reached, self._just_reached)):
+                times.pop()
 
-    def admits_guess(self, limit: Limit, tokens: int, pace: float, newcomers: int) -> bool:
-        """`pace` is how many calls one script can make in a minute, one after another."""
-        guessed = Use(len(self._guessed) + 1, self._guessed.tokens + tokens)
-        seats = max(1, self._seats[0][1])  # The most in the last minute: the calls of runs that left count too.
-        if len(self._joined) < _STREAM_OF_RUNS:
-            calls = pace * (seats * _SEAT_MARGIN + newcomers)
-        else:
-            # Lookahead keeps the seats few. If it had to stop they would grow, until every call reached was needed.
-            calls = max(pace * seats, self._demand() * _DEMAND_MARGIN)
-            # Spread guesses over the minute, so that few are spent when demand turns out higher.
-            scale = WINDOW / _RECENT
-            recent = Use(int(len(self._just_guessed) * scale), int(self._just_guessed.tokens * scale))
-            guessed = max(guessed, recent)
-        return self._leaves_room(limit, guessed, calls, _LEAST_HEADROOM)
+    def _parts(self, charge: Charge) -> list[tuple[str, Meter, Entry]]:
+        return [(kind, self._all_meters[kind], entry) for kind, entry in charge.entries.items()]
 
-    def admits_run(self, limit: Limit, pace: float, seats: int) -> bool:
-        """Whether the last minute's guesses are out of the way of this many scripts."""
-        guessed = Use(len(self._guessed), self._guessed.tokens)
-        calls = pace * seats
-        if len(self._joined) >= _STREAM_OF_RUNS:  # They come and go, so a moment's crowd says little about a minute.
-            calls = min(calls, len(self._reached) + pace)
-        return not guessed.requests or self._leaves_room(limit, guessed, calls, 0.0)
+    def _forget_fresh(self, charge: Charge) -> None:
+        for kind, entry in charge.entries.items():
+            self._fresh_total[kind] -= self._fresh[kind].pop(entry, 0)
 
-    def _demand(self) -> float:
-        """Calls reached in a minute: in the last, or at the rate of the last few seconds."""
-        if not self._just_reached:
-            return len(self._reached)
-        seconds = max(1.0, self._now - self._just_reached.charges[0].at)
-        return max(len(self._reached), len(self._just_reached) * WINDOW / seconds)
+    # Decisions. `pace` is how many calls one script can make in a minute, one after another.
 
-    def _leaves_room(self, limit: Limit, guessed: Use, calls: float, headroom: float) -> bool:
-        needed = self._needed
-        size = max(needed.tokens / max(1, len(needed)), guessed.tokens / guessed.requests)
+    def admits_needed(self, weight: Weight, without_guesses: bool = False) -> bool:
+        if not self._meters:
+            return True
+        cost = self._cost(weight, is_guess=False)
         return all(
-            most is None or early + max(expected, so_far, most * headroom) <= most
-            for most, early, expected, so_far in (
-                (limit.requests, guessed.requests, calls, len(needed)),
-                (limit.tokens, guessed.tokens, calls * size, needed.tokens),
-            )
+            max(0, meter.used - meter.guessed * without_guesses) <= self._level_for(meter, cost[kind])
+            for kind, meter in self._meters.items()
         )
+
+    def admits_guess(self, weight: Weight, pace: float) -> bool:
+        if weight.is_open and self._estimates.overrun is None and self._meters.keys() & {"tokens", "output_tokens"}:
+            return False  # Nobody knows yet how long an answer is.
+        cost, sizes = self._cost(weight, is_guess=True), self._sizes(weight)
+        return all(
+            self._share_for(kind, cost[kind], self._forecast(it, pace) * sizes[kind]) <= it.size
+            for kind, it in self._meters.items()
+        )
+
+    def admits_run(self, pace: float, seats: int) -> bool:
+        """Tell whether the last minute's unused guesses are out of the way of this many scripts."""
+        calls = pace * seats
+        if self._has_stream_of_runs():  # They come and go, so a moment's crowd says little about a minute.
+            calls = min(calls, len(self._reached) + pace)
+        for kind, meter in self._meters.items():
+            room = 2 * meter.size - meter.used if meter.refills else meter.size - meter.unused  # Over the next minute.
+            if meter.unused and calls * self._typical.get(kind, 1) > room:
+                return False
+        return True
+
+    def wake_at(self, needed: Weight | None) -> float:
+        """Return when to look again for room: for this needed call, or with none, for a guess or a new run."""
+        if needed is None:
+            return self._now + _LOOK_SECONDS
+        cost = self._cost(needed, is_guess=False)
+        levels = ((meter, self._level_for(meter, cost[kind])) for kind, meter in self._meters.items())
+        return max((meter.falls_at(level) for meter, level in levels if meter.used > level), default=math.inf)
+
+    def appetites(
+        self, pace: float, scripts: int, needed: tuple[Weight, int], guesses: tuple[Weight, int]
+    ) -> dict[str, Appetite]:
+        """`needed` and `guesses` each give the call that goes next, and how many wait."""
+        if not self._meters:
+            return {}
+        found, sizes = {}, self._sizes(guesses[0])
+        needed_cost, guess_cost = self._cost(needed[0], is_guess=False), self._cost(guesses[0], is_guess=True)
+        if needed[1]:
+            self._waited_at = self._now
+        for kind, meter in self._meters.items():
+            firm = meter.pinned + needed[1] * needed_cost[kind] + math.ceil(scripts * sizes[kind])
+            if self._now < self._waited_at + _RECENT:  # What is short is divided by the pace at which each could go.
+                firm = max(firm, math.ceil((self._flying + needed[1]) * pace * sizes[kind]))
+            expected = self._forecast(meter, pace) * sizes[kind]
+            has_demand = scripts or self._has_stream_of_runs()
+            forecast = max(firm, math.ceil(self._share_for(kind, 0, expected))) if has_demand else firm
+            whole = math.ceil(self._share_for(kind, guesses[1] * guess_cost[kind], expected)) if guesses[1] else 0
+            lump = meter.used + needed_cost[kind] if needed[1] and 2 * needed_cost[kind] > meter.size else 0
+            if forecast or whole:
+                found[kind] = Appetite(meter.pinned, firm, forecast, max(forecast, whole), lump)
+        return found
+
+    def _level_for(self, meter: Meter, amount: int) -> int:
+        """Return the most that may be in use as a needed call starts."""
+        # A call that is larger than the whole limit goes alone, and the server gives the verdict.
+        is_whole = meter.size and not any(meter is self._meters.get(kind) for kind in self._limit.partial)
+        return max(0, meter.size - amount) if is_whole else meter.size - amount
+
+    def _share_for(self, kind: str, amount: int, expected: float) -> float:
+        """Return the least size of a limit under which guesses may take this amount, beside what is `expected`."""
+        meter = self._meters[kind]
+        # In a stream of runs the forecast goes by the calls that are reached, so a used guess is a part of it already.
+        early = meter.unused if self._has_stream_of_runs() else meter.guessed
+        used = meter.used + amount
+        if meter.refills:
+            # It refills for the demand that there has been. Any rise that is expected may come at once.
+            steady, needed = (min(meter.size, meter.in_window - guesses) for guesses in (early, meter.guessed))
+            return max(used - steady + expected, (used - needed) / (1 - _HEADROOM), used / (1 - _LEAST_FREE))
+        if self._has_stream_of_runs():
+            # Unused guesses are spread over the minute, so that few are spent when demand turns out higher.
+            early = max(early, int(self._fresh_total[kind] * WINDOW / _RECENT))
+        beside_guesses = max(early + amount + expected, (meter.guessed + amount) / (1 - _HEADROOM))
+        # Right guesses add nothing to a minute's calls, but a burst of them must leave what is needed meanwhile.
+        return max(beside_guesses, used + meter.room_for(expected), used / (1 - _LEAST_FREE))
+
+    def _cost(self, weight: Weight, is_guess: bool) -> dict[str, int]:
+        return amounts(weight, self._estimates.set_aside(weight, 0 if is_guess else self._flying))
+
+    def _sizes(self, guess: Weight) -> dict[str, float]:
+        """Return what each of the next needed calls may count for: as much as the last ones, or as this guess."""
+        likely = amounts(guess, self._estimates.likely(guess))
+        return {kind: max(likely[kind], self._typical.get(kind, 0.0)) for kind in self._meters}
+
+    def _has_stream_of_runs(self) -> bool:
+        return len(self._joined) >= _STREAM_OF_RUNS
+
+    def _forecast(self, meter: Meter, pace: float) -> float:
+        """Return how many calls scripts may reach in the next minute.
+
+        A window gives nothing back for a minute, so it goes by the busiest of the last. A bucket goes by the present.
+        """
+        seats = max(1, self._seats[-1 if meter.refills else 0][1])
+        if not self._has_stream_of_runs():
+            return pace * (seats * _SEAT_MARGIN + self._newcomers)
+        # Lookahead keeps the seats few. If it had to stop they would grow, until every call reached was needed.
+        seconds = min(_RECENT, max(1.0, self._now - self._reached[0])) if self._reached else _RECENT
+        demand = len(self._just_reached) * WINDOW / seconds
+        return max(pace * seats, _DEMAND_MARGIN * (demand if meter.refills else max(demand, len(self._reached))))

@@ -9,6 +9,8 @@ from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
 from typing import TYPE_CHECKING, Any, NamedTuple
 
 from lookahead.core import misses
+from lookahead.core.quotas import base_of
+from lookahead.quota.limit import RATES
 from lookahead.report.summary import blocked, length, plural, reached_at, used
 from lookahead.transport.routes import MODELS
 
@@ -176,7 +178,8 @@ def _idle_settings(spans: Sequence[Span], settings: Settings, any_unmarked: bool
         if _name_of(route) not in tools:
             what = f"no request outside a tool matched the mark {shlex.quote(route)}"
             yield Finding("setting", "", 0.0, what, "If it was meant for a call below, use the mark given there.")
-    limited, named = {*settings.quotas, *settings.rates}, {span.quota for span in spans if span.quota}
+    limited = set(map(base_of, [*settings.quotas, *settings.rates]))
+    named = {span.quota for span in spans if span.quota}
     if (idle := sorted(limited - named)) and (free := sorted(named - limited)):
         what = f"no call was under the quota {' or '.join(idle)}, and those under {' and '.join(free)} had no limit"
         yield Finding("setting", "", 0.0, what, "If they are meant to be the same, correct the mark or --quota.")
@@ -286,7 +289,7 @@ def _limit(quota: str | None, spans: Sequence[Span], settings: Settings | None) 
     """Name the limit of a quota that these calls waited for, or all of them if none waited, and say how to raise it."""
     name, waits = quota or "NAME", [span for span in spans if span.quota == quota and span.waited >= _SLOW_SECONDS]
     is_rate = 2 * sum(span.rate_wait for span in waits) > sum(span.waited for span in waits)
-    given = zip(settings.rates.get(name, ()) if settings else (), ("requests", "tokens"), strict=False)
+    given = zip(settings.rates.get(name, ()) if settings else (), RATES, strict=False)
     rates = {kind: count for count, kind in given if count}
     has_slots = not rates or bool(settings and name in settings.quotas)
     limits, forms = [], []
@@ -294,7 +297,8 @@ def _limit(quota: str | None, spans: Sequence[Span], settings: Settings | None) 
         limits.append("a slot")
         forms.append("N")
     if rates and (is_rate or not (has_slots and waits)):
-        limits.append(f"the rate of {' or '.join(f'{count:,} {kind}' for kind, count in rates.items())} a minute")
-        forms += [f"N{kind[0]}pm" for kind in rates]
+        counts = (f"{count:,} {kind.replace('_', ' ')}" for kind, count in rates.items())
+        limits.append(f"the rate of {' or '.join(counts)} a minute")
+        forms += [f"N{RATES[kind]}" for kind in rates]
     limit = " or ".join(limits) + (f" under the quota {quota}" if quota else "")
     return limit, f"Raise --quota {name}={','.join(forms)}, if the server allows more."

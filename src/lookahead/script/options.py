@@ -36,7 +36,7 @@ def settings_for(
     """Flags add to the lists in the file, and override its other values."""
     file = read_file(script)
     slots: dict[str, int] = {}
-    rates: dict[str, tuple[int | None, int | None]] = {}
+    rates: dict[str, tuple[int | None, ...]] = {}
     if quotas := [*file.get("quota", ()), *quota]:
         from lookahead.quota.limit import parse_quotas
 
@@ -102,6 +102,7 @@ def _checked(file: dict[str, Any]) -> dict[str, Any]:
 
 
 def _quotas(table: object) -> list[str]:
+    from lookahead.core.quotas import selector_of
     from lookahead.quota.limit import parse_quotas
 
     if not isinstance(table, dict):
@@ -109,6 +110,7 @@ def _quotas(table: object) -> list[str]:
     for name, size in table.items():
         if name.replace("-", "_") in _KEYS:
             raise UsageError(f"{name} has slipped into the [quota] table: move it above the [quota] line")
+        selector_of(name)
         try:
             parse_quotas([f"{name}={size}"])
         except UsageError:

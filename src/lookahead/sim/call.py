@@ -21,7 +21,7 @@ class Call:
         self.fails = self.step.status >= 300 or self.step.fault == "drop"
         seconds, self.thought = state.latency(*call)
         seconds *= FIRST_TOKEN if self.fails else 1
-        self._limits = state.rate_headers() if entry["tool"] == "ask" else {}
+        self._limits = state.rate_headers(entry) if entry["tool"] == "ask" else {}
         self.seconds = entry["seconds"] = seconds if self.step.seconds is None else self.step.seconds
         self._began = time.monotonic()
 

@@ -2,6 +2,7 @@
 
 from __future__ import annotations
 
+import math
 from collections import deque
 from datetime import UTC, datetime, timedelta
 from itertools import accumulate
@@ -32,23 +33,50 @@ class Window:
         return self._seconds
 
     def headers(self, what: str, now: float) -> dict[str, str]:
-        """How this limit stands, in both OpenAI's and Anthropic's form. `what` is requests or tokens."""
+        """How this limit stands, in both OpenAI's and Anthropic's form. `what` is its name in them."""
         if self.limit is None:
             return {}
-        self.wait(0, now)
-        reset = self._spent[-1][0] - now if self._spent else 0.0
+        used, reset = self._standing(now)
         found: dict[str, str] = {}
         whole_at = datetime.now(UTC) + timedelta(seconds=reset)
-        for name, value in ("limit", self.limit), ("remaining", max(0, self.limit - self._total)):
+        for name, value in ("limit", self.limit), ("remaining", max(0, self.limit - used)):
             found |= dict.fromkeys((f"x-ratelimit-{name}-{what}", f"anthropic-ratelimit-{what}-{name}"), str(value))
         found[f"x-ratelimit-reset-{what}"] = f"{reset:.3f}s"
         found[f"anthropic-ratelimit-{what}-reset"] = whole_at.isoformat().replace("+00:00", "Z")
         return found
 
+    def _standing(self, now: float) -> tuple[int, float]:
+        """Return what is in use, and the seconds until nothing is."""
+        self.wait(0, now)
+        return self._total, self._spent[-1][0] - now if self._spent else 0.0
+
     def spend(self, amount: int, now: float) -> None:
         if self.limit is not None:
             self._spent.append((now + self._seconds, amount))
             self._total += amount
+
+
+class Bucket(Window):
+    """A limit that refills evenly, from empty to full in `seconds`."""
+
+    def __init__(self, limit: int | None, seconds: float) -> None:
+        super().__init__(limit, seconds)
+        self._missing = self._seen_at = 0.0
+
+    def wait(self, amount: int, now: float) -> float:
+        if self.limit is None or not self._seconds:
+            return 0.0
+        rate = self.limit / self._seconds
+        self._missing, self._seen_at = max(0.0, self._missing - (now - self._seen_at) * rate), now
+        return min(self._seconds, max(0.0, self._missing + amount - self.limit) / rate)
+
+    def _standing(self, now: float) -> tuple[int, float]:
+        self.wait(0, now)
+        return math.ceil(self._missing), self._seconds * self._missing / (self.limit or 1)
+
+    def spend(self, amount: int, now: float) -> None:
+        self.wait(0, now)
+        self._missing += amount if self.limit else 0
 
 
 class PrefixCache:

@@ -106,15 +106,18 @@ class _Routes:
         usage = Usage(len(tokens) + background, sum(len(text.split()) for text in texts))
 
         entry = self._begin(request, "ask", args)
-        if refusal := self._state.refusal(entry, usage.prompt + usage.completion):
+        entry["model"] = str(asked.get("model", ""))
+        now, cache = time.monotonic(), self._state.accounts[entry["run"]].cache
+        # Anthropic's limits leave out what is read from the cache, and OpenAI's do not.
+        free = cache.use(tokens, now, math.inf)[0] if settings.prefix_cache and isinstance(dialect, Anthropic) else 0
+        if refusal := self._state.refusal(entry, usage.prompt - free, usage.completion):
             self._state.end(entry, "refused")
-            (status, message, wait), headers = refusal, self._state.rate_headers()
+            (status, message, wait), headers = refusal, self._state.rate_headers(entry)
             if wait:
                 headers |= {"retry-after": str(math.ceil(wait)), "retry-after-ms": str(math.ceil(wait * 1000))}
             return web.json_response(dialect.error(status, message), status=status, headers=headers)
         call = Call(self._state, request, entry, self._released)
         if settings.prefix_cache and not call.fails:
-            now, cache = time.monotonic(), self._state.accounts[entry["run"]].cache
             usage = Usage(*usage[:2], *cache.use(tokens, now, now + call.seconds * FIRST_TOKEN))
         if call.thought:
             usage = usage._replace(completion=usage.completion + call.thought, thought=call.thought)

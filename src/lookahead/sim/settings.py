@@ -32,6 +32,8 @@ LIMITS = (
     "quota",
     "requests_per_minute",
     "tokens_per_minute",
+    "input_tokens_per_minute",
+    "output_tokens_per_minute",
     "refuse_with",
     "retry_after",
     "rate_headers",
@@ -48,6 +50,10 @@ class Settings(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     quota: _Count | None = None
     requests_per_minute: _Count | None = None
     tokens_per_minute: _Count | None = None
+    input_tokens_per_minute: _Count | None = None
+    output_tokens_per_minute: _Count | None = None
+    refill: bool = False
+    rates_apart: bool = False
     minute: _Seconds = 60.0
     shrink: tuple[float, int] | None = None
     refuse_with: Literal[429, 503, 529] = 429

@@ -12,7 +12,7 @@ from typing import Any, Literal, NamedTuple
 
 import msgspec
 
-from lookahead.sim.limits import PrefixCache, Window
+from lookahead.sim.limits import Bucket, PrefixCache, Window
 from lookahead.sim.settings import LIMITS, REAL_LATENCY, Settings, Tool
 
 Entry = dict[str, Any]
@@ -23,6 +23,7 @@ Fault = Literal["drop", "drop-after", "cut", "hold", "stall"]
 FIRST_TOKEN = 0.2
 """The share of a call's latency after which its stream begins, or its failure shows."""
 _JITTER = 0.05
+_RATES = "requests", "tokens", "input-tokens", "output-tokens"
 
 
 class Refusal(NamedTuple):
@@ -76,8 +77,7 @@ class State:
         self.stats = dict.fromkeys(("in_flight", "peak", "refused", "too_soon", "cancelled", "calls", "billed"), 0)
         self._first_call = math.inf
         self._latency = REAL_LATENCY | settings.latency
-        self._requests = Window(settings.requests_per_minute, settings.minute)
-        self._tokens = Window(settings.tokens_per_minute, settings.minute)
+        self._rates: dict[tuple[str, ...], dict[str, Window]] = {}
         self._dice = Random(settings.seed)
 
     def seeded(self, *key: object) -> Random:
@@ -87,7 +87,6 @@ class State:
         if unknown := limits.keys() - set(LIMITS):
             raise ValueError(f"{', '.join(unknown)} cannot be changed; {', '.join(LIMITS)} can")
         self.settings = msgspec.convert(msgspec.to_builtins(self.settings) | limits, Settings)
-        self._requests.limit, self._tokens.limit = self.settings.requests_per_minute, self.settings.tokens_per_minute
 
     def latency(self, run: str, tool: Tool, args: dict[str, Any]) -> tuple[float, int]:
         """The seconds of a call, and the tokens that a model spends on thinking in them.
@@ -122,7 +121,7 @@ class State:
                 return Step(fault="drop")
         return Step()
 
-    def refusal(self, entry: Entry, tokens: int) -> Refusal | None:
+    def refusal(self, entry: Entry, input_tokens: int, output_tokens: int) -> Refusal | None:
         """Take a model slot and charge the rates, or say which limit forbids that."""
         now, stats = time.monotonic(), self.stats
         self._first_call = min(self._first_call, now)
@@ -131,29 +130,42 @@ class State:
         settings, told = self.settings, self.accounts[entry["run"]].told_to_wait
         call = hash(json.dumps(entry["args"]))
         stats["too_soon"] += now < told.pop(call, 0.0)
+        rates = self._rates_of(entry)
+        amounts = dict(zip(_RATES, (1, input_tokens + output_tokens, input_tokens, output_tokens), strict=True))
+        wait, what = max((rates[what].wait(amount, now), what) for what, amount in amounts.items())
         refusal = None
         if settings.overloaded:
             refusal = Refusal(529, "overloaded", settings.retry_after)
         elif stats["in_flight"] >= (settings.quota or math.inf):
             refusal = Refusal(settings.refuse_with, "over the limit on concurrent calls", settings.retry_after)
-        elif wait := self._requests.wait(1, now):
-            refusal = Refusal(429, "over the limit on requests a minute", wait)
-        elif wait := self._tokens.wait(tokens, now):
-            refusal = Refusal(429, "over the limit on tokens a minute", wait)
+        elif wait:
+            refusal = Refusal(429, f"over the limit on {what.replace('-', ' ')} a minute", wait)
         if refusal:
             stats["refused"] += 1
             told[call] = now + refusal.wait
             return refusal
-        self._requests.spend(1, now)
-        self._tokens.spend(tokens, now)
+        for what, amount in amounts.items():
+            rates[what].spend(amount, now)
         stats["in_flight"] += 1
         stats["peak"] = max(stats["peak"], stats["in_flight"])
         return None
 
-    def rate_headers(self) -> dict[str, str]:
-        if not self.settings.rate_headers:
-            return {}
-        return self._requests.headers("requests", now := time.monotonic()) | self._tokens.headers("tokens", now)
+    def rate_headers(self, entry: Entry) -> dict[str, str]:
+        found: dict[str, str] = {}
+        for what, rate in self._rates_of(entry).items() if self.settings.rate_headers else ():
+            found |= rate.headers(what, time.monotonic())
+        return found
+
+    def _rates_of(self, entry: Entry) -> dict[str, Window]:
+        """Return the limits by the minute that a model call counts against."""
+        settings = self.settings
+        scope = (entry["run"], entry["model"]) if settings.rates_apart else ()
+        if scope not in self._rates:
+            kinds = [Bucket if settings.refill else Window] * 2 + [Bucket] * 2
+            self._rates[scope] = {what: kind(None, settings.minute) for what, kind in zip(_RATES, kinds, strict=True)}
+        for what, rate in self._rates[scope].items():
+            rate.limit = getattr(settings, f"{what.replace('-', '_')}_per_minute")
+        return self._rates[scope]
 
     def begin(self, run: str, tool: Tool, args: dict[str, Any]) -> Entry:
         entry = {"run": run, "tool": tool, "args": args, "start": time.time(), "seconds": 0.0, "status": "running"}

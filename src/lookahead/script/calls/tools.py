@@ -4,6 +4,7 @@ from __future__ import annotations
 
 from lookahead.core.errors import likeliest, say
 from lookahead.core.marks import ANYTHING
+from lookahead.core.quotas import base_of
 
 TYPE_CHECKING = False
 if TYPE_CHECKING:
@@ -34,7 +35,7 @@ class Habits:
 
 class Tools:
     def __init__(self, settings: Settings) -> None:
-        self.limited = {*settings.quotas, *settings.rates}
+        self.limited = set(map(base_of, [*settings.quotas, *settings.rates]))
         self._habits: dict[object, Habits] = {}
         self._latest: tuple[str, object, Habits] = "", self, Habits()
         self._quotas: set[str] = set()

@@ -1,0 +1,76 @@
+# Counting rates as providers do
+
+## The problem
+
+Models that tested a fleet and mock providers found three faults under a limit by the minute.
+
+- `max_tokens` stayed charged after an answer had stated its usage. Anthropic counts neither that nor cached input, so a chain of
+  6.5 s took 68 s under a limit of which it used 0.1%.
+- A right guess counted twice, as a guess and in the forecast of needed calls. So lookahead stopped when a rate was half needed.
+- A quota could change only with a restart, and could not name a model or a key.
+
+## The limits
+
+Ten independent calls of 2 s take 2 s at best. A batch that needs `T` of a bucket of `N` a minute takes at least `60 (T - N) / N`
+seconds and one call, since the bucket starts full. That is the *floor* below: about 9.1 minutes for 10.1 minutes' worth.
+
+## Half a rate
+
+Ten such runs a second under 12,000 requests a minute, on real gateways with stand-in runners. One run each, on three cores of a shared machine.
+
+| Gateways | Before: median, p99 | After |
+|---|---|---|
+| 3 | 4.9 s, 10.2 s | 2.0 s, 2.2 s |
+| 16 | 9.2 s, 20.3 s | 2.1 s, 2.7 s |
+
+Two changes did that, and they were not timed apart. A used guess counts once. And a gateway asks for the share that its forecast
+needs, while the rest is divided evenly. It was divided by each moment's count of scripts, which lookahead keeps between 0 and 4.
+
+## A batch
+
+`benchmarks/rate_limits.py`, as time over the floor. It runs on a virtual clock, and no call was refused in any row.
+
+| Bound by | Before, 3 gateways | After, 1 | After, 3 |
+|---|---|---|---|
+| Tokens, calls of 2 to 8 s | 6.60 | 1.044 | 1.050 |
+| The same, with a cached system prompt | 15.6 | 1.043 | 1.043 |
+| Output tokens | | 1.046 | 1.052 |
+| Requests | 1.12 | 1.044 | 1.051 |
+| Tokens, calls of 10 to 30 s | 6.54 | 1.08 | 1.11 |
+| Tokens, with no headers | | 1.16 | 1.17 |
+
+On 16 gateways the first row is 1.07. Each change by itself, found by taking it out on one gateway:
+
+| Without | Tokens | Cached | Slow calls |
+|---|---|---|---|
+| Leaving `max_tokens` out once usage is stated | 6.29 | | |
+| Buckets (the row with no headers) | 1.16 | | |
+| Estimates that learn | 1.07 | 1.36 | 2.16 |
+| Lookahead in the tail (`--shape chain`) | 1.07 | | |
+
+What is left is mostly the tail. Guesses leave a quarter of a stated limit alone, which is 15 s, and the last calls must still end.
+With slow calls the start loses up to 9 s too, since the first calls of a kind count in full until they end.
+
+## What failed
+
+- **Shares by starvation.** A gateway whose call had waited for 1 s asked for the whole rate, and the first in line got its lump on top of
+  its part. Shares swung at each beat, a quarter of the rate was in no gateway's size, and slow calls took 1.14 to 1.18. Now a
+  gateway asks for the pace at which it could go, and only a large call has a lump.
+- **Counting a used guess once, always.** Beside one wide loop of right guesses, 71 calls of a new thread pool waited for up to 15 s, where
+  none had before. With few runs the forecast goes by seats and holds no used guesses, so they had never counted twice there.
+- **Holding a new run until unused guesses leave room, in a bucket.** As the load rose from 30% to 80%, there were 61 waits of up to 5 s for
+  room that had long refilled. The rule now counts the next minute's refill.
+
+In eight such rises, each with and without headers, waits of over 1 s went from 104 to 1. That one grew from 1.9 s to 3.0 s.
+
+## Choices
+
+- **`rpm` and `tpm` stay windows until headers show a bucket.** A bucket lets twice its size through in its first minute, and a provider
+  with a window would refuse that. The price is the last row of the batch.
+- **An estimate is held whole until its call ends.** If it were paid off meanwhile, its correction would come off other calls' debts.
+- **An idle gateway keeps the share that pays its debt within a minute.** If the share shrank with the debt, the debt would only decay, and a
+  call that needs the whole limit would wait for many minutes.
+- **A quota for a model or key stands in place of its base.** Each then has its own queue, so a spent model holds up no other. To count a
+  call against both would need a queue for each within one state machine. That was not built.
+- **A change lives in the store and in the file, with a revision.** With the store alone, later edits of `cluster.toml` would do nothing. With the
+  file alone, a restart on another machine would undo it.
