@@ -17,6 +17,7 @@ ALONE = {
     "overhead.py": "--pairs 1 start",
     "prefix_cache.py": "--words 2000 --questions 3 --scale 0.02",
     "quota_pressure.py": "--slots 10 --seconds 3 --policy lookahead",
+    "rate_limits.py": "--gateways 2 --runs 5",
     "resume/check.py": f"--only calm {shlex.quote(str(BENCHMARKS))}/resume/batch1/aiohttp_effects.py",
     "speedup.py": "--scale 0.01 --work 0.01 majority_vote",
     "tool_calls.py": "--rows 100 counter",
