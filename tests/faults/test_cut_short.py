@@ -159,6 +159,21 @@ def test_a_printed_stream_that_is_settled_keeps_what_was_shown_and_prints_its_se
     assert waiting.wait(200) == clustered.cli("verify").code == 0
 
 
+def test_standard_error_keeps_only_the_last_try_of_a_settled_stream_through_another_crash(clustered, server):
+    clustered.steps("hold", match="last")
+    stream = STREAM.format(url=server.url, use="print(word, file=sys.stderr)")
+    clustered.start(f"import sys\nprint('before', file=sys.stderr){stream}ask('last')")
+    wait_until(lambda: clustered.cli("logs").stderr.startswith("before\n1.0\n1.1\n"))
+    kill_all_and_resume(clustered)
+    clustered.finish(75)
+    assert clustered.cli("settle", "--not-done").code == 0
+    clustered.await_call("last")
+    kill_all_and_resume(clustered)
+    clustered.scripts.sim.release()
+    clustered.finish()
+    assert clustered.cli("logs").stderr == "before\n2.0\n2.1\n2.2\n"
+
+
 def test_a_waiting_submit_that_has_missed_a_settlement_does_not_pass_two_tries_off_as_the_result(clustered, server):
     clustered.start(STREAM.format(url=server.url, use="print(word, flush=True)"))
     assert [clustered.process.stdout.readline() for _ in range(2)] == ["1.0\n", "1.1\n"]

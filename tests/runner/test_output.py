@@ -68,7 +68,8 @@ def test_every_later_replay_finds_the_same_way_through_the_saved_output(start, t
     again = Printed(final)
     assert replay(again, final, [start + tries[-1] + end + b"!"], 3) == final and not (again.differs or again.replaying)
     for stream in last, again:
-        assert last_try(Ending(0, None, {SUPERSEDED: stream.superseded}), final.data) == start + tries[-1] + end + b"!"
+        ending = Ending(0, None, {SUPERSEDED[1]: stream.superseded})
+        assert last_try(ending, final.data) == start + tries[-1] + end + b"!"
 
 
 @pytest.mark.parametrize("size", [1, 100])

@@ -227,7 +227,7 @@ class Load:
         try:
             client = Client(self._cluster)
             ending, (stdout, stderr) = client.show(name).ending, client.logs(name)
-            run.superseded = [*ending.notes.get(SUPERSEDED, ())] if ending else []
+            run.superseded = [*ending.notes.get(SUPERSEDED[1], ())] if ending else []
             run.reread = Answer(ending and ending.code, stdout.decode(), stderr.decode(), began, time.time())
         except UsageError as error:
             run.reread = Answer(None, "", str(error), began, time.time())

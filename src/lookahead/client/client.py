@@ -167,8 +167,11 @@ class Client:
             if isinstance(item, Output):
                 streams[item.stream].append(item)
         assert isinstance(item, Run)
-        stdout = b"".join(last_try(item.ending, piece.data, piece.offset) for piece in streams[1])
-        return Result(item, exit_code(item) or 0, stdout, b"".join(piece.data for piece in streams[2]))
+        stdout, stderr = (
+            b"".join(last_try(item.ending, piece.data, piece.offset, number) for piece in pieces)
+            for number, pieces in streams.items()
+        )
+        return Result(item, exit_code(item) or 0, stdout, stderr)
 
     def run(self, script: Path | Shipment, args: Iterable[str] = (), **options: Any) -> Result:
         """`submit`, then `wait`."""
@@ -218,7 +221,7 @@ class Client:
         """Standard output and standard error so far. A finished run has only the last try of a step that was cut."""
         output = self.record(run_id, [Kind.OUTPUT]).output
         ending = self.show(run_id).ending if isinstance(self._backend, Remote) else None
-        return last_try(ending, bytes(output[1])), bytes(output[2])
+        return last_try(ending, bytes(output[1])), last_try(ending, bytes(output[2]), stream=2)
 
     def checkout(self, run_id: str, into: Path) -> Origin:
         """The code of a run. A cluster's is unpacked into this empty folder, and a local run's stays where it is."""

@@ -89,7 +89,7 @@ class Operations:
                 if not isinstance(item, Output):
                     yield Answer(item)
                     continue
-                for offset, data in kept_pieces(ending if item.stream == 1 else None, item.offset, item.data):
+                for offset, data in kept_pieces(ending, item.offset, item.data, item.stream):
                     yield Output(item.stream, offset, data)
 
     async def runs(self, limit: int, state: str | None) -> Values:

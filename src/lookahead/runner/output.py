@@ -7,20 +7,26 @@ goes on after the range. Every later replay finds the same way through. What the
 and readers of the finished run leave it out.
 
 The script itself keeps its replayed lines from standard error: see `script.output.logged`. That leaves the lines of
-commands and of C code. Until replay is over, those that equal saved ones are dropped here.
+commands and of C code. Until replay is over, those that equal saved ones are dropped here. The script also names
+the writes of a first try, which are superseded if nothing else was written between them.
 """
 
 from __future__ import annotations
 
 import hashlib
 import re
+from bisect import insort
 from collections import Counter
+from collections.abc import Sequence
+from itertools import accumulate
+from zlib import crc32
 
 from lookahead.core.job import MAX_OUTPUT
 from lookahead.core.messages import Loose, Output
 from lookahead.core.nodes import Saved
 
 _LONGEST_LINE = 64 << 10  # That is held back until it ends.
+_FARTHEST_TRY = 64 << 10  # From the end of standard error, at which a first try is still looked for.
 
 
 class Stream:
@@ -53,6 +59,9 @@ class Stream:
     def loosen(self) -> Loose | None:
         """What is left to replay may not come again."""
         return None
+
+    def withdraw(self, writes: Sequence[tuple[int, int]]) -> None:
+        """Supersede the saved bytes that these writes made. Each is given as its size and its CRC-32."""
 
     def remark(self, text: str) -> Output | None:
         """A line from the runner, after all that is saved."""
@@ -136,6 +145,15 @@ class Logged(Stream):
         super().__init__(saved.stream, len(saved.data))
         self._saved, self._held = saved.data, b""
         self._unseen: Counter[bytes] | None = None  # The saved lines not yet replayed, once replay has strayed.
+
+    def withdraw(self, writes: Sequence[tuple[int, int]]) -> None:
+        saved, offsets = memoryview(self._saved), [0, *accumulate(size for size, _ in writes)]
+        pieces = sorted(zip(writes, offsets, strict=False))  # The shortest is the quickest to compare.
+        last = len(saved) - (size := offsets[-1])
+        for start in range(last, max(last - _FARTHEST_TRY, -1), -1):
+            is_there = all(crc32(saved[start + at : start + at + length]) == crc for (length, crc), at in pieces)
+            if is_there and not any(first < start + size and start < end for first, end in self.superseded):
+                return insort(self.superseded, (start, start + size))
 
     def finish(self) -> Output | None:
         if not self.replaying:

@@ -143,8 +143,7 @@ class Pages:
         flights = await self._fleet.flights(life.gateways[-1], name) if run.state == "running" else []
         rows = await self._read(store.rows(name, [*timeline_rows(run), Kind.PLACE]))
         tails = [await self._read(store.tail(name, stream, _MOST_OUTPUT)) for stream in (1, 2)]
-        size, tail = tails[0]
-        tails[0] = size, last_try(run.ending, tail, size - len(tail))
+        tails = [(size, last_try(run.ending, tail, size - len(tail), n)) for n, (size, tail) in enumerate(tails, 1)]
         job = await self._read(self._desk.job(name))
         place = await self._read(self._desk.place(name)) if run.state == "queued" else None
         files = await self._read(self._files(run))

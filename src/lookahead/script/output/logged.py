@@ -11,7 +11,7 @@ import posix
 import sys
 from zlib import crc32
 
-from lookahead.core.messages import CaughtUp, Output
+from lookahead.core.messages import CaughtUp, Output, Withdrawn
 from lookahead.script import origin
 from lookahead.script.files import raw
 from lookahead.script.journal import trail
@@ -27,6 +27,7 @@ if TYPE_CHECKING:
     Key = tuple[int, int, int]  # The step of the tool call in progress or 0, the steps made in that, and a place.
 
 _KIND = "logged@"  # The writer's name follows.
+_WITHDRAWN = "withdrawn@"  # With that sign and no writer, no later settlement takes it back.
 _FIRST_FORMAT = 4
 
 
@@ -38,8 +39,15 @@ class Logged:
         self._is_sifted = runtime.is_resuming  # The runner would drop a line from the pipe that equals a saved one.
         self._counts: dict[int, dict[Key, int]] = {}  # By writer.
         self._due: dict[int, dict[Key, int]] = {}  # The same, of earlier attempts.
+        self._writes: dict[int, dict[tuple[Key, int], tuple[int, int]]] = {}  # Theirs, by key and count.
         for place in [place for place in past.root.inputs if place[1].startswith(_KIND)]:
-            self._due[int(place[1].removeprefix(_KIND))] = {row[:3]: row[3] for row in past.root.inputs.pop(place)}
+            writer, rows = int(place[1].removeprefix(_KIND)), past.root.inputs.pop(place)
+            self._due[writer] = {row[:3]: row[3] for row in rows}
+            self._writes[writer] = {(row[:3], row[3]): row[4:] for row in rows if row[4:]}
+        void: list[list[Any]] = [[one.value for one in each if one.kind.startswith(_KIND)] for each in past.taken_back]
+        first_tries = [tuple(row[4:] for row in rows if row[4:]) for rows in void]
+        for writes in filter(None, (*first_tries, *past.root.inputs.pop((-1, _WITHDRAWN), ()))):
+            runtime.link.send(Withdrawn(writes))
 
     def write(self, plain: Callable[[Any], Any], data: Any, is_repeat: bool) -> Any:
         """Write to descriptor 2, unless that was done before. What a skipped tool had printed `is_repeat`."""
@@ -56,7 +64,8 @@ class Logged:
         if count <= self._due.get(writer, {}).get(key, 0):
             return memoryview(data).nbytes
         size = self._write_new(plain, data)
-        runtime.journal.add(trail.Input(0, -1, f"{_KIND}{writer}", (*key, count)))  # A crash before this loses nothing.
+        row = *key, count, size or 0, crc32(bytes(memoryview(data))[: size or 0])
+        runtime.journal.add(trail.Input(0, -1, f"{_KIND}{writer}", row))  # A crash before this loses nothing.
         runtime.journal.flush()
         return size
 
@@ -70,8 +79,12 @@ class Logged:
     def forgive_strand(self) -> None:
         """This thread or task is about to make again a step that was cut short, so what it writes next is new."""
         if (writer := self._runtime.strands.writer()) is not None:
-            counts = self._counts.get(writer, {})
-            for key, due in self._due.pop(writer, {}).items():
+            counts, dues = self._counts.get(writer, {}), self._due.pop(writer, {})
+            earlier = self._writes.pop(writer, {}).items()
+            if writes := tuple(one for (key, nth), one in earlier if counts.get(key, 0) < nth <= dues[key]):
+                self._runtime.journal.add(trail.Input(0, -1, _WITHDRAWN, writes))
+                self._runtime.link.send(Withdrawn(writes))
+            for key, due in dues.items():
                 if due > (count := counts.get(key, 0)):
                     self._runtime.journal.add(trail.Input(0, -1, f"{_KIND}{writer}", (*key, count)))
 
