@@ -113,7 +113,8 @@ def _named(batch: BatchStatus | Going) -> dict[str, Any]:
 class ClusterBatches:
     def __init__(self, store: PostgresStore, queue: Queue) -> None:
         self._cipher, self._queue = store.cipher, queue
-        self._lane, self._feeding = Lane(store.primary, 2), Lane(store.primary)  # No client holds up the feeding.
+        self._lane = Lane(store.primary, 2)
+        self._feeding = Lane(store.primary, pool=store.primary.for_runs)  # No client holds up the feeding.
 
     async def open(
         self, name: str, plan: Plan, size: int, max_live: int | None, max_failures: int | None

@@ -14,7 +14,7 @@ from lookahead.store.sealed import SealedRuns
 class Files:
     def __init__(self, primary: Primary, sealed: SealedRuns | None = None) -> None:
         self._sealed = sealed
-        self._lane = Lane(primary, 2)  # Large pieces hold up no call's result.
+        self._lane = Lane(primary, pool=primary.for_runs)  # Large pieces hold up no call's result.
 
     async def put(self, run: str, attempt: int, number: int, data: bytes) -> None:
         """An attempt's index, which comes last, replaces whatever earlier attempts had begun to save."""

@@ -70,7 +70,7 @@ def last_mark(folder: str) -> int:
 
 class Memory:
     def __init__(self, store: PostgresStore, folder: str, boot: str, gateways: Collection[str] = ()) -> None:
-        self._store, self._lane = store, Lane(store.primary)
+        self._store, self._lane = store, Lane(store.primary, pool=store.primary.for_runs)
         self._names = {"name": boot.partition("/")[0], "boot": boot}
         self._mark, self._ids, self._older_ids = (Path(folder, name) for name in ("mark", "runs", "runs.1"))
         self._gateways, self._awaited = set(gateways), set[str]()
