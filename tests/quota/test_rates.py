@@ -15,6 +15,7 @@ from support.virtual import run_virtually
 from lookahead.core.errors import UsageError
 from lookahead.core.messages import Request
 from lookahead.dialects.hints import Budget
+from lookahead.gateway.programs import Programs
 from lookahead.gateway.scopes import Selectors
 from lookahead.quota.estimates import Estimates, Tokens, Weight
 from lookahead.quota.limit import Limit, limits_of, parse_quotas
@@ -200,6 +201,13 @@ def test_a_wrong_selector_shows_the_right_form_and_no_key(name):
 def test_a_request_counts_against_the_narrowest_quota_that_covers_it(model, key, chosen):
     names = "model[gpt-*]", "model[gpt-5]", "model[key:a1b2]", "model[gpt-*,key:a1b2]", "other[llama3:8b]"
     assert Selectors(names).choose("model", asking(model, key), model) == chosen
+
+
+def test_a_program_that_has_used_a_quota_may_need_those_for_its_models():
+    program = Programs()["script.py"]
+    program.quotas.add("model")
+    program.has_finished = True
+    assert program.may_need("model[gpt-5]") and not program.may_need("search[key:a1b2]")
 
 
 @virtually

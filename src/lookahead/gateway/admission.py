@@ -13,6 +13,7 @@ from collections import Counter
 from collections.abc import Container, Sequence
 from typing import NamedTuple
 
+from lookahead.core.quotas import base_of
 from lookahead.gateway.peers import Peers
 from lookahead.gateway.programs import Program, Programs
 from lookahead.store.turns import Line, Turns
@@ -117,7 +118,8 @@ class Admission:
                 wants = [other.wants[share.name] for other in others if share.name in other.wants]
                 free = _OVERFILL * share.pool.total - demand.needed - demand.waiting - sum(it.needed for it in wants)
                 starting = sum(
-                    quota not in each.needed and each.program.may_need(quota) for each in self._starting.values()
+                    base_of(quota) not in each.needed and each.program.may_need(quota)
+                    for each in self._starting.values()
                 )
                 runs = math.ceil(free / gateways) - starting
                 if one_by_one:

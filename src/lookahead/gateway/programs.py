@@ -7,6 +7,7 @@ from dataclasses import dataclass, field
 from weakref import WeakValueDictionary
 
 from lookahead.core.nodes import Usage
+from lookahead.core.quotas import base_of
 
 UNKNOWN_CORES = 0.2  # Scripts mostly wait.
 _REMEMBERED = 4096
@@ -27,7 +28,7 @@ class Program:
         return self.marked is not None and quota not in self.marked and quota not in self.quotas
 
     def may_need(self, quota: str) -> bool:
-        return quota in self.quotas or not self.has_finished
+        return base_of(quota) in self.quotas or not self.has_finished
 
     def learn(self, usage: Usage) -> None:
         self.imports.update(usage.imports)
