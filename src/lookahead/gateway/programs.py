@@ -25,7 +25,7 @@ class Program:
 
     def never_uses(self, quota: str) -> bool:
         """Tell whether the program has run to its end, and none of its runs has so much as named this quota."""
-        return self.marked is not None and quota not in self.marked and quota not in self.quotas
+        return self.marked is not None and base_of(quota) not in self.marked | self.quotas
 
     def may_need(self, quota: str) -> bool:
         return base_of(quota) in self.quotas or not self.has_finished
