@@ -132,3 +132,21 @@ def test_seats_that_are_recalled_during_a_stall_are_all_free_when_it_ends():
     crowd.call(*crowd.runs)
     crowd.play(10)
     assert crowd.waits == [0] * 90 and crowd.guessing == 60
+
+
+def test_a_run_that_fell_asleep_before_it_had_a_seat_lends_that_too():
+    crowd = Crowd(3, 0, cancellable=False, guess_seconds=2)
+    crowd.play(1)
+    crowd.quota.join("late")
+    crowd.play(0.5)
+    crowd.quota.sleep("late", 3600, LONGEST)
+    crowd.play(3)
+    assert crowd.guessing == 2
+
+
+def test_seats_stop_being_quiet_when_their_quota_stops_being_cancellable():
+    crowd = Crowd(91, 90, cancellable=True, guess_seconds=1)
+    crowd.play(10)
+    crowd.quota.limit = Limit(91)
+    crowd.play(2)
+    assert crowd.guessing == 0

@@ -5,4 +5,5 @@ Needed calls go first, each live run has a seat that no guess may take, and `fai
 guess must then pass three more checks: `rates` for a declared limit by the minute, `congestion` for the limits that the
 provider shows by refusing calls, and `budgets` for those that it states in headers. `estimates` says for how many
 tokens a call counts in those. A host with no declared quota has a `Quota` too, with no size.
+`seats` says when a guess may borrow a seat, and `backlog` how the runs of a large batch guess.
 """

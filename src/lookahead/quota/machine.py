@@ -18,6 +18,7 @@ from dataclasses import dataclass
 from enum import Enum
 from typing import Generic, NamedTuple, TypeVar
 
+from lookahead.quota.backlog import SURE, Backlog
 from lookahead.quota.congestion import Congestion, Scope
 from lookahead.quota.estimates import Estimates, Tokens, Weight
 from lookahead.quota.fairness import ANYONE, FairQueue, Owner
@@ -114,6 +115,7 @@ class _Claim:
     leaving: bool = False  # It has been told to hang up.
     charge: Charge | None = None
     number: int | None = None
+    turn: int | None = None  # For a guess of a large batch, this takes the place of its run's age.
     leaves_later: bool = False
     scope: Scope = _ANY_SCOPE
 
@@ -131,11 +133,14 @@ class Quota(Generic[H]):
         self._unblocked: list[_Claim] = []  # Those in `_asking` that came since the last step.
         self._hoping: FairQueue[H] = FairQueue()
         self._hoping_keys: Counter[int] = Counter()  # The same, by the keys of their scopes.
+        self.backlog = Backlog()  # Tell it how long the queue of runs is.
+        self._shelved: dict[H, _Claim] = {}  # Guesses that wait outside `_hoping`, since the backlog forbids them.
         self._guessing: dict[H, _Claim] = {}
         self._flying: OrderedDict[H, float] = OrderedDict()  # When each call in flight started.
         self._cooling: list[tuple[float, bool]] = []  # A heap: until when, and whether it was a guess.
         self.seats = Seats()  # Tell it when a run will need no slot. It hears of runs and their calls from here.
         self._joining: dict[str, Owner] = {}
+        self._dozing: dict[str, float] = {}  # When each run wakes that fell asleep while it was joining.
         self._returning: list[str] = []  # Those joining that still have a needed call, whose slot is their seat.
         self._priorities: Counter[int] = Counter()  # The needed calls of each priority, waiting or in flight.
         self._busy = self._needed = self._speculative = self._leaving = 0
@@ -154,6 +159,7 @@ class Quota(Generic[H]):
     def join(self, run: str, owner: Owner = ANYONE) -> None:
         """A run is about to start. It gets `Seated` once no guess is in its seat, or as soon as it needs a call."""
         self._joining[run] = owner
+        self.backlog.join(run)
         if self.seats.has_needs(run):
             self._returning.append(run)
 
@@ -161,10 +167,14 @@ class Quota(Generic[H]):
         """A run will make no call until then. The server is said to work on no call for longer than `longest_call`."""
         self._stated_longest = longest_call
         self.seats.sleep(run, until)
+        if run in self._joining:
+            self._dozing[run] = until
 
     def leave(self, run: str) -> None:
         self._joining.pop(run, None)
+        self._dozing.pop(run, None)
         self.seats.remove(run)
+        self.backlog.leave(run)
 
     def reached(self, now: float, guess: Charge | None = None) -> None:
         """Note that a script has reached a call, be it done, in flight or still to send. This is the true demand.
@@ -221,6 +231,7 @@ class Quota(Generic[H]):
         """Of a run's guesses with equal odds, the lowest `number` goes first."""
         weight = weight or Weight(tokens)
         self._claims[holder] = _Claim(run, owner, State.HOPING, weight, now, guess=True, number=number, scope=scope)
+        self._claims[holder].turn = self.backlog.next_turn(run)
         self._hoping_keys[scope.key] += 1
         self.rank(holder, odds)
 
@@ -228,7 +239,9 @@ class Quota(Generic[H]):
         claim = self._claims[holder]
         claim.odds = odds
         if claim.state is State.HOPING:
-            self._hoping.put(holder, claim.owner, odds, self.seats.age(claim.run), claim.number)
+            self._shelved.pop(holder, None)
+            age = self.seats.age(claim.run) if claim.turn is None else claim.turn
+            self._hoping.put(holder, claim.owner, odds, age, claim.number)
 
     def promote(self, holder: H) -> None:
         """The script has reached a guess that is in flight."""
@@ -317,6 +330,9 @@ class Quota(Generic[H]):
         while (run := self._next_to_seat(slots, now)) is not None:
             del self._joining[run]
             self.seats.add(run)
+            if run in self._dozing:
+                self.seats.sleep(run, self._dozing.pop(run))
+                self._advance_seats(now)
             todo.append(Seated(run))
             if has_rates:
                 self._rates.note_run()
@@ -331,12 +347,17 @@ class Quota(Generic[H]):
         self._paced_to = max(self._paced_to, now - GUESS_BURST / GUESSES_A_SECOND)
         self._is_rationed, self._is_congested, last = False, False, len(todo) + most_guesses
         passed_over: list[H] = []
+        self._review_shelf(now)
         while self._may_guess() and self._committed() < slots - self.limit.reserve and self._paced_to < now:
             if len(todo) >= last:
                 self._is_rationed = True
                 break
             holder = self._hoping.best()
             claim = self._claims[holder]
+            if self.backlog.forbids(claim.run, claim.odds, now):
+                self._hoping.discard(holder)
+                self._shelved[holder] = claim
+                continue
             if has_rates and not self._rates.admits_guess(claim.weight, self._pace(now)):
                 break
             is_unknown = slots == math.inf and not has_rates
@@ -355,7 +376,18 @@ class Quota(Generic[H]):
             todo.append(Start(holder))
         for holder in passed_over:
             self.rank(holder, self._claims[holder].odds)
+        is_full = self._committed() >= slots - self.limit.reserve
+        if is_full and self._hoping and self._claims[self._hoping.best()].odds >= SURE:
+            self.backlog.note_full(now)
         return todo
+
+    def _review_shelf(self, now: float) -> None:
+        """Put a batch's doubtful guesses back in line, once the quota has had slots to spare for long enough."""
+        if self._asking or self.hold_guesses:
+            self.backlog.note_full(now)
+        elif self._shelved and now >= self.backlog.full_until:
+            for holder, claim in list(self._shelved.items()):
+                self.rank(holder, claim.odds)
 
     def _admits_other_key(self, stuck: _Claim, now: float, is_unknown: bool) -> bool:
         """Tell whether a guess for another key or model waits behind this one, and may have room at the provider."""
@@ -373,6 +405,7 @@ class Quota(Generic[H]):
 
     def _end_hope(self, holder: H) -> None:
         self._hoping.discard(holder)
+        self._shelved.pop(holder, None)
         self._hoping_keys[key := self._claims[holder].scope.key] -= 1
         if not self._hoping_keys[key]:
             del self._hoping_keys[key]
@@ -382,6 +415,8 @@ class Quota(Generic[H]):
         times = [self._cooling[0][0] if self._cooling else math.inf]
         if self.limit.slots is not None and self.limit.cancellable and self._hoping:
             times.append(self.seats.next_sweep())
+        if self._shelved:
+            times.append(self.backlog.full_until)
         if self._paced_to >= now and self._may_guess():
             times.append(self._paced_to + _PACE_TICK)
         if self._hoping and (self._is_rationed or self._is_congested):

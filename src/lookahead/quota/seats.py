@@ -142,6 +142,8 @@ class Seats:
             wakes_at, run = heapq.heappop(self._alarms)
             if (seat := self._seats.get(run)) and seat.state is _State.ASLEEP and seat.wakes_at == wakes_at:
                 self._move(run, _State.KEPT)
+        if self._quiet and not is_cancellable:  # An operator has changed the quota.
+            self.recall_quiet()
         if now >= self._sweep_at:
             silent, self._still_empty, self._emptied = self._still_empty, self._emptied, set()
             self._sweep_at = now + QUIET_SECONDS

@@ -1,0 +1,75 @@
+# Lending seats, and the tail of a batch
+
+Every live run held a seat in every quota, so lookahead stopped while slots stood idle. All real-time figures are from one
+run each, on four cores of a busy shared machine, with every answer checked.
+
+## Which seats can be lent
+
+| Load | Limit | Before | After | The rule that gains it |
+|---|---|---|---|---|
+| 10 calls of 1 s beside 20 scripts that sleep for an hour, 20 slots | As alone | 11.5 s, or 3.6 times as long | 1.3 s, as alone | A sleeper says when it wakes |
+| 10 runs a second, each with 10 calls of 2 s and then 22 s of silence; 400 cancellable slots, 3 gateways | 2 s | 7.5 s, p99 9.8 s | 2.0 s, p99 2.2 s | Quiet runs share a cushion |
+| The same, not cancellable | See below | 13.8 s, p99 18.1 s | 14.4 s, p99 19.7 s | None applies |
+
+**Sleepers.** A guess may start in a sleeper's seat only if it will be out of it 5 s before the wake. If it cannot be
+cancelled, that means one longest call earlier still. A script with threads, an alarm or children says nothing.
+
+**Quiet runs.** We first meant to keep no seats at all under a cancellable quota. But a slot rests for 0.1 s after a
+hang-up, and [with no seats](quota.md) 41% of needed calls waited for that. So runs that have been silent for 2 s share
+a third as many slots, and at least 8. Runs that return at random never outran that cushion in the seeded tests. If over a
+third return within 0.1 s, the rest wait for those 0.1 s, where before they did not. Faults line runs up like that, so
+the seats are taken back while the store is stalled or a runner is silent. The 2 s are the time that it takes to notice either.
+
+**Unused quotas.** Going by what earlier runs needed would strand a script that calls a model for only some inputs. So a
+program also has to have ended well without marking any tool with the quota, and to have no route marks.
+
+**The third row is a miss.** Its 220 silent runs may all call at any moment, and nothing that they say rules it out. With
+the reserve that leaves 158 slots for 200 slots' worth of calls. Two rules would close the gap, and we built neither: keeping
+seats by the measured rate at which silent runs return, and freeing a seat once a run has made as many calls as its program
+ever has. With either, a batch whose runs return together waits for a whole call. A sound rule would need the shadow to
+prove that the script has no more calls in the quota.
+
+**A run's sure guess in its own seat** was not built either. A sure guess is a call that will come, but not always the next
+one: a call whose prompt depends on a pending search comes first, and the shadow cannot name it. The gain is one slot for
+each run that has guesses out and no needed call, which is none in the loads above.
+
+## Waits behind guesses under a cancellable quota
+
+Six wide runs fill 120 slots at three gateways with guesses. Three chains arrive each second, and one gateway meets a fault halfway.
+
+| Fault | Of about 720 needed calls, those that waited behind a guess before | After |
+|---|---|---|
+| Drained | 48, for up to 2.43 s | 0 |
+| Killed | 34, for up to 0.54 s | 0 |
+| Paused | 58, for up to 0.10 s | 0 |
+| Drained, and the quota is not cancellable | 6, for up to 0.79 s | 3, for up to 0.53 s |
+
+We had blamed the faults, but over half of the waits came before them. There were three causes, which we did not time apart:
+
+- A cancellable quota had no reserve, so a new run waited out a hang-up. It now has half of the usual one.
+- A gateway hung up on guesses only if its own share and the others' seats passed the quota. With guesses at two gateways
+  neither did, and a run at the third waited for a guess to end. A test with guesses that never end showed it at the 17th new run.
+- Moved runs come in a burst. The reserve now grows by their number once a gateway drains or is 2 s late. A kill gives no
+  such warning, so a gateway with more runs than the reserve can still cost them a hang-up.
+
+## A batch that fills the quota
+
+The floor is the needed calls' time over the slots. `benchmarks/batch_tail.py` has 200 slots and a floor of ten minutes. Its
+doubtful guesses are all wrong, which flatters the first rule. Time over the floor, on seed 0, not cancellable:
+
+| Rule | `typical` | `few-runners` |
+|---|---|---|
+| In order | 1.446 | 3.721 |
+| Lookahead as it was: the oldest run guesses first | 1.065 | 1.176 |
+| No doubtful guesses, by itself | 1.064 | 1.167 |
+| The youngest run first, by itself | 1.060 | 1.153 |
+| Runs take turns, by itself | 1.046 | 1.196 |
+| Turns and no doubtful guesses, as built (three seeds) | 1.042 to 1.045 | 1.139 to 1.148 |
+
+We expected wrong guesses to be the loss. But admission keeps needed calls waiting until the queue is empty, so no guess
+starts before the tail, and there sure ones go first. The loss was the order: the youngest runs got no lookahead until the
+end, when they were too few to fill the quota. Turns by themselves raised wrong calls from 2.4% to 6.9% with few runners, so the
+two rules go together. Outside a batch the oldest run still goes first, since there each run's own wait counts.
+
+With few runners the target of 1.05 is missed. Guesses fill the quota for the whole batch there, so the reserve for newcomers,
+7% of 200 slots and 4% of 5,000, idles throughout. Lending it would make new runs wait behind guesses.
