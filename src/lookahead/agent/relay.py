@@ -102,7 +102,7 @@ class Agent:
         if kind is Wrote:
             director.wrote(message)
         elif kind in (Need, Began) and message.key and may_be_early(message.key):
-            director.reached(message.key, message.call)
+            director.reached(message.key, message.call, message.request if kind is Need else None)
         elif kind is Began:
             director.began()
         elif kind is Leave:

@@ -66,6 +66,7 @@ class Link:
         self.offered: set[str] = set()
         self.awaited: set[str] = set()
         self.snapshot: str | None = None  # The address at which the agent wants one.
+        self.lanes: str | None = None  # The same for a fork for lanes.
         self.trail_kept = 0
         self.waiting: list[float] = []  # When each wait began that is under way.
         self.waited_long_at = float("-inf")  # When the last one ended that a fault may have drawn out.
@@ -213,6 +214,8 @@ class Link:
                 self.offered.add(message.key)
             elif kind is Worked:
                 self.on_work(message)
+            elif kind is Snapshot and message.for_lanes:
+                self.lanes = message.address
             elif kind is Snapshot:
                 self.snapshot = message.address
             elif kind is Rest:

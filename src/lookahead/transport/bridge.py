@@ -18,6 +18,7 @@ from queue import Empty, SimpleQueue
 from typing import Any
 
 from lookahead import transport
+from lookahead.core import marks
 from lookahead.core.messages import Head, Part, Request
 from lookahead.transport.answer import CLOSED, Answer, Failed, Pieces, Upload
 
@@ -87,6 +88,11 @@ class _Loop:
 
 class AsyncAnswer:
     """An `Answer` to await: first `head`, then `read` until it gives no bytes."""
+
+    def __new__(cls, *arguments: Any) -> AsyncAnswer:
+        """Lanes are forked here, since a fork has only one thread. They replace this class, and go on with theirs."""
+        fork_lanes = getattr(marks.runtime, "fork_lanes", None)
+        return AsyncAnswer(*arguments) if fork_lanes and fork_lanes() else super().__new__(cls)
 
     def __init__(self, request: Request, send: Callable[[], AsyncPieces], upload: Upload | None = None) -> None:
         self.ready: deque[bytes] = deque()  # Pieces that have come, and have not been read.

@@ -94,6 +94,25 @@ def install() -> None:
         _replace(functools.partial(_connect, module.connect), module, "connect")
 
 
+def show_to_stat() -> None:
+    """Have `os.stat` find the files and folders that are made here. It is for lanes, which undo nothing."""
+    from pathlib import PurePath
+
+    folders: set[str] = set()
+    plain_stat, make_folder = os.stat, os.mkdir
+
+    def stat(path: Any, **options: Any) -> os.stat_result:
+        name = "" if type(path) is int else os.path.abspath(os.fsdecode(path))
+        return os.fstat(_files[name]) if name in _files else plain_stat("/" if name in folders else path, **options)
+
+    def mkdir(path: Any, *args: Any, **kwargs: Any) -> None:
+        folders.update(map(str, (folder := PurePath(os.path.abspath(os.fsdecode(path))), *folder.parents)))
+        make_folder(path)
+
+    _replace(stat, os, "stat")
+    _replace(mkdir, os, "mkdir")
+
+
 def move_databases() -> None:
     """Once a library has failed on a connection that was open already. Finding those takes a walk over the heap."""
     if MOVE_DATABASES in S.facts.weights and (sqlite3 := sys.modules.get("_sqlite3")):

@@ -29,6 +29,10 @@ _NETWORK = """
 _SEALED = "brk exit_group futex madvise mprotect mremap munmap rt_sigaction rt_sigprocmask rt_sigreturn".split()
 SEALED_LINK = 0
 """The one descriptor that a sealed worker may write to."""
+_CHANGES = """
+    chmod fchmod fchmodat fdatasync flock fsync mkdir mkdirat rename renameat renameat2 rmdir unlink unlinkat utimensat
+""".split()
+"""In a lane these do nothing, and report success."""
 _WRITING = os.O_WRONLY | os.O_RDWR | os.O_CREAT | os.O_TRUNC | os.O_APPEND
 
 
@@ -75,11 +79,15 @@ def compile_filters() -> Filters:
     with contextlib.suppress(OSError):  # A kernel before 5.0 has no listeners, and loading this then fails too.
         for name in "openat", "open":
             opens.add_rule(seccomp.NOTIFY, name)
+    lanes = seccomp.SyscallFilter(seccomp.ALLOW)
+    for name in _CHANGES:
+        lanes.add_rule(seccomp.ERRNO(0), name)
     return Filters(
         snapshot=program(refuse, [*_COMPUTING, *_NETWORK, "kill", "seccomp"]),
-        passes=program(refuse, _COMPUTING),
+        passes=program(refuse, [*_COMPUTING, "recvmsg"]),  # By that a lane is handed its connection to the agent.
         closed=program(seccomp.KILL_PROCESS, [*_COMPUTING, *_NETWORK]),  # A refusal must not shape its result.
         opens=export(opens),
+        lanes=export(lanes),
         seccomp_number=seccomp.resolve_syscall(seccomp.Arch.NATIVE, "seccomp"),
         openat_number=seccomp.resolve_syscall(seccomp.Arch.NATIVE, "openat"),
         sealed=sealed(),

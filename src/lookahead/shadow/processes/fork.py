@@ -24,8 +24,20 @@ if TYPE_CHECKING:
     from collections.abc import Callable
     from typing import Any
 
+    from lookahead.core.marks import Tool
+
 _IN_PYTHON = FunctionType, MethodType, partial
 _QUIET: Any = ("ignore", None, DeprecationWarning, None, 0)  # Python warns of a fork in a process with threads.
+were_writable: set[int] = set()
+"""In a fork: the descriptors that the script has open both to read and to write."""
+
+
+class BeforeRequest(NamedTuple):
+    """What lanes need to know of the request that the real thread is about to make."""
+
+    tool: Tool | None  # Whose mark covers it.
+    reads: tuple[str, ...]
+    line: Callable[[], str]  # Gives the script's line, for reports.
 
 
 class Scene(NamedTuple):
@@ -38,6 +50,7 @@ class Scene(NamedTuple):
     detach: Callable[[], None]  # Called first in the fork: stop recording, auditing and talking to the agent.
     draws: dict[Any, int]  # The counters of the script's seeded randomness.
     group: tuple[str, ...] = ()  # The keys of calls that a library has made side by side, with that one.
+    lanes: BeforeRequest | None = None  # If the fork is for lanes, and not for passes.
 
 
 def unsupported() -> str | None:
@@ -53,6 +66,7 @@ def snapshot(address: str, scene: Scene) -> None:
     """Fork a snapshot, which is no child of this process.
 
     `address` is the agent's socket, then a space and the most megabytes of memory that are worth forking now.
+    With `scene.lanes`, this also returns in the sandboxed forks that go on with the script.
     """
     address, _, most = address.partition(" ")
     interrupts: list[BaseException] = []
@@ -68,7 +82,7 @@ def snapshot(address: str, scene: Scene) -> None:
             with forks.Unheard(mask), forks.forking:
                 if not (child := _fork_quietly(interrupts)):
                     _become_snapshot(address, scene, megabytes)
-                if not forking.reap(child):
+                elif not forking.reap(child):
                     _decline(address, megabytes)
         finally:
             _signal.pthread_sigmask(_signal.SIG_SETMASK, mask)
@@ -134,6 +148,7 @@ def connect(address: str, first: object) -> int:
 
 
 def _become_snapshot(address: str, scene: Scene, megabytes: float) -> None:
+    goes_on = False
     try:
         os.setpgid(0, 0)  # Out of reach of Ctrl-C. A session would get a CPU share of its own, whatever its priority.
         forking.end_if_stuck()
@@ -143,12 +158,17 @@ def _become_snapshot(address: str, scene: Scene, megabytes: float) -> None:
         if not forking.fork():
             forking.end_if_stuck()
             folder = sys.path.pop(0)  # The script's own files may have the names of standard modules.
-            from lookahead.shadow.processes import snapshot
+            if scene.lanes:
+                from lookahead.shadow.lanes.processes import serve
+            else:
+                from lookahead.shadow.processes.snapshot import serve
 
             sys.path.insert(0, folder)
-            snapshot.serve(address, scene, reading, megabytes)
+            serve(address, scene, reading, megabytes)
+            goes_on = scene.lanes is not None
     finally:
-        os._exit(0)
+        if not goes_on:
+            os._exit(0)
 
 
 def _no_threads(event: str, args: object) -> None:
@@ -166,7 +186,9 @@ def _cut_descriptors() -> dict[int, int]:
     reading = {}
     for fd in map(int, os.listdir("/proc/self/fd")):
         with contextlib.suppress(OSError):
-            is_read = fcntl.fcntl(fd, fcntl.F_GETFL) & os.O_ACCMODE != os.O_WRONLY
+            is_read = (access := fcntl.fcntl(fd, fcntl.F_GETFL) & os.O_ACCMODE) != os.O_WRONLY
+            if access == os.O_RDWR:
+                were_writable.add(fd)
             mode = os.fstat(fd).st_mode
             offset = os.lseek(fd, 0, os.SEEK_CUR) if is_read and stat.S_ISREG(mode) else None
             try:

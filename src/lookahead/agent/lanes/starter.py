@@ -1,0 +1,162 @@
+"""Decides when a script gets lanes: once it waits for calls that no pass foresees."""
+
+from __future__ import annotations
+
+import time
+from collections import deque
+from typing import Any
+
+from lookahead.agent.budget import Budget
+from lookahead.agent.guesses import Guesses
+from lookahead.agent.knowledge import Knowledge, size_of
+from lookahead.agent.lanes.samples import Sample, StandIns
+from lookahead.agent.lanes.sweep import FIRST_WIDTH, MISSES_PER_HIT, MOST_MEGABYTES, Sweep
+from lookahead.agent.peers import Door, Peer, Send
+from lookahead.core.identity import follows_job, follows_wait, is_lookup_key, is_stored
+from lookahead.core.messages import Call, Need, Part, Request, Snapshot, error_of
+from lookahead.shadow.lanes.protocol import KEEPER, Asked
+from lookahead.shadow.processes.filters import compile_filters
+from lookahead.shadow.processes.protocol import CHAIN, CHAINED, STATEFUL, UNNAMED, Findings, Joined
+
+LEAST_WAIT = 0.2
+"""Seconds. Quicker calls are over before the forks have got anywhere."""
+FIRST_REACH, LONGEST_REACH = 6, 64
+"""Calls in one item that a sweep looks past. That grows with the calls that the script has waited for."""
+SWEEP_CPU = 0.3
+"""Seconds that a sweep takes if it finds nothing."""
+MEGABYTES_PER_SECOND = 500
+"""The script is forked only if it has waited so long for its size, since the last fork."""
+_MOST_SAMPLES, _LARGEST_SAMPLE = 16, 1 << 20
+
+
+class Lanes:
+    def __init__(self, to_script: Send, guesses: Guesses, knowledge: Knowledge, budget: Budget) -> None:
+        self._to_script, self._guesses, self._knowledge, self._budget = to_script, guesses, knowledge, budget
+        self._door: Door | None = None
+        self._sweep: Sweep | None = None
+        self._is_asked = self._is_closed = False
+        self._samples: deque[Sample] = deque(maxlen=_MOST_SAMPLES)
+        self._awaited: tuple[Need, float] | None = None  # The script's call, and since when, if it has only one.
+        self._unanswered: set[str] = set()  # Its calls since the last answer. Those that it overlaps run as written.
+        self._late = 0  # Calls in a row that it has waited for in full.
+        self._waited, self._waits = 0.0, 0  # The seconds and the number of all such calls since the last fork.
+        self._failures = 0  # Sweeps in a row that have gained nothing.
+        self.sweeps = self.hits = self._misses = 0
+        self.cpu = 0.0
+
+    @property
+    def are_running(self) -> bool:
+        return self._sweep is not None
+
+    @property
+    def have_the_loop(self) -> bool:
+        """Whether lanes are ahead of the script and passes are not, so that passes would only cost CPU."""
+        sweep = self._sweep
+        return bool(sweep and sweep.is_ahead and len(self._guesses.started) <= len(sweep.open))
+
+    def reached(self, key: str, call: Call, request: Request | None) -> None:
+        """The real thread has come to a call that may be prefetched."""
+        need = Need(key, call, request)
+        self._unanswered.add(key)
+        self._awaited = (need, time.monotonic()) if len(self._unanswered) == 1 else None
+        if parts := self._knowledge.all.results.get(need.key):
+            self._keep_sample(need, parts)
+            self._unanswered.discard(key)
+            self._awaited, self._late = None, 0
+        if self._sweep:
+            self._sweep.reached(need.key)
+            self._end_if_over()
+
+    def arrived(self, key: str, parts: tuple[Part, ...], report: Findings | None) -> None:
+        """A call has its answer, which the script has not been given yet. `report` is that of the latest pass."""
+        self._unanswered.clear()
+        if self._sweep:
+            self._sweep.arrived(key, parts)
+        if not (self._awaited and self._awaited[0].key == key):
+            return
+        (need, since), self._awaited = self._awaited, None
+        self._keep_sample(need, parts)
+        if is_lookup_key(key) or is_stored(key):
+            return
+        if (waited := time.monotonic() - since) < max(LEAST_WAIT, self._guesses.policy.typical / 4):
+            self._late = 0
+            return
+        self._late, self._waits, self._waited = self._late + 1, self._waits + 1, self._waited + waited
+        if self._waits >= 2**self._failures // 2 and self._are_passes_blind(key, report):
+            self._ask_for_fork()
+
+    def close(self) -> None:
+        self._is_closed = True
+        if self._sweep:
+            self.hits += self._sweep.hits
+        if self._door:
+            self._door.close()
+        self._door = self._sweep = None
+
+    def _keep_sample(self, need: Need, parts: tuple[Part, ...]) -> None:
+        is_plain = parts[0].head and parts[0].head.version and not any(map(error_of, parts))
+        if need.request and is_plain and size_of(parts) + len(need.request.body) <= _LARGEST_SAMPLE:
+            self._samples.append(Sample(need.call.tool, need.request, parts))
+
+    def _are_passes_blind(self, key: str, report: Findings | None) -> bool:
+        """A pass that steps through a chain of calls knows it for one, and lanes would find nothing there either."""
+        if report is None:
+            return self._late > 1
+        is_in_library = not {CHAIN, CHAINED, STATEFUL}.isdisjoint(self._knowledge.all.weights.values())
+        if self._guesses.started or self._guesses.awaits_answers:
+            return is_in_library and self._late > 2
+        if UNNAMED in report.reached or len(report.wanted.keys() - {key}) > 1:
+            return (is_in_library or bool(report.stops)) and self._late > 1
+        return True
+
+    def _ask_for_fork(self) -> None:
+        has_stand_ins = len(self._samples) > 1 or any(sample.can_be_altered for sample in self._samples)
+        is_wasteful = self._guesses.starved or self._misses > FIRST_WIDTH + MISSES_PER_HIT * self.hits
+        is_cheap = self._budget.price() * SWEEP_CPU < self._waited / 2**self._failures
+        if has_stand_ins and is_cheap and not (self._sweep or self._is_asked or self._is_closed or is_wasteful):
+            self._door, self._is_asked = self._door or Door(self._from_process), True
+            megabytes = min(MOST_MEGABYTES, MEGABYTES_PER_SECOND * self._waited)
+            self._to_script(Snapshot(f"{self._door.address} {megabytes:.0f}", for_lanes=True))
+
+    def _is_worth(self, cpu: float) -> bool:
+        """Whether a process that takes so many seconds of CPU to find a call may go on, at the price of a core."""
+        return self._budget.price() * cpu < self._guesses.policy.typical
+
+    def _may_start(self, key: str) -> bool:
+        """Lookups that have to be paced or throttled are left to passes, and so is what a provider would store."""
+        is_throttled = is_lookup_key(key) and "throttled" in self._knowledge.all.weights.values()
+        return not (is_stored(key) or follows_job(key) or follows_wait(key) or is_throttled)
+
+    def _from_process(self, peer: Peer, message: Any) -> None:
+        sweep = self._sweep
+        if type(message) in (Joined, Asked):
+            self.cpu += message.cpu
+        if type(message) is Joined and message.role in (KEEPER, "declined"):
+            self._is_asked = False
+            if message.role == KEEPER:
+                self._begin(peer, message.megabytes)
+        elif not sweep or peer.snapshot != sweep.keeper.snapshot:
+            peer.close()
+        elif type(message) is Joined:
+            sweep.joined(peer)
+        elif type(message) is Asked and self._is_worth(message.cpu):
+            sweep.asked(peer, message)
+        else:
+            peer.close()
+            sweep.gone(peer)
+        self._end_if_over()
+
+    def _begin(self, keeper: Peer, megabytes: float) -> None:
+        keeper.send(compile_filters())
+        stand_ins = StandIns(self._samples, may_alter=self._failures % 3 != 2)  # The script may reject altered ones.
+        reach = min(LONGEST_REACH, FIRST_REACH + 2 * self._late)
+        self._sweep = Sweep(keeper, self._guesses, stand_ins, self._may_start, reach, megabytes)
+        self._waited, self._waits = 0.0, 0
+        self.sweeps += 1
+
+    def _end_if_over(self) -> None:
+        if (sweep := self._sweep) and sweep.is_over:
+            self._sweep = None
+            sweep.close()
+            self.hits, self._misses = self.hits + sweep.hits, self._misses + sweep.misses
+            self._failures = 0 if sweep.hits > sweep.misses else self._failures + 1

@@ -1,0 +1,283 @@
+"""Directs the leader, the checker and the lanes that come of one fork of the script."""
+
+from __future__ import annotations
+
+from collections import Counter
+from collections.abc import Callable
+from dataclasses import dataclass
+
+from lookahead.agent.guesses import Guesses
+from lookahead.agent.lanes.samples import StandIns
+from lookahead.agent.peers import Peer
+from lookahead.core.messages import Part, error_of
+from lookahead.shadow.lanes.protocol import CHECKER, LEADER, Answered, Asked, OpenLane
+from lookahead.shadow.processes.protocol import MADE_UP
+
+FIRST_WIDTH = GROWTH = 4
+"""Items that may be under way before the script has reached any of them, and how many more for each that it reaches."""
+MOST_LANES, MOST_MEGABYTES = 32, 1024
+MISSES_PER_HIT = 0.25
+"""Past this, and after two misses, no more calls of that sort start: the first calls of items, or their later ones."""
+_LEAD = 2  # Requests by which the checker stays ahead of the leader, so that the two work side by side.
+
+
+@dataclass(eq=False)
+class _Walker:
+    """The leader or the checker."""
+
+    peer: Peer | None = None
+    asked: Asked | None = None  # The request at which it waits.
+    turns: int = 0  # Requests that it has gone past.
+    agreed_at: int = 0  # Its turn at the last request that both have made.
+    has_ended: bool = False
+
+    @property
+    def lead(self) -> int:
+        return self.turns - self.agreed_at
+
+    def end(self) -> None:
+        self.asked, self.has_ended = None, True
+        if self.peer:
+            self.peer.close()
+
+
+@dataclass(eq=False)
+class _Lane:
+    item: int
+    awaits: str
+    group: int | None  # If its item is the first of one.
+    peer: Peer | None = None
+    asked: Asked | None = None  # A request at which it waits for the leader.
+    answer: tuple[Part, ...] | None = None  # If it has come before the lane has joined.
+    calls: int = 1
+
+
+class Sweep:
+    def __init__(
+        self,
+        keeper: Peer,
+        guesses: Guesses,
+        stand_ins: StandIns,
+        may_start: Callable[[str], bool],
+        reach: int,
+        megabytes: float,
+    ) -> None:
+        """The leader gives up after `reach` requests in a row that depend on stand-ins. The script has `megabytes`."""
+        self.keeper, self._guesses, self._stand_ins, self._may_start = keeper, guesses, stand_ins, may_start
+        self._reach = reach
+        self._leader, self._checker = _Walker(), _Walker()
+        self._walkers = {LEADER: self._leader, CHECKER: self._checker}
+        self._checked: dict[str, int] = {}  # The keys that the checker has come to, each with its turn.
+        self._lanes: dict[str, _Lane] = {}  # By role.
+        self._lane_megabytes = max(1.0, megabytes / 4)
+        self.open: dict[str, tuple[int, int]] = {}  # Guesses that the script has yet to reach: item, and place in it.
+        self._answers: dict[str, tuple[Part, ...]] = {}  # Of those guesses.
+        self._group = 0  # Items form a group if the leader has met no call between them that depends on a stand-in.
+        self._groups: list[int] = []  # By item.
+        self._stranded: set[int] = set()  # Items whose lane has come to a call that needs an earlier item's answer.
+        self._seen: set[str] = set()  # Keys that the script or a process of this sweep has taken on.
+        self._hits, self._misses = Counter[bool](), Counter[bool]()  # By whether the call is the first of its item.
+        self._longest_item = self._unforeseen = self._left_to_passes = 0
+
+    @property
+    def hits(self) -> int:
+        return self._hits.total()
+
+    @property
+    def misses(self) -> int:
+        return self._misses.total()
+
+    @property
+    def is_ahead(self) -> bool:
+        """Whether the script's latest call was one of this sweep's, and more of them wait for it."""
+        return bool(self.hits and self.open and not self._unforeseen)
+
+    @property
+    def is_over(self) -> bool:
+        """Whether it has nothing more to give, or the script has gone another way."""
+        is_spent = self._leader.has_ended and not self.open
+        return is_spent or self._unforeseen > self._reach + 2 * self._longest_item
+
+    def close(self) -> None:
+        self._give_up(list(self.open))
+        self.keeper.close()
+
+    # News of the real thread and of its calls.
+
+    def reached(self, key: str) -> None:
+        self._seen.add(key)
+        self._unforeseen += 1
+        if place := self.open.pop(key, None):
+            self._hits[not place[1]] += 1
+            self._unforeseen = 0
+            self._answers.pop(key, None)
+            self._give_up([other for other, earlier in self.open.items() if earlier < place])
+            self._end_lanes(lambda lane: lane.item < place[0] or lane.awaits == key)
+        self._advance()
+
+    def arrived(self, key: str, parts: tuple[Part, ...]) -> None:
+        if any(map(error_of, parts)):
+            self._end_lanes(lambda lane: lane.awaits == key)
+        elif key in self.open:
+            self._answers[key] = parts
+        for lane in self._lanes.values():
+            if lane.awaits == key:
+                lane.answer = parts
+                self._deliver(lane)
+
+    # Messages from the processes.
+
+    def joined(self, peer: Peer) -> None:
+        if walker := self._walkers.get(peer.role):
+            walker.peer = peer
+        elif lane := self._lanes.get(peer.role):
+            lane.peer = peer
+            self._deliver(lane)
+        else:
+            peer.close()
+
+    def asked(self, peer: Peer, asked: Asked) -> None:
+        if (walker := self._walkers.get(peer.role)) and not walker.has_ended:
+            walker.asked = asked
+            if walker is self._checker:
+                self._checked[asked.key] = walker.turns
+        elif lane := self._lanes.get(peer.role):
+            lane.asked, self._lane_megabytes = asked, max(self._lane_megabytes, asked.megabytes)
+            self._end_lanes(list(self._lanes.values())[self._most_lanes() :].__contains__)
+        self._advance()
+
+    def gone(self, peer: Peer) -> None:
+        if walker := self._walkers.get(LEADER if peer is self.keeper else peer.role):
+            walker.end()
+        self._lanes.pop(peer.role, None)
+        self._advance()
+
+    # The leader and the checker.
+
+    def _advance(self) -> None:
+        leader, checker = self._leader, self._checker
+        if leader.lead > self._reach or self._left_to_passes > _LEAD or not self._is_trusted(first_calls=True):
+            leader.end()
+        if leader.asked:
+            self._judge(leader.asked)
+        is_awaited = leader.asked and leader.asked.key not in self._checked
+        if leader.has_ended:
+            checker.end()
+        elif checker.asked and checker.lead < (self._reach if is_awaited else _LEAD):
+            self._pass(checker)
+        for lane in list(self._lanes.values()):
+            if lane.asked:
+                self._follow(lane, lane.asked)
+
+    def _judge(self, asked: Asked) -> None:
+        """Start the leader's request or pass over it, unless that has to wait for the checker or for room."""
+        leader, checker, key = self._leader, self._checker, asked.key
+        if not leader.turns or self._is_nonsense(asked):  # Its first request is the script's own.
+            return self._pass(leader)
+        if key not in self._checked:
+            if checker.has_ended or (checker.asked and checker.lead >= self._reach):
+                self._pass(leader)
+            return None
+        self._longest_item = max(self._longest_item, leader.lead)
+        self._group += leader.lead > 1
+        leader.agreed_at, checker.agreed_at = leader.turns, self._checked[key]
+        if not self._is_free(key):
+            self._left_to_passes += key not in self._seen and not self._groups
+            return self._pass(leader)
+        wants_lane = self._is_trusted(first_calls=False)
+        has_lane = wants_lane and len(self._lanes) < self._most_lanes()
+        awaits_lane = wants_lane and not has_lane and self._longest_item > 1 and self._lanes
+        if awaits_lane or not self._has_room(key) or not self._start(asked, (item := len(self._groups), 0)):
+            return None
+        is_first = self._group != (self._groups[-1] if item else 0)
+        self._groups.append(self._group)
+        return self._pass(leader, _Lane(item, key, self._group if is_first else None) if has_lane else None)
+
+    def _pass(self, walker: _Walker, lane: _Lane | None = None) -> None:
+        """Have the leader or the checker go on with a stand-in, and leave this lane behind."""
+        asked, walker.asked = walker.asked, None
+        assert asked and walker.peer
+        parts = self._stand_ins.choose(asked.call.tool, asked.request, walker.turns, walker is self._leader)
+        if not parts:
+            return walker.end()
+        if lane:
+            self._lanes[asked.key] = lane
+            self.keeper.send(OpenLane(asked.key))
+        walker.turns += 1
+        return walker.peer.send(Answered(parts, leaves_lane=lane is not None))
+
+    def _has_room(self, key: str) -> bool:
+        """A request that is made again may be a retry, which a stand-in has caused. One such is tried first."""
+        first = FIRST_WIDTH if key.endswith(".0") else 1
+        return sum(not place for _, place in self.open.values()) < first + GROWTH * self._hits[True]
+
+    def _is_nonsense(self, asked: Asked) -> bool:
+        request = asked.request
+        is_made_up = MADE_UP in f"{request.url}{request.headers}" or MADE_UP.encode() in request.body
+        return is_made_up or self._stand_ins.are_quoted_in(request)
+
+    # Lanes.
+
+    def _deliver(self, lane: _Lane) -> None:
+        if lane.peer and lane.answer:
+            lane.peer.send(Answered(lane.answer))
+            lane.answer = None
+
+    def _follow(self, lane: _Lane, asked: Asked) -> None:
+        """Start a lane's next call. The lane ends at a call that quotes an earlier item, and mostly at the next one.
+
+        A call may need the answers of several items, as a judge of two drafts does. Only a lane that has been through
+        them all can make it. So the first lane of a group goes through its group, and any lane through an item whose
+        own lane has come to such a call.
+        """
+        key, lane.asked = asked.key, None
+        if self._leader.asked and self._leader.asked.key == key and lane.group == self._group:
+            lane.asked = asked  # The leader has no room for it yet.
+        elif (place := self.open.get(key)) and (lane.group == self._groups[place[0]] or place[0] in self._stranded):
+            lane.item, lane.calls, lane.awaits, lane.answer = place[0], place[1] + 1, key, self._answers.get(key)
+            self._deliver(lane)
+        elif self._is_nonsense(asked):
+            self._stranded.add(lane.item)
+            self._end_lanes(lambda other: other is lane)
+        elif self._may_go_on(lane, key) and self._start(asked, (lane.item, lane.calls)):
+            lane.awaits, lane.calls = key, lane.calls + 1
+            self._longest_item = max(self._longest_item, lane.calls)
+        else:
+            self._end_lanes(lambda other: other is lane)
+
+    def _may_go_on(self, lane: _Lane, key: str) -> bool:
+        is_leaders = self._leader.asked and self._leader.asked.key == key
+        is_trusted = self._is_trusted(first_calls=False) and lane.calls < self._reach + self.hits + self._unforeseen
+        return is_trusted and not is_leaders and self._is_free(key)
+
+    def _most_lanes(self) -> int:
+        return min(MOST_LANES, int(MOST_MEGABYTES / self._lane_megabytes))
+
+    def _end_lanes(self, is_done: Callable[[_Lane], bool]) -> None:
+        for role, lane in list(self._lanes.items()):
+            if is_done(lane):
+                del self._lanes[role]
+                if lane.peer:
+                    lane.peer.close()
+
+    # Guesses.
+
+    def _is_free(self, key: str) -> bool:
+        """Whether this call may start early, and neither the script, a pass nor another lane has taken it on."""
+        return key not in self._seen and key not in self._guesses.started and self._may_start(key)
+
+    def _is_trusted(self, first_calls: bool) -> bool:
+        return self._misses[first_calls] < 2 + MISSES_PER_HIT * self._hits[first_calls]
+
+    def _start(self, asked: Asked, place: tuple[int, int]) -> bool:
+        ahead = 1 + sum(other < place for other in self.open.values())
+        if is_started := self._guesses.start_for_lane(asked.key, asked.call, asked.request, ahead):
+            self.open[asked.key] = place
+            self._seen.add(asked.key)
+        return is_started
+
+    def _give_up(self, keys: list[str]) -> None:
+        for key in keys:
+            self._misses[not self.open.pop(key)[1]] += 1
+            self._answers.pop(key, None)
+        self._guesses.drop(keys)
