@@ -71,9 +71,19 @@ def _take_apart(event: bytes) -> tuple[object, bytes, bytes, bytes]:
     return _RUNNING.sub(b"", before + after), before, text[1], after
 
 
+def _all_apart(events: Iterable[bytes]) -> Iterator[tuple[object, bytes, bytes, bytes]]:
+    """Take each event apart. Most differ from the one before in a plain word alone, which takes no search."""
+    shape, before, after = object(), b"", b""
+    for event in events:
+        text = event[len(before) : -len(after)]
+        if not text or b'"' in text or event != before + text + after:
+            shape, before, text, after = _take_apart(event)
+        yield shape, before, text, after
+
+
 def _joined(events: Iterable[bytes]) -> Iterator[bytes]:
     """Yield one event for each run of like ones: the last of them, with the text of all."""
-    for _, group in groupby(map(_take_apart, events), key=lambda pieces: pieces[0]):
+    for _, group in groupby(_all_apart(events), key=lambda pieces: pieces[0]):
         run = list(group)
         yield b"".join([run[-1][1], *(pieces[2] for pieces in run), run[-1][3]])
 
