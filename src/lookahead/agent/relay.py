@@ -27,8 +27,10 @@ from lookahead.core.messages import (
     Rest,
     Revoked,
     Waited,
+    Worked,
     Wrote,
 )
+from lookahead.core.purity import workers
 from lookahead.core.wire import Unknown
 from lookahead.shadow.processes.fork import unsupported
 
@@ -80,6 +82,8 @@ class Agent:
             return director.waited(message.seconds, message.is_open) if director else None
         if kind is Made and director and is_lookup_key(message.key):  # The script has sent it unseen, and by now.
             director.caught_up()
+        if kind is Worked:  # The script computes this call itself.
+            return workers.cancel(message.pid)
         if kind is Adopted and director:
             return director.adopted(message)
         if kind in (Need, Began):

@@ -65,7 +65,8 @@ def compile_filters() -> Filters:
             rules.add_rule(seccomp.ALLOW, name)
         rules.add_rule(seccomp.ALLOW, "write", seccomp.Arg(0, seccomp.EQ, SEALED_LINK))
         rules.add_rule(seccomp.ALLOW, "mmap", seccomp.Arg(3, seccomp.MASKED_EQ, mmap.MAP_ANON, mmap.MAP_ANON))
-        rules.add_rule(seccomp.ALLOW, "clock_gettime", seccomp.Arg(0, seccomp.EQ, time.CLOCK_THREAD_CPUTIME_ID))
+        for clock in time.CLOCK_THREAD_CPUTIME_ID, time.CLOCK_MONOTONIC:
+            rules.add_rule(seccomp.ALLOW, "clock_gettime", seccomp.Arg(0, seccomp.EQ, clock))
         return export(rules)
 
     def export(rules: seccomp.SyscallFilter) -> bytes:

@@ -2,14 +2,14 @@
 
 from __future__ import annotations
 
-import functools
 import os
 from collections import Counter
+from collections.abc import Callable
 from typing import Any, NamedTuple, NoReturn
 
 from lookahead.core import marks
 from lookahead.shadow import entries, memory
-from lookahead.shadow.processes import offers, sandbox
+from lookahead.shadow.processes import offers, sandbox, seal
 from lookahead.shadow.processes.links import send
 from lookahead.shadow.processes.protocol import Computed, Place, Step
 from lookahead.shadow.state import S, cpu_time
@@ -63,22 +63,38 @@ def _ahead_of(place: Place | None) -> list[str]:
 
 
 def start(batch: Batch, link: int) -> None:
+    """Have the batch computed. The pass pays for one fork, which makes the others on idle cores."""
     wait(os.WNOHANG)
+    if not batch.workers:
+        return
+    if child := sandbox.fork():
+        _workers.add(child)
+        return
+    try:
+        _workers.clear()
+        sandbox.limit_cpu(None)
+        sandbox.use_idle_cores_only()
+        marks.runtime, S.natively = _Tripwire(), True
+        offers.watch_this_process()
+        if any(name in S.offers for name in batch.names):
+            seal.prepare()
+        with entries.disarmed():
+            _share_out(batch, link)
+    finally:
+        os._exit(0)
+
+
+def _share_out(batch: Batch, link: int) -> None:
     for worker in range(batch.workers):
         if child := sandbox.fork():
             _workers.add(child)
             continue
         try:
-            marks.runtime, S.watching = _Tripwire(), True
-            sandbox.limit_cpu(None)
-            sandbox.use_idle_cores_only()
-            S.natively = True
-            offers.watch_this_process()
-            with entries.disarmed():
-                for name in batch.names[worker :: batch.workers]:
-                    _compute(name, name in batch.awaited, link)
+            for name in batch.names[worker :: batch.workers]:
+                _do(name, name in batch.awaited, link)
         finally:
             os._exit(0)
+    wait()
 
 
 def wait(how: int = 0) -> None:
@@ -105,25 +121,41 @@ class _Tripwire:
         pass
 
 
-def _compute(name: str, is_awaited: bool, link: int) -> None:
+def _do(name: str, is_awaited: bool, link: int) -> None:
+    """Compute a job for the real thread if it can take the value, and otherwise only if a call waits on it."""
     owner, work = S.jobs[name]
-    started, value, offer, news = cpu_time(), None, None, Computed(name, None, 0.0, owner=owner)
+    news = Computed(name, None, 0.0, owner=owner)
+    if name in S.offers:
+        _, function, args, kwargs = S.offers[name]
+        offer = offers.Offer(function, args, kwargs)
+
+        def with_verdict(news: Computed) -> Computed:
+            refusal = offer.refusal and f"{function.__qualname__} itself, because it {offer.refusal}"
+            return news._replace(was_offered=offer.was_made, refusal=refusal)
+
+        def make_offer(compute: Callable[[], Any], own_link: int) -> None:
+            _report(with_verdict(_compute(compute, news)), own_link)
+
+        if not offer.refusal and offer.run_apart(make_offer, link, may_cancel=not is_awaited):
+            return
+        news = with_verdict(news)._replace(cpu=offer.cpu_lost)
+    _report(_compute(work, news) if is_awaited else news._replace(was_skipped=True), link)
+
+
+def _compute(work: Callable[[], Any], news: Computed) -> Computed:
+    started, S.watching = cpu_time(), True
     try:
-        if name in S.offers:
-            _, function, args, kwargs = S.offers[name]
-            offer = offers.Offer(function, args, kwargs, functools.partial(send, link))
-        if offer and offer.refusal and not is_awaited:
-            news = news._replace(was_skipped=True)
-        else:
-            value = memory.dumps(offer.compute() if offer and not offer.refusal else work())
+        news = news._replace(value=memory.dumps(work()))
     except _ReachedTool:
         news = news._replace(reaches_tools=True)
     except BaseException:
         pass
-    pieces = offers.pieces_of(value or b"")
+    S.watching = False
+    return news._replace(cpu=news.cpu + cpu_time() - started)
+
+
+def _report(news: Computed, link: int) -> None:
+    pieces = offers.pieces_of(news.value or b"")
     for piece in pieces[:-1]:
-        send(link, Computed(name, piece, 0.0, more=True))
-    if offer:
-        refusal = offer.refusal and f"{function.__qualname__} itself, because it {offer.refusal}"
-        news = news._replace(was_offered=offer.was_made, refusal=refusal)
-    send(link, news._replace(value=pieces[-1] or None, cpu=cpu_time() - started))
+        send(link, Computed(news.name, piece, 0.0, more=True))
+    send(link, news._replace(value=pieces[-1] or None))
