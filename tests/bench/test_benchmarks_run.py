@@ -23,6 +23,7 @@ ALONE = {
     "tool_calls.py": "--rows 100 counter",
 }
 WITH_NODES_OF_THEIR_OWN = {
+    "aged_store.py": "--rate 3600 --writers 1 --seconds 4 --life 1 --seal 1 --keep 2 --aged 10",
     "failover.py": "--mix 0.001",
     "failures.py": "deaths --size 0.005 --runners 2 --only 'killed, hang-ups honoured'",
     "gateway_load.py": "--runners 2 --scripts 10 --latency 0.1 --seconds 1",

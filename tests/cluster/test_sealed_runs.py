@@ -30,6 +30,7 @@ with open("made.txt", "w") as file:
     file.write(sys.argv[1])
 sys.exit("it is bad" if sys.argv[1] == "bad" else 0)
 """
+IDLE_FOLDERS = "bundles WHERE object IS NULL AND hash NOT IN (SELECT bundle FROM lookahead.batches)"
 ODD = "a\\n é bucket_"
 
 
@@ -58,6 +59,7 @@ def count(client, rows):
 
 def wait_for_sealing(client):
     wait_until(lambda: not count(client, "runs WHERE state = 'finished' AND object IS NULL"), 120)
+    wait_until(lambda: not (client.config.object_store and count(client, IDLE_FOLDERS)), 120)
 
 
 @pytest.mark.parametrize("bucket", [False, True], ids=["table", "bucket"], indirect=True)
@@ -70,12 +72,14 @@ def test_commands_work_on_sealed_runs_after_a_rotation_and_a_restore(scripts, tm
     ):
         client = Client(cluster.config)
         first = client.run(script, ["one"], run_id=ODD, env=env)
+        scripts.write("So the batch has another folder.", "note.txt")
         client.submit_batch(script, each=["good", "bad"], name="rows", env=env)
         client.wait_batch("rows")
         wait_for_sealing(client)
         cluster.command("backup", file)
         client.delete(ODD)
         client.delete_batch("rows")
+        replicas.sql("DELETE FROM bundles")  # They would go a minute after their upload.
         wait_until(lambda: not (names_in(bucket.settings) if bucket else count(client, "objects")), 120)
         cluster.command("rotate-secret")
         cluster.command("stop", "gateway1")
@@ -93,6 +97,7 @@ def test_commands_work_on_sealed_runs_after_a_rotation_and_a_restore(scripts, tm
         assert good.stdout and (good.error, bad.error) == (None, "it is bad")
         asked = len(scripts.sim.log(tmp_path.name))
         assert client.wait(client.retry(bad.run.id)).stdout == bad.stdout
+        assert client.wait(client.retry(ODD)).stdout == first.stdout
         assert len(scripts.sim.log(tmp_path.name)) == asked
         if bucket:
             wait_for_sealing(client)

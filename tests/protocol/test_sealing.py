@@ -14,10 +14,11 @@ from support.waiting import until
 
 from lookahead.cluster import repair, scrub
 from lookahead.cluster.run_copies import copy_runs
-from lookahead.core.api import Refused
+from lookahead.core.api import NoBundle, Refused
 from lookahead.core.limits import PASSED
 from lookahead.core.messages import Park, Part, Trail
-from lookahead.store import rollback, sealer, shelves
+from lookahead.core.sealing import Seal
+from lookahead.store import folders, rollback, sealer, shelves
 from lookahead.store.base import Batch, Ending, Kind, Row
 from lookahead.store.bucket import Bucket
 from lookahead.store.cleanup import Cleanup
@@ -89,7 +90,7 @@ class Site:
         await self.sweeper.sweep()
 
     def is_tidy(self):
-        named = {prefix for (prefix,) in self.sql("SELECT object FROM runs WHERE object IS NOT NULL")}
+        named = {name for (name,) in self.sql("SELECT object FROM runs UNION SELECT object FROM bundles") if name}
         return self.prefixes() == named and not self.count("loose_objects")
 
     async def tend(self, patience=0):
@@ -379,3 +380,28 @@ async def test_sealing_waits_for_older_gateways_and_then_shuts_them_out(site):
     [(version,)] = site.sql("SELECT version FROM version")
     await site.store.members.depose(older, 1, dead=True)
     assert await site.sealer.seal_some() and site.sql("SELECT version FROM version")[0][0] > version
+
+
+@in_bucket
+@pytest.mark.parametrize("event", ["crash", "submit"])
+async def test_a_folder_is_in_the_bucket_only_while_no_unsealed_run_has_it(site, monkeypatch, event):
+    def move():
+        return folders.move_idle(site.store, site.lane, seal, 0, WEEK)
+
+    def submit():
+        return folders.with_folder(site.store, JOB.bundle, lambda: site.make(os.urandom(4).hex(), []))
+
+    monkeypatch.setattr(folders, "_SECTION_BYTES", 15)
+    seal = Seal(bytes(32))
+    await site.store.replace_bundle(JOB.bundle, folder := seal.close(JOB.bundle, b"folder"))
+    for point in itertools.count():
+        await submit()
+        await site.sealer.seal_due()
+        if not await site.interrupted(point, move, crash if event == "crash" else submit):
+            break
+        assert event == "crash" or site.sql("SELECT data FROM bundles") == [(folder,)]
+        await site.sweep_later()
+        assert site.is_tidy() and await site.store.bundle(JOB.bundle) == folder
+    assert site.sql("SELECT data FROM bundles") == [(b"",)]
+    with pytest.raises(NoBundle):
+        await site.make("too early")

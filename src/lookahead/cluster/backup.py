@@ -132,7 +132,7 @@ def backup(config: Config, path: Path) -> None:
                         break
                 else:
                     dump(source := _login(config, **last), file)
-                with closing(_runs_in_bucket(source.folder, _partial(path))) as runs:
+                with closing(_named_in_bucket(source.folder, _partial(path))) as runs:
                     mark = _MARK_WITH_OBJECTS if asyncio.run(backup_objects.append(config, runs, file)) else _MARK
             trailer = _digest(file, file.seek(0, os.SEEK_END)) + config.data_keys("backup check")[-1] + mark
             while trailer:
@@ -154,18 +154,19 @@ def _nothing_discarded(primary: str) -> Iterator[None]:
         yield
 
 
-def _runs_in_bucket(folder: Path, dumped: Path) -> Generator[tuple[str, str], None, None]:
-    """Yield the id and prefix of each run of a dump that is sealed in the bucket."""
-    with FileIO(dumped) as file, _read(folder, file, subprocess.PIPE, "--data-only", "--table=runs") as reader:
+def _named_in_bucket(folder: Path, dumped: Path) -> Generator[tuple[str, str], None, None]:
+    """Yield the id and prefix of each run and shipped folder of a dump that is in the bucket."""
+    options = "--data-only", "--table=runs", "--table=bundles"
+    with FileIO(dumped) as file, _read(folder, file, subprocess.PIPE, *options) as reader:
         assert reader.stdout
         columns: list[str] = []
         for line in reader.stdout:
-            if found := re.match(rb"COPY lookahead\.runs \((.*)\) FROM stdin;$", line):
+            if found := re.match(rb"COPY lookahead\.\w+ \((.*)\) FROM stdin;$", line):
                 columns = found[1].decode().split(", ")
             elif f"\t{Bucket.place}_".encode() in line:
                 row = dict(zip(columns, line.decode(errors="replace").removesuffix("\n").split("\t"), strict=True))
                 if row.get("object", "").startswith(Bucket.place):
-                    yield row["id"].replace("\\\\", "\\"), row["object"]  # An id has nothing else that COPY escapes.
+                    yield row[columns[0]].replace("\\\\", "\\"), row["object"]  # COPY escapes nothing else of an id.
         _finish(reader)
 
 

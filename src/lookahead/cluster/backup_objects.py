@@ -19,6 +19,7 @@ from lookahead.core.errors import UsageError
 from lookahead.store import sealed
 from lookahead.store.bucket import Bucket
 from lookahead.store.cipher import Cipher
+from lookahead.store.objects import put_and_check
 
 _OBJECTS_AT_ONCE = 32
 _READ_BYTES = 8 << 20
@@ -26,7 +27,7 @@ _OFFSET_BYTES = 8
 
 
 async def append(config: Config, runs: Iterator[tuple[str, str]], file: FileIO) -> bool:
-    """Add to a dump the objects of these runs, each given as its id and prefix. Returns whether there were any."""
+    """Add to a dump the objects of these runs or folders, given by id and prefix. Returns whether there were any."""
     start, cipher = file.seek(0, os.SEEK_END), Cipher(*config.data_keys("records"))
     if not (page := list(islice(runs, _OBJECTS_AT_ONCE))):
         return False
@@ -39,8 +40,8 @@ async def append(config: Config, runs: Iterator[tuple[str, str]], file: FileIO) 
             for name, run in owners.items():
                 if not (contents := await asyncio.to_thread(sealed.decode, cipher, run, name, found.get(name, b""))):
                     raise UsageError(
-                        f"the bucket has lost or changed the object {name} of run {run}: "
-                        "put it back or delete the run, and back up again"
+                        f"the bucket has lost or changed the object {name} of {run}: "
+                        "put it back or delete the runs that need it, and back up again"
                     )
                 buffered.write(msgpack.packb((name, found[name])))
                 proved.append(contents)
@@ -64,9 +65,7 @@ async def put_back(config: Config, file: FileIO, end: int) -> None:
     pairs = msgpack.Unpacker(max_buffer_size=0)
     for offset in range(int.from_bytes(os.pread(file.fileno(), _OFFSET_BYTES, end)), end, _READ_BYTES):
         pairs.feed(os.pread(file.fileno(), min(_READ_BYTES, end - offset), offset))
-        await bucket.put(objects := dict(pairs))
-        if await bucket.get(list(objects)) != objects:
-            raise UsageError("the bucket does not give back what it was given, so the store was not changed")
+        await put_and_check(bucket, dict(pairs))
 
 
 def _bucket(config: Config, holder: str) -> Bucket:

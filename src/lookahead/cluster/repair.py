@@ -31,7 +31,7 @@ _COUNTED = """
     FROM lookahead.sizes
     LEFT JOIN (SELECT run, count(*) AS present FROM lookahead.records GROUP BY run) records USING (run)
     LEFT JOIN (SELECT run, count(*) AS kept FROM lookahead.files GROUP BY run) files USING (run)
-    LEFT JOIN lookahead.runs ON id = run LEFT JOIN lookahead.bundles ON hash = bundle
+    LEFT JOIN lookahead.runs ON id = run LEFT JOIN (SELECT hash FROM lookahead.bundles) bundles ON hash = bundle
 """
 _SLICES = """
     LEFT JOIN (

@@ -28,6 +28,9 @@ _TABLES = """
         SELECT name FROM lookahead.runs, lookahead.objects
         WHERE id = ANY (%1$s) AND name >= object AND name < object || '~'
     ))$$ WHERE to_regclass('lookahead.objects') IS NOT NULL
+    UNION ALL SELECT 'volumes', $$id IN (
+        SELECT bundles.volume FROM lookahead.runs JOIN lookahead.bundles ON hash = bundle WHERE id = ANY (%1$s)
+    )$$ WHERE to_regclass('lookahead.volumes') IS NOT NULL
 """
 _ON_SHELF = "coalesce((SELECT shelf FROM lookahead.runs WHERE id = run), 0) = {}"
 _COLUMNS = """

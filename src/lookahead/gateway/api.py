@@ -29,6 +29,7 @@ from lookahead.store import batches
 from lookahead.store.base import Kind, Run
 from lookahead.store.batches import Input
 from lookahead.store.cluster_batches import Plan
+from lookahead.store.folders import with_folder
 from lookahead.store.queue import Superseded
 
 log = logging.getLogger(__name__)
@@ -174,7 +175,8 @@ class Operations:
         """The answer is the batch's ticket, and how many of its rows the store has."""
         batches.check(name, size, max_live, max_failures)
         job.check(name, asked, env)
-        yield Answer(await self._desk.batches.store.open(name, Plan(asked, digest, env), size, max_live, max_failures))
+        terms = name, Plan(asked, digest, env), size, max_live, max_failures
+        yield Answer(await with_folder(self._desk.store, asked.bundle, lambda: self._desk.batches.store.open(*terms)))
 
     async def add_rows(self, name: str, ticket: bytes, loaded: int, rows: tuple[Input, ...]) -> Values:
         yield Answer(await self._desk.batches.add(name, ticket, loaded, rows))

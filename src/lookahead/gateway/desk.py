@@ -21,6 +21,7 @@ from lookahead.gateway.reruns import Reruns
 from lookahead.gateway.shares import want_of
 from lookahead.store.base import Kind, Run
 from lookahead.store.cleanup import STOPPING_SECONDS, Cleanup
+from lookahead.store.folders import with_folder
 from lookahead.store.postgres import PostgresStore
 from lookahead.store.queue import Queue
 from lookahead.store.record import Record, trail_row
@@ -68,7 +69,8 @@ class Desk:
 
     async def submit(self, run: str, job: Job, env: Mapping[str, str], base: int | None = None) -> bool:
         """Whether the run is new. It is safe to repeat, at any gateway. Raises as `Queue.submit` does."""
-        submitting = self.store.primary.spawn(self._host.submit(run, job, env, base))
+        submit = with_folder(self.store, job.bundle, lambda: self._host.submit(run, job, env, base))
+        submitting = self.store.primary.spawn(submit)
         try:
             new: bool = await asyncio.shield(submitting)
         except asyncio.CancelledError:  # The client has hung up. A run that is being saved is still started at once.

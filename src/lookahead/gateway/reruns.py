@@ -15,6 +15,7 @@ from lookahead.gateway.follow import unknown
 from lookahead.gateway.host import Host
 from lookahead.script import bequest
 from lookahead.store.base import Kind
+from lookahead.store.folders import with_folder
 from lookahead.store.postgres import PostgresStore
 from lookahead.store.queue import Queue
 from lookahead.store.record import Record, trail_row
@@ -65,4 +66,6 @@ class Reruns:
             rows.append(trail_row(Trail(first, tuple(entries[first : first + _ENTRIES_A_ROW]))))
         warning = bequest.warning(found) if record.trail else None
         last_row = trail_row(Trail(len(record.trail), (warning,))) if warning else None
-        await self._queue.retry(found, last_row, new, asked, given, rows, waits)
+        await with_folder(
+            self._store, asked.bundle, lambda: self._queue.retry(found, last_row, new, asked, given, rows, waits)
+        )

@@ -5,9 +5,11 @@ from __future__ import annotations
 import asyncio
 import logging
 from collections.abc import Awaitable, Callable
+from functools import partial
 
 from lookahead.core.config import Config
-from lookahead.store import shelves
+from lookahead.core.sealing import Seal
+from lookahead.store import folders, shelves
 from lookahead.store.objects import Unavailable
 from lookahead.store.postgres import PostgresStore
 from lookahead.store.primary import Lane, new_pool
@@ -24,10 +26,12 @@ async def keep_up(store: PostgresStore, config: Config, leads: Callable[[], bool
     lane = Lane(store.primary, pool=new_pool(1))
     sealer = Sealer(store, lane, config.seal_after_seconds, config.keep_runs_seconds)
     sweeper = Sweeper(store, lane, config.keep_runs_seconds)
+    seal = Seal(*config.data_keys("folders"))
+    move_folders = partial(folders.move_idle, store, lane, seal, config.seal_after_seconds, config.keep_runs_seconds)
+    leaders_work = partial(shelves.tend, lane, config.seal_after_seconds), sweeper.sweep, move_folders
     await asyncio.gather(
         _repeat(sealer.seal_due, lambda: True),
-        _repeat(lambda: shelves.tend(lane, config.seal_after_seconds), lambda: sealer.has_begun and leads()),
-        _repeat(sweeper.sweep, lambda: sealer.has_begun and leads()),
+        *(_repeat(work, lambda: sealer.has_begun and leads()) for work in leaders_work),
     )
 
 

@@ -77,6 +77,13 @@ class TableObjects:
                 raise Unavailable("the table of objects is in use")
 
 
+async def put_and_check(store: Objects, objects: Mapping[str, bytes]) -> None:
+    """Save objects, and raise `Unavailable` unless they can be read back."""
+    await store.put(objects)
+    if await store.get(list(objects)) != objects:
+        raise Unavailable("the object store does not give back what it was given")
+
+
 def holder_of(name: str, stores: Sequence[Objects]) -> Objects:
     """Choose the store that has the object with this name or prefix."""
     for store in stores:

@@ -24,12 +24,17 @@ from lookahead.store.objects import Objects, holder_of
 from lookahead.store.primary import Lane
 
 HEAD = "head"
+BYTES = 0  # The kind of a row that holds a part of a kept file or of a shipped folder.
 POINTER = "0::smallint, object, (state = 'running')::int::bigint, ''::bytea"
 """Columns of `runs`, shaped as a row. A statement that reads a record selects this too, for `SealedRuns.complete`."""
 
 _POINTER_KIND = 0
 _FORMAT = b"\x01"
 _LEVEL = 3
+_STILL_SEALED = """
+    SELECT is_whole(id, true) FROM runs WHERE id = %(id)s AND object = %(prefix)s
+    UNION ALL SELECT true FROM bundles WHERE hash = %(id)s AND object = %(prefix)s
+"""
 _UNSEAL_PIECE = """
     INSERT INTO files SELECT id, %s, %s, %b FROM runs WHERE id = %s AND object = %s FOR NO KEY UPDATE
     ON CONFLICT DO NOTHING
@@ -111,6 +116,13 @@ class SealedRuns:
         except _Moved:
             return None
 
+    async def folder(self, hash_: str, prefix: str) -> bytes | None:
+        """Return a shipped folder that `store.folders` has moved, or None if it is no longer there."""
+        try:
+            return b"".join(row.data for row in sorted(await self._rows(hash_, prefix, [BYTES], None)))
+        except _Moved:
+            return None
+
     async def _rows(self, run: str, prefix: str, kinds: Collection[int], key: str | None) -> list[Row]:
         head = await self._read(run, prefix, prefix + HEAD)
         rows, wanted = list(head.rows), set(kinds)
@@ -125,13 +137,12 @@ class SealedRuns:
             if stored and (contents := await asyncio.to_thread(decode, self._cipher, run, name, stored)):
                 return contents
             # This waits for another primary, if this one's disk has lost the object.
-            still_sealed = "SELECT is_whole(id, true) FROM runs WHERE id = %s AND object = %s"
-            if not await self._lane.run(still_sealed, [run, prefix]):
+            if not await self._lane.run(_STILL_SEALED, {"id": run, "prefix": prefix}):
                 raise _Moved
         if stored is None:
-            raise Refused(f"the object {name} of run {run} is missing: restore a backup, or delete the run")
+            raise Refused(f"the object {name} of {run} is missing: restore a backup, or delete the run")
         raise Refused(
-            f"the object {name} of run {run} is damaged, or was encrypted under another secret: "
+            f"the object {name} of {run} is damaged, or was encrypted under another secret: "
             "restore a backup, or that secret"
         )
 

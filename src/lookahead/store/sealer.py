@@ -21,7 +21,7 @@ from psycopg.types.json import Jsonb
 from lookahead.core.errors import UsageError
 from lookahead.store import migrations, record, sealed
 from lookahead.store.base import Kind, Row
-from lookahead.store.objects import Objects, TableObjects, Unavailable
+from lookahead.store.objects import Objects, TableObjects, Unavailable, put_and_check
 from lookahead.store.postgres import PostgresStore
 from lookahead.store.primary import Lane, Rows
 from lookahead.store.rollback import PASSED_LIMIT
@@ -35,7 +35,8 @@ _ROWS_AT_ONCE, _BYTES_AT_ONCE = 4000, 2 << 20
 _ROWS_BETWEEN_PAUSES = 64  # About a millisecond of the gateway's loop.
 _READ_SECONDS = 60.0  # A read of a damaged run waits for a repair, and the other runs must not.
 _SHELVED_HASTE = 30  # A run on a shelf that is to be emptied is sealed so many times sooner.
-_PATIENCE = "now() + interval '5 minutes'"
+PATIENCE = "now() + interval '5 minutes'"  # Until then nobody gives up on a writer.
+NEW_PREFIX = "chosen || '/' || replace(gen_random_uuid()::text, '-', '') || '/'"  # In the volume `chosen`.
 
 # The names of older gateways' lives, and of their sessions, are as `memory.new_boot` says. See `memory` for the rule.
 _OLDER = "'/[0-9a-fs][0-9a-f]{15}$'"
@@ -58,7 +59,7 @@ _BEGIN = f"""
 _TAKE = f"""
     WITH taken AS (
         INSERT INTO loose_objects (prefix, run, volume, due)
-        SELECT chosen || '/' || replace(gen_random_uuid()::text, '-', '') || '/', id, chosen, {_PATIENCE}
+        SELECT {NEW_PREFIX}, id, chosen, {PATIENCE}
         FROM shelves, LATERAL (
             SELECT id, ended FROM runs
             WHERE shelf BETWEEN number AND number AND object IS NULL AND {SEALABLE} AND get_byte(title, 0) = 3
@@ -83,7 +84,7 @@ _ROWS = f"""
     ) page WHERE before < {_BYTES_AT_ONCE} ORDER BY kind, key, number
 """
 _PIECE = "SELECT data FROM files WHERE run = %s AND attempt = %s AND number = %s"
-_RENEW = f"UPDATE loose_objects SET due = {_PATIENCE} WHERE prefix = ANY (%b) AND volume IS NOT NULL"
+_RENEW = f"UPDATE loose_objects SET due = {PATIENCE} WHERE prefix = ANY (%b) AND volume IS NOT NULL"
 _GIVE_UP = "SELECT discard(prefix, run) FROM unnest(%b::text[], %b::text[]) given (prefix, run)"
 # This matters only to a writer that was given up on, and has written more since.
 _NOTE_AGAIN = """
@@ -190,7 +191,9 @@ class Sealer:
         for piece in pieces:
             if not (found := await self._read(_PIECE, [run, *piece])):
                 raise _Unreadable("it has been deleted, or the disk has lost one of its files")
-            await self._add(run, sealed.piece_name(prefix, *piece), sealed.Contents([Row(0, "", 0, found[0][0])]))
+            await self._add(
+                run, sealed.piece_name(prefix, *piece), sealed.Contents([Row(sealed.BYTES, "", 0, found[0][0])])
+            )
         await self._add(run, prefix + sealed.HEAD, sealed.Contents(latest, sections, pieces))
         return dict(run=run, prefix=prefix, edition=taken.edition, starts=starts, rows=count, open_keys=[*open_keys])
 
@@ -224,6 +227,4 @@ class Sealer:
         """Write the objects that have been gathered, and read them back."""
         objects, self._unwritten = self._unwritten, {}
         if objects:
-            await self.objects.put(objects)
-            if await self.objects.get(list(objects)) != objects:
-                raise Unavailable("the object store does not give back what it was given")
+            await put_and_check(self.objects, objects)

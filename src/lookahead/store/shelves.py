@@ -27,6 +27,7 @@ _STRAGGLERS = f"SELECT id FROM runs WHERE shelf = %s AND object IS NULL AND NOT 
 
 async def tend(lane: Lane, patience: float, least_bytes: int = LEAST_BYTES) -> None:
     """Empty the closed shelves that can be, and open the next if it is time. Runs get `patience` seconds to finish."""
+    await lane.run("SELECT mark_new_rows()", barrier=False)
     for shelf, closed_for in await lane.run(_CLOSED, barrier=False):
         if closed_for >= patience:
             for (run,) in await lane.run(_STRAGGLERS, [shelf], barrier=False):

@@ -29,7 +29,8 @@ _AWAIT_VOLUME = f"""
 _DUE = f"""
     SELECT prefix, due, CASE WHEN run IS NULL THEN EXISTS (SELECT FROM volumes WHERE id || '/' = prefix)
         WHEN has_expired AND NOT EXISTS (SELECT FROM volumes WHERE id = split_part(prefix, '/', 1)) THEN true
-        ELSE (SELECT object FROM runs WHERE id = run) IS NOT DISTINCT FROM prefix END
+        ELSE (SELECT object FROM runs WHERE id = run) IS NOT DISTINCT FROM prefix
+            OR (SELECT object FROM bundles WHERE hash = run COLLATE "default") IS NOT DISTINCT FROM prefix END
     FROM loose_objects WHERE due <= now() AND volume IS NULL AND ended IS NULL AND starts_with(prefix, %s)
         AND (SELECT may_discard())
     ORDER BY due LIMIT {_PAGE}

@@ -118,6 +118,21 @@ BEGIN
     END IF;
 END $$;
 
+-- The first read of a row marks it as committed. If a checkpoint has come since the page last changed, that puts the
+-- whole page in the log. This reads the newest 64 MB of each shelf in use, so that the marks cost sealing no log.
+CREATE FUNCTION mark_new_rows() RETURNS void LANGUAGE plpgsql
+SET enable_seqscan = off SET max_parallel_workers_per_gather = 0 AS $$
+DECLARE
+    name text;
+BEGIN
+    FOR target IN 1 .. 4 LOOP
+        CONTINUE WHEN NOT EXISTS (SELECT FROM runs WHERE shelf = target AND state = 'running' AND object IS NULL);
+        name := 'records_' || target;
+        EXECUTE format('SELECT count(*) FROM %I WHERE ctid > $1', name)
+        USING format('(%s,0)', greatest(pg_relation_size(name) / 8192 - 8192, 0))::tid;
+    END LOOP;
+END $$;
+
 -- Empties a shelf that no run is on. Readers queue behind the lock, so it soon gives up, and is tried again later.
 CREATE FUNCTION empty_shelf(target smallint) RETURNS void LANGUAGE plpgsql
 SET lock_timeout = '25ms' SET enable_seqscan = off AS $$

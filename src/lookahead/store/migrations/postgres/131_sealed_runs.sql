@@ -93,13 +93,14 @@ BEGIN
     RETURN chosen;
 END $$;
 
--- Lists for deletion the volumes that ended before this time, and that no run or writer uses.
+-- Lists for deletion the volumes that ended before this time, and that no run, folder or writer uses.
 CREATE FUNCTION discard_volumes(before timestamptz) RETURNS void LANGUAGE plpgsql SET enable_seqscan = off AS $$
 DECLARE
     old text;
 BEGIN
     FOR old IN SELECT id FROM volumes WHERE until < before LOOP
-        CONTINUE WHEN EXISTS (SELECT FROM runs WHERE volume = old) OR EXISTS (SELECT FROM loose_objects WHERE volume = old);
+        CONTINUE WHEN EXISTS (SELECT FROM runs WHERE volume = old) OR EXISTS (SELECT FROM loose_objects WHERE volume = old)
+            OR EXISTS (SELECT FROM bundles WHERE volume = old);
         DELETE FROM volumes WHERE id = old;
         PERFORM discard(old || '/', NULL);
     END LOOP;
