@@ -32,4 +32,5 @@ Each ran as a batch of six rows against the simulator, and one of the two runner
 | simonw/llm, `57caccaf` | The console script `llm` | 6 of 6, unchanged. One run was resumed. |
 | TheR1D/shell_gpt, `a082bd5` | `-m sgpt` | 6 of 6, unchanged. One run was resumed. It needs `DEFAULT_TEMPERATURE` set, since it takes its own default of 0.0 for a missing value. |
 | kharvd/gpt-cli, `bff5d87` | The console script `gpt`, with a `uv.lock` | 6 of 6, unchanged. Three runs were resumed: see [batches.md](batches.md#a-third-public-project). |
+| nazdridoy/ngpt, `ceb8705` | The console script `ngpt`, as the tutorial runs it | 40 of 40, unchanged, twice. In the run that counted them, seven were resumed. |
 | openai/openai-agents-python, `9b9b8b47d` | `examples/basic/hello_world.py`, with a `src/` layout | Not shown. Its lock names a version that the package index at hand lacked: the batch stopped after 3 of 12 rows, and said so once. Without the lock it installed and ran as far as its model call, which the simulator answered with 404. |

@@ -2,10 +2,10 @@
 
 import asyncio
 
+from support.stand_in_runner import JOB
 from support.stores import joined
 
 from lookahead.store.primary import Lane, new_pool
-from tests.protocol.test_postgres import JOB
 
 
 async def test_any_number_of_lanes_share_a_few_connections_and_leave_the_runs_theirs(replicas, database):

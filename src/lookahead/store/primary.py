@@ -8,8 +8,8 @@ server's settings can end that wait with no warning, so a commit counts only if 
 
 Each transaction is a single statement, so a client that is paused holds no locks.
 
-A server has only so many connections, so a process's lanes draw on a few small pools. A gateway has ten connections at
-most: one for notices, one for its heartbeat, three for saves, three for other work that runs wait on, and two
+A server has only so many connections, so a process's lanes draw on a few small pools. A gateway has 11 connections at
+most: one each for notices, its heartbeat and sealing, three for saves, three for other work that runs wait on, and two
 for all else.
 """
 
