@@ -16,12 +16,12 @@ seconds and one call, since the bucket starts full. That is the *floor* below: a
 
 ## Half a rate
 
-Ten such runs a second under 12,000 requests a minute, on real gateways with stand-in runners. One run each, on three cores of a shared machine.
+Ten such runs a second under 12,000 requests a minute, on real gateways with stand-in runners. One run before and the worse of two after, on three cores of a shared machine.
 
 | Gateways | Before: median, p99 | After |
 |---|---|---|
-| 3 | 4.9 s, 10.2 s | 2.0 s, 2.2 s |
-| 16 | 9.2 s, 20.3 s | 2.1 s, 2.7 s |
+| 3 | 4.9 s, 10.2 s | 2.1 s, 2.2 s |
+| 16 | 9.2 s, 20.3 s | 2.2 s, 2.8 s |
 
 Two changes did that, and they were not timed apart. A used guess counts once. And a gateway asks for the share that its forecast
 needs, while the rest is divided evenly. It was divided by each moment's count of scripts, which lookahead keeps between 0 and 4.
@@ -39,7 +39,7 @@ needs, while the rest is divided evenly. It was divided by each moment's count o
 | Tokens, calls of 10 to 30 s | 6.54 | 1.08 | 1.11 |
 | Tokens, with no headers | | 1.16 | 1.17 |
 
-On 16 gateways the first row is 1.07. Each change by itself, found by taking it out on one gateway:
+On 16 gateways the first row is 1.07 and the third 1.08. Each change by itself, found by taking it out on one gateway:
 
 | Without | Tokens | Cached | Slow calls |
 |---|---|---|---|
