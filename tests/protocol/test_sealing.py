@@ -306,6 +306,25 @@ async def test_shelves_go_round_and_are_emptied_of_sealed_runs_alone(site):
     assert {run: await site.view(run) for run in views} == views
 
 
+@in_table
+@pytest.mark.parametrize("shelf", ["records", "records_1"])
+async def test_a_plan_for_an_empty_shelf_does_not_last_once_it_fills(site, shelf):
+    site.sql("ALTER TABLE records SET (autovacuum_enabled = off); ANALYZE records_1")
+    if shelf != "records":
+        await site.tend()
+    with psycopg.connect(site.conninfo, autocommit=True) as session:
+
+        def reads_all():
+            return any(f"Seq Scan on {shelf} " in line for (line,) in session.execute("EXPLAIN EXECUTE one"))
+
+        session.execute("PREPARE one AS SELECT data FROM lookahead.records WHERE run = 'other'")
+        assert reads_all()
+        await site.make("run", [Row(Kind.OUTPUT, "1", 500 * number, bytes(500)) for number in range(2000)])
+        assert reads_all()
+        await shelves.renew_plans(site.lane)
+        assert not reads_all()
+
+
 async def test_nothing_is_discarded_during_a_backup(site):
     await site.tend()
     for run in "kept", "deleted":

@@ -56,6 +56,12 @@ async def test_pages_give_each_match_once_and_in_order(store, replicas, database
             assert await every_page(finder, Query(text, "argument", state, order)) == expected
 
 
+async def test_a_common_word_still_narrows_a_search_for_a_rare_one(store):
+    for run, text in enumerate(["rare", "rare common", "common", "common", "common"]):
+        await store.queue.submit(str(run), JOB._replace(args=(text,)), {}, take=False)
+    assert await every_page(Search(store), Query("common rare")) == ["1"]
+
+
 async def test_a_life_says_why_each_attempt_ended(store):
     await store.queue.submit("run", JOB, {}, take=False)
     [claim] = await store.queue.claim(1)

@@ -31,6 +31,7 @@ async def keep_up(store: PostgresStore, config: Config, leads: Callable[[], bool
     leaders_work = partial(shelves.tend, lane, config.seal_after_seconds), sweeper.sweep, move_folders
     await asyncio.gather(
         _repeat(sealer.seal_due, lambda: True),
+        _repeat(partial(shelves.renew_plans, lane), leads),
         *(_repeat(work, lambda: sealer.has_begun and leads()) for work in leaders_work),
     )
 

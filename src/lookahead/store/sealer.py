@@ -42,8 +42,8 @@ NEW_PREFIX = "chosen || '/' || replace(gen_random_uuid()::text, '-', '') || '/'"
 _OLDER = "'/[0-9a-fs][0-9a-f]{15}$'"
 _BEGIN = f"""
     WITH begun AS (
-        UPDATE version SET seals_runs = true, version = greatest(version, %(step)s) WHERE NOT seals_runs AND EXISTS (
-            SELECT FROM runs WHERE state = 'finished' AND ended < now() - make_interval(secs => %(seconds)s)
+        UPDATE version SET seals_runs = true, version = greatest(version, %(step)s) WHERE NOT seals_runs AND (
+            SELECT min(ended) < now() - make_interval(secs => %(seconds)s) FROM runs WHERE state = 'finished'
         ) AND NOT EXISTS (
             SELECT FROM gateways WHERE state <> 'dead' AND boot ~ {_OLDER} AND (
                 state = 'live'

@@ -19,6 +19,11 @@ _WORD, _LONGEST_WORD = re.compile(r"[^\W_]+"), 64
 _NEARBY = 2000  # So many runs are read in order before the index is asked. That fills a page for any common word.
 _FURTHER = 10  # Or this many times as many, if the first ones show that those would fill it.
 _FILL_PAGE = 500
+_COMMON = """
+    SELECT term FROM unnest(%b::text[]) term, (
+        SELECT (SELECT words FROM words WHERE run = id) FROM runs ORDER BY submitted DESC LIMIT 200
+    ) newest GROUP BY term HAVING avg((words @@ term::tsquery)::int) > 0.5
+"""
 _MICROSECONDS = "{} * interval '1 microsecond'"
 
 
@@ -61,14 +66,18 @@ def _forms(field: str, word: str, cipher: Cipher) -> list[str]:
     return [clear, *(f"{len(FIELDS)}{form}" for form in cipher.blind(word))] if field == "argument" else [clear]
 
 
-def _wanted(query: Query, cipher: Cipher) -> str:
-    """As a tsquery. A word has only letters and digits, so it cannot leave its quotes."""
+def _terms(query: Query, cipher: Cipher) -> list[str]:
+    """Return a tsquery for each word. A word has only letters and digits, so it cannot leave its quotes."""
     fields = [field for field in FIELDS if query.field in ("", field)]
     choices = (
         " | ".join(f"'{form}':*" for field in fields for form in _forms(field, word, cipher))
         for word in _words(query.text)
     )
-    return " & ".join(f"({choice})" for choice in choices)
+    return [f"({choice})" for choice in choices]
+
+
+def _wanted(query: Query, cipher: Cipher) -> str:
+    return " & ".join(_terms(query, cipher))
 
 
 def _ordered(query: Query, source: str, limit: int) -> str:
@@ -114,9 +123,12 @@ class Search:
             if len(found) <= size:
                 matches = """(
                     SELECT id, state, submitted, ended FROM runs
-                    WHERE id = ANY (ARRAY(SELECT run FROM words WHERE words @@ %(wanted)s::tsquery)) OFFSET 0
+                    WHERE id = ANY (ARRAY(
+                        SELECT run FROM (SELECT * FROM words WHERE words @@ %(rare)s::tsquery OFFSET 0) indexed
+                        WHERE words @@ %(wanted)s::tsquery
+                    )) OFFSET 0
                 ) matches"""
-                found = await self._read(query, _ordered(query, matches, size + 1), size)
+                found = await self._read(query, _ordered(query, matches, size + 1), size, await self._rare(query))
         if len(found) <= size:
             return [run_of(row, self._cipher) for row in found], None
         last = found[size - 1]
@@ -124,9 +136,15 @@ class Search:
             query.after.now if query.after else last[-2], last[-1], last[0]
         )
 
-    async def _read(self, query: Query, ordered: str, size: int) -> list[Any]:
+    async def _rare(self, query: Query) -> str:
+        """Choose the words to ask the index for. It would list every run that has a common one, such as "py"."""
+        terms = _terms(query, self._cipher)
+        common = {term for (term,) in await self._lane.run(_COMMON, [terms], barrier=False)}
+        return " & ".join([term for term in terms if term not in common] or terms)
+
+    async def _read(self, query: Query, ordered: str, size: int, rare: str = "") -> list[Any]:
         way = "DESC" if query.order in ("newest", "longest") else "ASC"
-        values = {"wanted": _wanted(query, self._cipher), "now": None}
+        values = {"wanted": _wanted(query, self._cipher), "rare": rare, "now": None}
         values |= {f"state{number}": state for number, state in enumerate(query.states)}
         return await self._lane.run(
             f"""

@@ -25,6 +25,11 @@ _CLOSED = """
 _STRAGGLERS = f"SELECT id FROM runs WHERE shelf = %s AND object IS NULL AND NOT ({SEALABLE}) LIMIT {_MOVED_AT_ONCE}"
 
 
+async def renew_plans(lane: Lane) -> None:
+    """Have every session plan its queries again if a shelf has outgrown them. Call it every second or so."""
+    await lane.run("SELECT renew_plans()", barrier=False)
+
+
 async def tend(lane: Lane, patience: float, least_bytes: int = LEAST_BYTES) -> None:
     """Empty the closed shelves that can be, and open the next if it is time. Runs get `patience` seconds to finish."""
     await lane.run("SELECT mark_new_rows()", barrier=False)

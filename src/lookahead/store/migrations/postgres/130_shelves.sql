@@ -4,7 +4,8 @@ ALTER TABLE runs ADD shelf smallint NOT NULL DEFAULT 0;
 CREATE TABLE shelves (
     number smallint PRIMARY KEY,
     is_open boolean NOT NULL,  -- True of the one shelf that takes new runs.
-    since timestamptz NOT NULL DEFAULT now()
+    since timestamptz NOT NULL DEFAULT now(),
+    marked bigint NOT NULL DEFAULT 0  -- How many of its pages `mark_new_rows` has read.
 ) WITH (vacuum_truncate = off);
 INSERT INTO shelves SELECT number, number = 0 FROM generate_series(0, 4) number;
 
@@ -118,18 +119,35 @@ BEGIN
     END IF;
 END $$;
 
+-- A plan that was made while a shelf was nearly empty reads all of it, and lasts until the table is next analyzed.
+-- Only a table that has no children, and has not been analyzed since it was emptied, is never taken for so small.
+CREATE FUNCTION renew_plans() RETURNS void LANGUAGE plpgsql AS $$
+DECLARE
+    grown regclass;
+BEGIN
+    FOR grown IN
+        SELECT oid FROM pg_class WHERE oid = ANY ('{records, records_1, records_2, records_3, records_4}'::regclass[])
+            AND (reltuples >= 0 OR relhassubclass) AND relpages < 2000 AND pg_relation_size(oid) / 8192 > 4 * relpages + 32
+    LOOP
+        EXECUTE format('ANALYZE (SKIP_LOCKED) %s (run, kind)', grown);
+    END LOOP;
+END $$;
+
 -- The first read of a row marks it as committed. If a checkpoint has come since the page last changed, that puts the
--- whole page in the log. This reads the newest 64 MB of each shelf in use, so that the marks cost sealing no log.
+-- whole page in the log. This reads the pages that the shelves have gained, so that the marks cost sealing no log.
 CREATE FUNCTION mark_new_rows() RETURNS void LANGUAGE plpgsql
 SET enable_seqscan = off SET max_parallel_workers_per_gather = 0 AS $$
 DECLARE
-    name text;
+    grown record;
 BEGIN
-    FOR target IN 1 .. 4 LOOP
-        CONTINUE WHEN NOT EXISTS (SELECT FROM runs WHERE shelf = target AND state = 'running' AND object IS NULL);
-        name := 'records_' || target;
-        EXECUTE format('SELECT count(*) FROM %I WHERE ctid > $1', name)
-        USING format('(%s,0)', greatest(pg_relation_size(name) / 8192 - 8192, 0))::tid;
+    FOR grown IN
+        SELECT number, marked, bytes / 8192 AS pages FROM shelves, pg_relation_size('records_' || nullif(number, 0)) bytes
+        WHERE marked <> bytes / 8192
+    LOOP
+        -- Small rows also fill gaps in the pages just before. After a long pause, the older pages are left.
+        EXECUTE format('SELECT count(*) FROM %I WHERE ctid > $1', 'records_' || grown.number)
+        USING format('(%s,0)', greatest(grown.marked - 1024, grown.pages - 32768, 0))::tid;
+        UPDATE shelves SET marked = grown.pages WHERE number = grown.number;
     END LOOP;
 END $$;
 
