@@ -38,6 +38,9 @@ CHECKS = {
     "a range of statuses": "if 200 <= post(text).status_code < 300:\n    print('sent')\nelse:\n    break",
     "a named status": "if post(text).status_code != http.HTTPStatus.OK:\n    break",
     "urllib": "with urllib.request.urlopen(URL, b'[\"a\", 1]') as reply:\n    if reply.status >= 400:\n        break",
+    "a true response": "if not post(text):\n    break",
+    "a reply's own word": "if not requests.post(URL, json=['note', {'ok': text}]).json().get('ok'):\n    break",
+    "a process": "if subprocess.Popen(['true', text]).wait() != 0:\n    break",
     "a command": "if subprocess.run(['true', text]).returncode:\n    break",
     "a shell's code": "if os.system('true') != 0:\n    break",
 }

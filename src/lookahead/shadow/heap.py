@@ -272,9 +272,7 @@ def get_attribute(target: Any, name: str) -> Any:
         if name in entries.own_methods():
             S.wakes.add(target.deps)  # It may well make calls.
         is_looking = target.valid is not None and name in _LOOKING and type(target.about.target) in (dict, list)
-        if name in success.BY_ATTRIBUTE and target.valid is None:
-            target.part(name).hope = success.BY_ATTRIBUTE[name]
-        return Unknown(target.deps) if is_looking else target.part(name)
+        return Unknown(target.deps) if is_looking else success.part(target, name)
     if kind is Split:
         return by_case(target.cases, target.deps, lambda one: get_attribute(view(one), name))
     try:
@@ -332,7 +330,7 @@ def get_item(target: Any, key: Any) -> Any:
             return view(choice(cases, target.deps))
         if target.valid is not None:
             return target
-        return view(target.part((key,))) if type(key) in ATOMS else _unknown(target, key)
+        return view(success.part(target, (key,))) if type(key) in ATOMS else _unknown(target, key)
     if kind is Split:
         return by_case(target.cases, target.deps, lambda one: get_item(view(one), key))
     if type(key) is Split:

@@ -11,6 +11,7 @@ from __future__ import annotations
 import contextlib
 from collections.abc import Callable
 from itertools import islice
+from types import FunctionType, MethodType
 from typing import Any
 
 from lookahead.core.identity import is_lookup_key
@@ -21,8 +22,28 @@ _HTTP_OK = 200
 _OTHER_SUCCESSES = 201, 202, 204
 BY_ATTRIBUTE = {"returncode": 0, "exit_code": 0, "ok": True, "is_success": True, "is_error": False}
 BY_ATTRIBUTE |= {"status_code": _HTTP_OK, "status": _HTTP_OK}
+_SENDING = frozenset({"post", "put", "patch", "delete"})
 _COLLECTIONS = tuple, list, set, frozenset, range
 _MOST_CODES = 1000
+
+
+def part(value: Unknown, how: Any) -> Any:
+    """Return `value.part(how)`, with a hope for a status, a reply's `"ok"`, or what a process's `wait` gives."""
+    found = value.part(how)
+    if type(found) is Unknown and found.valid is None:
+        found.hope = True if how == ("ok",) else BY_ATTRIBUTE.get(how)
+        if how == "wait":
+            found.part(()).hope = 0
+        elif how == "get":
+            part(found, ("ok",))
+    return found
+
+
+def response(function: Any, value: Any) -> Any:
+    """Return `value`, which a library's function has given. That of one which sends something is true on success."""
+    if type(value) is Unknown and type(function) in (FunctionType, MethodType):
+        value.hope = getattr(function, "__name__", "") in _SENDING or None
+    return value
 
 
 def exit_code(value: Any) -> Any:
