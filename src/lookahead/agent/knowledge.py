@@ -3,11 +3,13 @@
 from __future__ import annotations
 
 from collections.abc import Iterable
+from itertools import dropwhile, takewhile
 from pathlib import Path
 
 from lookahead.agent.condense import condensed
 from lookahead.agent.odds import BranchCounts
 from lookahead.core.identity import is_lookup_key
+from lookahead.core.identity import is_lookup_key, may_be_early
 from lookahead.core.messages import Part
 from lookahead.shadow.processes.protocol import Facts, Findings
 
@@ -36,6 +38,7 @@ class Knowledge:
         self._wakes: list[int] = []
         self._arrived = self._large_bytes = 0
         self._since_step: list[str] = []
+        self._last_path: tuple[str, ...] = ()  # The keys that the last pass reached.
         self._condenses = True
         self._as_they_came: dict[str, tuple[Part, ...]] = {}  # The results that the passes get condensed.
 
@@ -91,15 +94,25 @@ class Knowledge:
         for version in {branch.partition(":")[0] for branch in report.learnt.odds}:
             odds |= {b: self.counts.of(b) for b in self.counts.earlier(version) if b not in self.all.odds}
         trust = {
-            place: self._data(early) == self._data(key) and self.all.trust.get(place, True)
+            place: self.all.trust.get(place, True) and self._has_served(early, key, report.reached)
             for place, early, key in report.probes
             if key in self.all.results and early in self.all.results
         }
+        self._last_path = report.reached
         moved = max((abs(_share(odds[b]) - _share(self.all.odds.get(b, (0, 0)))) for b in odds), default=0.0)
         self.learn(report.learnt._replace(odds=odds, trust=trust))
         is_outdated = moved > _MOVED and sum(0.2 < odds < 0.8 for _, odds in report.wanted.values()) > 3
         self.is_awake |= is_outdated
         return is_outdated
+
+    def _has_served(self, early: str, key: str, path: tuple[str, ...]) -> bool:
+        """Tell whether a read's early copy was right, or led to the right calls though an id in it was not."""
+        if self._data(early) == self._data(key):
+            return True
+        after = path[path.index(key) + 1 :] if key in path else ()
+        until_next_read = takewhile(lambda one: not is_lookup_key(one), dropwhile(is_lookup_key, after))
+        calls = set(filter(may_be_early, until_next_read))
+        return bool(calls) and calls.issubset(self._last_path)
 
     def _data(self, key: str) -> bytes:
         return b"".join(part.data for part in self.all.results[key])
