@@ -5,6 +5,7 @@ import textwrap
 import pytest
 from support.waves import TOOLS, Waves, _Handler, check_waves
 
+from lookahead.chaos import database
 from lookahead.core.errors import UsageError
 from lookahead.transport.routes import Routes
 
@@ -157,3 +158,43 @@ def test_a_get_that_is_repeated_unmarked_or_paced_gets_no_copy(scripts, path, pa
 def test_only_a_plain_get_can_be_peeked_at(mark):
     with pytest.raises(UsageError):
         Routes([mark])
+
+
+POSTGRES = """
+import psycopg
+from psycopg.rows import dict_row
+db = psycopg.connect(LOGIN)
+db.execute("drop table if exists t; drop sequence if exists ids; create sequence ids")
+db.execute("create table t as select n, 'row ' || n as text, '' as reply from generate_series(1, 9) n")
+db.commit()
+def save(n, reply):
+    db.execute("update t set reply = %s where n = %s", (reply, n))
+    db.commit()
+"""
+BY_KEY = "for n in range(1, 10):\n    save(n, ask(db.execute('select text from t where n = %s', [n]).fetchone()[0]))"
+QUERIES = {
+    "a cursor's rows": ("for n, text in db.execute('select n, text from t'):\n    save(n, ask(text))", [9], 0),
+    "a query in each round": (BY_KEY, [9], 0),
+    "a cursor in each round": (
+        "for n in range(1, 10):\n    with db.transaction(), db.cursor(row_factory=dict_row) as cursor:\n"
+        "        cursor.execute('select * from t where n = %(n)s', {'n': n})\n"
+        "        save(n, ask([row['text'] for row in cursor]))",
+        [9],
+        0,
+    ),
+    "a row that changes": (BY_KEY + "\n    db.execute(\"update t set text = 'new' where n = 9\")", [9], 1),
+    "a session with settings": ("db.execute('set search_path = public')\n" + BY_KEY, [], 0),
+    "a query that writes": (
+        "for n in range(3):\n    print(ask(db.execute(\"select nextval('ids')\").fetchone()))",
+        [],
+        0,
+    ),
+}
+
+
+def test_postgresql_loops(scripts):
+    with database.serving("127.0.0.1") as login:
+        for name, (loop, waves, wasted) in QUERIES.items():
+            source = f"LOGIN = {login!r}{POSTGRES}{loop}\nprint(db.execute('select * from t order by n').fetchall())\n"
+            marks = [] if name == "a cursor's rows" else ["--prefetch", "sql peek"]
+            check_waves(scripts, source, waves, wasted=wasted, options=[f"--run-id={name}", *marks])

@@ -12,6 +12,10 @@ from lookahead.shadow.processes.protocol import Recipe
 from lookahead.shadow.state import S
 from lookahead.shadow.values import Blocked
 
+SQL_REMEDY = "if its query only reads, run with --prefetch 'sql peek'"
+at_sql = False
+"""Whether the run has that mark."""
+
 
 def peek(asked: str, name: str, recipe: Request | bytes, has_room: bool = True) -> tuple[Part, ...] | None:
     """Return the answer to a copy of a read, or raise `Blocked` until it has come. None if no copy may be made.
