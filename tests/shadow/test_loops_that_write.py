@@ -178,7 +178,7 @@ QUERIES = {
     "a cursor in each round": (
         "for n in range(1, 10):\n    with db.transaction(), db.cursor(row_factory=dict_row) as cursor:\n"
         "        cursor.execute('select * from t where n = %(n)s', {'n': n})\n"
-        "        save(n, ask([row['text'] for row in cursor]))",
+        "        print(ask([row['text'] for row in cursor]))",
         [9],
         0,
     ),
