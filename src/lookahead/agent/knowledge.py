@@ -8,7 +8,6 @@ from pathlib import Path
 
 from lookahead.agent.condense import condensed
 from lookahead.agent.odds import BranchCounts
-from lookahead.core.identity import is_lookup_key
 from lookahead.core.identity import is_lookup_key, may_be_early
 from lookahead.core.messages import Part
 from lookahead.shadow.processes.protocol import Facts, Findings
