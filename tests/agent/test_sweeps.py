@@ -7,7 +7,7 @@ import pytest
 
 from lookahead.agent.guesses import Guesses
 from lookahead.agent.lanes.samples import Sample, StandIns
-from lookahead.agent.lanes.sweep import FIRST_WIDTH, GROWTH, MOST_MEGABYTES, Sweep
+from lookahead.agent.lanes.sweep import FIRST_WIDTH, GROWTH, MOST_MEGABYTES, Limits, Sweep
 from lookahead.core.messages import Call, Head, Part, Request
 from lookahead.shadow.lanes.protocol import CHECKER, LEADER, Asked
 
@@ -38,10 +38,21 @@ def test_an_altered_answer_keeps_its_format(coding):
 def test_answers_that_cannot_be_altered_are_never_shared_by_the_leader_and_the_checker():
     samples = [sample("Is 1 odd, yes or no?", "yes")]
     stand_ins, asked = StandIns(samples, may_alter=True), request("Is 3 odd, yes or no?")
-    assert stand_ins.choose("ask", asked, 0, for_leader=True) is None
+    assert stand_ins.choose("ask", asked, for_leader=True) is None
     samples.append(sample("Is 2 odd, yes or no?", "no"))
-    leaders, checkers = ({stand_ins.choose("ask", asked, turn, who) for turn in range(4)} for who in (True, False))
+    leaders, checkers = ({stand_ins.choose("ask", asked, who) for _ in range(4)} for who in (True, False))
     assert leaders | checkers == {one.parts for one in samples} and not leaders & checkers
+
+
+def test_a_stand_in_comes_from_the_same_place_and_ends_a_conversation_that_goes_on():
+    samples = [sample("Grade this answer: 4", "Grade 7"), sample("Solve the task 1", "DONE")]
+    samples.append(sample("Solve the task 2", "thinking"))
+    samples[1].may_end_item = True
+    stand_ins = StandIns(samples, may_alter=True)
+    assert stand_ins.choose("ask", request("Grade this answer: 5"), for_leader=False) == samples[0].parts
+    assert b"DONE" not in stand_ins.choose("ask", request("Solve the task 3"), for_leader=True)[0].data
+    for who in True, False:
+        assert b"DONE" in stand_ins.choose("ask", request("Solve the task 3"), who, is_lost=True)[0].data
 
 
 class Peer(list):
@@ -61,7 +72,7 @@ class Loop:
     def __init__(self, megabytes=10):
         self.guesses, self.keeper, self.walkers = Guesses(lambda _: None), Peer(""), [Peer(LEADER), Peer(CHECKER)]
         stand_ins = StandIns([sample("item", "something")], may_alter=True)
-        self.sweep = Sweep(self.keeper, self.guesses, stand_ins, lambda key: True, 8, megabytes)
+        self.sweep = Sweep(self.keeper, self.guesses, stand_ins, {}, Limits(lambda key: True, 8, megabytes))
         self._asked = {LEADER: 0, CHECKER: 0}
         for peer in self.walkers:
             self.sweep.joined(peer)

@@ -126,6 +126,11 @@ LOOPS = {
                 (worker := threading.Thread(target=print, args=[item])).start()
                 worker.join()
     """,
+    "a worker thread": """
+        def main():
+            (worker := threading.Thread(target=lambda: print(list(map(ask, items()))))).start()
+            worker.join()
+    """,
     "an event loop for each item": """
         import httpx
         async def one(item):

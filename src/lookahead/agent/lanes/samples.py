@@ -8,15 +8,16 @@ from __future__ import annotations
 
 import re
 import zlib
-from collections.abc import Sequence
+from bisect import bisect_left
+from collections import Counter
+from collections.abc import Callable, Sequence
 from functools import cached_property
 
 from lookahead.core.messages import Part, Request
 from lookahead.transport import framing
 
-_ALIKE = 0.7
-"""A sample is used if its request is at least this alike, as a share of the best likeness."""
-_COMPARED_BYTES = 4096  # At each end of a request.
+_CHANCE = 7  # Bytes that the requests of different places in a script may have in common by chance.
+_OPENING = 128  # Bytes that the requests of one agent begin with, whatever its task.
 _TELLING = 5  # A shorter word may be in a request by chance.
 _WORD = re.compile(rb"\\+u[0-9a-fA-F]{4}|\\+.|([A-Za-z0-9]+)")
 _VALUE_WORD = re.compile(_WORD.pattern + rb'(\\?"?:)?')
@@ -34,8 +35,19 @@ def words_in(text: bytes) -> set[bytes]:
     return set(_WORD.findall(text))
 
 
-def _outline(request: Request) -> set[bytes]:
-    return words_in(b" ".join([request.url.encode(), request.body[:_COMPARED_BYTES], request.body[-_COMPARED_BYTES:]]))
+def _shared_start(one: bytes, other: bytes) -> int:
+    return bisect_left(range(min(len(one), len(other))), True, key=lambda at: one[: at + 1] != other[: at + 1])
+
+
+def _best(samples: list[Sample], likeness: Callable[[bytes], int], least: int) -> list[Sample]:
+    """Those whose request is about the most alike, and at least so many."""
+    scores = [likeness(sample.text) for sample in samples]
+    floor = min(sorted(scores)[-least:]) - _CHANCE
+    return [sample for sample, score in zip(samples, scores, strict=True) if score >= floor]
+
+
+def _text(request: Request) -> bytes:
+    return request.url.encode() + b" " + request.body
 
 
 def _kind(tool: str, request: Request) -> tuple[object, ...]:
@@ -48,14 +60,16 @@ class Sample:
 
     def __init__(self, tool: str, request: Request, parts: tuple[Part, ...]) -> None:
         self._tool, self._request, self.parts = tool, request, parts
+        self.size = len(request.body)
+        self.may_end_item = False  # The script's next request began a new conversation, by its size.
 
     @cached_property
     def kind(self) -> tuple[object, ...]:
         return _kind(self._tool, self._request)
 
     @cached_property
-    def outline(self) -> set[bytes]:
-        return _outline(self._request)
+    def text(self) -> bytes:
+        return _text(self._request)
 
     @cached_property
     def can_be_altered(self) -> bool:
@@ -79,7 +93,8 @@ class Sample:
             word = found[1]
             if not word or found[2] or word in self._kept_words or (word.isalpha() and len(word) < _TELLING):
                 return found[0]
-            new_words.update({new := word.translate(_CIPHERS[turn % len(_CIPHERS)])} - {word})
+            kept = len(word) >= _TELLING  # Its first character, so that a number keeps its size.
+            new_words.update({new := word[:kept] + word[kept:].translate(_CIPHERS[turn % len(_CIPHERS)])} - {word})
             return new
 
         def alter_string(found: re.Match[bytes]) -> bytes:
@@ -99,27 +114,41 @@ class StandIns:
     def __init__(self, samples: Sequence[Sample], may_alter: bool) -> None:
         self._samples, self._may_alter = samples, may_alter
         self._altered_words: set[bytes] = set()
+        self._uses = Counter[Sample](), Counter[Sample]()  # By the checker, and by the leader.
+        self._tried = [set[Sample](), set[Sample]()]  # The same, since it got lost.
 
-    def choose(self, tool: str, request: Request, turn: int, for_leader: bool) -> tuple[Part, ...] | None:
+    def choose(self, tool: str, request: Request, for_leader: bool, is_lost: bool = False) -> tuple[Part, ...] | None:
         """The answer to go on with, or None if the two processes cannot be given different ones.
 
-        Similar samples take turns, so that a loop which goes on until the model says so comes to its end.
+        Requests from one place in a script begin and end alike. Their samples take turns, so that a loop which goes on
+        until the model says so comes to its end. A process that `is_lost` in such a loop gets untried ones.
         """
-        kind, outline = _kind(tool, request), _outline(request)
-        samples = [sample for sample in self._samples if sample.kind == kind]
-        likeness = {sample: len(outline & sample.outline) / len(outline | sample.outline) for sample in samples}
-        ranked = sorted(likeness.values(), reverse=True)
-        alike = [sample for sample in samples if likeness[sample] >= _ALIKE * ranked[0]]
-        if alike and self._may_alter and all(sample.can_be_altered for sample in alike):
-            if not for_leader:
-                return alike[(turn + 1) % len(alike)].parts
-            parts, words = alike[turn % len(alike)].altered(turn)
-            self._altered_words.update(word for word in words if len(word) >= _TELLING)
-            return parts
-        if len(samples) < 2:
+        kind, text = _kind(tool, request), _text(request)
+        if not (samples := [sample for sample in reversed(self._samples) if sample.kind == kind]):
             return None
-        alike = [sample for sample in samples if likeness[sample] >= _ALIKE * ranked[1]][for_leader::2]
-        return alike[turn % len(alike)].parts
+        tried = self._tried[for_leader] = self._tried[for_leader] if is_lost else set()
+        samples = [sample for sample in samples if sample not in tried] or samples
+
+        def most_alike(least: int) -> list[Sample]:
+            by_end = _best(samples, lambda one: _shared_start(one[::-1], text[::-1]), least)
+            return _best(by_end, lambda one: _shared_start(one, text), least)
+
+        alike, uses = most_alike(1), self._uses[for_leader]
+        if is_lost:
+            like = (one for one in samples if one in alike or one.text.startswith(text[: len(request.url) + _OPENING]))
+            alike = [sample for sample in like if sample.may_end_item] or alike
+        may_be_last_word = is_lost and self._altered_words  # Both need it, though it may be too short to alter.
+        if not (alters := self._may_alter and (may_be_last_word or any(sample.can_be_altered for sample in alike))):
+            alike = most_alike(2)[for_leader::2] if len(samples) > 1 else []
+        elif not (for_leader or is_lost):
+            alike.append(alike.pop(0))  # A call that only some answers lead to is then made by only one of the two.
+        if not alike:
+            return None
+        uses[sample := min(alike, key=uses.__getitem__)] += 1
+        tried.add(sample)
+        parts, words = sample.altered(uses.total()) if alters and for_leader else (sample.parts, set())
+        self._altered_words.update(word for word in words if len(word) >= _TELLING)
+        return parts
 
     def are_quoted_in(self, request: Request) -> bool:
-        return not self._altered_words.isdisjoint(words_in(request.url.encode() + b" " + request.body))
+        return not self._altered_words.isdisjoint(words_in(_text(request)))

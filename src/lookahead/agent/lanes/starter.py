@@ -10,23 +10,32 @@ from lookahead.agent.budget import Budget
 from lookahead.agent.guesses import Guesses
 from lookahead.agent.knowledge import Knowledge, size_of
 from lookahead.agent.lanes.samples import Sample, StandIns
-from lookahead.agent.lanes.sweep import FIRST_WIDTH, MISSES_PER_HIT, MOST_MEGABYTES, Sweep
+from lookahead.agent.lanes.sweep import FIRST_WIDTH, MISSES_PER_HIT, MOST_MEGABYTES, Limits, Sweep
 from lookahead.agent.peers import Door, Peer, Send
 from lookahead.core.identity import follows_job, follows_wait, is_lookup_key, is_stored
 from lookahead.core.messages import Call, Need, Part, Request, Snapshot, error_of
 from lookahead.shadow.lanes.protocol import KEEPER, Asked
 from lookahead.shadow.processes.filters import compile_filters
-from lookahead.shadow.processes.protocol import CHAIN, CHAINED, STATEFUL, UNNAMED, Findings, Joined
+from lookahead.shadow.processes.protocol import (
+    CHAIN,
+    CHAINED,
+    PASS_SECONDS,
+    STATEFUL,
+    UNNAMED,
+    UNNAMED_LOOKUP,
+    Findings,
+    Joined,
+)
 
 LEAST_WAIT = 0.2
 """Seconds. Quicker calls are over before the forks have got anywhere."""
 FIRST_REACH, LONGEST_REACH = 6, 64
-"""Calls in one item that a sweep looks past. That grows with the calls that the script has waited for."""
+"""Calls in one item that a sweep looks past. That grows with the calls that the script has made."""
 SWEEP_CPU = 0.3
 """Seconds that a sweep takes if it finds nothing."""
 MEGABYTES_PER_SECOND = 500
 """The script is forked only if it has waited so long for its size, since the last fork."""
-_MOST_SAMPLES, _LARGEST_SAMPLE = 16, 1 << 20
+_MOST_SAMPLES, _LARGEST_SAMPLE = 32, 1 << 20
 
 
 class Lanes:
@@ -40,6 +49,7 @@ class Lanes:
         self._unanswered: set[str] = set()  # Its calls since the last answer. Those that it overlaps run as written.
         self._late = 0  # Calls in a row that it has waited for in full.
         self._waited, self._waits = 0.0, 0  # The seconds and the number of all such calls since the last fork.
+        self._are_passes_slow = False  # Then lanes take over the loops that passes are in.
         self._failures = 0  # Sweeps in a row that have gained nothing.
         self.sweeps = self.hits = self._misses = 0
         self.cpu = 0.0
@@ -52,6 +62,8 @@ class Lanes:
     def have_the_loop(self) -> bool:
         """Whether lanes are ahead of the script and passes are not, so that passes would only cost CPU."""
         sweep = self._sweep
+        if sweep and self._are_passes_slow:
+            return bool(sweep.open)
         return bool(sweep and sweep.is_ahead and len(self._guesses.started) <= len(sweep.open))
 
     def reached(self, key: str, call: Call, request: Request | None) -> None:
@@ -97,20 +109,30 @@ class Lanes:
         is_plain = parts[0].head and parts[0].head.version and not any(map(error_of, parts))
         if need.request and is_plain and size_of(parts) + len(need.request.body) <= _LARGEST_SAMPLE:
             self._samples.append(Sample(need.call.tool, need.request, parts))
+            *earlier, size = (sample.size for sample in list(self._samples)[-3:])
+            if earlier and size <= min(earlier):
+                self._samples[-2].may_end_item = True
 
     def _are_passes_blind(self, key: str, report: Findings | None) -> bool:
         """A pass that steps through a chain of calls knows it for one, and lanes would find nothing there either."""
         if report is None:
             return self._late > 1
+        self._are_passes_slow |= (
+            report.is_out_of_time or report.cpu > max(PASS_SECONDS, self._guesses.policy.typical) / 2
+        )
+        if self._are_passes_slow and self._late > 1:
+            return True
         is_in_library = not {CHAIN, CHAINED, STATEFUL}.isdisjoint(self._knowledge.all.weights.values())
         if self._guesses.started or self._guesses.awaits_answers:
             return is_in_library and self._late > 2
-        if UNNAMED in report.reached or len(report.wanted.keys() - {key}) > 1:
+        if {UNNAMED, UNNAMED_LOOKUP} & {*report.reached} or len(report.wanted.keys() - {key}) > 1:
             return (is_in_library or bool(report.stops)) and self._late > 1
         return True
 
     def _ask_for_fork(self) -> None:
         has_stand_ins = len(self._samples) > 1 or any(sample.can_be_altered for sample in self._samples)
+        if self._failures > 1 and not any(sample.may_end_item for sample in self._samples):
+            return  # It is all one conversation so far, and no stand-in would end it.
         is_wasteful = self._guesses.starved or self._misses > FIRST_WIDTH + MISSES_PER_HIT * self.hits
         is_cheap = self._budget.price() * SWEEP_CPU < self._waited / 2**self._failures
         if has_stand_ins and is_cheap and not (self._sweep or self._is_asked or self._is_closed or is_wasteful):
@@ -125,6 +147,8 @@ class Lanes:
     def _may_start(self, key: str) -> bool:
         """Lookups that have to be paced or throttled are left to passes, and so is what a provider would store."""
         is_throttled = is_lookup_key(key) and "throttled" in self._knowledge.all.weights.values()
+        if key in self._guesses.started and not self._are_passes_slow:
+            return False
         return not (is_stored(key) or follows_job(key) or follows_wait(key) or is_throttled)
 
     def _from_process(self, peer: Peer, message: Any) -> None:
@@ -148,9 +172,10 @@ class Lanes:
 
     def _begin(self, keeper: Peer, megabytes: float) -> None:
         keeper.send(compile_filters())
-        stand_ins = StandIns(self._samples, may_alter=self._failures % 3 != 2)  # The script may reject altered ones.
-        reach = min(LONGEST_REACH, FIRST_REACH + 2 * self._late)
-        self._sweep = Sweep(keeper, self._guesses, stand_ins, self._may_start, reach, megabytes)
+        stand_ins = StandIns(self._samples, may_alter=self._failures % 4 != 3)  # The script may reject altered ones.
+        reach = min(LONGEST_REACH, FIRST_REACH + 2 * len(self._samples))
+        limits = Limits(self._may_start, reach, megabytes)
+        self._sweep = Sweep(keeper, self._guesses, stand_ins, self._knowledge.all.results, limits)
         self._waited, self._waits = 0.0, 0
         self.sweeps += 1
 

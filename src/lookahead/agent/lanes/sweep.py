@@ -5,10 +5,12 @@ from __future__ import annotations
 from collections import Counter
 from collections.abc import Callable
 from dataclasses import dataclass
+from typing import NamedTuple
 
 from lookahead.agent.guesses import Guesses
 from lookahead.agent.lanes.samples import StandIns
 from lookahead.agent.peers import Peer
+from lookahead.core.identity import fences_of
 from lookahead.core.messages import Part, error_of
 from lookahead.shadow.lanes.protocol import CHECKER, LEADER, Answered, Asked, OpenLane
 from lookahead.shadow.processes.protocol import MADE_UP
@@ -18,6 +20,7 @@ FIRST_WIDTH = GROWTH = 4
 MOST_LANES, MOST_MEGABYTES = 32, 1024
 MISSES_PER_HIT = 0.25
 """Past this, and after two misses, no more calls of that sort start: the first calls of items, or their later ones."""
+_LOST = 2  # Requests in a row that depend on stand-ins.
 _LEAD = 2  # Requests by which the checker stays ahead of the leader, so that the two work side by side.
 
 
@@ -44,27 +47,27 @@ class _Walker:
 @dataclass(eq=False)
 class _Lane:
     item: int
-    awaits: str
+    awaits: str  # The key whose answer it waits for, if any.
     group: int | None  # If its item is the first of one.
     peer: Peer | None = None
     asked: Asked | None = None  # A request at which it waits for the leader.
-    answer: tuple[Part, ...] | None = None  # If it has come before the lane has joined.
     calls: int = 1
+
+
+class Limits(NamedTuple):
+    may_start: Callable[[str], bool]  # Whether lanes may take on the call with this key.
+    reach: int  # The leader gives up after so many requests in a row that depend on stand-ins.
+    megabytes: float  # Of the script.
 
 
 class Sweep:
     def __init__(
-        self,
-        keeper: Peer,
-        guesses: Guesses,
-        stand_ins: StandIns,
-        may_start: Callable[[str], bool],
-        reach: int,
-        megabytes: float,
+        self, keeper: Peer, guesses: Guesses, stand_ins: StandIns, results: dict[str, tuple[Part, ...]], limits: Limits
     ) -> None:
-        """The leader gives up after `reach` requests in a row that depend on stand-ins. The script has `megabytes`."""
-        self.keeper, self._guesses, self._stand_ins, self._may_start = keeper, guesses, stand_ins, may_start
-        self._reach = reach
+        """`results` has the answers to the calls that passes have started."""
+        self.keeper, self._guesses, self._stand_ins, self._results = keeper, guesses, stand_ins, results
+        self._may_start, self._reach, megabytes = limits
+        self._last_asked = ""  # The digest of the last request that the leader has gone past.
         self._leader, self._checker = _Walker(), _Walker()
         self._walkers = {LEADER: self._leader, CHECKER: self._checker}
         self._checked: dict[str, int] = {}  # The keys that the checker has come to, each with its turn.
@@ -121,9 +124,7 @@ class Sweep:
         elif key in self.open:
             self._answers[key] = parts
         for lane in self._lanes.values():
-            if lane.awaits == key:
-                lane.answer = parts
-                self._deliver(lane)
+            self._deliver(lane)
 
     # Messages from the processes.
 
@@ -156,7 +157,7 @@ class Sweep:
 
     def _advance(self) -> None:
         leader, checker = self._leader, self._checker
-        if leader.lead > self._reach or self._left_to_passes > _LEAD or not self._is_trusted(first_calls=True):
+        if self._left_to_passes > _LEAD or not self._is_trusted(first_calls=True):
             leader.end()
         if leader.asked:
             self._judge(leader.asked)
@@ -197,19 +198,21 @@ class Sweep:
         """Have the leader or the checker go on with a stand-in, and leave this lane behind."""
         asked, walker.asked = walker.asked, None
         assert asked and walker.peer
-        parts = self._stand_ins.choose(asked.call.tool, asked.request, walker.turns, walker is self._leader)
-        if not parts:
+        parts = self._stand_ins.choose(asked.call.tool, asked.request, walker is self._leader, walker.lead > _LOST)
+        if not parts or (walker is self._leader and walker.lead >= self._reach):
             return walker.end()
         if lane:
             self._lanes[asked.key] = lane
             self.keeper.send(OpenLane(asked.key))
         walker.turns += 1
+        if walker is self._leader:
+            self._last_asked = fences_of(asked.key)[0]
         return walker.peer.send(Answered(parts, leaves_lane=lane is not None))
 
     def _has_room(self, key: str) -> bool:
         """A request that is made again may be a retry, which a stand-in has caused. One such is tried first."""
-        first = FIRST_WIDTH if key.endswith(".0") else 1
-        return sum(not place for _, place in self.open.values()) < first + GROWTH * self._hits[True]
+        width = (1 if fences_of(key)[0] == self._last_asked else FIRST_WIDTH) + GROWTH * self._hits[True]
+        return key in self._guesses.started or sum(not place for _, place in self.open.values()) < width
 
     def _is_nonsense(self, asked: Asked) -> bool:
         request = asked.request
@@ -219,9 +222,9 @@ class Sweep:
     # Lanes.
 
     def _deliver(self, lane: _Lane) -> None:
-        if lane.peer and lane.answer:
-            lane.peer.send(Answered(lane.answer))
-            lane.answer = None
+        if lane.peer and lane.awaits in self._answers:
+            lane.peer.send(Answered(self._answers[lane.awaits]))
+            lane.awaits = ""
 
     def _follow(self, lane: _Lane, asked: Asked) -> None:
         """Start a lane's next call. The lane ends at a call that quotes an earlier item, and mostly at the next one.
@@ -234,7 +237,7 @@ class Sweep:
         if self._leader.asked and self._leader.asked.key == key and lane.group == self._group:
             lane.asked = asked  # The leader has no room for it yet.
         elif (place := self.open.get(key)) and (lane.group == self._groups[place[0]] or place[0] in self._stranded):
-            lane.item, lane.calls, lane.awaits, lane.answer = place[0], place[1] + 1, key, self._answers.get(key)
+            lane.item, lane.calls, lane.awaits = place[0], place[1] + 1, key
             self._deliver(lane)
         elif self._is_nonsense(asked):
             self._stranded.add(lane.item)
@@ -242,6 +245,7 @@ class Sweep:
         elif self._may_go_on(lane, key) and self._start(asked, (lane.item, lane.calls)):
             lane.awaits, lane.calls = key, lane.calls + 1
             self._longest_item = max(self._longest_item, lane.calls)
+            self._deliver(lane)
         else:
             self._end_lanes(lambda other: other is lane)
 
@@ -263,8 +267,8 @@ class Sweep:
     # Guesses.
 
     def _is_free(self, key: str) -> bool:
-        """Whether this call may start early, and neither the script, a pass nor another lane has taken it on."""
-        return key not in self._seen and key not in self._guesses.started and self._may_start(key)
+        """Whether this call may start early, and neither the script nor another lane has taken it on."""
+        return key not in self._seen and self._may_start(key)
 
     def _is_trusted(self, first_calls: bool) -> bool:
         return self._misses[first_calls] < 2 + MISSES_PER_HIT * self._hits[first_calls]
@@ -274,6 +278,8 @@ class Sweep:
         if is_started := self._guesses.start_for_lane(asked.key, asked.call, asked.request, ahead):
             self.open[asked.key] = place
             self._seen.add(asked.key)
+            if asked.key in self._results:
+                self._answers[asked.key] = self._results[asked.key]
         return is_started
 
     def _give_up(self, keys: list[str]) -> None:
