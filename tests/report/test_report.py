@@ -33,7 +33,7 @@ SPANS = [
     span("early", 100, 103, 104),
     span("early", 101, 106, 104),
     span("unused", 101, 104, line="a.py:9"),
-    span("needed", 106, 108, 106, line="a.py:12", tool="POST http://host/send", quota=None, effect=True),
+    span("needed", 106, 108, 106, line="a.py:12", tool="POST http://host/search", quota=None, effect=True),
 ]
 
 
@@ -45,12 +45,12 @@ def test_the_summary():
 
 def test_findings_name_the_line_the_cost_and_the_remedy():
     stops = [{"line": f"a.py:{n}", "reason": "it opens a socket", "remedy": "Mark it.", "count": 2} for n in (4, 30)]
-    unmarked, near, far, wrong = findings(SPANS, {"stops": stops})
-    assert unmarked[:3] == ("unmarked", "a.py:12", 2) and "--prefetch 'POST http://host/send'" in unmarked.remedy
-    assert near[:3] == ("stop", "a.py:4", 4) and near.remedy == "Mark it." and "it opens a socket" in near.what
-    assert far[:3] == ("stop", "a.py:30", 0)
+    hidden = ["a.py:5", "stopped", 1, 4.0, "a.py:30", "it opens a socket", "mark it"]
+    far, unmarked, wrong = findings(SPANS, {"stops": stops, "misses": [hidden]})
+    assert unmarked[:3] == ("unmarked", "a.py:12", 2) and "--prefetch 'POST http://host/search'" in unmarked.remedy
+    assert far[:3] == ("stop", "a.py:30", 4) and far.remedy == "Mark it." and "it opens a socket" in far.what
     assert wrong[:3] == ("wrong", "a.py:9", 3) and "--max-waste" in wrong.remedy
-    assert [finding.kind for finding in findings(SPANS, {})] == ["unmarked", "wrong", "chain"]
+    assert [finding.kind for finding in findings(SPANS, {})] == ["unrecorded", "unmarked", "wrong"]
 
 
 def test_time_between_calls_is_charged_to_the_next_call():
@@ -89,19 +89,19 @@ def test_guesses_are_not_called_wrong_if_the_run_stopped_short():
 
 
 def test_what_was_meant_gets_no_advice():
-    ahead, effect = findings(
+    effect, ahead = findings(
         [span("unused", 0, 1, key="a.0.0.early"), span("needed", 0, 1, effect=True, writes=True)], {}
     )
     assert (ahead.kind, ahead.remedy, effect.kind, effect.remedy) == ("ahead", "", "effect", "")
 
 
 def test_the_limit_on_waste_is_a_finding():
-    [limited] = findings(SPANS[:1], {"waste_limited": ("model",)})
-    assert (limited.kind, limited.seconds) == ("stop", 4) and "raise --max-waste" in limited.remedy
+    [limited] = findings(SPANS[:1], {"waste_limited": ("model",), "misses": [["a.py:5", "held", 1, 4.0]]})
+    assert (limited.kind, limited.seconds) == ("limit", 4) and "raise --max-waste" in limited.remedy
 
 
 def test_quota_waits_and_failures_are_findings():
-    failed, quota = findings([span("failed", 0, 1), span("early", 2, 3, 0, waited=2.0), span("preempted", 0, 2)], {})
+    quota, failed = findings([span("failed", 0, 1), span("early", 2, 3, 0, waited=2.0), span("preempted", 0, 2)], {})
     assert (failed.kind, failed.seconds, quota.kind, quota.seconds) == ("failed", 1, "quota", 2)
 
 
@@ -192,7 +192,8 @@ def test_explain_and_timeline_of_a_local_run(scripts, tmp_path):
     text = scripts.cli("explain", "one").stdout
     assert "script.py:5  httpx.post(" in text and "--prefetch" in text
     explained = json.loads(scripts.cli("explain", "--json").stdout)
-    assert (explained["id"], explained["calls"], explained["findings"][0]["kind"]) == ("one", 7, "unmarked")
+    assert (explained["id"], explained["calls"]) == ("one", 7)
+    assert [found["line"] for found in explained["findings"] if found["kind"] == "unmarked"] == ["script.py:5"]
     assert ElementTree.fromstring(scripts.cli("timeline", "one").stdout).tag == f"{SVG}svg"
     scripts.cli("timeline", "one", "-o", tmp_path / "trace.json")
     assert json.loads((tmp_path / "trace.json").read_text())["traceEvents"]
@@ -233,7 +234,8 @@ def test_a_sequential_run_is_explained_as_one(scripts):
 def test_the_suggested_mark_works(scripts):
     script = scripts.write(SCRIPT)
     scripts.ahead(script)
-    remedy = json.loads(scripts.cli("explain", "--json").stdout)["findings"][0]["remedy"]
+    listed = json.loads(scripts.cli("explain", "--json").stdout)["findings"]
+    [remedy] = [found["remedy"] for found in listed if found["kind"] == "unmarked"]
     assert scripts.ahead(script, options=["--prefetch", remedy.split("'")[1]]).code == 0
     assert "unmarked" not in {
         found["kind"] for found in json.loads(scripts.cli("explain", "--json").stdout)["findings"]
@@ -251,8 +253,8 @@ def test_a_cluster_run_is_summed_up_and_explained(scripts, cluster):
 def test_a_line_whose_calls_no_shadow_was_there_for_is_not_blamed_on_its_chain():
     late = [span("needed", 100 + n, 101 + n, 100 + n) for n in range(4)]
     [absent] = findings(late, {"misses": [["a.py:5", "no copy", 3]]})
-    assert absent[:3] == ("absent", "a.py:5", 4) and "no shadow ran" in absent.what
-    assert [finding.kind for finding in findings(late, {"misses": [["a.py:5", "behind", 1]]})] == ["chain"]
+    assert absent[:3] == ("absent", "a.py:5", 3) and "no shadow ran" in absent.what
+    assert [finding.seconds for finding in findings(late, {"misses": [["a.py:5", "behind", 1]]})] == [1]
     assert "needs Linux" in findings(late, {"has_shadow": False})[0].what
 
 

@@ -189,6 +189,6 @@ async def test_a_gate_times_the_waits_for_a_rate_and_not_those_for_a_slot(limit,
 def test_a_wait_names_the_limit_that_caused_it(slots, rates, rate_wait, limit, option):
     settings = Settings("r", quotas={"model": slots} if slots else {}, rates={"model": rates})
     found = findings([span(waited=30.0, rate_wait=rate_wait, was_held_back=True)], {}, settings, queued=5.0)
-    assert [finding.kind for finding in found] == ["queue", "quota", "quota"]
-    assert all(f"for {limit} under the quota model" in finding.what for finding in found[1:])
+    assert [finding.kind for finding in found] == ["quota", "quota", "queue"]
+    assert all(f"for {limit} under the quota model" in finding.what for finding in found[:2])
     assert all(f"--quota {option} if" in finding.remedy for finding in found)

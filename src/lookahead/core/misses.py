@@ -1,10 +1,31 @@
-"""Why the shadow was not there to start a call early. The agent counts these for each line, and `explain` says them."""
+"""Why a call did not start early. The agent records these for each line, and `explain` says them."""
 
 from __future__ import annotations
+
+from typing import NamedTuple
 
 UNSUPPORTED, NO_COPY, TOO_LARGE, CROWDED, CRASHED, RESTING, BEHIND, PACED = (
     "unsupported", "no copy", "too large", "crowded", "crashed", "resting", "behind", "paced",
 )  # fmt: skip
+FIRST, CHAIN, EFFECT, COMPUTING, UNLIKELY, WRITE = "first", "chain", "effect", "computing", "unlikely", "write"
+STOPPED, UNKNOWABLE, LIBRARY, MISMATCH, UNFORESEEN = "stopped", "unknowable", "library", "mismatch", "unforeseen"
+WINDOW, LANES, NO_ROOM, HELD, SERVER = "window", "lanes", "no room", "held", "server"
+
+Stop = tuple[str, str, str]
+"""The line at which a pass could not follow the script, the reason, and the remedy."""
+
+
+class Miss(NamedTuple):
+    """The calls of one line that were late for one cause. A run's notes hold each as a list."""
+
+    line: str
+    cause: str
+    calls: int
+    seconds: float | None = None  # That the script waited for them. Older runs have only the fields above.
+    stop_line: str = ""  # These three are the `Stop`, if the cause is STOPPED.
+    reason: str = ""
+    remedy: str = ""
+
 
 EXPLAINED = {
     UNSUPPORTED: (
@@ -27,6 +48,33 @@ EXPLAINED = {
     ),
     RESTING: ("the shadow was paused, because its passes had cost more CPU than their calls had saved", ""),
     BEHIND: ("the shadow was still at work on a pass when the script came to the call", ""),
-    PACED: ("the call was found, but had to wait for a sleep, a poll or a write before it", ""),
+    PACED: ("the call was found, but had to wait for a sleep, a poll or a lock before it", ""),
+    WRITE: (
+        "the call was found, but may read what a side effect before it writes",
+        "If it does not, name what each touches with reads= and writes= in their marks.",
+    ),
+    SERVER: ("the call was found, but follows a request that may have changed its model's server", ""),
+    FIRST: ("lookahead begins at the script's first call", ""),
+    CHAIN: ("the request needed the result of an earlier call", ""),
+    EFFECT: ("the call needed the value of a side effect, which runs only when the script comes to it", ""),
+    COMPUTING: ("the request needed local work that had not ended", ""),
+    UNLIKELY: ("the call lay behind a branch that was undecided, and too unlikely to guess", ""),
+    UNKNOWABLE: (
+        "the call depends on what only the real script can get, such as a command's output, a socket's data or input",
+        "Get that before the loop, or in a function marked @tool(prefetch=True) if it changes nothing.",
+    ),
+    LIBRARY: (
+        "a library makes these requests one by one, and the shadow could not see past one that had no answer",
+        "If they are independent, loop over the items in the script.",
+    ),
+    MISMATCH: (
+        "the script sent another request than the shadow had foreseen there",
+        "Keep clock readings and changing ids out of requests.",
+    ),
+    UNFORESEEN: ("the shadow took another way through the script, and met neither the call nor an obstacle", ""),
+    WINDOW: ("the call lay beyond the window of calls that a pass looks at", ""),
+    LANES: ("lanes ran this loop, and the call's own lane had not begun, or still needed an earlier result", ""),
+    NO_ROOM: ("the call was found, but as many early results or processes as a run may hold were waiting", ""),
+    HELD: ("the call was found, but the gateway held it back for its server's limit or prompt cache", ""),
 }
 """What happened, and the remedy."""

@@ -48,6 +48,7 @@ class _Window:
                 self.beyond.put(call, 1.0, self.positions[call], call.number)
         for call in passed_over:
             self.add(call)
+        waste.has_kept_waiting |= bool(self.waiting or self.beyond)
 
     def _is_inside(self, call: Occurrence, nearest: float, waste: Waste) -> bool:
         return self.positions.get(call, 0.0) <= nearest + _STRETCH * waste.width()

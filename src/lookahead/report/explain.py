@@ -6,6 +6,7 @@ import re
 import shlex
 from collections import defaultdict
 from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
+from itertools import accumulate
 from typing import TYPE_CHECKING, Any, NamedTuple
 
 from lookahead.core import misses
@@ -25,6 +26,7 @@ HEADINGS = {
     "unseen": "Time that lookahead could not see into",
     "absent": "Calls that no shadow was there to start",
     "stop": "Where lookahead stopped",
+    "limit": "Limits on guessing",
     "wrong": "Wrong guesses",
     "ahead": "Reads sent ahead of a write, to find the calls that follow",
     "cut": "Early calls that were unused when the run stopped",
@@ -32,15 +34,31 @@ HEADINGS = {
     "cache": "Early calls that missed the prompt cache",
     "quota": "Waits for quota",
     "local": "Local work and sleeps, which run in order",
+    "order": "Calls that had to keep their place",
+    "unrecorded": "Late calls whose cause is not on record",
     "effect": "Side effects, which always run in order",
     "chain": "Calls that came first, needed an earlier result, or lay behind an unlikely branch",
 }
 
-_SEQUENTIAL = {"stops": [{"line": "", "reason": "it ran with --sequential", "remedy": "Leave that out.", "count": 1}]}
-"""The notes of a run that had no shadow."""
+_CALL_TIME = ("wrong", "ahead", "cut", "failed", "cache")
+"""The kinds whose seconds the script did not wait for."""
+_KINDS = {
+    **dict.fromkeys((misses.FIRST, misses.CHAIN, misses.UNLIKELY, misses.EFFECT, misses.COMPUTING), "chain"),
+    **dict.fromkeys((misses.PACED, misses.WRITE, misses.SERVER), "order"),
+    **dict.fromkeys((misses.UNKNOWABLE, misses.LIBRARY, misses.MISMATCH, misses.UNFORESEEN), "stop"),
+    **dict.fromkeys((misses.WINDOW, misses.LANES, misses.NO_ROOM, misses.HELD), "limit"),
+}
+"""The kind of finding for each cause of a late call. Any other cause is of the kind "absent"."""
 
 _ROUTE = re.compile(r"[A-Z]+ \S+")  # The tool name of a request made outside any marked function.
 _HIDDEN = re.compile(r"\$\w+|\.\.\.$")  # In such a name: the value of a variable, or the end of a long URL.
+_WRITING = re.compile(
+    r"hook|callback|(?<![a-z])(notify|send|create|update|delete|remove|cancel|submit|publish|upload|trigger)(?![a-z])"
+)
+_READING = re.compile(
+    r"completions|embed|rerank|generate|predict|infer|classif|moderat|translat|search|query|lookup|retriev"
+    r"|/v1/(messages|responses)$|/(chat|converse|ask)$"
+)
 _FOR_THE_SHADOW = ".early"  # Ends the key of a read whose result the script never gets.
 _SLOW_SECONDS = 0.05
 _LEAST_QUEUED_SECONDS = 1.0
@@ -64,13 +82,13 @@ def findings(
     times: tuple[float, float] = (0.0, 0.0),
     queued: float = 0.0,
 ) -> list[Finding]:
-    """In the order of HEADINGS, and the dearest first under each. `whole` says that the script ran to its end, and
-    `times` are those at which it was submitted and ended. It spent `queued` seconds in a cluster's queue.
+    """Return the findings of each kind together, with what the script waited longest for first.
+
+    `whole` says that the script ran to its end, and `times` are those at which it was submitted and ended. It spent
+    `queued` seconds in a cluster's queue.
     """
-    if settings and settings.sequential:
-        notes = _SEQUENTIAL
     late = [span for span in spans if span.fate == "needed" and not span.effect]
-    crowded_out = {span.key for span in spans if span.quota and (span.was_held_back or span.fate == "preempted")}
+    crowded_out = _crowded_out(spans)
     missed = [span for span in late if span.key not in crowded_out]
     found = [*_effects(spans, settings), *_waste(spans, whole), *_cache_misses(spans), *_quota(spans, settings)]
     found += _held_back([span for span in late if span.key in crowded_out], spans, settings)
@@ -78,21 +96,25 @@ def findings(
         found.append(_queue(queued, spans, settings))
     if not resumed:  # The pause between two attempts would pass for work.
         found += [*_local_work(spans), *_unseen(spans, *times, notes.get("script_cpu"))]
-    absent = [] if settings and settings.sequential else list(_absent(missed, notes))
-    missed = [span for span in missed if span.line not in {finding.line for finding in absent}]
-    found += absent
-    unmarked = {finding.line for finding in found if finding.kind == "unmarked"}
-    limited = notes.get("waste_limited", ())
-    stops = _stops_and_chains([span for span in missed if span.quota not in limited], notes.get("stops", ()))
-    found += [stop for stop in stops if stop.seconds or stop.line not in unmarked]  # Or it would be said twice.
+    if settings and settings.sequential:
+        seconds, waited = _waits(missed)
+        found.append(Finding("stop", "", seconds, f"it ran with --sequential; {waited}", "Leave that out."))
+    elif notes.get("has_shadow") is False:
+        found += _all_alike(missed, "absent", misses.EXPLAINED[misses.UNSUPPORTED][0])
+    else:
+        found += _late_calls(missed, spans, notes, settings)
     if settings:
-        found += _idle_settings(spans, settings, bool(unmarked))
-    for quota in limited:
-        seconds, waited = _waits([span for span in missed if span.quota == quota])
-        guesses = f"guesses under the quota {quota}" if quota else "guesses"
-        what = f"{guesses} reached the limit on waste; {waited} that did not start early"
-        found.append(Finding("stop", "", seconds, what, "To trade more wasted calls for time, raise --max-waste."))
-    return sorted(found, key=lambda finding: (list(HEADINGS).index(finding.kind), -finding.seconds))
+        found += _idle_settings(spans, settings)
+    return _dearest_first(found)
+
+
+def _dearest_first(found: list[Finding]) -> list[Finding]:
+    """Sort by waiting. A setting with no effect comes before all, as it may be behind the rest, and waste after."""
+    dearest = dict.fromkeys(HEADINGS, 0.0)
+    for finding in found:
+        dearest[finding.kind] = max(dearest[finding.kind], finding.seconds)
+    kinds = sorted(dearest, key=lambda kind: (kind != "setting", kind in _CALL_TIME, -dearest[kind]))
+    return sorted(found, key=lambda finding: (kinds.index(finding.kind), -finding.seconds))
 
 
 def _grouped(spans: Iterable[Span], key: Callable[[Span], Any] = lambda s: (s.line, s.tool)) -> Iterable[list[Span]]:
@@ -104,25 +126,17 @@ def _grouped(spans: Iterable[Span], key: Callable[[Span], Any] = lambda s: (s.li
 
 def _waits(group: Sequence[Span]) -> tuple[float, str]:
     seconds = sum(map(blocked, group))
-    return seconds, f"the script waited {seconds:.1f} s for {plural(len(group), 'call')}"
+    return seconds, _waited(seconds, len(group))
+
+
+def _waited(seconds: float, calls: int) -> str:
+    return f"the script waited {seconds:.1f} s for {plural(calls, 'call')}"
 
 
 def place_of(line: str) -> tuple[str, int]:
     """The file and number of FILE:LINE. The number is 0 if there is none."""
     file, _, number = line.rpartition(":")
     return (file, int(number)) if number.isdecimal() else (line, 0)
-
-
-def _absent(missed: list[Span], notes: Mapping[str, Any]) -> Iterator[Finding]:
-    """A line is named if most of its late calls came while the shadow was not looking, for whatever cause."""
-    for group in _grouped(missed, lambda span: span.line):
-        causes = {cause: count for line, cause, count in notes.get("misses", ()) if line == group[0].line}
-        if notes.get("has_shadow") is False:
-            causes = {misses.UNSUPPORTED: len(group)}
-        if causes and 2 * sum(causes.values()) >= len(group):
-            what, remedy = misses.EXPLAINED.get(max(causes, key=causes.__getitem__), ("no shadow was looking", ""))
-            seconds, waited = _waits(group)
-            yield Finding("absent", group[0].line, seconds, f"{group[0].tool}: {waited}; {what}", remedy)
 
 
 def _unseen(spans: Sequence[Span], began: float, ended: float, cpu: float | None) -> Iterator[Finding]:
@@ -141,28 +155,93 @@ def _unseen(spans: Sequence[Span], began: float, ended: float, cpu: float | None
         yield Finding("unseen", "", seconds, what, remedy)
 
 
-def _stops_and_chains(missed: list[Span], stops: Sequence[Mapping[str, Any]]) -> Iterator[Finding]:
-    """A call that did not start early is charged to the nearest stop, since the stop that hid it is not recorded.
+def _crowded_out(spans: Sequence[Span]) -> set[str]:
+    """Return the keys of the guesses for which their quota had no room."""
+    return {span.key for span in spans if span.quota and (span.was_held_back or span.fate == "preempted")}
 
-    With no stop at all, it waited for what it needed.
-    """
 
-    def distance(stop: Mapping[str, Any], line: str) -> tuple[bool, int, int]:
-        (file, number), (stop_file, stop_number) = place_of(line), place_of(stop["line"])
-        return file != stop_file, abs(number - stop_number), -stop["count"]
-
-    charged: list[list[Span]] = [[] for _ in stops]
+def _all_alike(missed: Iterable[Span], kind: str, why: str) -> Iterator[Finding]:
     for group in _grouped(missed):
-        if stops:
-            charged[min(range(len(stops)), key=lambda index: distance(stops[index], group[0].line))] += group
+        seconds, waited = _waits(group)
+        yield Finding(kind, group[0].line, seconds, f"{group[0].tool}: {waited}; {why}")
+
+
+def _late_calls(
+    missed: list[Span], spans: Sequence[Span], notes: Mapping[str, Any], settings: Settings | None
+) -> Iterator[Finding]:
+    """Report the causes that the agent recorded (see `agent/causes.py`). None is inferred where it recorded none."""
+    by_line = {group[0].line: group for group in _grouped((s for s in spans if not s.effect), lambda s: s.line)}
+    recorded = [misses.Miss(*row) for row in notes.get("misses", ()) if row[0] in by_line]
+    hidden_by: defaultdict[misses.Stop, list[misses.Miss]] = defaultdict(list)
+    for miss in recorded:
+        there = by_line[miss.line]
+        if miss.seconds is not None and miss.seconds < _SLOW_SECONDS:
+            continue
+        if miss.cause == misses.STOPPED:
+            hidden_by[miss.stop_line, miss.reason, miss.remedy].append(miss)
+        elif miss.cause == misses.HELD:
+            yield from _held_by_gateway(miss, there, spans, notes, settings)
         else:
-            seconds, waited = _waits(group)
-            yield Finding("chain", group[0].line, seconds, f"{group[0].tool}: {waited}")
-    for stop, group in zip(stops, charged, strict=True):
-        (seconds, waited), remedy = _waits(group), stop["remedy"].rstrip(".")
-        cost = f"{waited} that did not start early" if group else "no timed call near it was held up"
-        what = stop["reason"].rstrip(".") + f" ({stop['count']} times)" * (stop["count"] > 1) + f"; {cost}"
-        yield Finding("stop", stop["line"], seconds, what, remedy[:1].upper() + remedy[1:] + "." * bool(remedy))
+            yield _as_recorded(miss, there)
+    writes = {s.line for s in spans if s.effect and _ROUTE.fullmatch(s.tool) and not _looks_like_read(s.tool)}
+    for (line, reason, remedy), hidden in hidden_by.items():
+        stop = line, reason, "" if line in writes else remedy
+        seconds, lines = sum(miss.seconds or 0.0 for miss in hidden), " and ".join(miss.line for miss in hidden)
+        yield _stop(stop, seconds, f"; {_waited(seconds, sum(miss.calls for miss in hidden))} behind it, at {lines}")
+
+    explained = {miss.line for miss in recorded}
+    others = [span for span in missed if span.line not in explained and blocked(span) >= _SLOW_SECONDS]
+    yield from _all_alike(others, "unrecorded", "causes are saved as a script ends, for that attempt's main process")
+    for noted in notes.get("stops", ()):
+        stop = noted["line"], noted["reason"], noted["remedy"]
+        if stop not in hidden_by and (others or not noted["line"]):  # Otherwise it is known to have hidden no call.
+            yield _stop(stop, 0.0, "")._replace(remedy="")
+
+
+def _as_recorded(miss: misses.Miss, there: Sequence[Span]) -> Finding:
+    """`there` are the spans of its line."""
+    seconds = miss.calls * max(map(blocked, there)) if miss.seconds is None else miss.seconds
+    why, remedy = misses.EXPLAINED.get(miss.cause, (miss.cause, ""))
+    what = f"{there[0].tool}: {_waited(seconds, miss.calls)}; {why}"
+    return Finding(_KINDS.get(miss.cause, "absent"), miss.line, seconds, what, remedy)
+
+
+def _stop(stop: misses.Stop, seconds: float, cost: str) -> Finding:
+    line, reason, remedy = stop[0], stop[1].rstrip("."), stop[2].rstrip(".")
+    return Finding("stop", line, seconds, reason + cost, remedy[:1].upper() + remedy[1:] + "." * bool(remedy))
+
+
+def _held_by_gateway(
+    miss: misses.Miss, there: list[Span], spans: Sequence[Span], notes: Mapping[str, Any], settings: Settings | None
+) -> Iterator[Finding]:
+    """Name the limit that kept back guesses which the shadow had asked for in good time."""
+    quota, crowded_out = there[0].quota, _crowded_out(there)
+    reported = [span for span in there if span.fate == "needed" and span.key in crowded_out]  # By `_held_back`.
+    seconds, calls = (miss.seconds or 0.0) - sum(blocked(s) + s.waited for s in reported), miss.calls - len(reported)
+    if calls <= 0 or seconds < _SLOW_SECONDS:
+        return
+    what = f"{there[0].tool}: {_waited(seconds, calls)} that the shadow had found"
+    if quota in notes.get("waste_limited", ()):
+        remedy = "To trade more wasted calls for time, raise --max-waste."
+        yield Finding("limit", miss.line, seconds, f"{what}; guesses had reached the limit on waste", remedy)
+    elif 2 * len(reported) > calls or _was_filled(quota, spans, settings):
+        limit, remedy = _limit(quota, spans, settings)
+        yield Finding("quota", miss.line, seconds, f"{what}, but that had to wait for {limit}", remedy)
+    elif quota in notes.get("allowance_limited", ()):
+        why = "the allowance was used up: a run may have only so many unconfirmed calls and tokens out at once"
+        remedy = "The allowance grows with each hit, and starts wide once the same code has run to its end."
+        yield Finding("limit", miss.line, seconds, f"{what}; {why}", remedy)
+    else:
+        yield _as_recorded(miss._replace(calls=calls, seconds=seconds), there)
+
+
+def _was_filled(quota: str | None, spans: Sequence[Span], settings: Settings | None) -> bool:
+    """Tell whether the run had to wait for a quota's rate, or ever took all the slots that its settings give it."""
+    under = [span for span in spans if span.quota == quota]
+    changes = sorted([*((span.started, 1) for span in under), *((span.ended, -1) for span in under)])
+    slots = settings.quotas.get(quota or "") if settings else None
+    most = max(accumulate(change for _, change in changes))
+    return any(span.rate_wait for span in under) or bool(slots and most >= slots)
 
 
 def _name_of(route: str) -> str:
@@ -171,13 +250,16 @@ def _name_of(route: str) -> str:
     return f"{method.upper()} {glob}"
 
 
-def _idle_settings(spans: Sequence[Span], settings: Settings, any_unmarked: bool) -> Iterator[Finding]:
+def _idle_settings(spans: Sequence[Span], settings: Settings) -> Iterator[Finding]:
     """Several scripts may share their settings, so one is named only if some call went without what it offers."""
     tools = {span.tool for span in spans}
+    marks = set(map(_name_of, settings.routes))
+    slow = {span.tool for span in spans if span.effect and blocked(span) >= _SLOW_SECONDS}
+    any_unmarked = any(map(_ROUTE.fullmatch, slow - marks))
     for route in settings.routes if any_unmarked else ():
         if _name_of(route) not in tools:
             what = f"no request outside a tool matched the mark {shlex.quote(route)}"
-            yield Finding("setting", "", 0.0, what, "If it was meant for a call below, use the mark given there.")
+            yield Finding("setting", "", 0.0, what, "If it was meant for a call below, correct its spelling.")
     limited = set(map(base_of, [*settings.quotas, *settings.rates]))
     named = {span.quota for span in spans if span.quota}
     if (idle := sorted(limited - named)) and (free := sorted(named - limited)):
@@ -194,6 +276,8 @@ def _effects(spans: Sequence[Span], settings: Settings | None) -> Iterator[Findi
         if first.tool in marks:
             why = "They match the mark, but use a hosted tool, keep state on the server, or have a field that may."
             yield Finding("effect", first.line, seconds, f"{first.tool}: {waited}", why)
+        elif _ROUTE.fullmatch(first.tool) and not _looks_like_read(first.tool):
+            yield Finding("effect", first.line, seconds, f"{first.tool}: {waited}; it has no mark, and may write")
         elif _ROUTE.fullmatch(first.tool):
             remedy = (
                 f"If the request has no side effect, run with --prefetch {shlex.quote(_HIDDEN.sub('*', first.tool))}, "
@@ -203,6 +287,15 @@ def _effects(spans: Sequence[Span], settings: Settings | None) -> Iterator[Findi
         else:
             remedy = "" if first.writes else f"If {first.tool} changes nothing, mark it @tool(prefetch=True)."
             yield Finding("effect", first.line, seconds, f"{first.tool}: {waited}", remedy)
+
+
+def _looks_like_read(route: str) -> bool:
+    """Tell whether to suggest a mark for "METHOD URL". A write that is marked would be sent on a guess."""
+    method, url = route.lower().split()
+    path = url.split("://")[-1].partition("/")[2]
+    if _WRITING.search(url):
+        return False
+    return method in ("get", "head") or (method == "post" and bool(_READING.search(f"/{path}")))
 
 
 def _local_work(spans: Sequence[Span]) -> Iterator[Finding]:
@@ -216,7 +309,7 @@ def _local_work(spans: Sequence[Span]) -> Iterator[Finding]:
         if (gap := reached_at(span) - free) >= _SLOW_SECONDS:
             gaps[span.line, span.tool].append(gap)
         free = max(free, reached_at(span), span.ended + span.saving)
-    remedy = "If a function there only computes from its arguments, @tool(prefetch=True) runs it early on another core."
+    remedy = "If a function there only computes from its arguments, @tool(pure=True) runs it early on another core."
     for (line, tool), group in gaps.items():
         if (seconds := sum(group)) >= max(1.0, _NOTABLE_SHARE * (free - first)):
             what = f"{tool}: the script spent {seconds:.1f} s on its way to {plural(len(group), 'call')}"

@@ -1,0 +1,176 @@
+"""Records why each call was not early, as it happens, and how long the script then waited for it. No I/O.
+
+A call is early if it started while the script waited for an earlier one. So a late call is judged by what the shadow
+knew as the script's last wait ended. What it knows when the script comes to the call says little: by then it is always
+busy with the result that has just arrived.
+
+On a pass's path, a late call lies in the *gap* between the script's previous call and the next one that the pass could
+name. Only what the pass met there can have hidden it. journal/causes-of-misses.md has the figures.
+"""
+
+from __future__ import annotations
+
+from collections import deque
+from collections.abc import Callable, Iterable, Sequence
+from typing import Any, NamedTuple
+
+from lookahead.agent.policy import SURE
+from lookahead.core import misses
+from lookahead.core.identity import era_of, fences_of, follows_wait, is_lookup_key
+from lookahead.core.messages import Call
+from lookahead.core.misses import Miss, Stop
+from lookahead.shadow.processes.protocol import UNNAMED, UNNAMED_LOOKUP, Findings
+
+_RECENT, _MOST_ROWS = 64, 100
+_FRESH_SECONDS = 0.25
+"""For so long after a wait, the shadow is not expected to have made anything of its result."""
+_ERROR = "the shadow met "
+Cause = str | Stop
+
+
+class View(NamedTuple):
+    """How the shadow stood at one moment."""
+
+    at: float
+    report: Findings | None = None  # Of its latest pass.
+    absence: str | None = None  # Why there was no newer pass, as one of `core/misses.py`.
+    is_computing: bool = False  # Local work was under way in its forks.
+    is_in_library: bool = False  # Some call of a library had been seen to make several requests.
+
+
+class _Wait(NamedTuple):
+    line: str
+    cause: Cause | None  # None if the call was asked for in good time.
+    since: float
+    guessed_at: float
+
+
+class Causes:
+    def __init__(self, look: Callable[[], View]) -> None:
+        self._look = look
+        self._recent: deque[str] = deque(maxlen=_RECENT)  # The keys of the script's latest calls.
+        self._last_line = ""
+        self._view: View | None = None  # As the script's last wait ended.
+        self._waits: dict[str, _Wait] = {}
+        self._waits_ended = 0
+        self._last_seen: dict[str, Cause] = {}  # By line: the cause that a pass last showed.
+        self._totals: dict[tuple[str, Cause], tuple[int, float]] = {}
+
+    def reached(self, key: str, call: Call, guessed_at: float | None, has_result: bool) -> None:
+        """Note that the script has come to a call, which the shadow may have asked for at `guessed_at`."""
+        if not has_result:
+            now = self._look()
+            view = self._view if self._view and now.at - self._view.at < _FRESH_SECONDS else now
+            is_timely = guessed_at is not None and guessed_at < view.at
+            cause = None if is_timely else self._cause(key, call.line, view)
+            self._waits[key] = _Wait(call.line, cause, now.at, guessed_at or now.at)
+        self._recent.append(key)
+        self._last_line = call.line
+
+    def ended(self, key: str, ahead: float | None) -> None:
+        """Note a call's end, before the shadow hears of it. It had run for `ahead` seconds when it was reached."""
+        if key not in self._waits:
+            return
+        now = self._look()
+        self._waits_ended += 1
+        line, cause, since, guessed_at = self._waits.pop(key)
+        self._view, seconds = now, now.at - since
+        if cause is None and ahead is not None and (held := since - guessed_at - ahead) > (ahead + seconds) / 4:
+            cause, seconds = misses.HELD, min(seconds, held)
+        if cause:
+            count, total = self._totals.get((line, cause), (0, 0.0))
+            self._totals[line, cause] = count + 1, total + seconds
+
+    def rows(self) -> list[list[Any]]:
+        """Return the dearest misses, for the run's notes."""
+        found = [
+            Miss(line, cause, *total) if isinstance(cause, str) else Miss(line, misses.STOPPED, *total, *cause)
+            for (line, cause), total in self._totals.items()
+        ]
+        return [list(miss) for miss in sorted(found, key=lambda miss: -(miss.seconds or 0))[:_MOST_ROWS]]
+
+    def _cause(self, key: str, line: str, view: View) -> Cause:
+        report, absence = view.report, view.absence
+        if absence in (misses.UNSUPPORTED, misses.CRASHED, misses.LANES):
+            return absence
+        if self._view is None and not (report and self._recent):
+            return misses.FIRST
+        if report and key in report.reached:
+            return _why_passed_over(key, report, _after(self._recent, report))
+        is_current = report is not None and self._recent[-1] in report.reached
+        if report and (not absence or (is_current and _awaits(report, [self._recent[-1]]))):
+            self._last_seen[line] = self._why_unseen(line, report, view)
+            return self._last_seen[line]
+        if absence in (None, misses.RESTING, misses.CROWDED) and line in self._last_seen:
+            return self._last_seen[line]  # The shadow rests because of what it found there.
+        return absence or misses.BEHIND
+
+    def _why_unseen(self, line: str, report: Findings, view: View) -> Cause:
+        """Tell why a pass that had its chance did not name the call."""
+        path, start = report.reached, _after(self._recent, report)
+        end = next((at for at in range(start, len(path)) if "#" not in path[at]), len(path))
+        effects, following = path[start:end], path[end] if end < len(path) else None
+        stops = [stop for at, stop in report.placed if start <= at <= end]
+        instead, odds = report.wanted.get(following or "", (None, 0.0))
+        is_replaced = instead is not None and instead.line == line
+        # Until a client has had an answer, a pass awaits that in any case, to see whether another request follows.
+        is_first, has_rival = self._waits_ended <= 1, is_replaced or (report.is_blind and stops)
+        is_awaited = _awaits(report, [self._recent[-1]]) and not (is_first and has_rival)
+        ends_at_stop = following is None and (report.is_out_of_time or not (report.is_whole or report.cut_short))
+
+        if is_awaited and line == self._last_line and view.is_in_library:
+            return misses.LIBRARY
+        if own := [stop for stop in stops if stop[0] == line and not is_awaited]:
+            return own[0]
+        if stops and ends_at_stop:
+            return stops[-1]
+        if _awaits(report, effects):
+            return misses.EFFECT
+        if following in (UNNAMED, UNNAMED_LOOKUP):
+            if is_awaited:
+                return misses.CHAIN
+            if not report.is_blind:
+                return misses.COMPUTING if view.is_computing or report.jobs or report.jobs_left else misses.CHAIN
+            return stops[0] if stops else misses.UNKNOWABLE
+        if error := _error_between(start, end, report):
+            return error
+        if is_awaited:
+            return misses.LIBRARY if is_first and line == self._last_line else misses.UNLIKELY
+        if is_replaced:
+            return misses.MISMATCH if odds >= SURE else misses.UNLIKELY
+        if following is None and report.cut_short:
+            return misses.WINDOW
+        return misses.UNKNOWABLE if report.is_blind else misses.UNFORESEEN
+
+
+def _after(recent: Sequence[str], report: Findings) -> int:
+    """Return the place on a pass's path that follows the latest of the script's calls there."""
+    known = next((key for key in reversed(recent) if key in report.places), None)
+    return report.reached.index(known) + 1 if known in report.reached else 0
+
+
+def _awaits(report: Findings, names: Iterable[str]) -> bool:
+    """Tell whether the pass needed one of these results to come to another call."""
+    bits = sum(1 << report.names.index(name) for name in set(names) if name in report.names)
+    return bool(bits) and any(int.from_bytes(deps) & bits for deps in report.wakes)
+
+
+def _error_between(start: int, end: int, report: Findings) -> Stop | None:
+    """Find an error on this part of the path. A pass gives low odds to all that follows one."""
+    return next((stop for at, stop in report.placed if start <= at <= end and stop[1].startswith(_ERROR)), None)
+
+
+def _why_passed_over(key: str, report: Findings, start: int) -> Cause:
+    """Tell why a call that a pass had named was not started."""
+    place, (_, write, round_) = report.reached.index(key), fences_of(key)
+    odds = report.wanted[key][1] if key in report.wanted else None
+    is_doubtful = not is_lookup_key(key) and not write if odds is None else odds < SURE
+    if is_doubtful:
+        return _error_between(0, place, report) or misses.UNLIKELY
+    if follows_wait(key) or any(start <= at <= place for at in report.pauses):
+        return misses.PACED
+    if era_of(key)[0]:
+        return misses.SERVER
+    if write:
+        return misses.WRITE
+    return misses.PACED if round_ or odds is None else misses.NO_ROOM
