@@ -50,6 +50,9 @@ _KINDS = {
 }
 """The kind of finding for each cause of a late call. Any other cause is of the kind "absent"."""
 
+_NOT_CLOSED = "it cannot start early, since it makes no HTTP request and uses more than its arguments and constants"
+_CLOSE_IT = "Make its request over HTTP, or have it use only its arguments and constants."
+
 _ROUTE = re.compile(r"[A-Z]+ \S+")  # The tool name of a request made outside any marked function.
 _HIDDEN = re.compile(r"\$\w+|\.\.\.$")  # In such a name: the value of a variable, or the end of a long URL.
 _WRITING = re.compile(
@@ -102,7 +105,8 @@ def findings(
     elif notes.get("has_shadow") is False:
         found += _all_alike(missed, "absent", misses.EXPLAINED[misses.UNSUPPORTED][0])
     else:
-        found += _late_calls(missed, spans, notes, settings)
+        found += _all_alike((span for span in missed if not span.key), "stop", _NOT_CLOSED, _CLOSE_IT)
+        found += _late_calls([span for span in missed if span.key], spans, notes, settings)
     if settings:
         found += _idle_settings(spans, settings)
     return _dearest_first(found)
@@ -160,10 +164,10 @@ def _crowded_out(spans: Sequence[Span]) -> set[str]:
     return {span.key for span in spans if span.quota and (span.was_held_back or span.fate == "preempted")}
 
 
-def _all_alike(missed: Iterable[Span], kind: str, why: str) -> Iterator[Finding]:
+def _all_alike(missed: Iterable[Span], kind: str, why: str, remedy: str = "") -> Iterator[Finding]:
     for group in _grouped(missed):
         seconds, waited = _waits(group)
-        yield Finding(kind, group[0].line, seconds, f"{group[0].tool}: {waited}; {why}")
+        yield Finding(kind, group[0].line, seconds, f"{group[0].tool}: {waited}; {why}", remedy)
 
 
 def _late_calls(
