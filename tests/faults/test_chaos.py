@@ -31,7 +31,7 @@ BUGS = {
         "saved",
     ),
     "no fencing": (
-        "store/migrations/postgres/050_incarnations.sql",
+        "store/migrations/postgres/130_shelves.sql",
         "epoch = b.epoch AND state IN ('running', 'finished', 'parked')",
         "true",
         USURPED,
