@@ -5,6 +5,7 @@ import subprocess
 from contextlib import closing
 from pathlib import Path
 
+import httpx
 import pytest
 from support.buckets import BucketServer, as_toml, client_of, names_in
 from support.clusters import primary, running_cluster, wait_for_archive
@@ -131,13 +132,20 @@ def test_runs_go_on_while_the_bucket_is_frozen_or_dead(scripts, tmp_path, bucket
     ):
         client, script = Client(cluster.config), scripts.write("import sys; print(sys.argv[1])")
         client.run(script, ["before"], run_id="before")
+        assert client.run(script, run_id="errored").code == 1
         wait_for_sealing(client)
         for run, fault in ("frozen", bucket.freeze), ("dead", bucket.close):
             fault()
             assert client.run(script, [run], run_id=run).stdout == client.logs(run)[0] == f"{run}\n".encode()
-        assert len(client.list()) == 3 and client.show("before").state == "finished"
+        assert len(client.list()) == 4 and client.show("before").state == "finished"
         with pytest.raises(Refused, match="the bucket runs"):
             client.logs("before")
+        url = client.config.api_url(client.config.node("gateway1"))
+        login = {"Authorization": f"Bearer {client.config.secret}"}
+        with httpx.Client(base_url=url, headers=login, timeout=None, trust_env=False) as web:
+            assert [web.get(path).status_code for path in ("/failures", "/run?id=before")] == [200, 503]
+            with pytest.raises(httpx.TransportError):  # A stream that fails is cut off.
+                web.get("/v1/runs/before/stdout")
         bucket.start()
         wait_for_sealing(client)
         assert all(client.logs(run)[0] == f"{run}\n".encode() for run in ("before", "frozen", "dead"))

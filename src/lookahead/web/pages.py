@@ -309,6 +309,8 @@ def _or_notice(handler: Handler) -> Handler:
             return await handler(request)
         except StoreIsDown:
             return page("stalled", status=503)
+        except Refused as error:  # The objects of a sealed run cannot be had.
+            raise web.HTTPServiceUnavailable(text=str(error)) from None
 
     return handle
 

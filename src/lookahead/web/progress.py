@@ -5,6 +5,7 @@ Runs that were submitted one by one are followed too. Those of one script and su
 
 from __future__ import annotations
 
+import asyncio
 import time
 from collections import Counter, defaultdict
 from collections.abc import Iterable, Mapping, Sequence
@@ -13,7 +14,7 @@ from typing import NamedTuple
 from urllib.parse import urlencode
 
 from lookahead.client.failures import Failure
-from lookahead.core.api import UnknownRun
+from lookahead.core.api import Refused, UnknownRun
 from lookahead.gateway.desk import Desk
 from lookahead.store.base import Run
 from lookahead.store.batches import FAILURES, STDERR_TAIL, BatchStatus
@@ -24,6 +25,7 @@ MOST_RUNS = 2000  # Of those outside a batch, only the newest are read.
 MOST_FAILURES = 500
 _PACE_SECONDS = 600.0  # The estimated end goes by the pace over this long.
 _BREAK_SECONDS = 300.0  # A series is over once none of its runs has been active for this long.
+_ERRORS_SECONDS = 2.0  # For reading them. A page must not fail with the bucket that has the sealed runs.
 _ERRORS_KEPT = 10 * MOST_FAILURES
 
 
@@ -114,7 +116,13 @@ class Follower:
         else:
             runs = await self._recent.failed_in(batch, MOST_FAILURES)
         failed = [run for run in runs if outcome_of(run) in FAILURES][:MOST_FAILURES]
-        return [Failure(run, await self._error(run)) for run in failed]
+        errors = {run.id: error_of(run, b"") or run.state for run in failed}
+        with suppress(TimeoutError):
+            async with asyncio.timeout(_ERRORS_SECONDS if self._desk.store.bucket else None):
+                for run in failed:
+                    with suppress(Refused):
+                        errors[run.id] = await self._error(run)
+        return [Failure(run, errors[run.id]) for run in failed]
 
     async def _error(self, run: Run) -> str:
         if outcome_of(run) != "errored":

@@ -4,6 +4,7 @@ from __future__ import annotations
 
 from lookahead.core.api import Conflict, TooOften, UnknownRun, Unreachable
 from lookahead.core.errors import UsageError
+from lookahead.store.objects import Unavailable
 
 
 class Rejection(UsageError):
@@ -17,4 +18,4 @@ class Rejection(UsageError):
 def status_of(error: UsageError) -> int:
     if isinstance(error, Rejection):
         return error.status
-    return {UnknownRun: 404, Conflict: 409, TooOften: 429, Unreachable: 503}.get(type(error), 400)
+    return {UnknownRun: 404, Conflict: 409, TooOften: 429, Unreachable: 503, Unavailable: 503}.get(type(error), 400)
