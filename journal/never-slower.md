@@ -15,6 +15,9 @@ We logged every gap of a loop that computes for 3 ms between GETs and writes a f
 Every one of those gaps followed the file's write: the runtime syncs its trail before a change, and counted that as the script's wait. On a cluster the same
 place waits for the store, which would explain false waits that come in several scripts at once. That was not measured.
 
+A test of reads after a write still failed once under load, with all six early reads under keys that the script did not use. Its log had one long gap after the
+snapshot: 7 ms of CPU, in which the runtime imported its dialects for the first request. Stretching that to 30 ms gave the failure each time. The watch now stops while a request is judged.
+
 Three more causes were found by reading, and none showed in that log:
 
 - The clock was read before the scheduler's counts. If the thread lost its core in between, that time counted as the script's.

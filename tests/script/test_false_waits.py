@@ -3,6 +3,8 @@
 from types import SimpleNamespace
 
 import pytest
+from shadow.test_reads import SLOW_READ
+from support.waves import check_waves
 
 from lookahead.core.identity import Ledger
 from lookahead.script.journal import writer
@@ -69,3 +71,19 @@ def test_a_real_wait_beside_a_slow_disk_counts(machine):
     machine.journal.save()
     machine.block(0.06)
     assert machine.watch.stop() == pytest.approx((0.06, 0.06))
+
+
+def test_the_runtimes_own_work_on_a_request_is_no_wait(scripts):
+    source = """
+import time
+from lookahead.transport import routes
+looked_up = routes.looked_up
+def slowly(*args):
+    began = time.thread_time()
+    while os.getpid() == SCRIPT and time.thread_time() < began + 0.03:
+        sum(range(10_000))
+    return looked_up(*args)
+SCRIPT, routes.looked_up = os.getpid(), slowly
+print([slow_read({'model': 'm', 'messages': [n]}) for n in range(6)])
+"""
+    check_waves(scripts, SLOW_READ + source, [6])
