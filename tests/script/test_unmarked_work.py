@@ -297,7 +297,7 @@ from lookahead.core import marks, stubs
 
 def digest(text):
     total = 0
-    for step in range(300_000):
+    for step in range(2_000_000):
         total = (total * 31 + len(text) + step) % 1_000_003
     counts = functools.reduce(max, collections.Counter(text).most_common(2)), statistics.mean([1, 2])
     return [total, counts, difflib.SequenceMatcher(None, text, "test").ratio()]
