@@ -98,7 +98,9 @@ def findings(
     if queued >= _LEAST_QUEUED_SECONDS:
         found.append(_queue(queued, spans, settings))
     if not resumed:  # The pause between two attempts would pass for work.
-        found += [*_local_work(spans), *_unseen(spans, *times, notes.get("script_cpu"))]
+        cpu = notes.get("script_cpu")
+        work = None if cpu is None else cpu + notes.get("adopted", 0.0)  # The script may wait for a fork's work.
+        found += [*_local_work(spans), *_unseen(spans, *times, work)]
     if settings and settings.sequential:
         seconds, waited = _waits(missed)
         found.append(Finding("stop", "", seconds, f"it ran with --sequential; {waited}", "Leave that out."))
@@ -153,7 +155,7 @@ def _unseen(spans: Sequence[Span], began: float, ended: float, cpu: float | None
     if seconds >= max(1.0, 2 * _NOTABLE_SHARE * (ended - began)):
         what = (
             f"for {seconds:.1f} s the script was in no call: it {'was queued, computed, ' * (cpu is None)}slept, or "
-            "waited for a process, a pipe or a connection whose traffic lookahead cannot see, such as a tool server's"
+            "waited for a core, or for a process or a connection whose traffic lookahead cannot see, as a tool server's"
         )
         remedy = "If it made calls there, put @tool(prefetch=True) on a function that opens its own connection."
         yield Finding("unseen", "", seconds, what, remedy)
@@ -185,6 +187,8 @@ def _late_calls(
             hidden_by[miss.stop_line, miss.reason, miss.remedy].append(miss)
         elif miss.cause == misses.HELD:
             yield from _held_by_gateway(miss, there, spans, notes, settings)
+        elif miss.cause == misses.LIBRARY and sum(span.fate == "early" for span in there) > 2 * miss.calls:
+            yield _as_recorded(miss, there)._replace(remedy="")  # Most of its calls were early all the same.
         else:
             yield _as_recorded(miss, there)
     writes = {s.line for s in spans if s.effect and _ROUTE.fullmatch(s.tool) and not _looks_like_read(s.tool)}
