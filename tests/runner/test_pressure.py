@@ -74,6 +74,33 @@ def test_cores_are_crowded_only_by_the_scripts_own_work(tmp_path):
             process.wait()
 
 
+def settled(gauge, computing, passing=0):
+    for _ in range(40):
+        gauge.sample(range(computing), 0.0, passing)
+    return gauge.reading
+
+
+def test_room_for_scripts_goes_by_scripts_alone_and_the_price_by_shadows_too(tmp_path, monkeypatch):
+    monkeypatch.setattr("lookahead.runner.pressure.proc", SimpleNamespace(status=lambda pid: [b"R"]))
+    monkeypatch.setattr("lookahead.runner.pressure.time", clock := SimpleNamespace(monotonic=lambda: 100.0))
+    gauge = Pressure(None, container(tmp_path, 1))  # It has half a core.
+    idle, shadows, half, full = (settled(gauge, *load) for load in ((0, 0), (0, 6), (2, 0), (5, 1)))
+    assert [reading.cpu_room for reading in (idle, shadows, full)] == [20, 20, 0] and half.cpu_room in (10, 11)
+    assert [reading.demand for reading in (idle, shadows, half, full)] == pytest.approx([0, 12, 4, 12])
+    assert settled(gauge, 0).demand > 1, "a lull does not make cores free"
+    clock.monotonic = lambda: 111.0
+    assert settled(gauge, 0).demand < 0.01
+
+
+def test_a_runner_whose_cores_are_full_gets_no_run_until_they_have_room():
+    fleet = fleet_of(4.0)
+    [runner] = fleet.runners
+    fleet._hear(runner, Beat(10, cpu_capacity=10))
+    assert fleet.room(50) == 0 and fleet.choose(None) is None
+    fleet._hear(runner, Beat(10, cpu_capacity=13))
+    assert fleet.room(50) == 3 and fleet.choose(None) is runner
+
+
 def fleet_of(*loads):
     fleet = Fleet(lambda runner, message: None)
     for number, load in enumerate(loads):

@@ -8,6 +8,7 @@ from support.virtual import run_virtually
 
 from lookahead.core.messages import Guess, Plan
 from lookahead.gateway.history import History
+from lookahead.gateway.waste import Cost, Waste
 from lookahead.quota.fairness import Owner
 from lookahead.quota.limit import Limit
 
@@ -92,6 +93,15 @@ def test_a_guess_that_was_placed_too_far_starts_once_it_is_moved():
         return sent
 
     assert run_virtually(whole()) == [["near"], ["near", "far"]]
+
+
+@pytest.mark.parametrize(("lost", "seconds", "allows"), [(10, 0.07, True), (48, 0.07, False), (48, 0.001, False)])
+def test_quick_calls_count_by_their_number(lost, seconds, allows):
+    waste = Waste(None)
+    waste.finished("needed", Cost(0.001), needed=True)
+    for _ in range(lost):
+        waste.lost(Cost(seconds))
+    assert waste.allows(1.0, None) is allows
 
 
 def test_history_is_kept_in_its_folder(tmp_path):

@@ -59,6 +59,7 @@ class Beat(NamedTuple):
     capacity: int | None = None  # Replaces that in `Hello`: the runners of one machine share its memory.
     load: float = 0.0  # Threads that run or wait to, for each core of its machine. Above 1, they are waiting.
     suspects: int = 0  # Its attempts that are under suspicion: see `Assign`.
+    cpu_capacity: int | None = None  # The scripts that its cores can serve just now. It refuses none for this reason.
 
 
 @record

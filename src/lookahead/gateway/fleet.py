@@ -66,6 +66,7 @@ class Machine:
 class Runner:
     def __init__(self, channel: Channel, hello: Hello, host: Machine) -> None:
         self.channel, self.name, self.capacity = channel, hello.name, hello.capacity
+        self.cpu_capacity: int | None = None  # As in `Beat`.
         self.machine = host
         self.suspects = 0  # As it last said: see `gateway.witness`.
         self.warm: dict[str, float] = {}  # When it was last given each program, the oldest first.
@@ -91,7 +92,8 @@ class Runner:
 
     @property
     def room(self) -> int:
-        return 0 if self.draining or self.silent or self.rest > 0 else max(0, self.capacity - self.running)
+        most = self.capacity if self.cpu_capacity is None else min(self.capacity, self.cpu_capacity)
+        return 0 if self.draining or self.silent or self.rest > 0 else max(0, most - self.running)
 
     @property
     def expected_suspects(self) -> int:
@@ -281,7 +283,7 @@ class Fleet:
             runner.elsewhere = max(0, message.running - len(runner.guests))
             runner.draining, runner.finishing = message.draining, message.finishing
             runner.capacity, runner.suspects = message.capacity or runner.capacity, message.suspects
-            runner.machine.reported = message.load
+            runner.machine.reported, runner.cpu_capacity = message.load, message.cpu_capacity
         elif type(message) is Ended:
             runner.rest = runner.rest if message.blame else _REST_SECONDS
             if guest := runner.guests.get(message.run):

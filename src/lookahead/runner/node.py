@@ -169,9 +169,10 @@ class Runner:
         finishing = {attempt.assign.run for attempt in self._attempts if attempt.finishing}
         finishing |= self._links.finishing()
         suspects = sum(attempt.suspect and not attempt.over for attempt in self._attempts)
-        return Beat(
-            self._running(), self._draining, tuple(finishing), self._capacity, self._pressure.reading.load, suspects
-        )
+        running, reading = self._running(), self._pressure.reading
+        unstarted = sum(not (attempt.pid or attempt.over) for attempt in self._attempts)
+        cpu_capacity = running - unstarted + reading.cpu_room
+        return Beat(running, self._draining, tuple(finishing), self._capacity, reading.load, suspects, cpu_capacity)
 
     def _beat(self) -> None:
         self._pulse.beaten()

@@ -27,6 +27,9 @@ TASKS_PER_SCRIPT = 8  # Its keeper, itself, its shadow's processes, and a few th
 _ROW = struct.Struct("<d3I2f")
 _STALE_SECONDS = 5.0
 _WEIGHT = 0.4  # Of the newest sample in an average.
+_MOST_PER_CORE = 4  # Scripts that want a core. More would add no work done, and would only slow those that are live.
+_NEW_SCRIPT_CORES = 0.2  # What a script counts for until it has started, and can be measured.
+_AFTER_SHORTAGE, _SHORTAGE_SECONDS = 1.25, 10.0  # Demand comes in bursts, so it reads this high for so long after one.
 _LIMITS_SECONDS = 10.0  # A container's limits can change while it runs.
 
 
@@ -44,6 +47,7 @@ class Reading(NamedTuple):
     load: float = 0.0  # As in `Beat`.
     is_crowded: bool = False  # The scripts' own work fills the cores.
     demand: float = 0.0  # The scripts and shadows that are computing or waiting to, for each core.
+    cpu_room: int = 1  # This runner's part of the further scripts that the cores can serve.
 
 
 class Pressure:
@@ -52,6 +56,7 @@ class Pressure:
         self._read_limits()
         self._board, self._place = _join(board)
         self._runnable = self._passing = self._load = 0.0
+        self._short_until = 0.0
         self._counts = self._read_counts()
         self.reading = Reading(1)
         self.sample((), 0.0)
@@ -85,7 +90,13 @@ class Pressure:
         )
         load = max(self._load, runnable_here / self.cores, expected_here / self.cores)
         demand = (runnable_here + self._passing * len(near)) / self.cores  # Its neighbours' shadows are like its own.
-        self.reading = Reading(max(1, int(capacity)), round(load, 1), runnable_here > self.cores + 1, demand)
+        if demand > _AFTER_SHORTAGE:
+            self._short_until = now + _SHORTAGE_SECONDS
+        elif now < self._short_until:
+            demand = _AFTER_SHORTAGE
+        spare = max(0.0, _MOST_PER_CORE * max(1, self.cores) - runnable_here)
+        cpu_room = math.ceil(spare / _NEW_SCRIPT_CORES / len(near))
+        self.reading = Reading(max(1, int(capacity)), round(load, 1), runnable_here > self.cores + 1, demand, cpu_room)
 
     def _read_limits(self) -> None:
         self._memory, self._processes = self._groups.memory(), self._groups.processes()
