@@ -73,3 +73,29 @@ async def test_a_wrong_size_changes_nothing(start_rig):
     refused = await quota(rig, "search=4", "model=0")
     assert refused.returncode and "NAME=N" in refused.stderr
     assert (await quota(rig)).stdout == "model=2\n"
+
+
+async def test_a_change_that_gateways_could_not_obey_never_reaches_the_store(start_rig):
+    rig = await start_rig(quotas={"model": {"slots": 2}})
+    for wrong, reason in {
+        "model=99999999999999999999tpm": "too large",
+        "model[gpt-5]=600rpm": "model[other]",
+        "--cancellable=search[a,b]": "one model",
+        "two\nlines=3": "cannot be printed",
+        "--remove=modle": "no quota has that name",
+    }.items():
+        refused = await quota(rig, wrong)
+        assert refused.returncode and reason in refused.stderr
+    assert (await quota(rig)).stdout == "model=2\n"
+
+
+async def test_a_removed_quota_lets_its_calls_go_and_can_come_back_for_other_models(start_rig, start_sim):
+    sim, rig = start_sim({"ask": 0.05}), await start_rig(2, quotas={"model": {"slots": 2}})
+    attempts = [await rig.begin(at, at) for at in rig.names]
+    waiting = asyncio.create_task(ask_held(sim, attempts, 3, 6))
+    await until(lambda: sim.stats()["calls"] >= 2)
+    removed = await quota(rig, "--remove=model")
+    assert (removed.returncode, removed.stdout, await waiting) == (0, "", 6)
+    assert config.load(rig.folder / "cluster.toml").quotas == {}
+    await quota(rig, "model[other]=3", f"model[gpt-5]={2**63 - 1}tpm", "--cancellable=model")
+    assert await ask_held(sim, attempts, 5, 3) == 3

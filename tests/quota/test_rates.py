@@ -173,11 +173,11 @@ async def test_shares_of_a_bucket_that_move_between_gateways_never_overdraw_it(s
 # Quotas that name a model or a key.
 
 
-def test_a_quota_for_a_model_gets_the_limits_of_its_base_that_it_lacks():
-    slots, rates = parse_quotas(["model=16,600rpm", "model[claude-*]=50rpm,30000itpm,8000OTPM"])
+def test_a_quota_for_a_model_has_only_its_own_limits_and_is_cancellable_with_its_base():
+    slots, rates = parse_quotas(["model[other]=16,600rpm", "model[claude-*]=50rpm,30000itpm,8000OTPM"])
     assert limits_of(slots, rates, ["model"]) == {
-        "model": Limit(16, 600, cancellable=True),
-        "model[claude-*]": Limit(16, 50, cancellable=True, input_tokens=30_000, output_tokens=8000),
+        "model[other]": Limit(16, 600, cancellable=True),
+        "model[claude-*]": Limit(None, 50, cancellable=True, input_tokens=30_000, output_tokens=8000),
     }
 
 
@@ -192,14 +192,16 @@ def test_a_wrong_selector_shows_the_right_form_and_no_key(name):
     ("model", "key", "chosen"),
     [
         ("gpt-5", "sk-a1b2", "model[gpt-*,key:a1b2]"),
-        ("gpt-5", "sk-0000", "model[gpt-5]"),
-        ("gpt-5-mini", "sk-0000", "model[gpt-*]"),
-        ("llama3:8b", "sk-a1b2", "model[key:a1b2]"),
-        ("llama3:8b", "sk-0000", "model"),
+        ("gpt-5", "sk-0000", "model[gpt-5,key:0000]"),
+        ("gpt-5-mini", "sk-0000", "model[other]"),
+        ("llama3:8b", "sk-c3d4", "model[key:c3d4]"),
+        ("llama3:8b", "sk-0000", "model[other]"),
+        ("qwen3", "sk-0000", "model[qwen*,key:0000]"),
     ],
 )
-def test_a_request_counts_against_the_narrowest_quota_that_covers_it(model, key, chosen):
-    names = "model[gpt-*]", "model[gpt-5]", "model[key:a1b2]", "model[gpt-*,key:a1b2]", "other[llama3:8b]"
+def test_a_request_counts_against_the_quota_that_covers_it(model, key, chosen):
+    names = [f"model[{it}]" for it in ("other", "gpt-5,key:0000", "key:c3d4", "gpt-*,key:a1b2", "qwen*,key:0000")]
+    names.append("search[llama3:8b]")
     assert Selectors(names).choose("model", asking(model, key), model) == chosen
 
 

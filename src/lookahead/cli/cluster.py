@@ -11,8 +11,9 @@ from typing import Any
 
 import click
 
-from lookahead.core.config import FILE_NAME, Config, Quota, load
-from lookahead.core.errors import UsageError, likeliest
+from lookahead.core.config import FILE_NAME, Config, Quota, check_quotas, load
+from lookahead.core.errors import UsageError
+from lookahead.core.quotas import check_cancellable
 
 _COUNT = click.IntRange(1, 2000)
 _folder = click.option(
@@ -109,7 +110,8 @@ def init(
 @click.argument("sizes", metavar="[NAME=N]...", nargs=-1)
 @_folder
 @click.option("--cancellable", multiple=True, metavar="NAME", help="Its server frees a slot on a hang-up.")
-def quota(sizes: tuple[str, ...], folder: Path, cancellable: tuple[str, ...]) -> None:
+@click.option("--remove", multiple=True, metavar="NAME", help="Lift all of this quota's limits.")
+def quota(sizes: tuple[str, ...], folder: Path, cancellable: tuple[str, ...], remove: tuple[str, ...]) -> None:
     """Change quotas while the cluster runs, and print them all.
 
     Write each as for --quota: model=32, model=600rpm,90000tpm, or 'model[gpt-5*]=8000otpm'. A limit that is not given
@@ -119,7 +121,10 @@ def quota(sizes: tuple[str, ...], folder: Path, cancellable: tuple[str, ...]) ->
     from lookahead.quota.limit import RATES, parse_quotas
 
     parse_quotas(sizes)
-    quotas, late = change(load(folder), partial(_quotas, sizes, cancellable) if sizes or cancellable else None)
+    if remove and (sizes or cancellable):
+        raise UsageError("--remove lets all calls that wait for that quota go at once, so give it by itself")
+    amend = partial(_without, remove) if remove else partial(_quotas, sizes, cancellable)
+    quotas, late = change(load(folder), amend if sizes or cancellable or remove else None)
     for name, each in sorted(quotas.items()):
         limits = zip((each.slots, *each.rates), ("", *RATES.values()), strict=False)
         terms = ",".join(f"{size}{unit}" for size, unit in limits if size)
@@ -357,10 +362,18 @@ def _quotas(sizes: tuple[str, ...], cancellable: tuple[str, ...], before: dict[s
     for name in [*slots, *rates]:
         given = Quota(slots.get(name), False, *rates.get(name, ()))._asdict()
         quotas[name] = before.get(name, Quota())._replace(**{limit: size for limit, size in given.items() if size})
+    check_cancellable(cancellable, quotas)
     for name in cancellable:
-        if name not in quotas and (meant := likeliest(name, quotas.keys() - cancellable)):
-            raise UsageError(f"--cancellable {name}: no quota has that name; did you mean {meant}?")
         quotas[name] = quotas.get(name, Quota())._replace(cancellable=True)
+    check_quotas(quotas)
+    return quotas
+
+
+def _without(names: tuple[str, ...], before: dict[str, Quota]) -> dict[str, Quota]:
+    quotas = dict(before)
+    for name in set(names):
+        if quotas.pop(name, None) is None:
+            raise UsageError(f"--remove {name}: no quota has that name; `lookahead cluster quota` lists them")
     return quotas
 
 

@@ -137,6 +137,8 @@ def _staged_file(config: Config) -> Path:
 
 
 def _set_quotas(document: Any, quotas: Mapping[str, Quota]) -> None:
+    for name in document.get("quotas", {}).keys() - quotas.keys():
+        del document["quotas"][name]
     for name, quota in quotas.items():
         group = document.setdefault("quotas", tomlkit.table(is_super_table=True))
         group[name] = {key: value for key, value in quota._asdict().items() if value is not None}

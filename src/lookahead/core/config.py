@@ -11,7 +11,7 @@ import tomllib
 from typing import TYPE_CHECKING, Any, NamedTuple, NoReturn
 
 from lookahead.core.errors import UsageError, likeliest
-from lookahead.core.quotas import Rated, rated, selector_of
+from lookahead.core.quotas import MOST, Rated, check_apart, rated, selector_of
 
 if TYPE_CHECKING:
     import ssl
@@ -199,7 +199,7 @@ def parse(document: dict[str, Any], path: str) -> Config:
     if not all(type(key) is str and re.fullmatch(r"([0-9a-f]{2})+", key) for key in keys):
         top.fail("keys is not as `lookahead cluster rotate-secret` wrote it: copy the file from another machine")
     nodes = tuple(_node(name, table) for name, table in top.tables("nodes"))
-    config = Config(path, secret, nodes, {name: _quota(name, table) for name, table in top.tables("quotas")})
+    config = Config(path, secret, nodes, {name: _quota(table) for name, table in top.tables("quotas")})
     tls = top.get("tls", bool)
     hours = top.positive("keep_runs_hours", float)
     minutes = top.positive("seal_after_minutes", float)
@@ -214,6 +214,7 @@ def parse(document: dict[str, Any], path: str) -> Config:
         seal_after_seconds=minutes * 60.0 if minutes else config.seal_after_seconds,
         object_store=_object_store(top),
     )
+    check_quotas(config.quotas)
     _check_layout(config, top)
     return config
 
@@ -239,8 +240,18 @@ def _object_store(top: _Table) -> ObjectStore | None:
     return store
 
 
-def _quota(name: str, table: _Table) -> Quota:
-    selector_of(name)
+def check_quotas(quotas: dict[str, Quota]) -> None:
+    """Refuse quotas that a cluster's gateways could not keep to."""
+    for name, quota in quotas.items():
+        selector_of(name)
+        if not name.isprintable():
+            raise UsageError(f"the quota {name!a} has a character in its name that cannot be printed")
+        if any(size and size > MOST for size in (quota.slots, *quota.rates)):
+            raise UsageError(f"the quota {name} is too large: no limit may be above {MOST}")
+    check_apart(name for name, quota in quotas.items() if quota.slots or any(quota.rates))
+
+
+def _quota(table: _Table) -> Quota:
     table.allow(*Quota._fields)
     return Quota(
         table.positive("slots", int),

@@ -30,20 +30,16 @@ class Selectors:
     def __init__(self, names: Iterable[str] = ()) -> None:
         found = [(name, *selector_of(name)) for name in sorted(names) if base_of(name) != name]
         self._by_base: dict[str | None, list[tuple[str, str, str]]] = {}
-        for each in sorted(found, key=lambda each: _narrowness(*each[1:]), reverse=True):
+        for each in sorted(found, key=lambda each: not any(each[1:])):  # The one for all other calls goes last.
             self._by_base.setdefault(base_of(each[0]), []).append(each)
 
     def choose(self, quota: str | None, request: Request | None, model: str) -> str | None:
-        """Return the narrowest quota that covers a request whose mark names `quota`."""
+        """Return the quota that covers a request whose mark names `quota`."""
         for name, pattern, ending in self._by_base.get(quota, ()):
             has_key = not ending or any(key.endswith(ending) for key in _keys_of(request))
             if has_key and (not pattern or (model and fnmatchcase(model, pattern))):
                 return name
         return quota
-
-
-def _narrowness(pattern: str, ending: str) -> tuple[int, ...]:
-    return bool(pattern and ending), len(pattern.replace("*", "")), -pattern.count("*"), len(ending)
 
 
 def _keys_of(request: Request | None) -> list[str]:

@@ -71,13 +71,12 @@ def parse_quotas(flags: Iterable[str]) -> tuple[dict[str, int], dict[str, Rated]
 
 
 def limits_of(slots: Mapping[str, int], rates: Mapping[str, Rated], cancellable: Collection[str]) -> dict[str, Limit]:
-    """Return every quota that has a limit of any kind. One for a model or key gets those of its base that it lacks."""
+    """Return every quota that has a limit of any kind. One for a model or key is cancellable if its base is."""
     given: dict[str, dict[str, Any]] = {}
     for name in sorted({*slots, *rates}):
         sizes = ("slots", slots.get(name)), *zip(RATES, rates.get(name, ()), strict=False)
         given[name] = {kind: size for kind, size in sizes if size is not None}
-    limits = {}
-    for name, own in given.items():
-        base = base_of(name)
-        limits[name] = Limit(cancellable=name in cancellable or base in cancellable, **given.get(base, {}) | own)
-    return limits
+    return {
+        name: Limit(cancellable=name in cancellable or base_of(name) in cancellable, **own)
+        for name, own in given.items()
+    }

@@ -5,6 +5,7 @@ from __future__ import annotations
 import os
 
 from lookahead.core.errors import UsageError, likeliest
+from lookahead.core.quotas import check_apart, check_cancellable, selector_of
 from lookahead.core.settings import Settings
 from lookahead.transport.routes import IDEMPOTENT, TELEMETRY, Routes
 
@@ -42,9 +43,8 @@ def settings_for(
 
         slots, rates = parse_quotas(quotas)
     cancellable = (*file.get("cancellable", ()), *cancellable)
-    for name in cancellable:
-        if name not in slots and name not in rates and (meant := likeliest(name, {*slots, *rates} - {*cancellable})):
-            raise UsageError(f"--cancellable {name}: no quota has that name; did you mean {meant}?")
+    check_apart([*slots, *rates])
+    check_cancellable(cancellable, [*slots, *rates])
     routes = (*file.get("prefetch", ()), *prefetch)
     routes += tuple(f"{route} {TELEMETRY}" for route in (*file.get("telemetry", ()), *telemetry))
     routes += tuple(f"{route} {IDEMPOTENT}" for route in (*file.get("idempotent", ()), *idempotent))
@@ -102,7 +102,6 @@ def _checked(file: dict[str, Any]) -> dict[str, Any]:
 
 
 def _quotas(table: object) -> list[str]:
-    from lookahead.core.quotas import selector_of
     from lookahead.quota.limit import parse_quotas
 
     if not isinstance(table, dict):

@@ -6,7 +6,6 @@ from collections import deque
 from contextvars import copy_context
 
 from lookahead.core.messages import Part
-from lookahead.core.quotas import base_of
 from lookahead.core.threads import RLock, are_green, lock_to_wait_on
 from lookahead.script import origin
 from lookahead.script.calls import idle_slots
@@ -28,7 +27,7 @@ class OwnResponse:
         self, runtime: Runtime, exchange: Exchange, key: str, quota: str | None, put: Callable[[Part], None]
     ) -> None:
         self._runtime, self._exchange, self._key, self._put = runtime, exchange, key, put
-        self._quota = quota if quota in set(map(base_of, runtime.settings.quotas)) and not are_green() else None
+        self._quota = quota if quota in runtime.tools.slotted and not are_green() else None
         self._count = 0
         self._is_over = self._is_closed = self._reads_ahead = False
         self._ahead: deque[Part | BaseException] = deque()

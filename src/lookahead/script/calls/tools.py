@@ -4,7 +4,7 @@ from __future__ import annotations
 
 from lookahead.core.errors import likeliest, say
 from lookahead.core.marks import ANYTHING
-from lookahead.core.quotas import base_of
+from lookahead.core.quotas import marks_of
 
 TYPE_CHECKING = False
 if TYPE_CHECKING:
@@ -35,7 +35,8 @@ class Habits:
 
 class Tools:
     def __init__(self, settings: Settings) -> None:
-        self.limited = set(map(base_of, [*settings.quotas, *settings.rates]))
+        self.limited = marks_of([*settings.quotas, *settings.rates])
+        self.slotted = marks_of(settings.quotas)  # Those of `limited` that limit the calls at once.
         self._habits: dict[object, Habits] = {}
         self._latest: tuple[str, object, Habits] = "", self, Habits()
         self._quotas: set[str] = set()
