@@ -27,6 +27,9 @@ class Metered:
         self._left, self._seen_at = dict(self.sizes), time.monotonic()
         self._dice, self._cached = random.Random(seed), set()
 
+    def empty_cache(self):
+        self._cached.clear()
+
     def at_the_rate(self):
         """Return the seconds in which the tightest limit refills by what was spent."""
         return max(60 * self.spent[kind] / size for kind, size in self.sizes.items())

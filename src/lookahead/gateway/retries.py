@@ -1,7 +1,8 @@
 """Which failures of a prefetchable call the script must not see, and when the call goes again.
 
 Only a whole success is kept from a guess, since the call might have fared better at its own time. A needed call's
-failure is hidden only while guesses may be the cause. Otherwise it is the call's result, as under plain Python.
+failure is hidden only while guesses or the quota's estimates may be the cause. Otherwise it is the call's result, as
+under plain Python.
 """
 
 from __future__ import annotations
@@ -82,7 +83,8 @@ class Retries:
         congestion = flight.gate.quota.congestion
         if verdict is Verdict.REFUSED:
             is_first, self._gives_up_at = not self._gives_up_at, self._gives_up_at or now + LONGEST_PAUSE
-            return now + (flight.retry_after or 0) <= self._gives_up_at and flight.blames_guesses(is_first)
+            is_in_time = now + (flight.retry_after or 0) <= self._gives_up_at
+            return is_in_time and (flight.blames_guesses(is_first) or flight.blames_estimates())
         if verdict in (Verdict.FAILED, Verdict.LASTING) or self._resends >= _MOST_RESENDS:
             return False
         if verdict is Verdict.TIMED_OUT:

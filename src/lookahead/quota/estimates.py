@@ -13,6 +13,7 @@ from collections.abc import Hashable
 from typing import NamedTuple
 
 _ANSWERS = 64  # A call is judged by so many before it.
+_SETTLED, _SURPRISE = 16, 3  # After so many answers, one that is this many times the largest starts a kind afresh.
 _MOST_KINDS = 4096
 
 
@@ -48,6 +49,9 @@ class _Series:
         self.mean = self._top = 0.0
 
     def note(self, value: float) -> None:
+        if self._count >= _SETTLED and value > _SURPRISE * self._top:  # The earlier ones no longer tell anything.
+            self._values.clear()
+            self._count = 0
         self._values.append(value)
         self._count += 1
         self.mean, self._top = sum(self._values) / len(self._values), max(self._values)

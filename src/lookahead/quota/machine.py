@@ -537,6 +537,10 @@ class Quota(Generic[H]):
         """After a step, whether a needed call waits though a slot is free."""
         return bool(self._asking) and (self.limit.slots is None or self._busy < self.limit.slots)
 
+    def may_be_overdrawn(self, now: float) -> bool:
+        """Tell whether calls may have used more of a limit on tokens than was set aside for them."""
+        return self._rates_at(now).may_be_overdrawn()
+
     def has_guesses_waiting(self) -> bool:
         return bool(self._hoping)
 

@@ -12,11 +12,11 @@ from collections import deque
 from typing import NamedTuple
 
 from lookahead.quota.estimates import Estimates, Tokens, Weight, amounts
-from lookahead.quota.limit import RATES, Limit
+from lookahead.quota.limit import RATES, SLOWEST_SECONDS, Limit
 from lookahead.quota.meter import TRAVEL, Entry, Meter
 from lookahead.quota.meter import WINDOW as WINDOW
 
-_BUCKETS = "input_tokens", "output_tokens"  # The others are windows, until the provider shows that they refill.
+BUCKETS = "input_tokens", "output_tokens"  # The others are windows, until the provider shows that they refill.
 _RECENT = 10.0
 _SEAT_MARGIN = 1.5  # On the rate at which the seated scripts could make calls one after another.
 _DEMAND_MARGIN = 1.15  # On the rate at which scripts have been reaching calls.
@@ -56,6 +56,7 @@ class Rates:
         self._refills: dict[str, bool] = {}  # What the provider's headers have shown of each limit.
         self._typical: dict[str, float] = {}  # What a call has lately counted for.
         self._flying = 0
+        self._discounted_at = -math.inf  # When a call was last charged less than it could count for.
         self._waited_at = -math.inf  # When a needed call was last seen to wait.
         self._reached: deque[float] = deque()
         self._just_reached: deque[float] = deque()
@@ -74,7 +75,7 @@ class Rates:
         if not self._meters:
             return
         for kind, meter in self._meters.items():
-            meter.refills = self._refills.get(kind, kind in _BUCKETS)
+            meter.refills = self._refills.get(kind, kind in BUCKETS)
             meter.advance(now, getattr(limit, kind))
         for times, seconds in (self._reached, WINDOW), (self._joined, WINDOW), (self._just_reached, _RECENT):
             while times and times[0] + seconds <= now:
@@ -110,6 +111,10 @@ class Rates:
         cost = self._cost(weight, is_guess)
         charge = Charge(weight, {kind: meter.add(cost[kind], is_guess) for kind, meter in self._meters.items()})
         self._flying += 1
+        most = amounts(weight, Tokens(weight.input, weight.output))
+        most["tokens"] = weight.least or most["tokens"]
+        if any(cost[kind] < most[kind] for kind in self._meters):
+            self._discounted_at = self._now
         if is_guess:
             self._fresh_guesses.append((self._now, charge))
             for kind, entry in charge.entries.items():
@@ -182,6 +187,10 @@ class Rates:
             if meter.unused and calls * self._typical.get(kind, 1) > room:
                 return False
         return True
+
+    def may_be_overdrawn(self) -> bool:
+        """Tell whether a call that was charged less than its most may still be in flight, or unpaid at the provider."""
+        return self._now < self._discounted_at + SLOWEST_SECONDS
 
     def wake_at(self, needed: Weight | None) -> float:
         """Return when to look again for room: for this needed call, or with none, for a guess or a new run."""
