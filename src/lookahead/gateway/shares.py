@@ -58,7 +58,8 @@ def want_of(pool: Pool, demand: Demand) -> Want:
         guesses = seats + demand.guessing + demand.guesses_waiting
         want = Want(needed, seats, guesses, 0, waited, demand.longest_call, demand.busy, demand.guessing, scripts)
         recent = guesses + demand.lent_seats  # Where slots are to spare, no seat need be lent.
-        return want._replace(recent=recent, seated=seats - demand.runs_waiting, priorities=demand.priorities)
+        want = want._replace(recent=recent, lent=demand.lent_seats)
+        return want._replace(seated=seats - demand.runs_waiting, priorities=demand.priorities)
     appetite = demand.rates.get(pool.kind, Appetite())
     first = min(pool.total, appetite.needed)
     seats, guesses = (max(first, min(pool.total, level)) for level in (appetite.forecast, appetite.guesses))
@@ -123,6 +124,8 @@ def divide(total: int, wants: Mapping[str, Want], reserve: int = 0) -> tuple[dic
         meet([want.seats + want.guessing for want in order], scripts)
     kept = part_of(reserve, len(names))
     meet([want.seats + max(spare, kept) for want in order], scripts)
+    # A gateway that stalls keeps its share, so a seat that may soon be wanted back never goes to another's guesses.
+    meet([want.seats + want.lent + kept for want in order], scripts)
     meet([want.guesses + kept for want in order], scripts)
     return firm, meet([want.recent + want.recent // 4 + 2 + kept for want in order], scripts)
 

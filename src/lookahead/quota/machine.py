@@ -87,7 +87,7 @@ class Demand(NamedTuple):
     oldest_wait: float
     seats: int
     empty_seats: int  # Slots kept for needed calls that are not in flight, those that wait included.
-    lent_seats: int  # Those that guesses may have, though their runs could want them back at any moment.
+    lent_seats: int  # Those that only this gateway's guesses may have, since their runs could soon want them back.
     guessing: int  # Slots held by guesses, wanted or not.
     guesses_waiting: int
     runs_waiting: int
@@ -565,7 +565,7 @@ class Quota(Generic[H]):
             oldest_wait=now - oldest.since if oldest else 0.0,
             seats=len(self.seats),
             empty_seats=self.seats.kept - self._needed,
-            lent_seats=self.seats.lent_by_quiet_runs,
+            lent_seats=self.seats.lent_at_home,
             guessing=self._speculative,
             guesses_waiting=len(self._hoping),
             runs_waiting=len(self._joining),

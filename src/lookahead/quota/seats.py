@@ -1,14 +1,16 @@
 """The slots that one quota keeps from guesses, for the needed calls of its live runs. It has no clock and does no I/O.
 
-A run's seat is in one of four states. A needed call of the run always puts it back in the first.
+A run's seat is in one of five states. A needed call of the run always puts it back in the first.
 
     KEPT    No guess may take it.
     UNUSED  The run's program does not use this quota, so guesses may have the seat.
     ASLEEP  The run has said when it wakes. Guesses may have the seat if they are sure to be out of it by then.
+    AWAY    The same, and the run sleeps for longer than even a lost gateway can keep a slot.
     QUIET   The run's last call ended a while ago, and nobody knows when its next will come. Quiet runs share a cushion
             of free slots. Whenever one takes a slot from it, a guess is hung up on to fill it again.
 
-So seats become quiet only under a quota whose guesses can be cancelled. journal/seats.md has the figures.
+So seats become quiet only under a quota whose guesses can be cancelled. Only seats that are unused or away may go to the
+guesses of another gateway. journal/seats.md has the figures.
 """
 
 from __future__ import annotations
@@ -16,9 +18,12 @@ from __future__ import annotations
 import heapq
 import math
 from collections import Counter
+from collections.abc import Iterator
 from dataclasses import dataclass
 from enum import Enum, auto
 from itertools import count
+
+from lookahead.quota.limit import SLOWEST_SECONDS
 
 QUIET_SECONDS = 2.0
 """A seat becomes quiet once it has been empty for this long, or up to twice as long.
@@ -26,6 +31,7 @@ QUIET_SECONDS = 2.0
 By then a gateway has noticed a stalled store or a silent runner, whose runs would all come back at once.
 """
 
+_AWAY_SECONDS = 1.1 * SLOWEST_SECONDS  # With the usual notice, this outlasts the last slots of a lost gateway.
 _LEAST_CUSHION = 8
 _QUIET_PER_SLOT = 3  # The cushion has one slot for this many quiet seats.
 
@@ -34,6 +40,7 @@ class _State(Enum):
     KEPT = auto()
     UNUSED = auto()
     ASLEEP = auto()
+    AWAY = auto()
     QUIET = auto()
 
 
@@ -48,12 +55,13 @@ class _Seat:
 class Seats:
     def __init__(self) -> None:
         self.total = 0  # The sum over runs of the larger of its seat and its needed calls.
-        self._absent = 0  # The part of `total` that is unused or asleep.
-        self._quiet = 0
+        self._absent = 0  # The part of `total` that is unused or away.
+        self._asleep = self._quiet = 0
         self._seats: dict[str, _Seat] = {}
         self._needs: Counter[str] = Counter()  # Each run's needed calls, waiting or in flight.
         self._ages = count()
-        self._alarms: list[tuple[float, str]] = []  # A heap of `wakes_at`, which also holds entries that are stale.
+        # For each state of sleep, a heap of `wakes_at`, which also holds entries that are stale.
+        self._alarms: dict[_State, list[tuple[float, str]]] = {_State.AWAY: [], _State.ASLEEP: []}
         self._emptied: set[str] = set()  # Runs whose last needed call has ended since the last sweep.
         self._still_empty: set[str] = set()  # Those from before the last sweep, which the next one makes quiet.
         self._sweep_at = -math.inf
@@ -64,13 +72,13 @@ class Seats:
     @property
     def kept(self) -> int:
         """The slots that no guess may take, those of needed calls included."""
-        return self.total - self._absent - self.lent_by_quiet_runs
+        return self.total - self._absent - self.lent_at_home
 
     @property
-    def lent_by_quiet_runs(self) -> int:
-        if self._quiet <= _LEAST_CUSHION:
-            return 0
-        return self._quiet - max(_LEAST_CUSHION, math.ceil(self._quiet / _QUIET_PER_SLOT))
+    def lent_at_home(self) -> int:
+        """The slots that guesses may take at this gateway, but at no other."""
+        cushion = max(_LEAST_CUSHION, math.ceil(self._quiet / _QUIET_PER_SLOT))
+        return self._asleep + max(0, self._quiet - cushion)
 
     def age(self, run: str) -> int:
         """Return a number that is lower for a run that was seated earlier."""
@@ -119,13 +127,22 @@ class Seats:
     def sleep(self, run: str, until: float) -> None:
         """Note that a run will make no new call until then. One that has a needed call keeps its seat."""
         if (seat := self._seats.get(run)) and seat.state is not _State.UNUSED and run not in self._needs:
-            self._move(run, _State.ASLEEP)
             seat.wakes_at = until
-            heapq.heappush(self._alarms, (until, run))
-            if len(self._alarms) > 2 * len(self._seats):
-                self._alarms = sorted(
-                    (it.wakes_at, name) for name, it in self._seats.items() if it.state is _State.ASLEEP
-                )
+            self._set_alarm(run, _State.AWAY)
+
+    def _set_alarm(self, run: str, state: _State) -> None:
+        self._move(run, state)
+        heapq.heappush(alarms := self._alarms[state], (self._seats[run].wakes_at, run))
+        if len(alarms) > 2 * len(self._seats):
+            alarms[:] = sorted((it.wakes_at, name) for name, it in self._seats.items() if it.state is state)
+
+    def _waking(self, state: _State, by: float) -> Iterator[str]:
+        """Yield the runs in this state that wake by then, and drop their alarms."""
+        alarms = self._alarms[state]
+        while alarms and alarms[0][0] <= by:
+            wakes_at, run = heapq.heappop(alarms)
+            if (seat := self._seats.get(run)) and seat.state is state and seat.wakes_at == wakes_at:
+                yield run
 
     def recall_quiet(self) -> None:
         """Take back the seats of all quiet runs, and start to count their silence anew."""
@@ -138,10 +155,10 @@ class Seats:
 
     def advance(self, now: float, notice: float, is_cancellable: bool) -> None:
         """Make the changes of state that are due. It takes `notice` seconds to get a seat back from a guess."""
-        while self._alarms and self._alarms[0][0] <= now + notice:
-            wakes_at, run = heapq.heappop(self._alarms)
-            if (seat := self._seats.get(run)) and seat.state is _State.ASLEEP and seat.wakes_at == wakes_at:
-                self._move(run, _State.KEPT)
+        for run in self._waking(_State.AWAY, now + notice + _AWAY_SECONDS):
+            self._set_alarm(run, _State.ASLEEP)
+        for run in self._waking(_State.ASLEEP, now + notice):
+            self._move(run, _State.KEPT)
         if self._quiet and not is_cancellable:  # An operator has changed the quota.
             self.recall_quiet()
         if now >= self._sweep_at:
@@ -163,7 +180,9 @@ class Seats:
         """Add a run's part to the sums, or take it out of them."""
         seat = self._seats.get(run)
         self.total += sign * max(self._needs.get(run, 0), seat.size if seat else 0)
-        if seat and seat.state in (_State.UNUSED, _State.ASLEEP):
+        if seat and seat.state in (_State.UNUSED, _State.AWAY):
             self._absent += sign * seat.size
+        elif seat and seat.state is _State.ASLEEP:
+            self._asleep += sign * seat.size
         elif seat and seat.state is _State.QUIET:
             self._quiet += sign * seat.size
