@@ -179,3 +179,6 @@ docs/promises.md now says that each is outside the promise. The product does wha
 | `early/conftest.py`, `support/waves.py`, `transport/probe.py` | Writes go to another port or name, since one to a model's server now holds its calls back. |
 | `support/scripts.py` | It leaves the variables that steer attempts out of a command's identity. `test_command_environment.py` tests the default. |
 | Counts of nodes, protocol numbers, health checks | They follow the archive node, protocol 4, and open health checks. |
+| `quota/test_machine.py`, a call larger than a share | Two fields were reshaped. The values are the same. |
+| `quota/test_rates.py`, quotas for a model | They asserted that overlapping quotas are taken, which let a limit be passed. `test_names.py` asserts the refusal. |
+| `session/test_providers.py`, a run that fails at once | Still an equality, but of a wider limit: code whose last run ended well may waste that run's 100 calls, where it was 49. |

@@ -70,7 +70,26 @@ In eight such rises, each with and without headers, waits of over 1 s went from 
 - **An estimate is held whole until its call ends.** If it were paid off meanwhile, its correction would come off other calls' debts.
 - **An idle gateway keeps the share that pays its debt within a minute.** If the share shrank with the debt, the debt would only decay, and a
   call that needs the whole limit would wait for many minutes.
-- **A quota for a model or key stands in place of its base.** Each then has its own queue, so a spent model holds up no other. To count a
-  call against both would need a queue for each within one state machine. That was not built.
+- **Quotas for models or keys may not overlap.** Each then has its own queue, so a spent model holds up no other. To count a
+  call against both would need a queue for each within one state machine. That was not built. At first such a quota copied its base's limits,
+  so `model=16` beside `model[x]=600rpm` let 32 calls go at once. Such a pair is now refused, and `model[other]` names the rest.
 - **A change lives in the store and in the file, with a revision.** With the store alone, later edits of `cluster.toml` would do nothing. With the
   file alone, a restart on another machine would undo it.
+
+## What a model that had not written this broke
+
+On the virtual clock, with 40 chains at one gateway:
+
+| Load | Refused, and seen by scripts: before | After |
+|---|---|---|
+| 200 answers of 20 tokens, then 80 of nearly 4,000, under 40,000 output tokens a minute | 144, 115 | 91, 0 |
+| The provider loses a cached prompt of 20,000 tokens early, under 100,000 input tokens | 182, 182 | 106, 0 |
+| The same cache expires after its five minutes | 0, 0 | 0, 0 |
+| One provider states a large bucket, and another under the same 60 requests has a window and no headers | 61, 61 | 0, 0 |
+
+Only counting every call in full rules the first two out, and that is the row "Estimates that learn" above: up to twice the time. So estimates
+stay for calls that a gateway can send again, and their refusals are hidden. Side effects count in full. The fall in refusals comes with forgetting a
+kind's history at an answer of three times its largest. For the last row, a bucket is believed only if every answer states one of about the declared size.
+
+`cluster quota` saved a change before it had checked it. A size of 20 digits ended all three gateways, and a malformed name after
+`--cancellable` made every later change fail. The file's checks now come first.

@@ -73,3 +73,18 @@ two rules go together. Outside a batch the oldest run still goes first, since th
 
 With few runners the target of 1.05 is missed. Guesses fill the quota for the whole batch there, so the reserve for newcomers,
 7% of 200 slots and 4% of 5,000, idles throughout. Lending it would make new runs wait behind guesses.
+
+## Seats that went to another gateway
+
+At first a lent seat left its gateway's share. A model that had not written this put 24 runs at one gateway and a wide one at another, under 40 slots,
+and let the 24 call at once. Those that waited for over 0.5 s, in one run each on a busy shared machine:
+
+| The 24 runs, and the other gateway | With no lending | Lent to any gateway | Lent at home |
+|---|---|---|---|
+| Asleep; paused; cancellable | 0 | 22, for up to 23 s | 0 |
+| Asleep; killed; cancellable | 0 | 24, for up to 0.8 s | 0 |
+| Quiet; paused; cancellable | 0 | 14, for up to 4.2 s | 0 |
+| Asleep; it alone has seen how long its calls are | 0 | 16, for up to 4.5 s | 0 |
+
+So a gateway now keeps such seats in its share, after all other seats and the reserve, and lends them to its own guesses. Only a sleep that outlasts
+a lost gateway's last slots frees a seat for all. The price is paid where runs are spread unevenly: the wide run here had 11 guesses out in place of 27 or 35.

@@ -49,3 +49,15 @@ def test_runs_that_are_awake_elsewhere_come_before_lent_seats():
     for run in RUNS:
         quota.sleep(run, 100, longest_call=30)
     assert part_beside(Want(seats=30, guesses=30, scripts=30), quota, 2) <= 10
+
+
+@pytest.mark.xfail(raises=AssertionError, strict=True, reason="a guess is taken to end within the longest call")
+def test_a_sleeper_does_not_wait_for_a_guess_that_is_longer_than_any_call_before():
+    quota = Quota(Limit(1))
+    quota.join("sleeper")
+    quota.step(0)
+    quota.sleep("sleeper", 50, longest_call=30)
+    quota.guess("slow", "other", 0, odds=1.0)
+    quota.step(0)
+    quota.need("awake", "sleeper", 50)
+    assert quota.step(50)

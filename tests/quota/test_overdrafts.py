@@ -49,10 +49,10 @@ def test_one_far_longer_answer_makes_a_kind_start_afresh():
 
 
 def test_one_provider_with_a_bucket_does_not_get_another_with_a_window_flooded():
-    bucket, window = Metered(limit := Limit(requests=60)), Provider(window=("requests", 60, 60))
+    limit, window = Limit(requests=60), Provider(window=("requests", 60, 60))
 
     async def play():
-        fleet = SharingFleet(bucket, limit)
+        fleet = SharingFleet(Metered(limit), limit)
         await fleet.agent("first").chain(1)
         fleet.hubs[0].upstream = window
         await asyncio.gather(*(fleet.script(str(number)).chain(5) for number in range(40)))
