@@ -63,6 +63,10 @@ been rewritten or removed. No fault test's seed changed, and none has a lighter 
 | `client/test_housekeeping.py`, expiry and prune | A sidecar may still be writing as the test looks at its run. | The tests wait for it. |
 | `transport/test_giving_up.py`, two expected failures | They were strict, though they depend on when a client gives up. | They are not strict. |
 
+## A limit that was widened on purpose
+
+In `session/test_providers.py`, code that ended well and then fails at once is billed for 100 calls, where it was 49. The test is still an equality.
+
 ## As strict as before
 
 | Test | Verdict |
@@ -181,4 +185,3 @@ docs/promises.md now says that each is outside the promise. The product does wha
 | Counts of nodes, protocol numbers, health checks | They follow the archive node, protocol 4, and open health checks. |
 | `quota/test_machine.py`, a call larger than a share | Two fields were reshaped. The values are the same. |
 | `quota/test_rates.py`, quotas for a model | They asserted that overlapping quotas are taken, which let a limit be passed. `test_names.py` asserts the refusal. |
-| `session/test_providers.py`, a run that fails at once | Still an equality, but of a wider limit: code whose last run ended well may waste that run's 100 calls, where it was 49. |

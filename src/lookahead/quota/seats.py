@@ -9,8 +9,8 @@ A run's seat is in one of five states. A needed call of the run always puts it b
     QUIET   The run's last call ended a while ago, and nobody knows when its next will come. Quiet runs share a cushion
             of free slots. Whenever one takes a slot from it, a guess is hung up on to fill it again.
 
-So seats become quiet only under a quota whose guesses can be cancelled. Only seats that are unused or away may go to the
-guesses of another gateway. journal/seats.md has the figures.
+So seats become quiet only under a quota whose guesses can be cancelled. Only seats that are unused or away may go to
+the guesses of another gateway. journal/seats.md has the figures.
 """
 
 from __future__ import annotations
