@@ -72,7 +72,7 @@ class Loop:
     def __init__(self, megabytes=10):
         self.guesses, self.keeper, self.walkers = Guesses(lambda _: None), Peer(""), [Peer(LEADER), Peer(CHECKER)]
         stand_ins = StandIns([sample("item", "something")], may_alter=True)
-        self.sweep = Sweep(self.keeper, self.guesses, stand_ins, {}, Limits(lambda key: True, 8, megabytes))
+        self.sweep = Sweep(self.keeper, self.guesses, stand_ins, {}, Limits(lambda *_: True, 8, megabytes))
         self._asked = {LEADER: 0, CHECKER: 0}
         for peer in self.walkers:
             self.sweep.joined(peer)

@@ -230,6 +230,19 @@ def test_a_loop_that_ends_early_wastes_no_more_than_its_hits_have_earned(model):
     assert len(model.compare(library, held=None)) <= FIRST_WIDTH + GROWTH
 
 
+def test_lookups_after_the_loop_keep_the_waits_between_them(model):
+    script = """
+        import select, loops
+        from lookahead import tool
+        look = tool(prefetch=True)(lambda n: loops.post("/look", {"messages": [f"look {n}"]}))
+        loops.main()
+        for n in range(3):
+            look(n)
+            select.select([], [], [], 0.1)
+    """
+    assert model.compare(LOOPS["comprehension"], script=script) == []
+
+
 def test_a_mark_ends_with_its_tool_and_no_side_effect_runs_early(model):
     script = """
         import loops

@@ -3,7 +3,7 @@
 from __future__ import annotations
 
 import time
-from collections import deque
+from collections import Counter, deque
 from typing import Any
 
 from lookahead.agent.budget import Budget
@@ -47,9 +47,10 @@ class Lanes:
         self._samples: deque[Sample] = deque(maxlen=_MOST_SAMPLES)
         self._awaited: tuple[Need, float] | None = None  # The script's call, and since when, if it has only one.
         self._unanswered: set[str] = set()  # Its calls since the last answer. Those that it overlaps run as written.
+        self._lines = Counter[tuple[str, str]]()  # Its calls, by tool and line.
         self._late = 0  # Calls in a row that it has waited for in full.
         self._waited, self._waits = 0.0, 0  # The seconds and the number of all such calls since the last fork.
-        self._are_passes_slow = False  # Then lanes take over the loops that passes are in.
+        self._slow_passes: set[float] = set()  # The CPU time of each that the script has waited behind.
         self._failures = 0  # Sweeps in a row that have gained nothing.
         self.sweeps = self.hits = self._misses = 0
         self.cpu = 0.0
@@ -62,13 +63,18 @@ class Lanes:
     def have_the_loop(self) -> bool:
         """Whether lanes are ahead of the script and passes are not, so that passes would only cost CPU."""
         sweep = self._sweep
-        if sweep and self._are_passes_slow:
-            return bool(sweep.open)
-        return bool(sweep and sweep.is_ahead and len(self._guesses.started) <= len(sweep.open))
+        has_all = sweep and 0 < len(self._guesses.started) <= len(sweep.open)
+        return bool(sweep and has_all and (sweep.is_ahead or self._are_passes_slow))
+
+    @property
+    def _are_passes_slow(self) -> bool:
+        """Whether lanes may take over a loop that passes are in."""
+        return len(self._slow_passes) > 1
 
     def reached(self, key: str, call: Call, request: Request | None) -> None:
         """The real thread has come to a call that may be prefetched."""
         need = Need(key, call, request)
+        self._lines.update({(call.tool, call.line), (call.tool, "")})  # A fork of a library's thread knows no line.
         self._unanswered.add(key)
         self._awaited = (need, time.monotonic()) if len(self._unanswered) == 1 else None
         if parts := self._knowledge.all.results.get(need.key):
@@ -117,9 +123,8 @@ class Lanes:
         """A pass that steps through a chain of calls knows it for one, and lanes would find nothing there either."""
         if report is None:
             return self._late > 1
-        self._are_passes_slow |= (
-            report.is_out_of_time or report.cpu > max(PASS_SECONDS, self._guesses.policy.typical) / 2
-        )
+        if report.cpu > max(PASS_SECONDS, self._guesses.policy.typical) / 2 and not self._are_passes_slow:
+            self._slow_passes.add(report.cpu)
         if self._are_passes_slow and self._late > 1:
             return True
         is_in_library = not {CHAIN, CHAINED, STATEFUL}.isdisjoint(self._knowledge.all.weights.values())
@@ -144,11 +149,18 @@ class Lanes:
         """Whether a process that takes so many seconds of CPU to find a call may go on, at the price of a core."""
         return self._budget.price() * cpu < self._guesses.policy.typical
 
-    def _may_start(self, key: str) -> bool:
-        """Lookups that have to be paced or throttled are left to passes, and so is what a provider would store."""
-        is_throttled = is_lookup_key(key) and "throttled" in self._knowledge.all.weights.values()
+    def _may_start(self, asked: Asked, begins_item: bool) -> bool:
+        """Whether lanes may take on this call.
+
+        An item begins on a line that the script has called from, so what follows the loop is left to passes. So is what
+        a provider would store, and any lookup unless the script has made two like it with no wait or throttle.
+        """
+        key, earlier = asked.key, self._lines[asked.call.tool, asked.call.line]
+        if earlier < (2 if is_lookup_key(key) else begins_item):
+            return False
         if key in self._guesses.started and not self._are_passes_slow:
             return False
+        is_throttled = is_lookup_key(key) and "throttled" in self._knowledge.all.weights.values()
         return not (is_stored(key) or follows_job(key) or follows_wait(key) or is_throttled)
 
     def _from_process(self, peer: Peer, message: Any) -> None:

@@ -55,7 +55,7 @@ class _Lane:
 
 
 class Limits(NamedTuple):
-    may_start: Callable[[str], bool]  # Whether lanes may take on the call with this key.
+    may_start: Callable[[Asked, bool], bool]  # Is given a call, and whether that would begin an item.
     reach: int  # The leader gives up after so many requests in a row that depend on stand-ins.
     megabytes: float  # Of the script.
 
@@ -75,6 +75,7 @@ class Sweep:
         self._lane_megabytes = max(1.0, megabytes / 4)
         self.open: dict[str, tuple[int, int]] = {}  # Guesses that the script has yet to reach: item, and place in it.
         self._answers: dict[str, tuple[Part, ...]] = {}  # Of those guesses.
+        self._of_passes: set[str] = set()  # Guesses that it has taken over, and so must not drop.
         self._group = 0  # Items form a group if the leader has met no call between them that depends on a stand-in.
         self._groups: list[int] = []  # By item.
         self._stranded: set[int] = set()  # Items whose lane has come to a call that needs an earlier item's answer.
@@ -182,8 +183,9 @@ class Sweep:
         self._longest_item = max(self._longest_item, leader.lead)
         self._group += leader.lead > 1
         leader.agreed_at, checker.agreed_at = leader.turns, self._checked[key]
-        if not self._is_free(key):
-            self._left_to_passes += key not in self._seen and not self._groups
+        if key in self._seen or not self._may_start(asked, True):
+            self._left_to_passes += key not in self._seen
+            self._seen.add(key)  # No lane is to take it on either.
             return self._pass(leader)
         wants_lane = self._is_trusted(first_calls=False)
         has_lane = wants_lane and len(self._lanes) < self._most_lanes()
@@ -192,6 +194,7 @@ class Sweep:
             return None
         is_first = self._group != (self._groups[-1] if item else 0)
         self._groups.append(self._group)
+        self._left_to_passes = 0
         return self._pass(leader, _Lane(item, key, self._group if is_first else None) if has_lane else None)
 
     def _pass(self, walker: _Walker, lane: _Lane | None = None) -> None:
@@ -242,17 +245,17 @@ class Sweep:
         elif self._is_nonsense(asked):
             self._stranded.add(lane.item)
             self._end_lanes(lambda other: other is lane)
-        elif self._may_go_on(lane, key) and self._start(asked, (lane.item, lane.calls)):
+        elif self._may_go_on(lane, asked) and self._start(asked, (lane.item, lane.calls)):
             lane.awaits, lane.calls = key, lane.calls + 1
             self._longest_item = max(self._longest_item, lane.calls)
             self._deliver(lane)
         else:
             self._end_lanes(lambda other: other is lane)
 
-    def _may_go_on(self, lane: _Lane, key: str) -> bool:
-        is_leaders = self._leader.asked and self._leader.asked.key == key
+    def _may_go_on(self, lane: _Lane, asked: Asked) -> bool:
+        is_taken = asked.key in self._seen or (self._leader.asked and self._leader.asked.key == asked.key)
         is_trusted = self._is_trusted(first_calls=False) and lane.calls < self._reach + self.hits + self._unforeseen
-        return is_trusted and not is_leaders and self._is_free(key)
+        return is_trusted and not is_taken and self._may_start(asked, False)
 
     def _most_lanes(self) -> int:
         return min(MOST_LANES, int(MOST_MEGABYTES / self._lane_megabytes))
@@ -266,15 +269,13 @@ class Sweep:
 
     # Guesses.
 
-    def _is_free(self, key: str) -> bool:
-        """Whether this call may start early, and neither the script nor another lane has taken it on."""
-        return key not in self._seen and self._may_start(key)
-
     def _is_trusted(self, first_calls: bool) -> bool:
         return self._misses[first_calls] < 2 + MISSES_PER_HIT * self._hits[first_calls]
 
     def _start(self, asked: Asked, place: tuple[int, int]) -> bool:
         ahead = 1 + sum(other < place for other in self.open.values())
+        if asked.key in self._guesses.started:
+            self._of_passes.add(asked.key)
         if is_started := self._guesses.start_for_lane(asked.key, asked.call, asked.request, ahead):
             self.open[asked.key] = place
             self._seen.add(asked.key)
@@ -286,4 +287,4 @@ class Sweep:
         for key in keys:
             self._misses[not self.open.pop(key)[1]] += 1
             self._answers.pop(key, None)
-        self._guesses.drop(keys)
+        self._guesses.drop(key for key in keys if key not in self._of_passes)

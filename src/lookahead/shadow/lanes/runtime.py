@@ -14,9 +14,10 @@ from lookahead.core import iterators
 from lookahead.core.marks import ANYTHING, Tool
 from lookahead.core.messages import Call, Head, Part, Request
 from lookahead.core.threads import pause
+from lookahead.shadow import pauses
 from lookahead.shadow.libraries import threads
 from lookahead.shadow.processes.fork import Scene
-from lookahead.shadow.state import MADE_UP, Body, S
+from lookahead.shadow.state import MADE_UP, Body, S, cpu_time
 from lookahead.shadow.tools import ShadowRuntime, resources
 from lookahead.shadow.values import Blocked
 from lookahead.transport import digests, telemetry
@@ -24,6 +25,7 @@ from lookahead.transport import digests, telemetry
 if TYPE_CHECKING:
     from lookahead.core.marks import Exchange
 
+_BLOCKED = 0.04
 _RECEIPT = b'{"id": "%s"}' % MADE_UP.encode()
 _JSON = ("Content-Type", "application/json"), ("Content-Length", str(len(_RECEIPT)))
 _SUCCESS = (Part("", 0, _RECEIPT, True, Head(200, "OK", _JSON)),)
@@ -44,26 +46,37 @@ class _Outcome(str):
         return self
 
 
+def _idleness() -> tuple[float, int]:
+    """Return a clock that runs only while this process does not, and how often the process has blocked."""
+    return pauses.wall_time() - cpu_time(), pauses.times_blocked()
+
+
 def _frames() -> Iterator[FrameType]:
     frame: FrameType | None = sys._getframe()
     while frame := frame and frame.f_back:
         yield frame
 
 
-class _Inherited(Body):
+class _Call(Body):
+    def __init__(self, tool: Tool, reads: tuple[str, ...] | None, line: str) -> None:
+        super().__init__(tool, reads)
+        self.line = line  # From which the script has called it.
+
+
+class _Inherited(_Call):
     """The tool that the script was in at the fork. Its mark holds only below the frame that was running it."""
 
     def __init__(self, tool: Tool, reads: tuple[str, ...]) -> None:
-        super().__init__(tool, reads)
         runners = (one for one in _frames() if one.f_globals.get("__name__") == "lookahead.script.calls.wrappers")
-        self._frame = next(runners, None)
+        self._frame = next(runners)
+        super().__init__(tool, reads, self._frame.f_locals["body"].call.line)
 
     is_over = property(lambda self: self._frame not in _frames(), lambda *_: None)
 
 
 @contextlib.contextmanager
-def _inside(tool: Tool, reads: tuple[str, ...] | None) -> Iterator[None]:
-    outer, S.body = S.body, (body := Body(tool, reads))
+def _inside(tool: Tool, reads: tuple[str, ...] | None, line: str) -> Iterator[None]:
+    outer, S.body = S.body, (body := _Call(tool, reads, line))
     try:
         yield
     finally:
@@ -107,6 +120,7 @@ class LaneRuntime(ShadowRuntime):
         super().__init__(scene.routes, lambda function, args, kwargs: function(*args, **kwargs))
         assert scene.lanes
         self._ask, self._line = ask, scene.lanes.line
+        self._last_answered = _idleness()
         if scene.lanes.tool:
             S.body = _Inherited(scene.lanes.tool, scene.lanes.reads)
 
@@ -118,11 +132,15 @@ class LaneRuntime(ShadowRuntime):
             return _at_once(_Outcome(MADE_UP)) if inspect.iscoroutinefunction(tool.function) else _Outcome(MADE_UP)
         if any(map(iterators.is_lazy, (*args, *kwargs.values()))):
             S.finish(False)  # The mark does not cover the requests that its argument may make.
-        with _inside(tool, names):
+
+        def inside() -> contextlib.AbstractContextManager[None]:
+            return _inside(tool, names, self._line())
+
+        with inside():
             made = tool.function(*args, **kwargs)
         flags = inspect.CO_GENERATOR | inspect.CO_COROUTINE | inspect.CO_ASYNC_GENERATOR
         is_lazy = any(getattr(getattr(layer, "__code__", None), "co_flags", 0) & flags for layer in tool.layers())
-        return _DRIVERS[type(made)](lambda: _inside(tool, names), made) if is_lazy and type(made) in _DRIVERS else made
+        return _DRIVERS[type(made)](inside, made) if is_lazy and type(made) in _DRIVERS else made
 
     def exchange(self, request: Request, direct: Callable[[], Exchange]) -> Exchange:
         if self._routes.is_telemetry(request):
@@ -137,10 +155,15 @@ class LaneRuntime(ShadowRuntime):
             return _SUCCESS
         if digests.receipt_in(request):
             S.finish(False)
-        call = call._replace(line=self._line())
+        call = call._replace(line=body.line if isinstance(body := S.body, _Call) else self._line())
         reads += self._routes.unmarked_reads(request, call.quota)
+        (idle, blocks), (idle_before, blocks_before) = _idleness(), self._last_answered
+        if blocks > blocks_before and idle - idle_before > _BLOCKED:
+            S.ledger.pause()  # The script has waited by other means than a sleep, so no later lookup goes early.
         key = S.ledger.next_key(transport.digest_of(request), reads, (call.tool, call.line, ""))
-        return self._ask(key, call, request)
+        parts = self._ask(key, call, request)
+        self._last_answered = _idleness()
+        return parts
 
     def sleep(self, seconds: float) -> None:
         """The script's own sleeps take their time, so that its calls keep the pace that it has set."""
