@@ -328,3 +328,56 @@ def test_a_resume_computes_again_what_was_adopted_and_goes_on(scripts):
     again = scripts.ahead(path, "wait", options=["--run-id", "r"], run=first.run, cwd=first.cwd)
     assert (first.code, again.code) == (-9, 0)
     assert again.stdout == scripts.plain(path).stdout
+
+
+SUBCLASSES = [
+    ("list", "[1]", "sum(V)", "V.append(2)"),
+    ("list", "", "V.append(t)", ""),
+    ("dict", "a=1", "V['a']", "V['a'] = 2"),
+    ("str", "'a'", "V + t", "V = Mine('b')"),
+    ("float", "1", "V + 1", "V = Mine(2)"),
+    ("set", "", "V.add(t)", ""),
+    ("collections.Counter", "", "V.update(t)", ""),
+    ("collections.deque", "", "V.append(t)", ""),
+    ("ValueError", "'a'", "str(V)", "V = Mine('b')"),
+    ("list", "", "Mine(t)", ""),
+    ("ValueError", "", "Mine(t)", ""),
+]
+
+
+@pytest.mark.parametrize(("base", "content", "expression", "change"), SUBCLASSES)
+def test_an_object_whose_base_holds_its_content_is_left_to_the_script(trial, base, content, expression, change):
+    source = f"class Middle({base}): pass\nclass Mine(Middle): pass\nV = Mine({content})\n{returning(expression)}"
+    assert "Mine" in trial(source, change, shown="value, V")
+
+
+def test_an_error_of_the_scripts_own_may_be_raised_and_caught(trial):
+    source = "class Bad(ValueError): pass\ndef work(t):\n try: raise Bad(t)\n except Bad as bad: return str(bad)"
+    assert trial(source) == "adopted"
+
+
+def test_to_pop_from_a_set_and_put_back_changes_what_it_pops_next(trial):
+    source = "V = {0, 1, 2}\ndef work(t):\n V.add(one := V.pop())\n return one"
+    assert "changes" in trial(source, shown="value, V.pop()")
+
+
+def test_a_value_is_the_very_input_that_python_would_return(trial):
+    source = "V = [str(2**70)] * 2\ndef work(t): return V[1]"
+    assert trial(source, shown="value is V[1]") == "adopted"
+    assert trial(source, "V[1] = str(2**70)", shown="value is V[1]") == "missed"
+
+
+def test_an_error_from_a_signals_handler_is_not_lost_as_the_inputs_are_compared(monkeypatch):
+    def give_up(*_):
+        raise TimeoutError
+
+    monkeypatch.setattr(stubs, "handler", None)
+    monkeypatch.setattr("lookahead.script.adoption.inputs_of", lambda *_: signal.raise_signal(signal.SIGUSR1))
+    adoption, before = Adoption(Link(), print), signal.signal(signal.SIGUSR1, give_up)
+    try:
+        adoption.hear(Worked(f"{__name__}:returning", "key", 0))
+        with pytest.raises(TimeoutError):
+            returning("t")
+    finally:
+        adoption.stop()
+        signal.signal(signal.SIGUSR1, before)

@@ -21,7 +21,7 @@ from lookahead.core.purity import Impure, libraries, standard
 from lookahead.core.purity.code import names_in
 from lookahead.core.purity.inputs import ATOMS, Inputs, is_users
 from lookahead.core.purity.paths import FORMATTING, Path, check_template, paths_in
-from lookahead.core.purity.values import CONTAINERS, is_plain_key, slot_values
+from lookahead.core.purity.values import CONTAINERS, is_plain_class, is_plain_key, slot_values
 
 _DESCRIPTIONS = frozenset(
     """__annotate_func__ __annotations__ __annotations_cache__ __dataclass_fields__ __dataclass_params__ __dict__
@@ -175,6 +175,8 @@ class UnmarkedInputs(Inputs):
         self._add_each(*(scope[name] for name in names_in(method.__code__).globals if name in scope and name[0] != "_"))
 
     def _add_instance(self, value: Any, kind: type) -> None:
+        if not is_plain_class(kind):
+            raise _out_of_bounds(value)
         self._add(kind)
         if issubclass(kind, tuple):
             self._add_container(value, tuple)
@@ -207,11 +209,14 @@ def inputs_of(function: FunctionType, arguments: Any, is_marked: bool) -> Inputs
     return Inputs(function, arguments) if is_marked else UnmarkedInputs(function, arguments)
 
 
-def _table_of(items: set[Any] | frozenset[Any]) -> bytes:
-    """Return the hash in each slot of a set's table, which with the marks of removed items decides its future order."""
-    *_, last_slot, table = cpython.words(6).from_address(id(items))  # The start of a `PySetObject`.
+def _table_of(items: set[Any] | frozenset[Any]) -> tuple[bytes, int]:
+    """Return what decides a set's future order: the hash in each slot of its table, and where `pop` will look next."""
+    head = cpython.words(8).from_address(id(items))  # The start of a `PySetObject`.
+    last_slot, table, _, finger = head[4:]
     slots = cpython.words(2 * (last_slot + 1)).from_address(table)
-    return memoryview(bytes(slots)).cast("Q")[1::2].tobytes()
+    if head[4:6] != [last_slot, table]:  # Python lets no other thread run between this test and the copy.
+        raise Impure("has no mark, and can reach a set that another thread is changing")
+    return memoryview(bytes(slots)).cast("Q")[1::2].tobytes(), finger
 
 
 def _member(namespace: dict[str, Any], name: str) -> Any:

@@ -15,6 +15,7 @@ from functools import cache, partial
 from itertools import islice
 from types import CodeType, FunctionType, MemberDescriptorType, MethodType, ModuleType
 
+from lookahead.core import stubs
 from lookahead.script.journal.arguments import is_credential
 from lookahead.script.journal.values import ATOMS
 from lookahead.script.origin import is_users
@@ -137,9 +138,9 @@ class Look:
             return self._library(function.__globals__.get("__name__"))
         if not self._follows_code:
             return None
-        names, found = _names(function.__code__), function.__globals__
+        names, found = _names(code := stubs.original(function.__code__)), function.__globals__
         self.names.update(names)
-        self._codes.append(function.__code__)
+        self._codes.append(code)
         named = [found[name] for name in names if name in found]
         for cell in function.__closure__ or ():
             with suppress(ValueError):
