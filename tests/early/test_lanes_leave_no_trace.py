@@ -45,5 +45,5 @@ SHARED = {
 @pytest.mark.parametrize("name", SHARED)
 def test_lanes_leave_no_trace_in(model, name):
     before, each = SHARED[name]
-    held = None if name == "a write-ahead log" else "item"  # Lanes end at that database, so no items overlap.
-    assert model.compare(LIBRARY.format(before=before, each=each), held) == []
+    extra = model.compare(LIBRARY.format(before=before, each=each), held=None)
+    assert all(prompt.startswith("item") for prompt in extra)

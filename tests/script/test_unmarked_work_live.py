@@ -1,6 +1,11 @@
 """A script cannot tell that a worker has begun on one of its functions: not by its code, its threads or its signals."""
 
+import threading
+from unittest.mock import Mock, call
+
 import pytest
+
+from lookahead.script.ordering.waits import Waits
 
 PRELUDE = """
 import inspect, os, signal, threading, time
@@ -65,24 +70,12 @@ print(search(2_000_000))
     scripts.same(scripts.write(PRELUDE + source))
 
 
-def test_work_that_is_taken_still_parts_a_write_from_the_reads_after_it(scripts):
-    source = """
-@tool(writes="job")
-def start_job():
-    def has_ended():
-        return any(offer.seconds for offer in stubs.handler.__self__._offers.values())
-
-    marks.runtime.link.wait(has_ended)
-
-@tool(writes="nothing")
-def report(writes):
-    print(list(stubs.handler.__self__._passed), marks.runtime.journal.ledger._reads._waited_on == writes)
-
-wait_for_a_worker()
-start_job()
-ask("between")
-search(2_000_000)
-ask("after")
-report(marks.runtime.journal.ledger.writes)
-"""
-    assert scripts.ahead(scripts.write(PRELUDE + source)).stdout == "[] True\n"
+@pytest.mark.parametrize("spared", [0, 2])
+def test_work_that_is_taken_may_still_have_been_a_wait_for_a_job(spared):
+    runtime = Mock(detached=False, main_thread=threading.get_ident())
+    runtime.scope.get.return_value = Mock(is_unrecorded=False, replaying=False)
+    waits = Waits(runtime)
+    for _ in range(spared):
+        waits.count_as_work(0.015)
+    waits.measure(), waits.measure()
+    assert runtime.journal.wait.call_args_list == [call(blocked=False, surprise=True)] * bool(spared)

@@ -18,6 +18,7 @@ from typing import Any, NoReturn
 
 from lookahead.core import forks
 from lookahead.core.marks import ANYTHING
+from lookahead.core.threads import pause
 from lookahead.shadow.libraries import scratch, threads
 from lookahead.shadow.models import databases
 from lookahead.shadow.processes.fork import Scene, were_writable
@@ -49,6 +50,7 @@ def install(scene: Scene, reading: dict[int, int]) -> None:
         os.close(copy)
     S.replaying = False  # From here on, writes are counted.
     threads.install()
+    threads.take_real_time(_sleep)
     when_imported("concurrent.futures.thread", _replace_pools)
     when_imported("asyncio", _replace_event_loops)
     when_imported("subprocess", lambda subprocess: setattr(subprocess, "Popen", _Command))
@@ -68,6 +70,11 @@ def end_at_the_unknown(end: Callable[[], NoReturn]) -> None:
 
     S.finish = lambda _: end()
     sys.addaudithook(audit)
+
+
+def _sleep(seconds: float) -> None:
+    S.ledger.pause()
+    pause(seconds)
 
 
 def _replace_pools(module: Any) -> None:
