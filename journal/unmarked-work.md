@@ -45,3 +45,17 @@ With a busy loop on each core, neither the raised priority nor cancelling shows 
 | extract_heavy on four cores, the three side by side | | 59.6 | 60.2 | 55.9 |
 
 The first row is over 5% slower than plain Python in every mode. The second had about 80% extra model time in every mode. Neither cause was found.
+
+## What a tester broke
+A model that had not written this compared it with plain Python. Each row but the last two was a wrong answer or a hang that it reproduced.
+
+| Case | Rule now |
+|---|---|
+| An object of `class Memory(list)`, or of a subclass of `dict`, `str`, `Counter` or an error. Its content was not in the key, so values were stale and appends were lost. | An object is taken only if all its bases are the user's, `object` or `tuple`. |
+| A search that runs until a thread or a signal sets a flag. The script waited for a worker that never saw the flag. | Beside a thread or a handler, only a finished value is taken. Refusing all values under a timer was tried first, and is more than is needed. |
+| `s.add(s.pop())` leaves the table as it was, but not the next `pop`. | The key has the place at which `pop` goes on. |
+| Two equal texts that were one object in the worker and two in the script, so `is` differed. | The value lists all the places of such an input, and the script checks them. To key all aliases would miss more often. |
+| A dict whose key has changed its hash, and a class that is registered as a `Mapping` later. | Keys have to be plain. The key has the class's roles. |
+| The script read the stub in `f.__code__`. | The audit event of that read puts the original back. |
+| An error from a signal's handler was swallowed if it came as the inputs were compared. | It is raised. |
+| Work that was taken no longer counted as time in which a job may have ended. | It counts with the worker's seconds. |

@@ -170,6 +170,8 @@ def test_nothing_is_adopted_without_a_seal(trial):
 
 
 CHANGED = {
+    "class M:\n def __iter__(self): return iter('a')\n def keys(self): return 'a'\n def __getitem__(*_): return 2\n"
+    "def work(t): return collections.Counter(M())": "collections.abc.Mapping.register(M)",
     "AGENT.size": "Base.scale = 5",
     "json.dumps([t, t])": "patch(json._default_encoder, 'item_separator', ';')",
     "math.floor(2.5)": "patch(math, 'floor', math.ceil)",
@@ -208,6 +210,7 @@ REFUSED = {
     "def work(t): return 'é'.encode('ascii', 'mine')": "more than compute",
     "AGENT.note(t)": "changes",
     "COUNTS[t]": "changes",
+    "V = {Point(1): 2}\ndef work(t): return len(V)": "can reach a dict",
     "V = {0}\ndef work(t): V.add(1), V.remove(1)": "changes",
     "iter(t) and [float('nan')] * 2": "NaN",
     "def work(t):\n try: return int(t)\n except KeyError: return 1\n except: return 0": "swallow",

@@ -10,8 +10,10 @@ from __future__ import annotations
 import re
 import sys
 from collections import Counter, OrderedDict
+from collections.abc import Mapping, Sequence
 from functools import partial
 from hashlib import blake2b
+from numbers import Number
 from types import FunctionType, MemberDescriptorType, ModuleType
 from typing import Any
 
@@ -21,7 +23,7 @@ from lookahead.core.purity import Impure, libraries, standard
 from lookahead.core.purity.code import names_in
 from lookahead.core.purity.inputs import ATOMS, Inputs, is_users
 from lookahead.core.purity.paths import FORMATTING, Path, check_template, paths_in
-from lookahead.core.purity.values import CONTAINERS, is_plain_class, is_plain_key, slot_values
+from lookahead.core.purity.values import CONTAINERS, is_plain_class, is_plain_dict, slot_values
 
 _DESCRIPTIONS = frozenset(
     """__annotate_func__ __annotations__ __annotations_cache__ __dataclass_fields__ __dataclass_params__ __dict__
@@ -101,8 +103,8 @@ class UnmarkedInputs(Inputs):
     def _add_container(self, value: Any, kind: Any) -> None:
         if kind is Counter or kind is OrderedDict:
             self._modules["collections"] = None
-            if vars(value) or not all(map(is_plain_key, dict.keys(value))):  # To list an OrderedDict hashes its keys.
-                raise _out_of_bounds(value)
+        if issubclass(kind, dict) and not is_plain_dict(value):
+            raise _out_of_bounds(value)
         if kind is set or kind is frozenset:
             self._put(_table_of(value))
         super()._add_container(value, kind)
@@ -140,7 +142,8 @@ class UnmarkedInputs(Inputs):
         if "__del__" in members or type(vars(kind).get("__dict__")) not in (type(None), type(FunctionType.__code__)):
             raise _out_of_bounds(kind)
         self.classes.append(kind)
-        self._put(kind.__name__, kind.__qualname__, issubclass(kind, tuple), list(members))
+        roles = [issubclass(kind, role) for role in (tuple, Mapping, Number, Sequence)]  # It may be registered as one.
+        self._put(kind.__name__, kind.__qualname__, roles, list(members))
         self._add_each(*(base for base in kind.__bases__ if base is not object and base is not tuple))
         for member in members.values():
             self._add_class_member(member)
