@@ -42,9 +42,11 @@ class Handler(BaseHTTPRequestHandler):
         with model.change:
             model.log.append(prompt)
             model.change.notify_all()
-            if model.held and prompt.startswith(f"{model.held} 4"):
-                later = f"{model.held} 5"
-                model.overlapped = model.change.wait_for(lambda: any(one.startswith(later) for one in model.log), 90)
+            if model.held and not model.overlapped and prompt.startswith(f"{model.held} "):
+                n = int(prompt.removeprefix(model.held).split()[0])
+                later, model.seconds = f"{model.held} {n + 1}", (n + 2) * LEAST_WAIT
+                if model.change.wait_for(lambda: any(one.startswith(later) for one in model.log), 3 ** min(n, 7) / 50):
+                    model.overlapped, model.seconds = True, 1.25 * LEAST_WAIT
         time.sleep(model.seconds * (self.path != "/act"))
         answer = json.dumps({"content": hashlib.sha256(prompt.encode()).hexdigest()[:12]}).encode()
         self.send_response(200)
@@ -70,7 +72,7 @@ class Model(ThreadingHTTPServer):
     def compare(self, library, held="item", script="import loops\nprint(loops.main())"):
         """Assert that output, files and side effects are Python's, and return the prompts that were sent besides.
 
-        The answer to `held` 4 waits until `held` 5 has been asked, so the two have to overlap.
+        The answer to each numbered `held` waits for the next to be asked, ever longer, until two have overlapped.
         """
         packages = self.scripts.folder.parent / "site-packages"
         packages.mkdir()
