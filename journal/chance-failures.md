@@ -58,3 +58,10 @@ preallocated log, so a run of the suite left 13.8 GB, and pytest kept three runs
 and had helped to fill the disk. A cluster's data now goes when it stops, and its logs stay. pytest's own removal of passed
 tests' folders was not taken: it misses shared clusters, and gives the freed name to the next test while a sidecar may still
 be writing there.
+
+## Two races that load brought out
+
+| Test | Cause | Change |
+|---|---|---|
+| A retry after a stall parked twice, in 1 of 4 runs that shared two cores | By reading: the main thread withdrew a doubt that a worker was still saving, and so had no number for. | It waits for the number. |
+| A closed function sent its request twice, once | By reading: the script began it while the agent's offer was on its way. | A slow function that connects asks first. |

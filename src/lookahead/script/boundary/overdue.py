@@ -176,6 +176,8 @@ class Overdue:
         if not (self._stalled and (stalled := self._stalled_for(self._runtime.strands.current()))):
             return False
         self._let_it_end(stalled)
+        # Another thread may still be saving the doubt, which would then park the run a second time.
+        self._runtime.link.wait(lambda: self._doubt or not self._has_doubted, monotonic() + _PATIENCE)
         self._runtime.doubts.withdraw(self._doubt)
         return True
 
