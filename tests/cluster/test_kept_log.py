@@ -2,11 +2,14 @@
 
 import asyncio
 from pathlib import Path
+from unittest.mock import AsyncMock
 
 from support.store_nodes import STORES, StoreNodes
 from support.waiting import wait_until
 
-from lookahead.cluster import slots
+from lookahead.cluster import layout, slots
+from lookahead.cluster.rules import Position, Replica
+from lookahead.cluster.store import StoreNode
 
 
 def sql(replicas, name, *statements):
@@ -48,3 +51,18 @@ def test_a_replica_that_was_away_catches_up_with_no_copy_until_its_log_would_fil
         write_log(replicas, primary, standby)
         asyncio.run(slots.keep_log(replicas.config.conninfo(replicas.config.node(primary)), {}, free_bytes=1 << 20))
         wait_until(lambda: sql(replicas, primary, "select count(*) from pg_replication_slots") == 1)
+
+
+async def test_a_replica_that_is_catching_up_moves_its_own_slots_on(tmp_path):
+    config = layout.create(tmp_path)
+    node = StoreNode(config, config.node("store1"))
+    primary = Replica("store2", position=Position(1, 900), primary=True, trusted=True, managed=True)
+    node.others = lambda: [primary, Replica("store3", position=Position(1, 800), trusted=True)]
+    node.status = AsyncMock(return_value=Replica("store1", position=Position(1, 100)))
+    node._catch_up, node._postgres = AsyncMock(), AsyncMock()
+    await node.step()
+    await asyncio.sleep(0)
+    await node.stop()
+    await node.session.close()
+    node._catch_up.assert_awaited_once()
+    node._postgres.keep_log_for.assert_awaited_once_with({"store2": 900, "store3": 800})

@@ -264,6 +264,19 @@ async def test_a_crash_at_any_point_of_sweeping_leaves_nothing(site, how):
             break
 
 
+@in_table
+async def test_two_gateways_can_sweep_the_same_deleted_run(site):
+    await site.make("run")
+    await site.sealer.seal_due()
+    await Cleanup(site.store, list).delete("run")
+    with psycopg.connect(site.conninfo) as first:
+        first.execute("UPDATE lookahead.loose_objects SET ended = NULL")
+        second = asyncio.create_task(site.sweeper.sweep())
+        await until(lambda: site.count(f"pg_stat_activity WHERE {first.info.backend_pid} = ANY(pg_blocking_pids(pid))"))
+    await second
+    assert not site.prefixes() and site.is_tidy()
+
+
 async def test_a_sealed_run_that_is_resumed_gets_its_rows_back_and_can_forget_some(site, monkeypatch):
     monkeypatch.setattr(sealer, "_ROWS_AT_ONCE", 30)
     await site.tend()

@@ -124,8 +124,9 @@ def backup(config: Config, path: Path) -> None:
         raise UsageError(f"{path} is no place for a backup, which would replace it: choose an ordinary file")
     try:
         with _replacing(Path(os.path.realpath(path))) as file:
-            *spares, last = asyncio.run(_complete_servers(config))
-            with _nothing_discarded(_conninfo(config, **last)):
+            with _nothing_discarded(_conninfo(config, **asyncio.run(_complete_servers(config))[-1])):
+                # Only a standby that has caught up since then has no table still to empty.
+                *spares, last = asyncio.run(_complete_servers(config))
                 for server in spares:
                     with suppress(UsageError):  # Its disk may be damaged.
                         dump(source := _login(config, **server), file)
@@ -199,6 +200,8 @@ def check_target(config: Config, replace: bool) -> None:
     refusal = f"--command=DO $$ BEGIN {_REFUSE.format(replace=replace)} END $$"
     with _login(config, "read-write").start("psql", *_PSQL, refusal, stdout=subprocess.DEVNULL) as asking:
         _finish(asking)
+    if not replace:
+        asyncio.run(backup_objects.check_unused(config))
 
 
 def restore(config: Config, path: Path, replace: bool) -> None:
@@ -222,6 +225,8 @@ def load(config: Config, file: FileIO, replace: bool, is_whole: bool, source: st
         memory.await_gateways([node.name for node in config.of_role("gateway")]),
         "DELETE FROM gateways",
         "INSERT INTO volumes TABLE replaced_volumes ON CONFLICT DO NOTHING",
+        # A later backup or the archive may name what was being written to the bucket, so it goes with its volume.
+        f"DELETE FROM loose_objects WHERE starts_with(volume, '{Bucket.place}')",
         "UPDATE loose_objects SET volume = NULL, due = now() WHERE volume IS NOT NULL",  # Their writers are gone.
         "" if is_whole else rollback.park_unfinished(_RESTORED),
         "" if is_whole else rollback.stop_batches(_RESTORED),

@@ -68,6 +68,16 @@ async def put_back(config: Config, file: FileIO, end: int) -> None:
         await put_and_check(bucket, dict(pairs))
 
 
+async def check_unused(config: Config) -> None:
+    """Raise `UsageError` if the bucket has sealed runs. Two copies of a store would delete each other's."""
+    if config.object_store and await Bucket(config.object_store).has_objects():
+        raise UsageError(
+            "the bucket has sealed runs, which the restored store would take over and in time delete. If their cluster "
+            f"still exists, restore a backup under another [object_store] prefix in {config.path}. "
+            "If it is gone, add --replace"
+        )
+
+
 def _bucket(config: Config, holder: str) -> Bucket:
     if config.object_store is None:
         raise UsageError(f"{holder} has runs that are sealed in a bucket: add an [object_store] to {config.path}")

@@ -67,7 +67,7 @@ async def lost_page(pgdata: Path, login: str, others: Sequence[str], timeline: i
     """A file that lacks something which another replica has, as it was before this one's last checkpoint."""
     async with await psycopg.AsyncConnection.connect(login, autocommit=True) as own:
         [(checkpoint, undecided)] = await _rows(own, _CHECKPOINT)
-        tables = {path for (path,) in await _rows(own, _TABLES)}
+        tables = {path for (path,) in await _rows(own, _TABLES) if path}  # One that is dropped meanwhile has none.
         blanks = await asyncio.to_thread(_blank_pages, pgdata, tables)
         dropped = tables - {path for (path,) in await _rows(own, _TABLES)}
         [(position,)] = await _rows(own, _POSITION)

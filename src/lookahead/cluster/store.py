@@ -95,6 +95,9 @@ class StoreNode(Supervisor[Replica]):
         primary = rules.current_primary([me, *others])
         self._note_progress(me, primary)
         self._full_steps = self._full_steps + 1 if rules.should_make_way(me, others) else 0
+        # This goes on at the gate too, or a replica that is catching up would keep all the log that it is sent.
+        if primary is not None and me.position is not None and not _is_going(self._keeping_log):
+            self._keeping_log = asyncio.create_task(self._keep_log(me, others))
         if programs.is_running(self._patroni):
             await self._serve(me, others, primary)
         elif self._patroni is not None:
@@ -264,8 +267,6 @@ class StoreNode(Supervisor[Replica]):
             if self._doubts_indexes and me.primary and not _is_going(self._rebuilding):
                 self._rebuilding = asyncio.create_task(self._rebuild_indexes())
             self._doubts_indexes &= me.primary or me.promoting
-            if not _is_going(self._keeping_log):
-                self._keeping_log = asyncio.create_task(self._keep_log(me, others))
             if time.monotonic() > (self._inspected_at or 0) + _INSPECT_SECONDS and not _is_going(self._inspecting):
                 self._inspected_at = time.monotonic()
                 self._inspecting = asyncio.create_task(self._inspect(me, others, gently=True))

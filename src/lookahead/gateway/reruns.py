@@ -67,5 +67,8 @@ class Reruns:
         warning = bequest.warning(found) if record.trail else None
         last_row = trail_row(Trail(len(record.trail), (warning,))) if warning else None
         await with_folder(
-            self._store, asked.bundle, lambda: self._queue.retry(found, last_row, new, asked, given, rows, waits)
+            self._store,
+            asked.bundle,
+            lambda: self._queue.retry(found, last_row, new, asked, given, rows, waits),
+            can_upload=code is not None,
         )

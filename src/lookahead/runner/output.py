@@ -27,6 +27,7 @@ from lookahead.core.nodes import Saved
 
 _LONGEST_LINE = 64 << 10  # That is held back until it ends.
 _FARTHEST_TRY = 64 << 10  # From the end of standard error, at which a first try is still looked for.
+_MOST_COMPARED = 256 << 20  # Bytes in that search, which holds up the whole runner.
 
 
 class Stream:
@@ -150,7 +151,8 @@ class Logged(Stream):
         saved, offsets = memoryview(self._saved), [0, *accumulate(size for size, _ in writes)]
         pieces = sorted(zip(writes, offsets, strict=False))  # The shortest is the quickest to compare.
         last = len(saved) - (size := offsets[-1])
-        for start in range(last, max(last - _FARTHEST_TRY, -1), -1):
+        reach = min(_FARTHEST_TRY, _MOST_COMPARED // min((length for length, _ in writes if length), default=1))
+        for start in range(last, max(last - reach, -1), -1):
             is_there = all(crc32(saved[start + at : start + at + length]) == crc for (length, crc), at in pieces)
             if is_there and not any(first < start + size and start < end for first, end in self.superseded):
                 return insort(self.superseded, (start, start + size))

@@ -55,6 +55,19 @@ class Bucket:
 
         await self._for_each(prefixes, delete_below)
 
+    async def has_objects(self) -> bool:
+        """Tell whether any volume has an object. Some servers go on listing a folder that has been emptied."""
+        found = False
+
+        async def look(place: str) -> None:
+            nonlocal found
+            for folder in (await self._client.list_with_delimiter_async())["common_prefixes"]:
+                if folder.startswith(f"{place}_") and not found:
+                    found = bool(await anext(self._client.list(folder, chunk_size=1), None))
+
+        await self._for_each([self.place], look)
+        return found
+
     async def _for_each(self, names: Iterable[str], request: Callable[[str], Awaitable[object]]) -> None:
         """Make a request for each name, several at once. None is still under way when this returns or raises."""
         waiting = iter(names)

@@ -64,14 +64,22 @@ async def _write(store: PostgresStore, bucket: Objects, folder: str, prefix: str
         await put_and_check(bucket, {name: stored})
 
 
-async def with_folder(store: PostgresStore, folder: str, make: Callable[[], Awaitable[T]]) -> T:
-    """Call `make`, which makes a run or a batch. If its folder turns out to be in the bucket, fetch that and repeat."""
+async def with_folder(
+    store: PostgresStore, folder: str, make: Callable[[], Awaitable[T]], can_upload: bool = True
+) -> T:
+    """Call `make`, which makes a run or a batch. If its folder turns out to be in the bucket, fetch that and repeat.
+
+    A client that `can_upload` the folder is soon told to do so. For any other, the bucket has the only copy.
+    """
     try:
         return await make()
     except NoBundle:
         data = None
-        with suppress(Refused, TimeoutError):
-            data = await asyncio.wait_for(store.bundle(folder), _RETURN_SECONDS)
+        if can_upload:
+            with suppress(Refused, TimeoutError):
+                data = await asyncio.wait_for(store.bundle(folder), _RETURN_SECONDS)
+        else:
+            data = await store.bundle(folder)
         if data is None:
             raise
     await store.put_bundle(folder, data)

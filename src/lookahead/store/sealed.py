@@ -140,7 +140,10 @@ class SealedRuns:
             if not await self._lane.run(_STILL_SEALED, {"id": run, "prefix": prefix}):
                 raise _Moved
         if stored is None:
-            raise Refused(f"the object {name} of {run} is missing: restore a backup, or delete the run")
+            raise Refused(
+                f"the object {name} of {run} is missing. If [object_store] in cluster.toml has changed, put it back or "
+                "copy the objects over. Otherwise restore a backup, or delete the run"
+            )
         raise Refused(
             f"the object {name} of {run} is damaged, or was encrypted under another secret: "
             "restore a backup, or that secret"

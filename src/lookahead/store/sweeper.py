@@ -24,6 +24,7 @@ _AWAIT_VOLUME = f"""
     UPDATE loose_objects SET ended = NULL, has_expired = ended < {_EXPIRED},
         due = CASE WHEN ended < {_EXPIRED} THEN now() + 2 * make_interval(secs => %(period)s) ELSE due END
     WHERE prefix = ANY (ARRAY(SELECT prefix FROM loose_objects WHERE due <= now() AND ended IS NOT NULL LIMIT 10000))
+        AND ended IS NOT NULL  -- Another gateway may have come first.
 """
 # Only the entry goes if the objects went with their volume, or if a restore has brought their run or volume back.
 _DUE = f"""
