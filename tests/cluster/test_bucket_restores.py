@@ -3,9 +3,10 @@
 import asyncio
 from contextlib import closing
 from pathlib import Path
+from unittest.mock import Mock
 
 import pytest
-from support.buckets import BucketServer, as_toml, names_in
+from support.buckets import BucketServer, as_toml, client_of, names_in
 from support.replicas import Replicas
 from support.stand_in_runner import JOB
 from support.stores import joined
@@ -15,6 +16,7 @@ from lookahead.core.api import NoBundle
 from lookahead.core.config import load
 from lookahead.core.errors import UsageError
 from lookahead.core.sealing import Seal
+from lookahead.gateway.bundles import Bundles
 from lookahead.store import folders
 from lookahead.store.base import Batch, Ending, Kind, Row
 from lookahead.store.bucket import Bucket
@@ -114,3 +116,13 @@ async def test_a_slow_bucket_is_waited_for_if_it_has_the_only_copy_of_a_folder(n
         with pytest.raises(NoBundle):
             await folders.with_folder(store, JOB.bundle, submit)
         assert await folders.with_folder(store, JOB.bundle, submit, can_upload=False) == (True, None)
+
+
+async def test_a_runner_is_answered_though_the_bucket_does_not_give_its_folder(new_config):
+    async with opened(config := new_config("live")) as store:
+        key = Seal(bytes(32))
+        await store.replace_bundle(JOB.bundle, key.close(JOB.bundle, b"folder"))
+        await folders.move_idle(store, Lane(store.primary), key, 0, WEEK)
+        client_of(config.object_store).delete(names_in(config.object_store))
+        await Bundles(store, bytes(32)).send(channel := Mock(), JOB.bundle)
+        channel.send.assert_called_once_with((JOB.bundle, None))

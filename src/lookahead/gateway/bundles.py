@@ -6,6 +6,7 @@ Both may hold secrets, such as a `.env` file. So they are sealed in the store, b
 from __future__ import annotations
 
 import asyncio
+import logging
 from collections.abc import AsyncGenerator
 
 from lookahead.core import bundle, kept
@@ -15,6 +16,8 @@ from lookahead.core.nodes import Bundle, FilePiece, FilePieceKept
 from lookahead.core.sealing import Seal
 from lookahead.store.files import Files
 from lookahead.store.postgres import PostgresStore
+
+log = logging.getLogger(__name__)
 
 _KEEP_SECONDS = 10.0  # Runners keep their own copies, so this only has to cover a rush for one folder.
 _LARGE = 1 << 20
@@ -49,7 +52,11 @@ class Bundles:
         if hash_ not in self._recent:
             self._recent[hash_] = self._store.primary.spawn(self._store.bundle(hash_))
             asyncio.get_running_loop().call_later(_KEEP_SECONDS, self._recent.pop, hash_, None)
-        data = await asyncio.shield(self._recent[hash_])
+        try:
+            data = await asyncio.shield(self._recent[hash_])
+        except Refused as error:  # A runner asks once, so with no answer it could never run this folder again.
+            log.warning("a folder cannot be sent to a runner: %s", error)
+            data = None
         if data is None:
             self._recent.pop(hash_, None)
         if data is None or len(data) < _LARGE:
