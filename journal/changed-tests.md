@@ -182,6 +182,8 @@ docs/promises.md now says that each is outside the promise. The product does wha
 | `session/test_providers.py`, `quota/test_congestion.py` | They asserted a bug. The old bounds remain as one case. |
 | `early/conftest.py`, `support/waves.py`, `transport/probe.py` | Writes go to another port or name, since one to a model's server now holds its calls back. |
 | `support/scripts.py` | It leaves the variables that steer attempts out of a command's identity. `test_command_environment.py` tests the default. |
+| `cluster/test_upgrade.py` | It turns sealing off, since it compares rows. `test_sealed_runs.py` has the same stores sealed. |
+| `faults/test_cut_short.py`, a settled stream | `logs --follow` is the live reader, with the same assertions. `settle --wait` must now give the last try alone. |
 | Counts of nodes, protocol numbers, health checks | They follow the archive node, protocol 4, and open health checks. |
 | `quota/test_machine.py`, a call larger than a share | Two fields were reshaped. The values are the same. |
 | `quota/test_rates.py`, quotas for a model | They asserted that overlapping quotas are taken, which let a limit be passed. `test_names.py` asserts the refusal. |
