@@ -55,6 +55,16 @@ def test_a_stand_in_comes_from_the_same_place_and_ends_a_conversation_that_goes_
         assert b"DONE" in stand_ins.choose("ask", request("Solve the task 3"), who, is_lost=True)[0].data
 
 
+def test_an_answer_with_no_word_of_its_own_is_still_known_when_quoted():
+    echo = "every word of this answer is in its request"
+    samples = [sample("begin", "something"), sample(echo, echo)]
+    stand_ins = StandIns(samples, may_alter=True)
+    stand_ins.choose("ask", request("begin"), for_leader=True)
+    assert echo.encode() in stand_ins.choose("ask", request(echo), for_leader=True, is_lost=True)[0].data
+    assert stand_ins.are_quoted_in(request(f"Improve: {echo}")) and not stand_ins.are_quoted_in(request("next"))
+    assert stand_ins.are_quoted_in(request("begin")), "it only goes over the script's own steps again"
+
+
 class Peer(list):
     def __init__(self, role):
         self.role, self.send, self.is_closed = role, self.append, False

@@ -173,6 +173,7 @@ LOOPS = {
     "a database": """
         def main():
             db = sqlite3.connect("answers.db")
+            db.execute("pragma journal_mode = wal")
             db.execute("create table answers (text)")
             for item in items():
                 db.execute("insert into answers values (?)", [ask(item)])

@@ -19,6 +19,7 @@ from lookahead.transport import framing
 _CHANCE = 7  # Bytes that the requests of different places in a script may have in common by chance.
 _OPENING = 128  # Bytes that the requests of one agent begin with, whatever its task.
 _TELLING = 5  # A shorter word may be in a request by chance.
+_SENTENCE = 32
 _WORD = re.compile(rb"\\+u[0-9a-fA-F]{4}|\\+.|([A-Za-z0-9]+)")
 _VALUE_WORD = re.compile(_WORD.pattern + rb'(\\?"?:)?')
 _STRING = re.compile(rb'(?:"(\w+)":\s*)?"((?:[^"\\]++|\\.)*+)"(:?)')
@@ -76,6 +77,12 @@ class Sample:
         return bool(self.altered(0)[1])
 
     @cached_property
+    def sentences(self) -> set[bytes]:
+        """The beginnings of the answer's longer texts."""
+        strings = _STRING.findall(b"".join(part.data for part in self.parts))
+        return {text[:_SENTENCE] for _, text, _ in strings if len(text) >= _SENTENCE and b" " in text}
+
+    @cached_property
     def _kept_words(self) -> set[bytes]:
         return words_in(self._request.body) | {b"false", b"10", b"100"}
 
@@ -114,6 +121,7 @@ class StandIns:
     def __init__(self, samples: Sequence[Sample], may_alter: bool) -> None:
         self._samples, self._may_alter = samples, may_alter
         self._altered_words: set[bytes] = set()
+        self._unaltered: set[bytes] = set()
         self._uses = Counter[Sample](), Counter[Sample]()  # By the checker, and by the leader.
         self._tried = [set[Sample](), set[Sample]()]  # The same, since it got lost.
 
@@ -140,15 +148,23 @@ class StandIns:
         may_be_last_word = is_lost and self._altered_words  # Both need it, though it may be too short to alter.
         if not (alters := self._may_alter and (may_be_last_word or any(sample.can_be_altered for sample in alike))):
             alike = most_alike(2)[for_leader::2] if len(samples) > 1 else []
-        elif not (for_leader or is_lost):
-            alike.append(alike.pop(0))  # A call that only some answers lead to is then made by only one of the two.
+        elif not is_lost:
+            alike = [sample for sample in alike if sample.can_be_altered]
+            if not for_leader:  # A call that only some answers lead to is then made by only one of the two.
+                alike.append(alike.pop(0))
         if not alike:
             return None
         uses[sample := min(alike, key=uses.__getitem__)] += 1
         tried.add(sample)
         parts, words = sample.altered(uses.total()) if alters and for_leader else (sample.parts, set())
         self._altered_words.update(word for word in words if len(word) >= _TELLING)
+        if for_leader and not words:  # The checker may get the very same answer.
+            self._unaltered |= sample.sentences
         return parts
 
     def are_quoted_in(self, request: Request) -> bool:
-        return not self._altered_words.isdisjoint(words_in(_text(request)))
+        """Whether a request comes of a stand-in. An unaltered one leads again to the request that it once led to."""
+        text = _text(request)
+        if sum(sample.text == text for sample in self._samples) == 1:
+            return True
+        return any(one in text for one in self._unaltered) or not self._altered_words.isdisjoint(words_in(text))

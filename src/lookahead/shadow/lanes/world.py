@@ -44,7 +44,8 @@ def install(scene: Scene, reading: dict[int, int]) -> None:
         scratch.move_databases()
     scratch.install()
     scratch.show_to_stat()
-    for fd in were_writable & reading.keys() - of_databases:
+    still_open = {fd for fd in reading if os.path.islink(f"/proc/self/fd/{fd}")}  # SQLite has closed its logs.
+    for fd in were_writable & still_open - of_databases:
         os.dup2(copy := os.open(os.readlink(f"/proc/self/fd/{fd}"), os.O_RDWR), fd)
         os.lseek(fd, reading[fd], os.SEEK_SET)
         os.close(copy)
