@@ -187,3 +187,4 @@ docs/promises.md now says that each is outside the promise. The product does wha
 | Counts of nodes, protocol numbers, health checks | They follow the archive node, protocol 4, and open health checks. |
 | `quota/test_machine.py`, a call larger than a share | Two fields were reshaped. The values are the same. |
 | `quota/test_rates.py`, quotas for a model | They asserted that overlapping quotas are taken, which let a limit be passed. `test_names.py` asserts the refusal. |
+| `script/test_adoption.py`, two uses of `Offer` | They follow its new parameters. No assertion changed. |

@@ -11,3 +11,13 @@ The leader and the checker agreed on each poll, since neither stand-in said "fin
 to an answer. It does not show that the request is made whatever the answer. So equal lookups that are votes also go in order in a lane.
 
 The same tester found no trace of lanes in 17 things that a process can share, from mapped memory to signals. Lanes do not get past an open SQLite database in WAL mode.
+
+## The lookup after a poll
+
+`while not done(job): pass`, then `result(job)`, gave a result from before the poll, in lanes and in the passes of 0.3.0 alike. The script's thread saw no wait.
+
+To count every repeated lookup as a wait would put votes in order. The agent can tell the two apart: a poll begins only after the one before has ended.
+It tells the script so before it hands over the answer, and only if other lookups have begun by then. Our first rule, that a poll is a repeat which did not
+start early, failed: a pass can go through a whole poll while the script is still at an earlier call.
+
+A crash in the poll is still open. The early result has been saved, and the new agent does not know when it began.

@@ -72,7 +72,7 @@ print(search(2_000_000))
 
 @pytest.mark.parametrize("spared", [0, 2])
 def test_work_that_is_taken_may_still_have_been_a_wait_for_a_job(spared):
-    runtime = Mock(detached=False, main_thread=threading.get_ident())
+    runtime = Mock(detached=False, main_thread=threading.get_ident(), link=Mock(has_polled=False))
     runtime.scope.get.return_value = Mock(is_unrecorded=False, replaying=False)
     waits = Waits(runtime)
     for _ in range(spared):

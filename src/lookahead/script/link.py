@@ -17,6 +17,7 @@ from lookahead.core.messages import (
     Offered,
     Park,
     Part,
+    Polled,
     Rest,
     Snapshot,
     TrailKept,
@@ -67,6 +68,7 @@ class Link:
         self.awaited: set[str] = set()
         self.snapshot: str | None = None  # The address at which the agent wants one.
         self.lanes: str | None = None  # The same for a fork for lanes.
+        self.has_polled = False  # The agent says so, and the wait has yet to be counted.
         self.trail_kept = 0
         self.waiting: list[float] = []  # When each wait began that is under way.
         self.waited_long_at = float("-inf")  # When the last one ended that a fault may have drawn out.
@@ -218,6 +220,8 @@ class Link:
                 self.lanes = message.address
             elif kind is Snapshot:
                 self.snapshot = message.address
+            elif kind is Polled:
+                self.has_polled = True
             elif kind is Rest:
                 self._on_rest(message.seconds)
             elif kind is Notice and not self._noticed:
