@@ -38,6 +38,9 @@ last, for 6% extra model time. **The aim of 5.7x is missed.** With every branch 
 - That halving the odds is enough for a chain. Each of its lines starts afresh, and it still ran 54 passes for 104 calls.
 
 ## Not taken
+The kernel's idle class for the whole shadow (`use_idle_cores_only` in place of `os.nice` in the sandbox) gave 2.55x, with the same worst
+run of 0.98x. Passes keep their niceness, and only local work is in that class.
+
 [Two passes at a time, the oldest script first](turns-for-passes.patch) gave 0.86x. Shadows that waited for a turn drove the price up, but
 other programs also filled the cores in that run, so it settles nothing.
 
