@@ -65,3 +65,9 @@ be writing there.
 |---|---|---|
 | A retry after a stall parked twice, in 1 of 4 runs that shared two cores | By reading: the main thread withdrew a doubt that a worker was still saving, and so had no number for. | It waits for the number. |
 | A closed function sent its request twice, once | By reading: the script began it while the agent's offer was on its way. | A slow function that connects asks first. |
+
+## A server's refusals outlived their test
+
+A test in `faults/test_refused.py` once saw no guess for 60 s, and in none of 432 runs of that group alone. Its cluster and its simulator were shared with earlier
+tests, and a gateway holds guesses back after a refusal, for longer where calls have been long. After one call that was held for 30 s and a refusal, the next tests'
+guesses came up to 16 s late. That is the likely cause, though the full 60 s was not repeated. Each of these tests now has a simulator of its own. No limit or assertion changed.

@@ -172,3 +172,11 @@ One run also failed with exit code 70 through no fault of its own. Four runners 
 - The busiest minute under the limit of 1,500 requests had 1,206, so that limit was not reached.
 - In the separate load, all clocks agree and a power loss keeps unsynced writes. No script used gRPC, Redis, MySQL or MCP.
 - All nodes shared one machine. The last check on ten virtual machines was at `18b041b`, where 1,612 runs met 16 faults and none was lost or wrong.
+
+## After sealing, seats and lanes
+
+A model that wrote no product code recorded 1,117 runs under 101 faults at `09f63f3`, on six new seeds. Two of those sealed their 415 runs after 3 s.
+No result was lost, no output was wrong, and every run ended. 18 waits behind guesses were flagged, 14 of them under 0.3 s. On overloaded cores, 9 of 11 chains were 8% to 71% slower than Python.
+
+**One row was committed twice,** as it can be at `e5b1c4a`. A paused runner woke and made its call while a settlement was waiting for it, and the
+settlement was then accepted. It is now refused. A runner that wakes before the settlement arrives is still not noticed. The check was not repeated after that fix.

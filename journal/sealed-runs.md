@@ -74,3 +74,16 @@ an hour would bound that. It would double the index, and is not built.
 - The runs' own rows are still deleted one by one.
 - The log's archive is not in the bucket.
 - The migration builds three indexes on `runs` under its lock: 10 s for six million short rows.
+
+## On a machine of its own
+
+`aged_store.py --writers 8 --aged 50000` ran on 32 cores with made-up records, three times with `backend_flush_after` and three without, in turn.
+The load had `--seconds 45 --life 5 --seal 6 --keep 12`, which gave 9,400 to 9,700 saves a second. The backlog was 1,500 runs.
+
+| | As shipped | Without that setting |
+|---|---|---|
+| A save's p99, ms | 32, 115, 44 | 159, 88, 42 |
+| Runs sealed a second | 232, 152, 193 | 216, 165, 218 |
+| Runs expired a second | 1,180, 864, 1,037 | 898, 811, 1,131 |
+
+The host took cores away in each second run. Dropping the setting gained nothing, so it stays. With times this short, about two thirds of the runs expired before they were sealed.

@@ -19,6 +19,12 @@ for number in range(4):
 """
 
 
+@pytest.fixture
+def sim(start_sim):
+    """Gateways remember a server's refusals and hold guesses back, so each test has a server that they have not met."""
+    return start_sim()
+
+
 def test_it_parks_and_is_sent_again_once_settled(place):
     place.steps("hold", match="query 0")
     place.steps({"status": 429}, match="pay")
