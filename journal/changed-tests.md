@@ -188,3 +188,12 @@ docs/promises.md now says that each is outside the promise. The product does wha
 | `quota/test_machine.py`, a call larger than a share | Two fields were reshaped. The values are the same. |
 | `quota/test_rates.py`, quotas for a model | They asserted that overlapping quotas are taken, which let a limit be passed. `test_names.py` asserts the refusal. |
 | `script/test_adoption.py`, two uses of `Offer` | They follow its new parameters. No assertion changed. |
+
+## Weaker since the price of a core and the recorded causes
+
+A model that wrote neither change found these. They are not mended.
+
+| Test | What was lost |
+|---|---|
+| `report/test_report.py` | One test no longer checks a finding's kind. Two no longer need unmarked calls to come first, since findings now go by their cost. |
+| `agent/test_policy.py`, of full cores | The switch is gone. `test_budget.py` asserts that nothing is forked or tried only at 20 processes for each core. |

@@ -44,3 +44,12 @@ Three programs that gained nothing now gain 1.8x to 4.8x. haystack got slower, f
 One script, s05, accounts for nearly all of the scripts' loss. It was read to find out why, so it is no longer kept back. It posts a webhook on some
 branches, and the mock takes webhooks at the model's own origin. By our reading, each such post begins a new [era](model-eras.md), which drops the guesses. It
 was as slow at `39c4c3e`, before this speed work. A proxy that serves both would cost a user the same.
+
+## The twelve workloads, for comparison
+
+`speedup.py --no-twins --jobs 6` took turns with `e5b1c4a` on a machine of its own. No answer was wrong.
+
+| Commit | Its runs | Those of `e5b1c4a` |
+|---|---|---|
+| `5263ddc` | 5.14x, 5.16x, 5.18x | 4.71x, 4.39x, 4.53x |
+| `0525602`, after unmarked work was narrowed | 4.98x, 5.25x, 5.26x | 4.43x, 4.56x, 4.64x |

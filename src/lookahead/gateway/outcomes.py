@@ -115,18 +115,19 @@ class Outcomes:
         A node that is only paused or cut off would go on with it, whatever an operator has said meanwhile.
         """
         key = run.ending.park.key if run.ending and run.ending.park else None
-        away: set[str] = set()  # The boots of runners that may have its script, and have been silent during this wait.
+        away: dict[int, Place] = {}  # Its scripts that may be alive, on runners that have been silent during this wait.
         for _ in range(round(_FENCE_SECONDS / _POLL_SECONDS)):
             record = Record(await self._store.rows(run.id, [Kind.PLACE, Kind.GONE, Kind.INTENT, Kind.UNSENT]))
             unheard = record.places.keys() - record.gone
             alive = self._may_live(run.id, record)
-            heard = {runner.boot: runner.name for runner in self._fleet.runners if not runner.silent}
-            if woken := away & heard.keys():
+            heard = {runner.boot for runner in self._fleet.runners if not runner.silent}
+            woken = (place for born, place in away.items() if place.boot in heard or born in record.gone)
+            if back := next((place for place in woken if not self._fleet.is_dead(place)), None):
                 raise Conflict(
-                    f"run {run.id} cannot be settled yet: {heard[woken.pop()]} has only just come back, and may have "
+                    f"run {run.id} cannot be settled yet: {back.runner} has only just come back, and may have "
                     "carried out that call meanwhile. Find out again whether the call took effect, and settle then"
                 )
-            away |= {record.places[born].boot for born in unheard} - heard.keys()
+            away |= {born: record.places[born] for born in unheard if record.places[born].boot not in heard}
             if key in record.intents:
                 sender = await self._queue.owner(run.id, record.intents[key])
                 if sender and (self._gateway_is_silent(sender) or self._gateway_is_at_work(run.id)):
