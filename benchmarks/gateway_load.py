@@ -36,7 +36,7 @@ from lookahead.core import wire
 from lookahead.core.api import PREFIX
 from lookahead.core.machine import allow_most_files
 from lookahead.core.messages import Output, Trail
-from lookahead.script.journal import trail
+from lookahead.record import trail
 from lookahead.store.base import Kind
 
 LINE = b"x" * 59 + b"\n"

@@ -21,13 +21,13 @@ _FLAGS = {
 
 
 def main() -> None:
-    from lookahead.core import bytecode
+    from lookahead.process import bytecode
 
     bytecode.keep_for_this_package()
     command = "".join(sys.argv[1:2])
     parsed = _parse(sys.argv[2:], _FLAGS[command]) if command in _FLAGS else None
     if parsed and command == "run" and hasattr(os, "fork"):
-        from lookahead.core import hashing
+        from lookahead.process import hashing
 
         hashing.settle(portable="run_id" in parsed[2])
     if not parsed:
@@ -52,7 +52,7 @@ def _run(script: str, args: list[str], options: dict[str, Any]) -> None:
         sys.exit(subprocess.call([sys.executable, script, *args]))
     gc.disable()  # Until the script starts: imports make no garbage.
     _import_msgpack()
-    from lookahead.core.bytecode import import_together
+    from lookahead.process.bytecode import import_together
 
     import_together("run", "lookahead.local.launch", "lookahead.script.options", "lookahead.script.boot")
     from lookahead.local.launch import launch

@@ -9,9 +9,10 @@ from pathlib import Path
 import pytest
 
 import lookahead
+from lookahead.process import bytecode
 
 _PROGRAM = """
-from lookahead.core import bytecode
+from lookahead.process import bytecode
 bytecode.keep_for_this_package()
 bytecode.import_together("test", "lookahead.outer")
 import lookahead.outer.inner
@@ -22,7 +23,7 @@ print(lookahead.outer.VALUE, lookahead.outer.inner.__file__, lookahead.outer.__p
 class Package:
     def __init__(self, folder):
         self.home = folder / "lookahead"
-        for name in "__init__.py", "__main__.py", "core/__init__.py", "core/marks.py", "core/bytecode.py":
+        for name in bytecode._LOADED_FIRST:
             (self.home / name).parent.mkdir(parents=True, exist_ok=True)
             shutil.copy(Path(lookahead.__file__).parent / name, self.home / name)
         (self.home / "outer").mkdir()

@@ -5,8 +5,9 @@ import textwrap
 import pytest
 from support.waves import check_waves
 
-from lookahead.core import chance, closed
+from lookahead.core import chance
 from lookahead.core.marks import Tool
+from lookahead.purity import closed
 
 HEAD = """
 import collections, json, os, random, re, socket, statistics, time

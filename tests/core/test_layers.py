@@ -7,10 +7,11 @@ from pathlib import Path
 import lookahead
 
 LAYERS = [
+    "process",
     "core",
-    "dialects",
+    "dialects purity",
     "transport quota store",
-    "shadow",
+    "shadow record",
     "script agent",
     "runner gateway report",
     "client sim",

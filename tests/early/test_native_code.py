@@ -4,7 +4,7 @@ import cffi
 import pytest
 from support.waiting import wait_until
 
-from lookahead.core import proc
+from lookahead.process import proc
 
 C_CODE = """
 import ctypes

@@ -15,9 +15,10 @@ from operator import setitem as put
 import pymysql
 import pytest
 
-from lookahead.core import chance, closed, library_state
+from lookahead.core import chance
 from lookahead.core.marks import Tool
-from lookahead.core.purity.inputs import Inputs
+from lookahead.purity import closed, library_state
+from lookahead.purity.inputs import Inputs
 
 NOTHING = tuple("no")
 

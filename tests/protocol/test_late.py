@@ -16,7 +16,7 @@ from lookahead.core.nodes import Ended
 from lookahead.dialects.hints import hints_of
 from lookahead.dialects.reader import Reader
 from lookahead.gateway.saver import Saver
-from lookahead.script.journal import trail
+from lookahead.record import trail
 from lookahead.store.base import Batch, Ending, Kind, Row
 from lookahead.store.cleanup import Cleanup
 from lookahead.store.files import Files

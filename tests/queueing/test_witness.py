@@ -8,7 +8,7 @@ from lookahead.core.messages import Arrived, Call, Need, Output, Part, Request, 
 from lookahead.core.nodes import Resting
 from lookahead.gateway.programs import Program
 from lookahead.gateway.witness import Witness
-from lookahead.script.journal import trail
+from lookahead.record import trail
 from lookahead.store.queue import Crashes
 
 

@@ -19,8 +19,8 @@ from lookahead.core.nodes import LOST_SECONDS, Hello
 from lookahead.gateway.fleet import CHECK_SECONDS, Fleet
 from lookahead.gateway.patience import Patience
 from lookahead.gateway.steps import Steps
+from lookahead.record import trail
 from lookahead.runner.starts import Starts
-from lookahead.script.journal import trail
 from lookahead.store.record import Place
 
 STARVED_RUNNER = """

@@ -1,7 +1,7 @@
 """A doubt that is open at a crash parks the resume, until it is settled."""
 
-from lookahead.script.journal import trail
-from lookahead.script.journal.doubts import OpenDoubts
+from lookahead.record import trail
+from lookahead.record.doubts import OpenDoubts
 
 DOUBTS = """
     from lookahead.core import marks

@@ -16,7 +16,7 @@ SHARES = 4  # Each test takes every fourth point of its script.
 LAUNCHER = """
 import os, posix
 from lookahead import __main__
-from lookahead.script.journal.spool import Spool
+from lookahead.record.spool import Spool
 
 points, write, kill, script = iter(range(int(os.environ["CRASH"]) - 1)), Spool.write, posix.kill, os.getpid()
 

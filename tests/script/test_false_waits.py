@@ -7,7 +7,7 @@ from shadow.test_reads import SLOW_READ
 from support.waves import check_waves
 
 from lookahead.core.identity import Ledger
-from lookahead.script.journal import writer
+from lookahead.script import journal as writer
 from lookahead.script.ordering import waits
 
 

@@ -11,7 +11,7 @@ from pathlib import Path
 import pytest
 from support.trees import tree
 
-from lookahead.script.journal import spool
+from lookahead.record import spool
 
 PRELUDE = """
 import csv, gzip, json, logging, logging.handlers, shutil, sqlite3, subprocess, tempfile

@@ -15,7 +15,7 @@ import msgpack
 import pytest
 from support.trees import tree
 
-from lookahead.script.journal import spool
+from lookahead.record import spool
 
 STORED = json.loads(Path(__file__).with_name("format1_files.json").read_text())
 

@@ -14,8 +14,8 @@ import pytest
 from support.trees import tree
 from support.waiting import wait_until
 
+from lookahead.record import spool, trail
 from lookahead.script.files import notes, pids, raw
-from lookahead.script.journal import spool, trail
 
 PRELUDE = """
 import ctypes, json, logging, shutil, sqlite3, subprocess, tempfile, threading
@@ -426,7 +426,8 @@ print("yes", file=file)
 
 def test_ctrl_c_as_the_trail_is_written_loses_no_entry(attempts):
     source = """
-from lookahead.script.journal import spool, writer
+from lookahead.record import spool
+from lookahead.script import journal as writer
 write = spool.Spool.write
 
 def interrupted(self, entries):

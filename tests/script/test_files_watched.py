@@ -8,7 +8,7 @@ from pathlib import Path
 import pytest
 from support.trees import tree
 
-from lookahead.script.journal import spool
+from lookahead.record import spool
 
 HEAD = """
 import ctypes, io, mailbox, posix, shutil, tempfile, threading

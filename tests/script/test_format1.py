@@ -9,10 +9,10 @@ from pathlib import Path
 import pytest
 
 from lookahead.core import vault
+from lookahead.record import trail
+from lookahead.record.trail import Leg
+from lookahead.record.version1 import PICKLED
 from lookahead.script.calls.outcomes import Differs, Outcomes
-from lookahead.script.journal import trail
-from lookahead.script.journal.trail import Leg
-from lookahead.script.journal.version1 import PICKLED
 
 STORED = Path(__file__).with_name("format1")
 REST = """running echo $ATTEMPT 69

@@ -7,7 +7,7 @@ from pathlib import Path
 import pytest
 
 from lookahead.core import vault
-from lookahead.script.journal import spool, trail
+from lookahead.record import spool, trail
 
 STORED = Path(__file__).with_name("format2")
 RUNS = "finished", "interrupted", "parked"

@@ -22,7 +22,7 @@ from support.servers import mysql_server
 from support.trees import tree
 
 from lookahead.chaos import database
-from lookahead.script.journal import spool
+from lookahead.record import spool
 
 STORED = Path(__file__).with_name("format2_endings.json")
 HEAD = """

@@ -9,9 +9,9 @@ import uuid
 import pytest
 
 from lookahead.core.errors import Unsaveable, UsageError
-from lookahead.script.journal import trail, values
-from lookahead.script.journal.past import Past
-from lookahead.script.journal.trail import Attempt, End, Input, Observed, Settled, Start, Step
+from lookahead.record import trail, values
+from lookahead.record.past import Past
+from lookahead.record.trail import Attempt, End, Input, Observed, Settled, Start, Step
 
 LEAVES = [None, True, -1, 2**80, 1.5, 2j, "", "é\udc80", b"\xff", decimal.Decimal("1.10"), uuid.UUID(int=7)]
 LEAVES += [datetime.datetime(2020, 1, 2, tzinfo=datetime.UTC), frozenset({1, 2}), range(3)]

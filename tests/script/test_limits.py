@@ -92,7 +92,7 @@ def test_dependencies_are_installed_only_when_asked_for_and_then_once(scripts, t
 
 
 def test_a_dependency_counts_as_a_library_and_not_as_the_scripts_code(scripts, tmp_path):
-    asks = "from lookahead.script.origin import is_users\nprint(is_users(greeting.__file__))"
+    asks = "from lookahead.process.origin import is_users\nprint(is_users(greeting.__file__))"
     outcome = scripts.ahead(scripts.write(DECLARES.format("") + asks), options=["--install"], env=greeting(tmp_path)[1])
     assert outcome.stdout == "hello\nFalse\n"
 

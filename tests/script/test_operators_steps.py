@@ -16,7 +16,7 @@ from support.scripts import LOOKAHEAD
 from support.waiting import wait_until
 
 from lookahead.core import vault
-from lookahead.script.journal import spool, trail
+from lookahead.record import spool, trail
 from lookahead.store.base import Kind
 
 PUBLISHES = """

@@ -3,7 +3,7 @@
 import uuid
 
 from lookahead import Client
-from lookahead.script.journal import spool
+from lookahead.record import spool
 
 HOLDS = """
     import os, subprocess

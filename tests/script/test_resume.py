@@ -8,7 +8,7 @@ import time
 import pytest
 from support.waiting import wait_until
 
-from lookahead.script.journal import spool, trail
+from lookahead.record import spool, trail
 
 
 @pytest.mark.parametrize("place", [0, 3, 6])

@@ -13,7 +13,7 @@ import pytest
 
 from lookahead.core import stubs
 from lookahead.core.messages import Adopted, Worked
-from lookahead.core.purity import workers
+from lookahead.purity import workers
 from lookahead.script.adoption import Adoption
 from lookahead.shadow.processes import links, offers, seal
 from lookahead.shadow.processes.filters import compile_filters

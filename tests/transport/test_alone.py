@@ -8,7 +8,7 @@ from transport.odd_server import reply
 
 from lookahead.agent import relay
 from lookahead.core.messages import Arrived, Call, Kept, Need, Part, Request, Rest
-from lookahead.script.journal import spool, trail
+from lookahead.record import spool, trail
 from lookahead.store.sqlite import read_record
 
 READS = ["--run-id", "r", "--prefetch", "GET *"]

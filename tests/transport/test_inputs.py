@@ -11,8 +11,8 @@ import pytest
 
 from lookahead.core import vault
 from lookahead.core.settings import Settings
+from lookahead.record import trail
 from lookahead.script.inputs import downtime
-from lookahead.script.journal import trail
 
 AGAIN = ["--run-id", "again"]
 

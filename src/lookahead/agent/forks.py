@@ -7,8 +7,9 @@ from collections.abc import Callable, Coroutine
 from contextlib import closing, suppress
 from typing import Any, NamedTuple
 
-from lookahead.core import proc, wire
+from lookahead.core import wire
 from lookahead.core.messages import BORROWS, Asleep, Forked, Granted, Leave, Need
+from lookahead.process import proc
 
 
 class _Asker(NamedTuple):

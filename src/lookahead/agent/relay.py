@@ -30,8 +30,8 @@ from lookahead.core.messages import (
     Worked,
     Wrote,
 )
-from lookahead.core.purity import workers
 from lookahead.core.wire import Unknown
+from lookahead.purity import workers
 from lookahead.shadow.processes.fork import unsupported
 
 _QUICK = 0.1  # Relaying a longer call adds under 3% to it.

@@ -309,7 +309,7 @@ class Client:
         If it did, the script gets `value`: as the tool's return value, or as the body of a response with `status`.
         With no value, a command or a driver's call counts as having succeeded, and its tool goes on.
         """
-        from lookahead.script.journal.trail import settlement
+        from lookahead.record.trail import settlement
 
         run = self.show(run_id)
         if run.state != "parked":

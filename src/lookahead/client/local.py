@@ -20,7 +20,7 @@ from lookahead.core.errors import UsageError
 from lookahead.core.messages import Output
 from lookahead.core.polling import holds_within
 from lookahead.core.settings import MODULE, absolute, run_folder, state_folder
-from lookahead.script.journal import complete, logs, spool
+from lookahead.record import complete, logs, spool
 from lookahead.store import sqlite
 from lookahead.store.base import Kind, Run
 from lookahead.store.endings import ACTIVE
@@ -177,7 +177,7 @@ class Local:
 
     def _settle(self, run: Run, entry: bytes, force: bool) -> None:
         from lookahead.client import strays
-        from lookahead.script.journal.trail import decode
+        from lookahead.record.trail import decode
 
         settled, saved = decode(entry), spool.read(spool.trail_of(run.id))
         if not (force or settled.done) and (pids := strays.still_at(settled.key, saved)):

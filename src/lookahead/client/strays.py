@@ -10,9 +10,9 @@ from collections.abc import Sequence
 from contextlib import suppress
 from pathlib import Path
 
-from lookahead.core import proc
+from lookahead.process import proc
+from lookahead.record import trail
 from lookahead.script.children import leftovers
-from lookahead.script.journal import trail
 
 
 def kill_family(script: int) -> None:

@@ -23,10 +23,10 @@ from lookahead.cluster import layout, programs
 from lookahead.cluster.health import SILENT, Health, survey
 from lookahead.cluster.node import pid_of, run_file
 from lookahead.cluster.peers import open_session
-from lookahead.core import proc
 from lookahead.core.config import Config, Node
 from lookahead.core.errors import UsageError
 from lookahead.core.nodes import DRAINING_FILE
+from lookahead.process import proc
 
 START_SECONDS = 180.0
 DRAIN_SECONDS = 10.0

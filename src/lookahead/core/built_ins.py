@@ -16,7 +16,7 @@ if TYPE_CHECKING:
 _FAST_CALL_WITH_KEYWORDS = 0x82  # METH_FASTCALL | METH_KEYWORDS
 
 try:
-    from lookahead.core import cpython
+    from lookahead.process import cpython
 
     _call, _new = cpython.address_of("PyObject_Vectorcall"), cpython.function("PyCFunction_NewEx")
 except (ImportError, OSError):

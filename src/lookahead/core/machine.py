@@ -10,8 +10,8 @@ from functools import cache
 from pathlib import Path
 from typing import NamedTuple
 
-from lookahead.core import proc
 from lookahead.core.wire import record
+from lookahead.process import proc
 
 
 def _read(path: str) -> str:

@@ -5,7 +5,7 @@ from __future__ import annotations
 from collections.abc import Iterable
 
 from lookahead.core import wire
-from lookahead.script.journal import trail
+from lookahead.record import trail
 
 
 class Steps:

@@ -10,7 +10,7 @@ import time
 from collections.abc import Callable
 
 from lookahead.gateway.recorder import Recorder
-from lookahead.script.journal.trail import Step, decode, kind_of
+from lookahead.record.trail import Step, decode, kind_of
 from lookahead.store.record import Record, Span
 
 

@@ -11,7 +11,7 @@ import time
 from _thread import allocate_lock, start_new_thread
 from contextlib import suppress
 
-from lookahead.core import proc
+from lookahead.process import proc
 
 TYPE_CHECKING = False
 if TYPE_CHECKING:

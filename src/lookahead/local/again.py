@@ -21,8 +21,8 @@ from lookahead.core import vault
 from lookahead.core.polling import holds_within
 from lookahead.core.settings import run_folder
 from lookahead.local.launch import WITHOUT_FOLDER, launch
+from lookahead.record import logs
 from lookahead.script.inputs import stdin
-from lookahead.script.journal import logs
 from lookahead.store.sqlite import read_launch
 
 _SCRIPT = WITHOUT_FOLDER + "from lookahead.local.again import become_script; become_script()"

@@ -10,8 +10,8 @@ from contextlib import suppress
 from time import monotonic, time
 
 from lookahead.core.messages import Began, Forked, Need, Park
-from lookahead.core.proc import cpu_seconds
 from lookahead.core.settings import state_folder
+from lookahead.process.proc import cpu_seconds
 
 TYPE_CHECKING = False
 if TYPE_CHECKING:

@@ -12,10 +12,11 @@ import sys
 from contextlib import suppress
 from time import monotonic
 
-from lookahead.core import bytecode, descriptors, unrecorded, vault, wire
+from lookahead.core import unrecorded, vault, wire
 from lookahead.core.messages import Exit
 from lookahead.core.settings import absolute
 from lookahead.local.crowd import BACKLOG, PAUSE, Crowd, is_urgent
+from lookahead.process import bytecode, descriptors
 
 _SHELL = "/bin/sh"
 # If the script ends first, all that is left of `aftermath.tidy` is to note the time.

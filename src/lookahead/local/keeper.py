@@ -13,8 +13,8 @@ from lookahead.core import vault
 from lookahead.core.errors import say
 from lookahead.core.limits import verdict
 from lookahead.core.settings import Settings, run_folder
+from lookahead.record import logs
 from lookahead.runner import family
-from lookahead.script.journal import logs
 
 TYPE_CHECKING = False
 if TYPE_CHECKING:

@@ -10,14 +10,15 @@ import sys
 import time
 from contextlib import suppress
 
-from lookahead.core import descriptors, hashing, proc, unrecorded, vault, wire
+from lookahead.core import unrecorded, vault, wire
 from lookahead.core.errors import UsageError, say
 from lookahead.core.messages import Exit
 from lookahead.core.settings import MODULE, Settings, run_folder, state_folder
 from lookahead.local import dormant
 from lookahead.local.crowd import Crowd
+from lookahead.process import descriptors, hashing, proc
+from lookahead.record import complete, logs, spool, trail
 from lookahead.script import link
-from lookahead.script.journal import complete, logs, spool, trail
 
 TYPE_CHECKING = False
 if TYPE_CHECKING:

@@ -6,8 +6,8 @@ import gc
 import os
 import sys
 
-from lookahead.core import bytecode, hashing
 from lookahead.core.errors import UsageError
+from lookahead.process import bytecode, hashing
 
 
 def become_script() -> None:

@@ -18,8 +18,8 @@ from lookahead.core.messages import Part
 from lookahead.dialects import is_model_route
 from lookahead.dialects.reader import Reader
 from lookahead.dialects.text import answer_in, body_of
-from lookahead.script.journal import trail
-from lookahead.script.journal.values import RAISED
+from lookahead.record import trail
+from lookahead.record.values import RAISED
 from lookahead.store.record import Span
 
 _MOST_OPERATIONS = 4000  # Of a pickle.

@@ -24,7 +24,7 @@ def timeline_of(record: Record) -> list[Span]:
     """A guess that one attempt left unused was not wasted, if a later attempt took its saved result."""
     if not record.trail:
         return record.timeline
-    from lookahead.script.journal.trail import Step, decode
+    from lookahead.record.trail import Step, decode
 
     reached = {entry.key for entry in map(decode, record.trail) if type(entry) is Step}
     reached -= {span.key for span in record.timeline if used(span)}

@@ -18,8 +18,8 @@ from contextlib import suppress
 from pathlib import Path
 from typing import NamedTuple
 
-from lookahead.core import proc
 from lookahead.core.job import MIB
+from lookahead.process import proc
 from lookahead.runner import cgroups
 
 MEMORY_PER_SCRIPT = 64 * MIB

@@ -6,8 +6,8 @@ import asyncio
 import math
 from collections.abc import Callable
 
-from lookahead.core import proc
 from lookahead.core.nodes import SERVING_SECONDS
+from lookahead.process import proc
 
 
 class Stopwatch:

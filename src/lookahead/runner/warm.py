@@ -25,7 +25,7 @@ _READ_AT_START = (
 _ENTRY = """
 import sys
 at_start = set(sys.modules)
-from lookahead.core import bytecode
+from lookahead.process import bytecode
 bytecode.keep_for_this_package()
 from lookahead.script import boot
 boot.reserve_last_exit_handler()

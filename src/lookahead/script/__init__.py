@@ -6,8 +6,8 @@ replay would do anything else than the run did, the run is parked first. What re
 unseen is not modelled: the live run saves one of its `doubts`, and a resume that finds it parks.
 
 `boot` starts the script, and `runtime` joins the parts. They reach each other only as `interfaces` says.
+`journal` writes the entries of `lookahead.record`.
 
-    journal/   the entries of the trail, their writer, and what earlier attempts did
     calls/     a tool call's states, its wrappers, and the check that it ends as it did
     boundary/  HTTP, other crossings, drivers, and the fence against whatever else could send
     files/     the file system and SQLite

@@ -15,13 +15,13 @@ from lookahead.core.api import Conflict
 from lookahead.core.identity import fences_of, is_lookup_key, may_be_early
 from lookahead.core.messages import UNSENT, Part
 from lookahead.dialects.reader import Reader
+from lookahead.record import legacy, private, trail, values
+from lookahead.record.doubts import OpenDoubts
+from lookahead.record.legacy import CALL, EFFECT, LOOKUP, MODEL, Choice, Heading, Item
+from lookahead.record.trail import End, Input, Leg, Step
 from lookahead.script.children import events
 from lookahead.script.files import notes
 from lookahead.script.files.earlier import OPERATION, PATH, REMOVALS
-from lookahead.script.journal import legacy, private, trail, values
-from lookahead.script.journal.doubts import OpenDoubts
-from lookahead.script.journal.legacy import CALL, EFFECT, LOOKUP, MODEL, Choice, Heading, Item
-from lookahead.script.journal.trail import End, Input, Leg, Step
 from lookahead.store.base import Row, Run
 from lookahead.store.endings import ACTIVE
 from lookahead.store.record import Record, part_row

@@ -9,15 +9,15 @@ from __future__ import annotations
 
 from contextlib import contextmanager
 
-from lookahead.script import origin
-from lookahead.script.journal import trail
+from lookahead.process import origin
+from lookahead.record import trail
 
 TYPE_CHECKING = False
 if TYPE_CHECKING:
     from collections.abc import Iterator
 
+    from lookahead.record.doubts import OpenDoubts
     from lookahead.script.interfaces import Runtime
-    from lookahead.script.journal.doubts import OpenDoubts
 
 _NAMED = 5  # A park lists at most so many reasons.
 

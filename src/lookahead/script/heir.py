@@ -14,21 +14,21 @@ import stat
 from lookahead.core.identity import digest, era_of, fences_of, is_lookup_key
 from lookahead.core.messages import Failure, Head, Part
 from lookahead.dialects import has_prompt
-from lookahead.script import origin
+from lookahead.process import origin
+from lookahead.record import legacy, trail, values
+from lookahead.record.legacy import CALL, EFFECT, HELD, LOOKUP, MODEL, NEW, TAKEN, Choice, Heading, Item
+from lookahead.record.trail import End, Input, Leg, Step
 from lookahead.script.files import raw
 from lookahead.script.files.earlier import is_within
-from lookahead.script.journal import legacy, trail, values
-from lookahead.script.journal.legacy import CALL, EFFECT, HELD, LOOKUP, MODEL, NEW, TAKEN, Choice, Heading, Item
-from lookahead.script.journal.trail import End, Input, Leg, Step
 
 TYPE_CHECKING = False
 if TYPE_CHECKING:
     from typing import Any, TypeVar
 
     from lookahead.core.messages import Request
+    from lookahead.record.past import Past
     from lookahead.script.calls.scope import Scope
     from lookahead.script.interfaces import Runtime
-    from lookahead.script.journal.past import Past
 
     T = TypeVar("T", Item, Step)
 

@@ -23,7 +23,7 @@ from lookahead.core.messages import (
     TrailKept,
     Worked,
 )
-from lookahead.core.threads import POLLIN, POLLOUT, RLock, allocate_lock, are_green, lock_to_wait_on, wait_for_events
+from lookahead.process.threads import POLLIN, POLLOUT, RLock, allocate_lock, are_green, lock_to_wait_on, wait_for_events
 
 TYPE_CHECKING = False
 if TYPE_CHECKING:

@@ -10,11 +10,12 @@ import time
 from collections.abc import Callable, Collection, Iterator, Sequence
 from typing import TYPE_CHECKING
 
-from lookahead.core import proc, unrecorded, vault
+from lookahead.core import unrecorded, vault
 from lookahead.core.errors import UsageError
 from lookahead.core.messages import Exit, Made
 from lookahead.core.settings import Settings, absolute, run_folder, state_folder
 from lookahead.core.wire import pack, unpack
+from lookahead.process import proc
 from lookahead.store import migrations, witness
 from lookahead.store.base import UNFENCED, Batch, Ending, Kind, Row, Run
 from lookahead.store.record import Record, span_of, timeline_row

@@ -13,8 +13,9 @@ from collections.abc import Callable, Iterator
 from socket import SocketIO
 from typing import Any
 
-from lookahead.core import descriptors, marks
+from lookahead.core import marks
 from lookahead.core.messages import UNSENT, Failure, Request, Trust
+from lookahead.process import descriptors
 from lookahead.transport import clients, failures, framing, stack
 from lookahead.transport.answer import Answer, Failed, Pieces
 from lookahead.transport.reader import Reader, failing, on_the_wire, parts_from

@@ -7,7 +7,7 @@ from itertools import count
 from typing import TYPE_CHECKING, Any
 
 from lookahead.core.messages import CALM, Call, Leave, Need, Part
-from lookahead.script.journal.trail import Input
+from lookahead.record.trail import Input
 
 if TYPE_CHECKING:
     from lookahead.script.interfaces import Runtime

@@ -12,10 +12,10 @@ import sys
 from types import FunctionType, ModuleType
 
 from lookahead.core.copies import identity
+from lookahead.process.origin import is_users
+from lookahead.record.trail import Input
 from lookahead.script.boundary.fence.fence import EVENTS
 from lookahead.script.boundary.fence.verbs import PROCESS, SOCKET
-from lookahead.script.journal.trail import Input
-from lookahead.script.origin import is_users
 
 TYPE_CHECKING = False
 if TYPE_CHECKING:

@@ -9,9 +9,9 @@ from __future__ import annotations
 from time import monotonic, time
 
 from lookahead.core.messages import Began, Heard, Made, Need, Part, Request, error_of
-from lookahead.core.threads import get_ident
+from lookahead.process.threads import get_ident
+from lookahead.record.trail import Fetched
 from lookahead.script import inputs
-from lookahead.script.journal.trail import Fetched
 from lookahead.transport import clients, framing
 
 TYPE_CHECKING = False

@@ -15,9 +15,9 @@ from _contextvars import ContextVar
 from _weakref import ref
 from time import monotonic
 
-from lookahead.core.threads import RLock
+from lookahead.process.threads import RLock
+from lookahead.record import trail
 from lookahead.script.boundary import stalls
-from lookahead.script.journal import trail
 
 TYPE_CHECKING = False
 if TYPE_CHECKING:

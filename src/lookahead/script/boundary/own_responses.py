@@ -6,8 +6,8 @@ from collections import deque
 from contextvars import copy_context
 
 from lookahead.core.messages import Part
-from lookahead.core.threads import RLock, are_green, lock_to_wait_on
-from lookahead.script import origin
+from lookahead.process import origin
+from lookahead.process.threads import RLock, are_green, lock_to_wait_on
 from lookahead.script.calls import idle_slots
 
 TYPE_CHECKING = False

@@ -9,7 +9,7 @@ import sys
 from _ctypes import Py_INCREF, addressof
 from types import BuiltinFunctionType, ModuleType
 
-from lookahead.core.cpython import Object, Word, address_of, function, words
+from lookahead.process.cpython import Object, Word, address_of, function, words
 
 TYPE_CHECKING = False
 if TYPE_CHECKING:

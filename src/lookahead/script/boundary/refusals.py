@@ -9,8 +9,8 @@ tool or the script. Nothing has then followed from the refusal, and `settle --no
 from __future__ import annotations
 
 from lookahead.core.messages import REFUSED_FOR_GUESSES
+from lookahead.record import trail
 from lookahead.script.ends import describe
-from lookahead.script.journal import trail
 
 TYPE_CHECKING = False
 if TYPE_CHECKING:

@@ -6,8 +6,8 @@ from collections import deque
 from zlib import crc32
 
 from lookahead.core.messages import ALONE, Anew, Call, Leave, Need
+from lookahead.record import trail
 from lookahead.script.ends import describe
-from lookahead.script.journal import trail
 
 TYPE_CHECKING = False
 if TYPE_CHECKING:

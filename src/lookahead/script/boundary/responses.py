@@ -29,15 +29,15 @@ from lookahead.core.messages import (
     Request,
     Wrote,
 )
-from lookahead.core.threads import RLock, get_ident
-from lookahead.script import origin
+from lookahead.process import origin
+from lookahead.process.threads import RLock, get_ident
+from lookahead.record.trail import Input, Settled
 from lookahead.script.boundary import overdue, repeats
 from lookahead.script.boundary.own_responses import OwnResponse
 from lookahead.script.calls import idle_slots
 from lookahead.script.calls.interrupts import PART
 from lookahead.script.calls.slot_line import lines
 from lookahead.script.ends import describe
-from lookahead.script.journal.trail import Input, Settled
 from lookahead.script.threads import tasks
 from lookahead.script.threads.give_ups import held_until, patience
 from lookahead.transport import clients, follow_ups, framing
@@ -49,10 +49,10 @@ if TYPE_CHECKING:
     from typing import Any
 
     from lookahead.core.marks import Exchange
+    from lookahead.record.past import Earlier
     from lookahead.script.boundary.direct_reads import Fetch
     from lookahead.script.calls.scope import Scope
     from lookahead.script.interfaces import Runtime
-    from lookahead.script.journal.past import Earlier
 
 _POLLS = ("GET", "HEAD", "OPTIONS")  # A tool may give up on one of these, and ask again.
 _UNKNOWN = ("disconnected", "read_timeout")

@@ -5,15 +5,15 @@ from __future__ import annotations
 from contextlib import suppress
 
 from lookahead.core.identity import digest
-from lookahead.script.journal import private
-from lookahead.script.journal.trail import Input
+from lookahead.record import private
+from lookahead.record.trail import Input
 from lookahead.transport.digests import may_be_data, with_data_kept
 
 TYPE_CHECKING = False
 if TYPE_CHECKING:
     from lookahead.core.messages import Request
+    from lookahead.record.trail import Step
     from lookahead.script.interfaces import Runtime
-    from lookahead.script.journal.trail import Step
 
 _SURELY_A_KEY = rb"AIza[-\w]{35}|eyJ[-\w]+\.[-\w]+\.[-\w]+"  # Google's, or a signed JSON web token.
 _decided: list[bool] = []

@@ -15,8 +15,8 @@ from time import monotonic
 
 from lookahead.core.marks import hide_runtime_frames
 from lookahead.core.messages import CALM, Call, Leave, Need, Part
-from lookahead.core.threads import Local, allocate_lock, are_green, get_ident
-from lookahead.script.origin import is_users
+from lookahead.process.origin import is_users
+from lookahead.process.threads import Local, allocate_lock, are_green, get_ident
 from lookahead.script.patches import wrap
 
 TYPE_CHECKING = False

@@ -8,9 +8,9 @@ Threads and tasks may share out a pool of keys in any way, so among theirs that 
 from __future__ import annotations
 
 from lookahead.core.identity import digest
-from lookahead.core.threads import get_ident
-from lookahead.script import origin
-from lookahead.script.journal.trail import Input
+from lookahead.process import origin
+from lookahead.process.threads import get_ident
+from lookahead.record.trail import Input
 
 TYPE_CHECKING = False
 if TYPE_CHECKING:

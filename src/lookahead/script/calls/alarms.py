@@ -7,8 +7,8 @@ from _signal import ITIMER_REAL, SIGALRM, getitimer, raise_signal, setitimer
 from time import sleep
 from types import CodeType
 
-from lookahead.core.threads import get_ident
-from lookahead.script import origin
+from lookahead.process import origin
+from lookahead.process.threads import get_ident
 from lookahead.script.boundary import stalls
 from lookahead.script.files import signals
 from lookahead.script.patches import replace

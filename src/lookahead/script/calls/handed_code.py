@@ -11,8 +11,8 @@ import sys
 from enum import Enum
 from types import BuiltinFunctionType, FunctionType, MethodWrapperType, ModuleType
 
+from lookahead.process.origin import is_users
 from lookahead.script.calls.reach import Look
-from lookahead.script.origin import is_users
 
 TYPE_CHECKING = False
 if TYPE_CHECKING:

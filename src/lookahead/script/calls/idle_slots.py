@@ -9,7 +9,7 @@ from __future__ import annotations
 from collections import Counter, defaultdict
 from contextlib import contextmanager
 
-from lookahead.core.threads import RLock
+from lookahead.process.threads import RLock
 
 TYPE_CHECKING = False
 if TYPE_CHECKING:

@@ -11,11 +11,11 @@ from __future__ import annotations
 
 import sys
 
-from lookahead.core.threads import get_ident
+from lookahead.process.threads import get_ident
+from lookahead.record import trail
+from lookahead.record.past import DIED, UNWINDS
 from lookahead.script.files.cleanups import chain
 from lookahead.script.files.last_words import LAST_ITEM
-from lookahead.script.journal import trail
-from lookahead.script.journal.past import DIED, UNWINDS
 
 TYPE_CHECKING = False
 if TYPE_CHECKING:

@@ -12,21 +12,22 @@ from contextlib import suppress
 
 from lookahead.core.errors import Unsaveable
 from lookahead.core.messages import MAX_RESULT
-from lookahead.script import inputs, origin
+from lookahead.process import origin
+from lookahead.record import values
+from lookahead.record.trail import LOST, RERUN, SKIP, End, Leg
+from lookahead.record.values import ATOMS, RAISED, RETURNED, YIELDED
+from lookahead.script import inputs
 from lookahead.script.calls import witness
 from lookahead.script.calls.reach import Look
 from lookahead.script.calls.witness import LARGE, SMALL, UNLIMITED, Witness
-from lookahead.script.journal import values
-from lookahead.script.journal.trail import LOST, RERUN, SKIP, End, Leg
-from lookahead.script.journal.values import ATOMS, RAISED, RETURNED, YIELDED
 
 TYPE_CHECKING = False
 if TYPE_CHECKING:
     from collections.abc import Callable
     from typing import Any
 
+    from lookahead.record.trail import Print
     from lookahead.script.calls.tools import Habits
-    from lookahead.script.journal.trail import Print
 
 _HTTP = frozenset({"httpx", "httpx2", "requests", "aiohttp", "openai", "anthropic", "urllib.request", "urlopen"})
 _SENDERS = frozenset({"fork", "ftplib", "imaplib", "kill", "multiprocessing", "socket", "xmlrpc"})
@@ -191,7 +192,7 @@ class Outcomes:
         try:
             if leg.how >= 0:
                 return leg.how, values.decode(leg.outcome, Look(self._roots, leg.budget).objects if leg.budget else ())
-            from lookahead.script.journal import version1
+            from lookahead.record import version1
 
             version1.check_reach(Look(self._roots, LARGE).foreign)
             return version1.restore(leg, self._roots, restore_files, inputs.draws())

@@ -2,14 +2,14 @@
 
 from __future__ import annotations
 
-from lookahead.core import closed
-from lookahead.script.journal.trail import Passed
+from lookahead.purity import closed
+from lookahead.record.trail import Passed
 
 TYPE_CHECKING = False
 if TYPE_CHECKING:
     from lookahead.core.marks import Tool
     from lookahead.script.calls.scope import Scope
-    from lookahead.script.journal.writer import Journal
+    from lookahead.script.journal import Journal
 
 
 class Trifles:

@@ -16,9 +16,9 @@ from itertools import islice
 from types import CodeType, FunctionType, MemberDescriptorType, MethodType, ModuleType
 
 from lookahead.core import stubs
-from lookahead.script.journal.arguments import is_credential
-from lookahead.script.journal.values import ATOMS
-from lookahead.script.origin import is_users
+from lookahead.process.origin import is_users
+from lookahead.record.arguments import is_credential
+from lookahead.record.values import ATOMS
 
 TYPE_CHECKING = False
 if TYPE_CHECKING:

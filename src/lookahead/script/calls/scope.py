@@ -2,9 +2,9 @@
 
 from __future__ import annotations
 
-from lookahead.core.threads import get_ident
-from lookahead.script.journal.past import Diverged as Diverged
-from lookahead.script.journal.past import Earlier
+from lookahead.process.threads import get_ident
+from lookahead.record.past import Diverged as Diverged
+from lookahead.record.past import Earlier
 from lookahead.script.threads.strands import Strands
 
 TYPE_CHECKING = False

@@ -9,11 +9,11 @@ from time import monotonic
 
 from lookahead.core.errors import Unsaveable
 from lookahead.core.messages import Call, Leave, Need, Part, Put
-from lookahead.core.threads import allocate_lock, are_green, pause
-from lookahead.script import origin
+from lookahead.process import origin
+from lookahead.process.threads import allocate_lock, are_green, pause
+from lookahead.record import values
 from lookahead.script.calls import idle_slots
 from lookahead.script.calls.slot_line import lines
-from lookahead.script.journal import values
 
 TYPE_CHECKING = False
 if TYPE_CHECKING:

@@ -16,7 +16,7 @@ from itertools import islice
 from math import inf
 from time import monotonic
 
-from lookahead.core.threads import RLock, pause
+from lookahead.process.threads import RLock, pause
 
 TYPE_CHECKING = False
 if TYPE_CHECKING:

@@ -15,8 +15,8 @@ from types import CodeType, FrameType, FunctionType, ModuleType
 from zlib import crc32
 
 from lookahead.core.errors import Unsaveable
+from lookahead.record import private, values
 from lookahead.script.calls.reach import Look
-from lookahead.script.journal import private, values
 
 TYPE_CHECKING = False
 if TYPE_CHECKING:

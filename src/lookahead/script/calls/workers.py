@@ -8,7 +8,7 @@ from __future__ import annotations
 import os
 import sys
 
-from lookahead.core import forks
+from lookahead.process import forks
 
 TYPE_CHECKING = False
 if TYPE_CHECKING:

@@ -7,11 +7,11 @@ from time import monotonic
 from types import CoroutineType, GeneratorType
 
 from lookahead.core.marks import hide_runtime_frames, set_fields
-from lookahead.core.threads import pause
+from lookahead.process.threads import pause
+from lookahead.record.values import RAISED, RETURNED, YIELDED
 from lookahead.script.calls.body import Body
 from lookahead.script.calls.scope import Diverged
 from lookahead.script.calls.states import NEW, RESUMING, SKIPPING
-from lookahead.script.journal.values import RAISED, RETURNED, YIELDED
 
 TYPE_CHECKING = False
 if TYPE_CHECKING:

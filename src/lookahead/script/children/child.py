@@ -9,11 +9,11 @@ from collections import deque
 from contextlib import suppress
 from contextvars import ContextVar
 
-from lookahead.core import marks, proc
+from lookahead.core import marks
 from lookahead.core.errors import say
 from lookahead.core.messages import BORROWS, Call, Forked, Leave, Need
-from lookahead.core.threads import allocate_lock
-from lookahead.script import origin
+from lookahead.process import origin, proc
+from lookahead.process.threads import allocate_lock
 from lookahead.script.children import programs
 from lookahead.script.link import Link
 from lookahead.script.ordering import sleeps

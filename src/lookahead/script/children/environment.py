@@ -10,7 +10,7 @@ import os
 import re
 
 from lookahead.core.identity import digest
-from lookahead.script import origin
+from lookahead.process import origin
 from lookahead.script.files import notes, raw
 
 TYPE_CHECKING = False

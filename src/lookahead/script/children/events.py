@@ -7,9 +7,9 @@ as one. Replay holds an event back until the script has sent as many again.
 from __future__ import annotations
 
 from lookahead.core.messages import MAX_RESULT
+from lookahead.record import private
 from lookahead.script.children import sessions
 from lookahead.script.files import notes, raw
-from lookahead.script.journal import private
 
 TYPE_CHECKING = False
 if TYPE_CHECKING:

@@ -7,8 +7,9 @@ from __future__ import annotations
 
 import posix
 
-from lookahead.core import descriptors, wire
-from lookahead.core.threads import RLock
+from lookahead.core import wire
+from lookahead.process import descriptors
+from lookahead.process.threads import RLock
 
 WATCH, REPORT, LAST_REPORT = range(3)
 """The requests. After the last kind, no command is running."""

@@ -13,7 +13,7 @@ import sys
 from contextlib import suppress
 from zlib import crc32
 
-from lookahead.core import proc
+from lookahead.process import proc
 from lookahead.script.children import pipes
 from lookahead.script.files import notes
 

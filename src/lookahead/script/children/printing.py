@@ -6,7 +6,7 @@ import os
 from collections import deque
 from functools import partial
 
-from lookahead.core.threads import RLock
+from lookahead.process.threads import RLock
 from lookahead.script.calls.states import ENDED
 
 TYPE_CHECKING = False

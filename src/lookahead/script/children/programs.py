@@ -10,7 +10,7 @@ import _socket
 import os
 import sys
 
-from lookahead.core import proc
+from lookahead.process import proc
 
 TYPE_CHECKING = False
 if TYPE_CHECKING:

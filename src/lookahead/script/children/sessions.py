@@ -15,7 +15,7 @@ if TYPE_CHECKING:
     from collections.abc import Callable
     from typing import Any
 
-    from lookahead.script.journal.trail import Settled
+    from lookahead.record.trail import Settled
 
     Message = dict[str, Any]
 

@@ -7,7 +7,7 @@ import posix
 import sys
 from functools import wraps
 
-from lookahead.core.threads import RLock, get_ident
+from lookahead.process.threads import RLock, get_ident
 from lookahead.script.calls import workers
 from lookahead.transport.imports import when_imported
 

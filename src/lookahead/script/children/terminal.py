@@ -8,7 +8,7 @@ import select
 import termios
 from contextlib import suppress
 
-from lookahead.core import descriptors
+from lookahead.process import descriptors
 
 _OUTPUT_FLAGS, _LOCAL_FLAGS = 1, 3
 

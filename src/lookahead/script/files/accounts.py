@@ -14,11 +14,11 @@ from lookahead.script.files.earlier import OPERATION, PATH
 
 TYPE_CHECKING = False
 if TYPE_CHECKING:
+    from lookahead.record.past import Past
     from lookahead.script.files.earlier import Answer, Key
     from lookahead.script.files.recorder import Recorder
     from lookahead.script.files.substitutes import Substitutes
     from lookahead.script.files.zones import Zones
-    from lookahead.script.journal.past import Past
 
 _NO_DIGITS = str.maketrans("", "", "0123456789")
 _HARMLESS = "mkdir", "chmod", "chown", "utime"  # To make one of these again, or never, costs no data.

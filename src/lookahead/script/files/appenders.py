@@ -18,11 +18,11 @@ from collections import deque
 from contextlib import suppress
 from time import monotonic
 
-from lookahead.core import descriptors
-from lookahead.core.threads import RLock
+from lookahead.process import descriptors
+from lookahead.process.threads import RLock
+from lookahead.record import trail
 from lookahead.script.files import notes, raw
 from lookahead.script.files.recorder import Allowance
-from lookahead.script.journal import trail
 
 TYPE_CHECKING = False
 if TYPE_CHECKING:

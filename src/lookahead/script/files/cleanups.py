@@ -14,7 +14,7 @@ from _blake2 import blake2b
 from contextlib import suppress
 from time import monotonic
 
-from lookahead.core.threads import get_ident
+from lookahead.process.threads import get_ident
 from lookahead.script.files import notes, raw, sealed
 
 TYPE_CHECKING = False

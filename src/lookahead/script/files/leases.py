@@ -11,7 +11,7 @@ from _weakref import ref
 from contextlib import suppress
 from time import monotonic, sleep
 
-from lookahead.core import proc
+from lookahead.process import proc
 from lookahead.script.files import notes, raw
 from lookahead.script.files.recorder import machine
 

@@ -15,10 +15,10 @@ if TYPE_CHECKING:
     from collections.abc import Callable
     from typing import Any
 
+    from lookahead.record.past import Past
+    from lookahead.record.trail import Step
     from lookahead.script.files.handle import Handle
     from lookahead.script.files.recorder import Recorder
-    from lookahead.script.journal.past import Past
-    from lookahead.script.journal.trail import Step
 
 
 class Locks:

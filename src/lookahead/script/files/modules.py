@@ -11,7 +11,7 @@ import sys
 from functools import wraps
 
 from lookahead.core.marks import hide_runtime_frames
-from lookahead.script import origin
+from lookahead.process import origin
 from lookahead.script.files import notes, raw
 from lookahead.script.files.earlier import OPERATION, PATH
 

@@ -8,8 +8,8 @@ import stat
 import sys
 from contextlib import suppress
 
-from lookahead.core import proc
 from lookahead.core.settings import state_folder
+from lookahead.process import proc
 from lookahead.script.files import raw
 
 _RLIMIT_LOCKS = 10

@@ -7,7 +7,7 @@ import posix
 import sys
 from contextlib import suppress
 
-from lookahead.script import origin
+from lookahead.process import origin
 
 TYPE_CHECKING = False
 if TYPE_CHECKING:

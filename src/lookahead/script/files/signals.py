@@ -14,7 +14,7 @@ import sys
 from contextlib import suppress
 
 from lookahead.core.marks import hide_runtime_frames
-from lookahead.script import origin
+from lookahead.process import origin
 from lookahead.script.files import raw
 from lookahead.script.patches import wrap
 
@@ -81,7 +81,7 @@ def _is_busy(frame: FrameType | None) -> bool:
             if function == "_lock" or (found and stat.S_IFMT(found.st_mode) not in (stat.S_IFREG, stat.S_IFDIR)):
                 return False
             is_busy = True
-        is_busy |= module == "lookahead.script.journal.writer"  # It would lose the entries that it has in hand.
+        is_busy |= module == "lookahead.script.journal"  # It would lose the entries that it has in hand.
         is_busy |= module == "lookahead.script.boundary.audit" and function in _UNSAFE_ENDS
         frame = frame.f_back
     return is_busy

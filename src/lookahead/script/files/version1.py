@@ -15,16 +15,16 @@ from functools import partial
 
 import msgpack
 
+from lookahead.record import spool
 from lookahead.script.files import raw
-from lookahead.script.journal import spool
 
 TYPE_CHECKING = False
 if TYPE_CHECKING:
     from collections.abc import Iterator, Sequence
     from typing import Any
 
+    from lookahead.record.past import Past
     from lookahead.script.files.operations import Operations
-    from lookahead.script.journal.past import Past
 
     Image = tuple[str, int, int, int, bytes]  # Kind, mode, size, time, and the content or the name of its blob.
 

@@ -16,7 +16,7 @@ from functools import partial
 from itertools import repeat, starmap
 
 from lookahead.core.built_ins import target_of
-from lookahead.core.threads import RLock, get_ident
+from lookahead.process.threads import RLock, get_ident
 from lookahead.script.boundary import overdue
 from lookahead.script.inputs import calendar_functions, downtime
 from lookahead.script.inputs.hooks import RUNTIME, SCRIPT, package_of

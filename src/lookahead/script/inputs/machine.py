@@ -9,7 +9,7 @@ import os
 import sys
 import time
 
-from lookahead.script.origin import is_users
+from lookahead.process.origin import is_users
 from lookahead.script.patches import replace, wrap
 from lookahead.transport.imports import when_imported
 

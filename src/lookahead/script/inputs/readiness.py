@@ -5,8 +5,8 @@ from __future__ import annotations
 import sys
 from stat import S_ISFIFO
 
+from lookahead.process.origin import is_users
 from lookahead.script.files import raw
-from lookahead.script.origin import is_users
 from lookahead.script.patches import replace, wrap
 from lookahead.script.threads.strands import is_for_script
 from lookahead.transport.imports import when_imported

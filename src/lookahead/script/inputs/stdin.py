@@ -16,7 +16,7 @@ import sys
 from contextlib import suppress
 
 from lookahead.core.errors import Blocked
-from lookahead.script import origin
+from lookahead.process import origin
 from lookahead.script.ordering.brief_waits import note_means_to_wait
 from lookahead.script.patches import replace, wrap
 

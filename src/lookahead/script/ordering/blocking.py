@@ -8,8 +8,8 @@ from functools import partial, wraps
 from lookahead.core import locks
 from lookahead.core.copies import identity
 from lookahead.core.marks import hide_runtime_frames
-from lookahead.core.threads import get_ident
-from lookahead.script import origin
+from lookahead.process import origin
+from lookahead.process.threads import get_ident
 from lookahead.script.ordering.native_clients import SENDING
 from lookahead.script.patches import replace, wrap
 from lookahead.transport.imports import when_imported

@@ -15,8 +15,8 @@ from functools import lru_cache
 from resource import getrusage  # Bound before the run replaces it with one that is recorded.
 from types import BuiltinFunctionType, FunctionType, ModuleType
 
-from lookahead.core.threads import get_ident
-from lookahead.script import origin
+from lookahead.process import origin
+from lookahead.process.threads import get_ident
 
 TYPE_CHECKING = False
 if TYPE_CHECKING:

@@ -6,8 +6,8 @@ from time import monotonic, sleep
 
 from lookahead.core import marks
 from lookahead.core.messages import Asleep
-from lookahead.core.threads import get_ident
-from lookahead.script import origin
+from lookahead.process import origin
+from lookahead.process.threads import get_ident
 from lookahead.script.calls import alarms
 
 TYPE_CHECKING = False

@@ -12,17 +12,17 @@ import sys
 from zlib import crc32
 
 from lookahead.core.messages import CaughtUp, Output, Withdrawn
-from lookahead.script import origin
+from lookahead.process import origin
+from lookahead.record import trail
 from lookahead.script.files import raw
-from lookahead.script.journal import trail
 
 TYPE_CHECKING = False
 if TYPE_CHECKING:
     from collections.abc import Callable
     from typing import Any
 
+    from lookahead.record.past import Past
     from lookahead.script.interfaces import Runtime
-    from lookahead.script.journal.past import Past
 
     Key = tuple[int, int, int]  # The step of the tool call in progress or 0, the steps made in that, and a place.
 

@@ -9,11 +9,12 @@ from contextlib import suppress
 from functools import partial
 from os import write as plain_write
 
-from lookahead.core import descriptors, vault
-from lookahead.core.threads import RLock, get_ident
+from lookahead.core import vault
+from lookahead.process import descriptors
+from lookahead.process.threads import RLock, get_ident
+from lookahead.record.logs import NAMES as LOG_NAMES
+from lookahead.record.logs import begin as begin_log
 from lookahead.script.files import leases
-from lookahead.script.journal.logs import NAMES as LOG_NAMES
-from lookahead.script.journal.logs import begin as begin_log
 from lookahead.script.output.accounts import without_ids
 from lookahead.script.output.taps import as_bytes
 from lookahead.script.patches import replace
@@ -23,8 +24,8 @@ if TYPE_CHECKING:
     from collections.abc import Callable, Iterable
     from typing import Any
 
+    from lookahead.record.trail import Print
     from lookahead.script.interfaces import Runtime
-    from lookahead.script.journal.trail import Print
     from lookahead.script.output.logged import Logged
     from lookahead.script.output.printed import Prefix
 

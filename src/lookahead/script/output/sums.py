@@ -17,13 +17,13 @@ import sys
 from time import monotonic, process_time
 
 from lookahead.core.parking import OUTPUT
-from lookahead.core.threads import get_ident
-from lookahead.script import origin
+from lookahead.process import origin
+from lookahead.process.threads import get_ident
+from lookahead.record import trail
 from lookahead.script.calls.wrappers import sit_out
 from lookahead.script.files import pids
 from lookahead.script.files.earlier import OPERATION, PATH
 from lookahead.script.files.recorder import Allowance
-from lookahead.script.journal import trail
 from lookahead.script.output.accounts import NOTHING, Account
 
 TYPE_CHECKING = False
@@ -31,9 +31,9 @@ if TYPE_CHECKING:
     from collections.abc import Iterator
     from typing import Any
 
+    from lookahead.record.past import Past
     from lookahead.script.files.handle import Handle
     from lookahead.script.interfaces import Runtime
-    from lookahead.script.journal.past import Past
     from lookahead.script.output.accounts import Sum
 
     Key = tuple[int, int, int | str]  # A target, the step of the tool call in progress or 0, and a writer.

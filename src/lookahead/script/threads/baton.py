@@ -12,8 +12,8 @@ from collections import Counter
 from contextlib import suppress
 from time import monotonic
 
-from lookahead.core import proc
-from lookahead.core.threads import RLock, lock_to_wait_on
+from lookahead.process import proc
+from lookahead.process.threads import RLock, lock_to_wait_on
 
 TYPE_CHECKING = False
 if TYPE_CHECKING:

@@ -11,7 +11,7 @@ import sys
 from functools import partial
 from time import monotonic
 
-from lookahead.script import origin
+from lookahead.process import origin
 from lookahead.script.patches import wrap
 from lookahead.script.threads import timers
 from lookahead.script.threads.baton import LATER

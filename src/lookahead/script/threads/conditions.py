@@ -12,8 +12,8 @@ from functools import partial
 from time import monotonic
 
 from lookahead.core.locks import plain_acquire
-from lookahead.script import origin
-from lookahead.script.origin import is_users
+from lookahead.process import origin
+from lookahead.process.origin import is_users
 from lookahead.script.patches import wrap
 from lookahead.script.threads import locks
 

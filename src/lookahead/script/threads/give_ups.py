@@ -11,8 +11,8 @@ from functools import wraps
 from time import monotonic
 
 from lookahead.core.marks import hide_runtime_frames
-from lookahead.script.journal.trail import Input
-from lookahead.script.origin import is_users
+from lookahead.process.origin import is_users
+from lookahead.record.trail import Input
 from lookahead.transport import trios_deadline
 
 TYPE_CHECKING = False

@@ -13,8 +13,8 @@ from collections import deque
 from contextlib import contextmanager, nullcontext
 from time import monotonic, process_time
 
-from lookahead.core.threads import get_ident, pause
-from lookahead.script.journal.trail import Input
+from lookahead.process.threads import get_ident, pause
+from lookahead.record.trail import Input
 
 TYPE_CHECKING = False
 if TYPE_CHECKING:

@@ -13,8 +13,8 @@ import sys
 from _weakref import ref
 from collections import deque
 
-from lookahead.core.threads import get_ident
-from lookahead.script.origin import all_frames, is_users
+from lookahead.process.origin import all_frames, is_users
+from lookahead.process.threads import get_ident
 from lookahead.script.patches import wrap
 from lookahead.transport.imports import when_imported
 

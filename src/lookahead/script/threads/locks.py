@@ -7,10 +7,10 @@ import sys
 from functools import partial
 
 from lookahead.core import locks, marks
-from lookahead.core.threads import are_green
+from lookahead.process.origin import is_called_by_script, is_users
+from lookahead.process.threads import are_green
 from lookahead.script.boundary import stalls
 from lookahead.script.calls.wrappers import sit_out
-from lookahead.script.origin import is_called_by_script, is_users
 from lookahead.script.patches import wrap
 
 TYPE_CHECKING = False

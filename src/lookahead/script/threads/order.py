@@ -9,9 +9,9 @@ from __future__ import annotations
 from collections import Counter, deque
 from time import monotonic, process_time, thread_time
 
-from lookahead.script import origin
-from lookahead.script.journal.past import START
-from lookahead.script.journal.trail import Woke
+from lookahead.process import origin
+from lookahead.record.past import START
+from lookahead.record.trail import Woke
 from lookahead.script.threads.baton import LATER, SELDOM, Baton, Bell, Consumers
 from lookahead.script.threads.ticks import Ticks
 
@@ -20,8 +20,8 @@ if TYPE_CHECKING:
     from collections.abc import Callable, Generator, Iterable, Iterator
     from typing import Any
 
-    from lookahead.script.journal.past import Past
-    from lookahead.script.journal.writer import Journal
+    from lookahead.record.past import Past
+    from lookahead.script.journal import Journal
     from lookahead.script.threads.strands import Strand, Strands
 
 # Seconds for which the process may stand idle before a wait that does not come is given up: the first, and later ones.

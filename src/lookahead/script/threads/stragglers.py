@@ -10,8 +10,8 @@ import os
 import sys
 from contextlib import suppress
 
-from lookahead.core.threads import are_green, get_ident, pause
-from lookahead.script import origin
+from lookahead.process import origin
+from lookahead.process.threads import are_green, get_ident, pause
 from lookahead.script.patches import wrap
 
 TYPE_CHECKING = False

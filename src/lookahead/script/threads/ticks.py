@@ -5,14 +5,14 @@ That is noted once something else happens, with the numbers of those before it. 
 
 from __future__ import annotations
 
-from lookahead.script.journal.trail import Input, Woke
+from lookahead.record.trail import Input, Woke
 
 TYPE_CHECKING = False
 if TYPE_CHECKING:
     from typing import Any
 
-    from lookahead.script.journal.past import Past
-    from lookahead.script.journal.writer import Journal
+    from lookahead.record.past import Past
+    from lookahead.script.journal import Journal
 
 _KIND = "ticks"
 _MOST_NOTED = 200  # Of one strand, while nothing else happens.

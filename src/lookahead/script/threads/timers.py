@@ -9,8 +9,8 @@ import sys
 from contextvars import copy_context
 from functools import partial
 
+from lookahead.process.origin import is_users
 from lookahead.script.boundary import stalls
-from lookahead.script.origin import is_users
 from lookahead.script.patches import wrap
 from lookahead.transport import in_own_transport
 

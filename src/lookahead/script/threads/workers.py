@@ -8,10 +8,10 @@ from __future__ import annotations
 from time import monotonic
 from weakref import WeakValueDictionary
 
-from lookahead.core.threads import get_ident
-from lookahead.script import origin
+from lookahead.process import origin
+from lookahead.process.threads import get_ident
+from lookahead.record.trail import Input
 from lookahead.script.calls.wrappers import sit_out
-from lookahead.script.journal.trail import Input
 from lookahead.script.patches import wrap
 from lookahead.script.threads.strands import item_name
 

@@ -13,7 +13,7 @@ from lookahead import transport
 from lookahead.core import iterators
 from lookahead.core.marks import ANYTHING, Tool
 from lookahead.core.messages import Call, Head, Part, Request
-from lookahead.core.threads import pause
+from lookahead.process.threads import pause
 from lookahead.shadow import pauses
 from lookahead.shadow.libraries import threads
 from lookahead.shadow.processes.fork import Scene

@@ -5,7 +5,7 @@ from __future__ import annotations
 import sys
 from contextlib import contextmanager
 
-from lookahead.core import forks
+from lookahead.process import forks
 from lookahead.shadow.processes import fork
 
 TYPE_CHECKING = False

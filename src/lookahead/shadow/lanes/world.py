@@ -16,9 +16,9 @@ from collections.abc import Callable
 from math import inf
 from typing import Any, NoReturn
 
-from lookahead.core import forks
 from lookahead.core.marks import ANYTHING
-from lookahead.core.threads import pause
+from lookahead.process import forks
+from lookahead.process.threads import pause
 from lookahead.shadow.libraries import scratch, threads
 from lookahead.shadow.models import databases
 from lookahead.shadow.processes.fork import Scene, were_writable

@@ -7,8 +7,8 @@ import sys
 from types import AsyncGeneratorType, FrameType, GeneratorType
 from typing import Any
 
-from lookahead.core import closed
 from lookahead.core.marks import Tool
+from lookahead.purity import closed
 from lookahead.shadow import entries, pauses, source
 from lookahead.shadow.calls import in_coroutine
 from lookahead.shadow.iteration import Generator, library_generators, takeovers

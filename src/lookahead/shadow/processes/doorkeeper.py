@@ -14,7 +14,7 @@ import posix
 import struct
 from stat import S_ISCHR, S_ISDIR, S_ISREG
 
-from lookahead.core.threads import POLLIN, poll
+from lookahead.process.threads import POLLIN, poll
 from lookahead.shadow.processes import sandbox
 from lookahead.shadow.processes.protocol import Filters
 

@@ -14,9 +14,10 @@ from _thread import get_ident
 from functools import partial
 from types import FunctionType, MethodType
 
-from lookahead.core import forks, wire
+from lookahead.core import wire
 from lookahead.core.identity import Ledger
 from lookahead.core.tuples import NamedTuple
+from lookahead.process import forks
 from lookahead.shadow.processes import forking
 
 TYPE_CHECKING = False

@@ -9,8 +9,8 @@ import sys
 from types import FunctionType
 from typing import Any
 
+from lookahead.process.origin import is_users
 from lookahead.script.calls.handed_code import is_scripts
-from lookahead.script.origin import is_users
 
 _SAMPLES = 4  # Of each class. Further objects run the same code.
 _HOOKS = "dumps", "getquoted", "prepare", "read", "readline"  # Besides special methods, drivers call these.

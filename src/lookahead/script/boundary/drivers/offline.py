@@ -7,7 +7,7 @@ import socket
 import struct
 from contextlib import suppress
 
-from lookahead.core.threads import start_new_thread
+from lookahead.process.threads import start_new_thread
 
 PARAMETERS = "server_version", "server_encoding", "client_encoding", "DateStyle", "IntervalStyle", "TimeZone"
 PARAMETERS += "integer_datetimes", "standard_conforming_strings"  # type: ignore[assignment]

@@ -12,7 +12,7 @@ from collections.abc import Callable
 from time import monotonic
 from typing import Any
 
-from lookahead.core.threads import get_ident
+from lookahead.process.threads import get_ident
 from lookahead.script.boundary.drivers import values
 from lookahead.script.boundary.drivers.port import Call, Outcome, Port
 from lookahead.script.boundary.drivers.sessions import Owed

@@ -14,11 +14,11 @@ from hashlib import blake2b
 from itertools import chain
 from typing import Any
 
+from lookahead.record import private
 from lookahead.script.boundary.drivers import values
 from lookahead.script.boundary.drivers.port import Hook, Outcome
 from lookahead.script.boundary.drivers.sql import Database
 from lookahead.script.boundary.drivers.statements import Statement
-from lookahead.script.journal import private
 
 _DRAWS = "rows drawn"
 

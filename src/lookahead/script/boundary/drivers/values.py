@@ -17,8 +17,8 @@ from operator import methodcaller
 from types import FunctionType
 from typing import Any
 
-from lookahead.script.journal import private
-from lookahead.script.journal.values import decode, encode
+from lookahead.record import private
+from lookahead.record.values import decode, encode
 
 _ADDRESS = re.compile(r" at 0x[0-9a-f]+")
 _PROTOCOL = 5

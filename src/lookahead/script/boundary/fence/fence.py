@@ -10,12 +10,12 @@ from contextlib import suppress
 from time import monotonic
 
 from lookahead.core.identity import digest
-from lookahead.core.threads import get_ident
-from lookahead.script import origin
+from lookahead.process import origin
+from lookahead.process.threads import get_ident
+from lookahead.record.trail import Input, Spent
 from lookahead.script.boundary.fence import verbs
 from lookahead.script.boundary.fence.kept import Kept
 from lookahead.script.boundary.fence.sockets import Sockets, is_harmless
-from lookahead.script.journal.trail import Input, Spent
 from lookahead.transport.imports import when_imported
 
 TYPE_CHECKING = False

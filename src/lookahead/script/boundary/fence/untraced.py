@@ -5,7 +5,7 @@ from __future__ import annotations
 import os
 import sys
 
-from lookahead.script import origin
+from lookahead.process import origin
 
 TYPE_CHECKING = False
 if TYPE_CHECKING:

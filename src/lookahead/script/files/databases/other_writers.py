@@ -14,9 +14,9 @@ from _weakrefset import WeakSet
 from contextlib import contextmanager
 from time import monotonic
 
+from lookahead.record.trail import Input
 from lookahead.script.files.cleanups import digest_of_rows
 from lookahead.script.files.recorder import Allowance
-from lookahead.script.journal.trail import Input
 
 TYPE_CHECKING = False
 if TYPE_CHECKING:

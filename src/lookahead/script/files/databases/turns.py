@@ -2,7 +2,7 @@
 
 from __future__ import annotations
 
-from lookahead.core.threads import RLock, get_ident
+from lookahead.process.threads import RLock, get_ident
 
 TYPE_CHECKING = False
 if TYPE_CHECKING:

@@ -146,8 +146,8 @@ class _Inputs:
         return digest(data)
 
     def _libraries(self) -> str:
-        from lookahead.core.library_state import state_of
-        from lookahead.core.purity import Impure
+        from lookahead.purity import Impure
+        from lookahead.purity.library_state import state_of
 
         try:
             return state_of(self._packages | ({"socket"} if self.connects else set()), self._members)

@@ -5,12 +5,12 @@ from __future__ import annotations
 from contextlib import contextmanager
 from time import CLOCK_THREAD_CPUTIME_ID, monotonic
 
-from lookahead.core import proc
 from lookahead.core.identity import Ledger, Place
 from lookahead.core.messages import Trail
-from lookahead.core.threads import RLock, get_ident
-from lookahead.script.journal import trail
-from lookahead.script.journal.spool import Spool
+from lookahead.process import proc
+from lookahead.process.threads import RLock, get_ident
+from lookahead.record import trail
+from lookahead.record.spool import Spool
 from lookahead.script.link import Link
 
 TYPE_CHECKING = False

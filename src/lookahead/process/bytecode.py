@@ -20,7 +20,14 @@ if TYPE_CHECKING:
     Loaded = tuple[str, str, bytes, CodeType]  # A module's name, its source's path and `_header`, and its code.
 
 _PACKAGE = os.path.dirname(os.path.dirname(__file__))
-_LOADED_FIRST = ["__init__.py", "__main__.py", "core/__init__.py", "core/marks.py", "core/bytecode.py"]
+_LOADED_FIRST = [
+    "__init__.py",
+    "__main__.py",
+    "core/__init__.py",
+    "core/marks.py",
+    "process/__init__.py",
+    "process/bytecode.py",
+]
 _TAG = sys.implementation.cache_tag
 _IS_USUAL = cache_from_source("a/b.py") == f"a/__pycache__/b.{_TAG}.pyc"
 _BY_TIME = MAGIC_NUMBER + bytes(4)

@@ -7,9 +7,9 @@ from collections import deque
 from lookahead.core.errors import UsageError
 from lookahead.core.identity import Ledger
 from lookahead.core.tuples import NamedTuple
-from lookahead.script.journal import trail
-from lookahead.script.journal.doubts import OpenDoubts
-from lookahead.script.journal.trail import End, Input, Settled, Step
+from lookahead.record import trail
+from lookahead.record.doubts import OpenDoubts
+from lookahead.record.trail import End, Input, Settled, Step
 
 TYPE_CHECKING = False
 if TYPE_CHECKING:
@@ -285,7 +285,7 @@ class Past:
             self.wakes[entry.wait] = self.wakes.pop(entry.wait)
 
     def _old_end(self, entry: trail.End1) -> None:
-        from lookahead.script.journal import version1
+        from lookahead.record import version1
 
         self._end(version1.end_of(entry))
 

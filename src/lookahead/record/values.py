@@ -17,8 +17,8 @@ from msgpack import ExtType
 from lookahead.core.errors import Unsaveable
 from lookahead.core.marks import set_fields, without_runtime_frames
 from lookahead.core.messages import MAX_RESULT
-from lookahead.script.journal import private
-from lookahead.script.origin import is_users
+from lookahead.process.origin import is_users
+from lookahead.record import private
 
 TYPE_CHECKING = False
 if TYPE_CHECKING:

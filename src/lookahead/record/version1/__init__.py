@@ -11,8 +11,8 @@ import _pickle
 import io
 import sys
 
-from lookahead.script.journal import private, trail, values
-from lookahead.script.journal.version1 import changes
+from lookahead.record import private, trail, values
+from lookahead.record.version1 import changes
 
 TYPE_CHECKING = False
 if TYPE_CHECKING:

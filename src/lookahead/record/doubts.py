@@ -3,7 +3,7 @@
 from __future__ import annotations
 
 from lookahead.core.parking import DOUBT
-from lookahead.script.journal.trail import Doubt, Settled, Undoubt
+from lookahead.record.trail import Doubt, Settled, Undoubt
 
 
 class OpenDoubts:

@@ -14,7 +14,7 @@ from itertools import takewhile
 from types import CodeType
 from typing import NamedTuple
 
-from lookahead.core.purity import Impure
+from lookahead.purity import Impure
 
 FORMATTING = frozenset({"format", "format_map"})
 """These read the attributes that a template names, so the template has to be known."""

@@ -11,7 +11,7 @@ from contextlib import contextmanager
 from functools import cache, lru_cache
 from types import CodeType, FrameType
 
-from lookahead.core.threads import RLock, get_ident, start_new_thread
+from lookahead.process.threads import RLock, get_ident, start_new_thread
 
 relays: set[int] = set()  # The threads that only pass on what a subprocess reads and prints.
 _looking = RLock()

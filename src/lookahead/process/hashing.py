@@ -26,7 +26,7 @@ def seed() -> str | None:
     if _chosen.isdecimal():
         return _chosen
     try:
-        from lookahead.core.cpython import address_of, words
+        from lookahead.process.cpython import address_of, words
 
         secret = address_of("_Py_HashSecret")
     except (ImportError, OSError):
@@ -53,7 +53,7 @@ def restore(wanted: str | None) -> None:
         if not sys.flags.ignore_environment:
             _restart(wanted)
     elif not _was_replanted and _may_trace():
-        from lookahead.core.replant import plant_at_next_exec
+        from lookahead.process.replant import plant_at_next_exec
 
         plant_at_next_exec(bytes.fromhex(wanted.removeprefix(_SECRET)))
         _restart("random")

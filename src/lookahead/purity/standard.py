@@ -13,8 +13,8 @@ from collections.abc import Iterable
 from types import BuiltinFunctionType, FunctionType
 from typing import Any
 
-from lookahead.core.library_state import state_of
-from lookahead.core.purity import Impure
+from lookahead.purity import Impure
+from lookahead.purity.library_state import state_of
 
 _BUILT_IN = """
     abs all any ascii bin bool bytearray bytes callable chr complex dict divmod enumerate filter float format frozenset

@@ -13,8 +13,8 @@ import msgpack
 from lookahead.core.identity import digest
 from lookahead.core.marks import Tool
 from lookahead.core.messages import Request
-from lookahead.script.journal import private
-from lookahead.script.origin import is_users
+from lookahead.process.origin import is_users
+from lookahead.record import private
 
 TYPE_CHECKING = False
 if TYPE_CHECKING:

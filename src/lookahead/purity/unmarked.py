@@ -17,13 +17,14 @@ from numbers import Number
 from types import FunctionType, MemberDescriptorType, ModuleType
 from typing import Any
 
-from lookahead.core import cpython, stubs
+from lookahead.core import stubs
 from lookahead.core.copies import aliases_in, identity
-from lookahead.core.purity import Impure, libraries, standard
-from lookahead.core.purity.code import names_in
-from lookahead.core.purity.inputs import ATOMS, Inputs, is_users
-from lookahead.core.purity.paths import FORMATTING, Path, check_template, paths_in
-from lookahead.core.purity.values import CONTAINERS, is_plain_class, is_plain_dict, slot_values
+from lookahead.process import cpython
+from lookahead.purity import Impure, libraries, standard
+from lookahead.purity.code import names_in
+from lookahead.purity.inputs import ATOMS, Inputs, is_users
+from lookahead.purity.paths import FORMATTING, Path, check_template, paths_in
+from lookahead.purity.values import CONTAINERS, is_plain_class, is_plain_dict, slot_values
 
 _DESCRIPTIONS = frozenset(
     """__annotate_func__ __annotations__ __annotations_cache__ __dataclass_fields__ __dataclass_params__ __dict__

@@ -5,7 +5,7 @@ from __future__ import annotations
 import os
 
 from lookahead.core import unrecorded
-from lookahead.script.journal import spool, trail
+from lookahead.record import spool, trail
 from lookahead.store import witness
 
 

@@ -12,7 +12,7 @@ from collections.abc import Callable, Iterator
 from contextlib import contextmanager, suppress
 from time import monotonic
 
-from lookahead.core import proc
+from lookahead.process import proc
 
 CANCEL = SIGURG
 """Other processes ignore this signal, so it does no harm if the worker's id has passed to one."""

@@ -4,9 +4,10 @@ from __future__ import annotations
 
 import os
 
-from lookahead.core import descriptors, vault
+from lookahead.core import vault
 from lookahead.core.errors import UsageError
 from lookahead.core.settings import run_folder
+from lookahead.process import descriptors
 
 TYPE_CHECKING = False
 if TYPE_CHECKING:

@@ -12,8 +12,8 @@ from types import MemberDescriptorType
 from typing import Any
 
 from lookahead.core.copies import identity, places_in
-from lookahead.core.purity import Impure
-from lookahead.core.purity.inputs import ATOMS, Inputs, is_users
+from lookahead.purity import Impure
+from lookahead.purity.inputs import ATOMS, Inputs, is_users
 
 CONTAINERS = frozenset({list, tuple, dict, bytearray, Counter, OrderedDict, defaultdict, deque})
 

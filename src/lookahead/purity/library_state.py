@@ -17,8 +17,8 @@ from typing import Any
 
 from lookahead.core.copies import identity
 from lookahead.core.identity import digest
-from lookahead.core.purity import Impure
-from lookahead.core.purity.libraries import is_standard
+from lookahead.purity import Impure
+from lookahead.purity.libraries import is_standard
 
 _ATOMS = frozenset({str, int, float, bool, bytes, type(None)})
 _NATIVE = frozenset(map(type, (len, str.join, object.__init__, FunctionType.__code__, FunctionType.__globals__)))

@@ -1,7 +1,0 @@
-"""The record of what a script did and was told.
-
-`trail` has the entries and their stored tags, and `values` turns outcomes into bytes. The `writer` puts entries in a
-local `spool`, or sends them to the gateway. A resume reads them all into a `past.Past`, which does no I/O: it arranges
-the steps by the call that they lie in, applies settlements, and forgets what a crash has made void. `version1` reads
-the one part of the earlier format that differs. `arguments` and `private` keep credentials out of all this.
-"""
