@@ -179,4 +179,5 @@ A model that wrote no product code recorded 1,117 runs under 101 faults at `09f6
 No result was lost, no output was wrong, and every run ended. 18 waits behind guesses were flagged, 14 of them under 0.3 s. On overloaded cores, 9 of 11 chains were 8% to 71% slower than Python.
 
 **One row was committed twice,** as it can be at `e5b1c4a`. A paused runner woke and made its call while a settlement was waiting for it, and the
-settlement was then accepted. It is now refused. A runner that wakes before the settlement arrives is still not noticed. The check was not repeated after that fix.
+settlement was then accepted. It is now refused. So is the first settlement after a script has outlived the park, since the operator may have looked
+just before it woke. An operator who was refused before, and so was told to bring the node back and look again, is not refused twice.

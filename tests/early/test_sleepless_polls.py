@@ -25,7 +25,6 @@ def test_the_result_is_looked_up_after_the_poll(world, poll):
     assert world.same(f"ask('first')\n{poll}\nprint(look('/result'))") == "done\n"
 
 
-@pytest.mark.xfail(raises=AssertionError, strict=False, reason="The early result is saved, and the resume takes it.")
 def test_the_same_after_a_crash_in_the_poll(world, scripts):
     def answer(request):
         if request.path == "/status" and len(world.sent("/status")) == 2:

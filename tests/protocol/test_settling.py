@@ -5,8 +5,9 @@ from types import SimpleNamespace
 import pytest
 
 from lookahead.core.api import Conflict
+from lookahead.core.messages import Park
 from lookahead.gateway.outcomes import Outcomes
-from lookahead.store.base import Kind, Row
+from lookahead.store.base import Ending, Kind, Row
 from lookahead.store.record import Place, place_row
 
 
@@ -26,7 +27,7 @@ async def settle_as_the_script_ends(was_silent, stays_unheard=False):
 
     fleet = SimpleNamespace(runners=[runner], is_dead=lambda place: False, by_boot=lambda boot: None)
     outcomes = Outcomes(SimpleNamespace(rows=read, write=write), None, None, fleet, bool)
-    await outcomes.fence(SimpleNamespace(id="run", epoch=2, ending=None), force=False)
+    await outcomes.fence(SimpleNamespace(id="run", epoch=2, ending=None, ended=None), force=False)
     return written
 
 
@@ -38,3 +39,32 @@ async def test_it_is_refused_if_a_silent_runner_comes_back_while_it_waits(tells_
 
 async def test_it_waits_for_a_runner_that_is_well():
     assert await settle_as_the_script_ends(was_silent=False)
+
+
+def parked_at_100(gone_at):
+    """Returns a function that settles a run whose two scripts were reported gone at these times."""
+    rows = [place_row(born, Place(f"runner{born}", f"boot{born}", (), "", ())) for born in (1, 2)]
+    rows += [Row(Kind.GONE, "", born, str(at).encode()) for born, at in enumerate(gone_at, 1)]
+    rows += [Row(Kind.INTENT, "effect.1.0", 1, b"")]
+    ending = Ending(75, Park("cut off", "script.py:1", "effect.1.0"), {})
+
+    async def read(run, kinds):
+        return [row for row in rows if row.kind in kinds]
+
+    async def write(batches):
+        rows.extend(row for batch in batches for row in batch.rows)
+
+    outcomes = Outcomes(SimpleNamespace(rows=read, write=write), None, None, SimpleNamespace(runners=[]), bool)
+    return lambda force=False: outcomes.fence(SimpleNamespace(id="run", epoch=2, ending=ending, ended=100.0), force)
+
+
+async def test_the_first_is_refused_if_an_earlier_script_ended_after_the_park():
+    settle = parked_at_100(gone_at=[130.0, 100.1])
+    with pytest.raises(Conflict, match="runner1 has only just come back"):
+        await settle()
+    await settle()
+
+
+@pytest.mark.parametrize(("first_gone_at", "force"), [(99.0, False), (130.0, True)])
+async def test_it_is_accepted_if_that_script_had_ended_before_the_park_or_with_force(first_gone_at, force):
+    assert await parked_at_100(gone_at=[first_gone_at, 100.1])(force) is None

@@ -12,6 +12,8 @@ from math import inf
 from lookahead.core.identity import fences_of, is_lookup_key, is_repeated_lookup
 from lookahead.core.messages import Part
 
+_ANY_SAVED = "saved.0l.0.0"
+
 
 class Polls:
     """`reached` and `arrived` return True if the script is at a poll, and later lookups began before that ended."""
@@ -21,6 +23,10 @@ class Polls:
         self._began: dict[str, int] = {}  # Of early lookups that the script has not reached.
         self._ended: dict[str, int] = {}  # Of those and of its latest call, unless they have failed.
         self._latest, self._is_poll = "", False
+
+    def resumed(self) -> None:
+        """Note that an earlier attempt may have saved lookups that it began early. Which ones is not known here."""
+        self._began[_ANY_SAVED] = next(self._clock)
 
     def started(self, key: str) -> None:
         if is_lookup_key(key):

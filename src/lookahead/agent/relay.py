@@ -49,6 +49,7 @@ class Agent:
         to_gateway: Send,
         *,
         sequential: bool,
+        is_resume: bool = False,
         cache: Path | None = None,
         before_rest: Callable[[], None] | None = None,
         for_shadow: Send | None = None,
@@ -68,6 +69,8 @@ class Agent:
         self._forks = Forks(to_script, to_gateway)
         self._for_shadow = for_shadow or to_gateway
         self._director = None if sequential or unsupported() else Director(to_script, self._for_shadow, cache, demand)
+        if self._director and is_resume:
+            self._director.resumed()
 
     @property
     def is_passing(self) -> bool:

@@ -5,7 +5,9 @@ from __future__ import annotations
 import asyncio
 import logging
 import math
+import time
 from collections.abc import Callable, Sequence
+from typing import NoReturn
 
 from lookahead.core.api import Conflict
 from lookahead.core.handover import Gone
@@ -25,6 +27,17 @@ _POLL_SECONDS = 0.25
 _UNPARK_SECONDS = 2.0
 _CANCEL_SECONDS, _CANCEL_POLL_SECONDS = 5.0, 0.1
 _FENCE_SECONDS = 4.0  # For a runner that is well to end a parked run's script, and say so.
+
+
+def _outlived_park_unannounced(run: Run, record: Record, rows: Sequence[Row]) -> Place | None:
+    """Where an earlier attempt's script ended after the run had parked, unless the operator has been warned.
+
+    The operator may have looked for the call's effect just before that script made it.
+    """
+    if run.ended is None or any(row.kind == Kind.WARNED and row.number == run.epoch for row in rows):
+        return None
+    late = {row.number for row in rows if row.kind == Kind.GONE and row.data and float(row.data) > run.ended}
+    return next((place for born, place in record.places.items() if born in late and born < max(record.places)), None)
 
 
 class Outcomes:
@@ -103,8 +116,10 @@ class Outcomes:
         draft = self._peers.hub.saver.draft(news.run, -abs(which.epoch))
         if isinstance(news, Outcome):
             rows = [part_row(part, True) for part in news.parts]
+        elif isinstance(news, Gone):
+            rows = [Row(Kind.GONE, which.key, which.epoch, str(time.time()).encode())]
         else:
-            rows = [Row(Kind.GONE if isinstance(news, Gone) else Kind.UNSENT, which.key, which.epoch, b"")]
+            rows = [Row(Kind.UNSENT, which.key, which.epoch, b"")]
         draft.rows += rows
         draft.size += sum(len(row.data) for row in rows)
         draft.waiters += [lambda _: self._saving.discard(which), lambda _: runner.channel.send(which)]
@@ -117,15 +132,20 @@ class Outcomes:
         key = run.ending.park.key if run.ending and run.ending.park else None
         away: dict[int, Place] = {}  # Its scripts that may be alive, on runners that have been silent during this wait.
         for _ in range(round(_FENCE_SECONDS / _POLL_SECONDS)):
-            record = Record(await self._store.rows(run.id, [Kind.PLACE, Kind.GONE, Kind.INTENT, Kind.UNSENT]))
+            rows = await self._store.rows(run.id, [Kind.PLACE, Kind.GONE, Kind.INTENT, Kind.UNSENT, Kind.WARNED])
+            record = Record(rows)
             unheard = record.places.keys() - record.gone
             alive = self._may_live(run.id, record)
             heard = {runner.boot for runner in self._fleet.runners if not runner.silent}
             woken = (place for born, place in away.items() if place.boot in heard or born in record.gone)
-            if back := next((place for place in woken if not self._fleet.is_dead(place)), None):
-                raise Conflict(
-                    f"run {run.id} cannot be settled yet: {back.runner} has only just come back, and may have "
-                    "carried out that call meanwhile. Find out again whether the call took effect, and settle then"
+            back = next((place for place in woken if not self._fleet.is_dead(place)), None)
+            if key in record.intents and not (back or force):
+                back = _outlived_park_unannounced(run, record, rows)
+            if back:
+                await self._refuse(
+                    run,
+                    f"{back.runner} has only just come back, and may have carried out that call since the run parked. "
+                    "Find out again whether the call took effect, and settle then",
                 )
             away |= {born: record.places[born] for born in unheard if record.places[born].boot not in heard}
             if key in record.intents:
@@ -138,11 +158,17 @@ class Outcomes:
                 )
                 return
             await asyncio.sleep(_POLL_SECONDS)
-        raise Conflict(
-            f"run {run.id} cannot be settled yet: {' and '.join(sorted(set(alive)))} may be only paused, cut off or "
-            "slow, and could still carry out that call. Bring the node back or restart it, find out again whether "
-            "the call took effect, and settle then. If its machine is gone for good, add --force"
+        await self._refuse(
+            run,
+            f"{' and '.join(sorted(set(alive)))} may be only paused, cut off or slow, and could still carry out that "
+            "call. Bring the node back or restart it, find out again whether the call took effect, and settle then. "
+            "If its machine is gone for good, add --force",
         )
+
+    async def _refuse(self, run: Run, why: str) -> NoReturn:
+        """Refuse a settlement, and remember that the operator has been told to look at the call again."""
+        await self._store.write([Batch(run.id, -run.epoch, [Row(Kind.WARNED, "", run.epoch, b"")])])
+        raise Conflict(f"run {run.id} cannot be settled yet: {why}")
 
     async def unpark(self) -> None:
         while True:

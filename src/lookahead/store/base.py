@@ -22,12 +22,13 @@ class Kind(IntEnum):
     OUTCOME = 6  # One part of a side effect's result, laid out like RESULT.
     UNSENT = 7  # Takes back the INTENT with this key and number: it never started, and never will.
     PLACE = 8  # Where a script was started. It is saved before anything that the script sends. number: the epoch.
-    GONE = 9  # Every process of the script with this number has ended.
+    GONE = 9  # Every process of the script with this number has ended. data: when its runner said so, in Unix time.
     LOOSE = 10  # A `Loose` range of standard output. key: its end. number: its start.
     SETTLED = 11  # An operator has settled the run, so some of its output may be superseded. number: the epoch.
+    WARNED = 12  # An operator was told that a script or a node had outlived this park. number: the epoch.
 
 
-UNFENCED = frozenset({Kind.OUTCOME, Kind.UNSENT, Kind.GONE})
+UNFENCED = frozenset({Kind.OUTCOME, Kind.UNSENT, Kind.GONE, Kind.WARNED})
 """The epoch does not fence the network, so what became of an intent or a script is accepted from an earlier one."""
 
 
