@@ -34,7 +34,7 @@ async def serve():
 
 
 async def product(request, effect=False):
-    from lookahead.gateway.upstream import Upstream
+    from lookahead.upstream.client import Upstream
 
     upstream = Upstream()
 
@@ -110,7 +110,7 @@ def main():
             print(f"{way.__name__}: {statistics.median(costs):.0f} us of CPU a request")
     finally:
         server.kill()
-    for module in "lookahead.gateway.upstream", "aiohttp", "h11":
+    for module in "lookahead.upstream.client", "aiohttp", "h11":
         print(f"import {module}: {import_ms(module):.1f} ms")
 
 

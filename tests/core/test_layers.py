@@ -11,7 +11,7 @@ LAYERS = [
     "core",
     "dialects purity",
     "transport quota store",
-    "shadow record",
+    "shadow record upstream",
     "script agent",
     "runner gateway report",
     "client sim",

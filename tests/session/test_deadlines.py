@@ -5,7 +5,7 @@ import asyncio
 import pytest
 from support.virtual import run_virtually
 
-from lookahead.gateway.deadlines import Contact, Deadline
+from lookahead.upstream.deadlines import Contact, Deadline
 
 
 @pytest.mark.parametrize(

@@ -15,8 +15,8 @@ from pathlib import Path
 from lookahead import transport
 from lookahead.core import marks, wire
 from lookahead.core.messages import Part
-from lookahead.gateway.upstream import Upstream
 from lookahead.transport.sender import Sender
+from lookahead.upstream.client import Upstream
 
 way, record, *sys.argv = sys.argv[1:]
 exchanges = list(wire.unpack(Path(record).read_bytes())) if way == "replay" else []

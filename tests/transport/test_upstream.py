@@ -11,8 +11,8 @@ from support.waiting import until
 from transport.odd_server import CHUNKED, KEPT_OPEN, chunk, closed_port, reply
 
 from lookahead.core.messages import UNSENT, Pull, Request, Trust
-from lookahead.gateway.upstream import Upstream
 from lookahead.transport import framing, http1
+from lookahead.upstream.client import Upstream
 
 
 @pytest.fixture
@@ -146,7 +146,7 @@ async def test_what_is_not_http_is_relayed_for_the_client_to_refuse(upstream, se
 
 
 async def test_a_server_that_says_it_will_close_is_left_to_close_first(upstream, monkeypatch):
-    monkeypatch.setattr("lookahead.gateway.connections._CLOSE_SECONDS", 600)
+    monkeypatch.setattr("lookahead.upstream.connections._CLOSE_SECONDS", 600)
     served = asyncio.Queue()
 
     async def answer(reader, writer):
@@ -222,7 +222,7 @@ async def test_the_wait_for_an_answer_begins_when_the_upload_has_gone(upstream):
 
 @pytest.mark.parametrize("many", [1, 48])
 async def test_an_early_stream_is_kept_whole_until_it_is_needed(upstream, monkeypatch, many):
-    monkeypatch.setattr("lookahead.gateway.pacing.MANY_STREAMS", many)
+    monkeypatch.setattr("lookahead.upstream.pacing.MANY_STREAMS", many)
     writers, parts, is_early = asyncio.Queue(), [], [True]
 
     async def read(url):

@@ -17,9 +17,9 @@ from lookahead.core.channel import Channel
 from lookahead.core.job import Job
 from lookahead.core.nodes import LOST_SECONDS, SILENT_SECONDS, Alive, Beat, Behind, Ended, Envelope, Hello, Prepare
 from lookahead.core.wire import fit
-from lookahead.gateway.deadlines import Contact
 from lookahead.gateway.patience import Patience
 from lookahead.store.record import Place
+from lookahead.upstream.deadlines import Contact
 
 log = logging.getLogger(__name__)
 

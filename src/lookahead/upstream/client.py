@@ -8,11 +8,11 @@ import time
 from collections.abc import AsyncGenerator, Awaitable, Callable, Hashable
 
 from lookahead.core.messages import Failure, Part, Pull, Request
-from lookahead.gateway.connections import Connection, Pool
-from lookahead.gateway.deadlines import Contact
-from lookahead.gateway.dialer import Dialer, Unreached
-from lookahead.gateway.pacing import Response, Streams
 from lookahead.transport import framing, http1
+from lookahead.upstream.connections import Connection, Pool
+from lookahead.upstream.deadlines import Contact
+from lookahead.upstream.dialer import Dialer, Unreached
+from lookahead.upstream.pacing import Response, Streams
 
 _CHALLENGES = (401, 407)
 _BOUND_SCHEMES = ("ntlm ", "negotiate ")  # These sign in a connection rather than a request.

@@ -12,8 +12,8 @@ from collections.abc import Hashable
 from typing import cast
 
 from lookahead.core.messages import Failure
-from lookahead.gateway.pacing import Response
 from lookahead.transport.http1 import IDLE_SECONDS, Server
+from lookahead.upstream.pacing import Response
 
 Owner = tuple[Hashable, str]  # An attempt at a run, and a client of its script.
 

@@ -17,9 +17,9 @@ from functools import partial
 from typing import Any, TypeVar
 
 from lookahead.core.messages import Failure, Request
-from lookahead.gateway import deadlines
 from lookahead.transport import failures
 from lookahead.transport.http1 import Server
+from lookahead.upstream import deadlines
 
 P = TypeVar("P", bound=asyncio.Protocol)
 Address = tuple[int, Any]  # A family, and what `connect` takes.

@@ -17,8 +17,8 @@ import socket
 from collections.abc import Callable
 
 from lookahead.core.messages import Failure, Part, Request
-from lookahead.gateway.deadlines import Contact, Deadline
 from lookahead.transport import framing, http1
+from lookahead.upstream.deadlines import Contact, Deadline
 
 MANY_STREAMS = 48
 """Fewer than this cost too little to be worth any delay. See journal/stream-cost.md."""
