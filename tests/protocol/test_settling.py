@@ -1,6 +1,7 @@
 """A settlement rests on what the operator saw before sending it, so it may not outwait a runner that then acts."""
 
 from types import SimpleNamespace
+from unittest.mock import AsyncMock
 
 import pytest
 
@@ -54,7 +55,8 @@ def parked_at_100(gone_at):
     async def write(batches):
         rows.extend(row for batch in batches for row in batch.rows)
 
-    outcomes = Outcomes(SimpleNamespace(rows=read, write=write), None, None, SimpleNamespace(runners=[]), bool)
+    queue = SimpleNamespace(owner=AsyncMock(return_value=None))
+    outcomes = Outcomes(SimpleNamespace(rows=read, write=write), queue, None, SimpleNamespace(runners=[]), bool)
     return lambda force=False: outcomes.fence(SimpleNamespace(id="run", epoch=2, ending=ending, ended=100.0), force)
 
 
