@@ -10,8 +10,8 @@ import pytest
 
 from lookahead.core import vault
 from lookahead.record import trail
+from lookahead.record.older.tool_calls import PICKLED
 from lookahead.record.trail import Leg
-from lookahead.record.version1 import PICKLED
 from lookahead.script.calls.outcomes import Differs, Outcomes
 
 STORED = Path(__file__).with_name("format1")

@@ -7,8 +7,9 @@ from collections import deque
 from lookahead.core.errors import UsageError
 from lookahead.core.identity import Ledger
 from lookahead.core.tuples import NamedTuple
-from lookahead.record import trail
+from lookahead.record import facts, trail
 from lookahead.record.doubts import OpenDoubts
+from lookahead.record.older import Lacks
 from lookahead.record.trail import End, Input, Settled, Step
 
 TYPE_CHECKING = False
@@ -69,7 +70,8 @@ class Earlier:
 class Past:
     def __init__(self, entries: Iterable[bytes]) -> None:
         self.start: Any = None
-        self.version = trail.VERSION  # The format of the last attempt.
+        self.lacks = Lacks(trail.VERSION)  # By the format in which the run began.
+        self.last_attempt_lacks = self.lacks
         self.printed: trail.Printed | None = None
         self.root = Earlier(None)
         self.steps = {0: self.root}
@@ -131,11 +133,10 @@ class Past:
             if type(entry) is Step:
                 self.last_step = max(self.last_step, entry.number)
                 effects += [entry] * bool(entry.write)
-            elif type(entry) is Input and entry.kind == UNWINDS:
-                note: Any = entry.value
-                strand, shown, is_first, is_other = note
+            elif facts.UNWINDS.is_in(entry):
+                strand, shown, is_first, is_other = entry.value
                 marks = [*marks * (not is_first), _Mark(len(kept), self.last_step + 1, strand, shown, is_other)]
-            elif type(entry) is Input and entry.kind == DIED:
+            elif facts.DIED.is_in(entry):
                 _forget_waits(kept, marks)
                 for mark in (mark for mark in marks if mark.is_other):
                     self.suspects[f"ctrl-c.{mark.step}.{mark.strand}"] = mark
@@ -200,8 +201,10 @@ class Past:
                 f"this run was recorded in format {entry.version}, and this version of lookahead reads formats up to "
                 f"{trail.VERSION}: resume it with the version that started it, or choose a new run id"
             )
-        self.start, self.version = self.start or entry, entry.version
-        self.root.is_old = entry.version == 1
+        self.last_attempt_lacks = lacks = Lacks(entry.version)
+        if self.start is None:
+            self.start, self.lacks = entry, lacks
+        self.root.is_old = lacks.crossings
 
     def _attempt(self, entry: trail.Attempt) -> None:
         self._end_attempt()
@@ -224,7 +227,7 @@ class Past:
             self._note_consequences(*self._open_reads)
         elif kind is trail.Strayed:
             self._note_consequences(*self._open_reads)
-        elif kind is Input and entry.kind == UNREAD:
+        elif kind is Input and entry.kind == facts.UNREAD:
             self._unread = entry.value
         elif kind is Step:
             self._follow_step(entry)
@@ -253,15 +256,15 @@ class Past:
                 earlier.has_consequences = True
 
     def _step(self, step: Step) -> None:
-        earlier = self.steps[step.number] = Earlier(step, self.version == 1)
+        earlier = self.steps[step.number] = Earlier(step, self.last_attempt_lacks.crossings)
         parent = self.steps[step.parent]
         (parent.ordered if step.ordered else parent.loose.setdefault((step.name, step.asked), deque())).append(earlier)
         if step.kind == trail.TOOL and step.write:
             self.effects[step.name] = self.effects.get(step.name, 0) + 1
-        if step.kind == trail.TOOL and self.version > 1:
+        if step.kind == trail.TOOL and not self.last_attempt_lacks.tool_starts:
             self.wakes[-step.number] = step.number, step.strand
         if self._unanswered and self._is_main(step):
-            if step.kind == trail.CROSSING and not step.write and self.version > 2:
+            if step.kind == trail.CROSSING and not step.write and not self.last_attempt_lacks.harmless_crossings:
                 self._unanswered.append(step)  # It changes nothing, like the rollback of a `with` block that is left.
             else:
                 self._unanswered.clear()
@@ -285,9 +288,9 @@ class Past:
             self.wakes[entry.wait] = self.wakes.pop(entry.wait)
 
     def _old_end(self, entry: trail.End1) -> None:
-        from lookahead.record import version1
+        from lookahead.record.older import tool_calls
 
-        self._end(version1.end_of(entry))
+        self._end(tool_calls.end_of(entry))
 
     def _old_touch(self, entry: trail.Touch1) -> None:
         if entry.outside:
@@ -300,7 +303,7 @@ class Past:
 
     def _input(self, entry: Input) -> None:
         self.steps[entry.step].inputs.setdefault((entry.stretch, entry.kind), deque()).append(entry.value)
-        if entry.kind == STOPPING:
+        if entry.kind == facts.STOPPING:
             self._unanswered.append(entry)
 
     def _settled(self, entry: Settled) -> None:
@@ -327,7 +330,7 @@ class Past:
         has_forgotten = False
         while self._unobserved and type(self._unobserved[-1]) is Input:  # These may have gone into an open file.
             self._unobserved.pop()
-        for entry in self._unobserved if self.version > 1 else ():
+        for entry in () if self.last_attempt_lacks.observations else self._unobserved:
             if type(entry) is Input:
                 self.steps[entry.step].inputs[entry.stretch, entry.kind].pop()
                 has_forgotten = True

@@ -144,7 +144,7 @@ class Touch1(NamedTuple):
 
 
 class End1(NamedTuple):
-    """Format 1. See `version1`."""
+    """Format 1. See `older.tool_calls`."""
 
     step: int
     plan: str

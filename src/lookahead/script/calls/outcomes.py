@@ -192,10 +192,10 @@ class Outcomes:
         try:
             if leg.how >= 0:
                 return leg.how, values.decode(leg.outcome, Look(self._roots, leg.budget).objects if leg.budget else ())
-            from lookahead.record import version1
+            from lookahead.record.older import tool_calls
 
-            version1.check_reach(Look(self._roots, LARGE).foreign)
-            return version1.restore(leg, self._roots, restore_files, inputs.draws())
+            tool_calls.check_reach(Look(self._roots, LARGE).foreign)
+            return tool_calls.restore(leg, self._roots, restore_files, inputs.draws())
         except Exception as error:
             raise Differs(f"has a saved result that cannot be restored ({type(error).__name__}: {error})") from None
 

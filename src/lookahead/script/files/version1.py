@@ -62,7 +62,7 @@ class Version1:
         operations.redoes_all = True
         if recorder.is_trial:
             return
-        for entry in self._past.elsewhere if self._past.version == 1 else ():
+        for entry in self._past.elsewhere if self._past.last_attempt_lacks.file_notes else ():
             if entry.kind == "log" and entry.news[0] and not operations.handles.may_repeat(entry.path):
                 operations.doubt_appends(entry.path, entry.news[0][0][2])
             elif entry.kind in ("database", "rewrite"):

@@ -17,6 +17,7 @@ from itertools import repeat, starmap
 
 from lookahead.core.built_ins import target_of
 from lookahead.process.threads import RLock, get_ident
+from lookahead.record.older import Lacks
 from lookahead.script.boundary import overdue
 from lookahead.script.inputs import calendar_functions, downtime
 from lookahead.script.inputs.hooks import RUNTIME, SCRIPT, package_of
@@ -244,7 +245,7 @@ def _read_by_number(recorder: Recorder, real: Any, readers: dict[int, Callable[[
 class Clocks:
     """Creating it replaces the clocks in `time` and `datetime`."""
 
-    def __init__(self, recorder: Recorder, is_old: bool) -> None:
+    def __init__(self, recorder: Recorder, lacks: Lacks) -> None:
         """A run that began before 0.3.0 has no readings of `clock_gettime`, which must not use up the others."""
         wall = self._wall = _Clock("wall", "time", recorder, steady=False)
         monotonic = counter = _Clock("monotonic", "monotonic", recorder, steady=True)
@@ -264,7 +265,7 @@ class Clocks:
             time.CLOCK_REALTIME: wall, time.CLOCK_MONOTONIC: monotonic,
             time.CLOCK_PROCESS_CPUTIME_ID: cpu, time.CLOCK_THREAD_CPUTIME_ID: thread,
         }  # fmt: skip
-        for name, unit in () if is_old else (("clock_gettime", 1e9), ("clock_gettime_ns", 0)):
+        for name, unit in () if lacks.clock_gettime else (("clock_gettime", 1e9), ("clock_gettime_ns", 0)):
             readers = {number: clock.reader(2, unit) for number, clock in numbered.items()}
             replace(time, name, partial(_read_by_number, recorder, getattr(time, name), readers))
         if sessions := sys.modules.get("requests.sessions"):  # Imported in advance by a runner.

@@ -28,13 +28,12 @@ if TYPE_CHECKING:
 
 _KIND = "logged@"  # The writer's name follows.
 _WITHDRAWN = "withdrawn@"  # With that sign and no writer, no later settlement takes it back.
-_FIRST_FORMAT = 4
 
 
 class Logged:
     def __init__(self, runtime: Runtime, past: Past) -> None:
         self._runtime = runtime
-        self._is_counting = past.start.version >= _FIRST_FORMAT
+        self._is_counting = not past.lacks.logged_counts
         self._pipe = raw.stamp(raw.status(2))[:1]
         self._is_sifted = runtime.is_resuming  # The runner would drop a line from the pipe that equals a saved one.
         self._counts: dict[int, dict[Key, int]] = {}  # By writer.

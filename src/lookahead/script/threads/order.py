@@ -39,7 +39,7 @@ class Order:
     def __init__(self, past: Past, journal: Journal, strands: Strands, give_up_of: Callable[[str], Any]) -> None:
         """`give_up_of` makes a `give_ups.GiveUp` of the given name."""
         self._journal, self._strands, self._give_up_of = journal, strands, give_up_of
-        strands.takes_every_item = past.start.version < 4
+        strands.takes_every_item = past.lacks.work_items
         self.baton, self.consumers = Baton(), Consumers()
         self._due = {wait: strand for wait, (_, strand) in past.wakes.items()} if past.has_threads else {}
         self._queue = deque(self._due)
@@ -51,7 +51,7 @@ class Order:
         self.on_diverted: Callable[[str, str], object] = lambda key, shown: None  # See `calls.last_steps`.
         self.await_output: Callable[[], Iterable[None]] = tuple  # See `output.sums`.
         self.has_others = past.has_threads  # A thread or task other than the main one has a place in the order.
-        self._lacks_new_waits = past.start.version < 3
+        self._lacks_new_waits = past.lacks.later_waits
         self._bells: dict[Bell, object] = {}  # Those who are waiting for their turn, and their waits.
         self._arrived: dict[object, Bell] = {}  # By wait, until it is passed.
         self._first_return, self._passed_at, self._patience = 0.0, 0.0, _PATIENCE

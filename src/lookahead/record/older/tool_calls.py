@@ -12,7 +12,7 @@ import io
 import sys
 
 from lookahead.record import private, trail, values
-from lookahead.record.version1 import changes
+from lookahead.record.older import changes
 
 TYPE_CHECKING = False
 if TYPE_CHECKING:
