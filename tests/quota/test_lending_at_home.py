@@ -28,11 +28,11 @@ def part_beside(other, quota, now):
 GUESSER = Want(seats=1, guesses=100, scripts=1)
 
 
-def test_quiet_runs_keep_their_seats_at_their_gateway():
+def test_silent_runs_keep_their_seats_at_their_gateway():
     quota = after_one_call_each()
     for now in range(1, 10):
         assert part_beside(GUESSER, quota, now) >= len(RUNS)
-    assert quota.seats.kept == 8
+    assert quota.seats.kept == len(RUNS)
 
 
 @pytest.mark.parametrize(("left", "is_kept"), [(3000, False), (650, True), (20, True)])
@@ -51,7 +51,6 @@ def test_runs_that_are_awake_elsewhere_come_before_lent_seats():
     assert part_beside(Want(seats=30, guesses=30, scripts=30), quota, 2) <= 10
 
 
-@pytest.mark.xfail(raises=AssertionError, strict=True, reason="a guess is taken to end within the longest call")
 def test_a_sleeper_does_not_wait_for_a_guess_that_is_longer_than_any_call_before():
     quota = Quota(Limit(1))
     quota.join("sleeper")

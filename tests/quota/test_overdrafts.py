@@ -7,7 +7,6 @@ from support.providers import Provider
 from support.rated import Metered, SharingFleet
 from support.virtual import run_virtually
 
-from lookahead.quota.estimates import Estimates, Tokens, Weight
 from lookahead.quota.limit import Limit
 
 
@@ -27,25 +26,13 @@ async def surprise(change, effect=False):
 
 
 @pytest.mark.parametrize("change", ["long answers", "a lost cache"])
-def test_no_script_sees_a_refusal_that_an_estimate_caused(change):
-    assert run_virtually(surprise(change))[1] == 0
-
-
-@pytest.mark.parametrize("change", ["long answers", "a lost cache"])
 def test_side_effects_count_in_full_and_are_never_refused(change):
     assert run_virtually(surprise(change, effect=True)) == (0, 0)
 
 
-@pytest.mark.xfail(raises=AssertionError, strict=True, reason="calls in flight count for what earlier ones used")
-def test_calls_that_suddenly_grow_stay_within_a_limit_on_tokens():
-    assert run_virtually(surprise("long answers"))[0] == 0
-
-
-def test_one_far_longer_answer_makes_a_kind_start_afresh():
-    estimates, weight = Estimates(), Weight(100, 4000, kind="line")
-    for output in [20] * 99 + [3000]:
-        estimates.learn(weight, Tokens(100, output))
-    assert estimates.set_aside(weight, beside=100).output >= 3000
+@pytest.mark.parametrize("change", ["long answers", "a lost cache"])
+def test_calls_that_suddenly_grow_stay_within_a_limit_on_tokens(change):
+    assert run_virtually(surprise(change)) == (0, 0)
 
 
 def test_one_provider_with_a_bucket_does_not_get_another_with_a_window_flooded():

@@ -76,20 +76,17 @@ def test_headers_tell_a_bucket_from_a_window(remaining, limit, reset, refills):
     assert Budget("x-ratelimit-remaining-requests", remaining, limit, reset).refills is refills
 
 
-def test_an_estimate_falls_from_the_most_to_what_was_measured_and_rises_at_once():
+def test_a_forecast_goes_by_what_was_measured_and_a_call_in_flight_by_its_most():
     estimates, weight = Estimates(), Weight(9000, 4000, kind="line")
-    assert estimates.set_aside(weight) == (9000, 4000)
     for _ in range(99):
         estimates.learn(weight, Tokens(450, 100))
-    assert estimates.set_aside(weight) == (536, 139)
-    assert estimates.set_aside(weight._replace(kind="another line")) == (9000, 4000)
-    estimates.learn(weight, Tokens(18000, 4000))
-    assert estimates.set_aside(weight) == (18000, 4000)
+    assert estimates.likely(weight) == (450, 100) and estimates.set_aside(weight) == (9000, 4000)
+    assert estimates.likely(weight._replace(kind="another line")) == (9000, 0)
 
 
 @virtually
 async def test_a_chain_does_not_wait_for_max_tokens_or_for_cached_input():
-    limit = Limit(tokens=100_000)
+    limit = Limit(tokens=120_000)  # What the chain uses, and one call at its most.
     fleet = SharingFleet(provider := Metered(limit, latency=(1, 1), headers=False), limit)
     seconds = await fleet.agent("run", system=30_000, max_tokens=16_000).chain(20)
     await fleet.close()

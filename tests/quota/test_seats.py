@@ -5,8 +5,7 @@ import random
 import pytest
 
 from lookahead.quota.limit import Limit
-from lookahead.quota.machine import COOLING, Preempt, Quota, Start
-from lookahead.quota.seats import QUIET_SECONDS
+from lookahead.quota.machine import COOLING, LONGEST_GUESS, Preempt, Quota, Start
 
 TICK = 0.05
 LONGEST = 30.0
@@ -54,14 +53,16 @@ class Crowd:
             self.now += TICK
 
 
-@pytest.mark.parametrize(("cancellable", "guess_seconds"), [(True, 1000), (False, LONGEST), (False, 70)])
+@pytest.mark.parametrize(
+    ("cancellable", "guess_seconds"), [(True, 1000), (False, LONGEST), (False, 700), (False, 10**6)]
+)
 def test_sleepers_lend_their_seats_and_all_wake_at_once_to_free_slots(cancellable, guess_seconds):
     crowd = Crowd(21, 20, cancellable, guess_seconds)
     for run in crowd.runs:
-        crowd.quota.sleep(run, crowd.now + 200, LONGEST)
+        crowd.quota.sleep(run, crowd.now + 800, LONGEST)
     crowd.play(1)
     assert crowd.guessing == 20
-    crowd.play(199)
+    crowd.play(799)
     crowd.call(*crowd.runs)
     crowd.play(1)
     assert crowd.waits == [0] * 20
@@ -70,7 +71,7 @@ def test_sleepers_lend_their_seats_and_all_wake_at_once_to_free_slots(cancellabl
 def test_a_sleep_that_a_guess_could_outlast_lends_nothing():
     crowd = Crowd(21, 20, cancellable=False)
     for run in crowd.runs:
-        crowd.quota.sleep(run, crowd.now + LONGEST, LONGEST)
+        crowd.quota.sleep(run, crowd.now + LONGEST_GUESS, LONGEST)
     crowd.play(10)
     assert crowd.guessing == 0
 
@@ -89,7 +90,6 @@ def test_an_unused_seat_is_lent_until_its_run_makes_a_call():
     crowd = Crowd(3, 0, cancellable=False, guess_seconds=1)
     crowd.quota.seats.add("other", is_unused=True)
     crowd.quota.sleep("other", 1, LONGEST)
-    crowd.quota.seats.keep("other")
     crowd.play(3)
     assert crowd.guessing == 2
     crowd.call("other")
@@ -97,41 +97,40 @@ def test_an_unused_seat_is_lent_until_its_run_makes_a_call():
     assert crowd.guessing == 1
 
 
-@pytest.mark.parametrize(("cancellable", "lent"), [(True, 60), (False, 0)])
-def test_quiet_runs_lend_seats_only_to_guesses_that_can_be_cancelled(cancellable, lent):
-    crowd = Crowd(91, 90, cancellable)
+@pytest.mark.parametrize("cancellable", [True, False])
+def test_silent_runs_that_all_call_at_once_wait_for_nothing(cancellable):
+    crowd = Crowd(101, 90, cancellable)
+    crowd.play(10)
+    assert crowd.guessing == 10
+    crowd.call(*crowd.runs)
     crowd.play(1)
-    assert crowd.guessing == 0
-    crowd.play(2 * QUIET_SECONDS)
-    assert crowd.guessing == lent
+    assert crowd.waits == [0] * 90
 
 
 @pytest.mark.parametrize("seed", range(3))
-def test_quiet_runs_that_come_back_at_random_never_wait(seed):
-    crowd, dice = Crowd(80, 90, cancellable=True), random.Random(seed)
-    for _ in range(2000):
-        crowd.call(*(run for run in crowd.runs if dice.random() < TICK / 10))
-        crowd.play(TICK)
-    assert crowd.guessing > 20 and len(crowd.waits) > 500 and not any(crowd.waits)
-
-
-def test_a_burst_that_outgrows_the_cushion_waits_only_for_the_hang_ups():
-    crowd = Crowd(91, 90, cancellable=True)
-    crowd.play(10)
-    crowd.call(*crowd.runs)
-    crowd.play(1)
-    assert len(crowd.waits) == 90 and crowd.waits.count(0) > 30 and max(crowd.waits) <= COOLING + 2 * TICK
-
-
-def test_seats_that_are_recalled_during_a_stall_are_all_free_when_it_ends():
-    crowd = Crowd(91, 90, cancellable=True)
-    crowd.play(10)
-    for _ in range(40):
-        crowd.quota.seats.recall_quiet()
-        crowd.play(0.25)
-    crowd.call(*crowd.runs)
-    crowd.play(10)
-    assert crowd.waits == [0] * 90 and crowd.guessing == 60
+@pytest.mark.parametrize("cancellable", [True, False])
+def test_sleepers_wake_to_free_slots_though_no_guess_ever_ends_and_only_timers_drive_the_quota(cancellable, seed):
+    quota, dice, now, guesses = Quota(Limit(12, cancellable=cancellable)), random.Random(seed), 0.0, 0
+    wakes = {f"run{number}": dice.uniform(1, 4000) for number in range(10)}
+    for run, until in wakes.items():
+        quota.join(run)
+        quota.sleep(run, until, LONGEST)
+    for number in range(100):
+        quota.guess(number, "wide", now, 1.0)
+    while wakes:
+        due = {run for run, until in wakes.items() if until <= now}
+        for run in due:
+            del wakes[run]
+            quota.need(run, run, now)
+        for todo in quota.step(now):
+            if isinstance(todo, Preempt):
+                quota.release(todo.holder, now, hung_up=True, rest=0 if cancellable else 10**6)
+            elif isinstance(todo, Start):
+                guesses += todo.holder not in due
+                due.discard(todo.holder)
+        assert not due
+        now = min([*wakes.values(), (quota.wake_at(now) or 10**6) + 0.001])
+    assert guesses > 2
 
 
 def test_a_run_that_fell_asleep_before_it_had_a_seat_lends_that_too():
@@ -142,11 +141,3 @@ def test_a_run_that_fell_asleep_before_it_had_a_seat_lends_that_too():
     crowd.quota.sleep("late", 3600, LONGEST)
     crowd.play(3)
     assert crowd.guessing == 2
-
-
-def test_seats_stop_being_quiet_when_their_quota_stops_being_cancellable():
-    crowd = Crowd(91, 90, cancellable=True, guess_seconds=1)
-    crowd.play(10)
-    crowd.quota.limit = Limit(91)
-    crowd.play(2)
-    assert crowd.guessing == 0

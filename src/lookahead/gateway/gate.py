@@ -82,16 +82,6 @@ class Gate:
         self.quota.sleep(run, self._loop.time() + seconds, longest_call)
         self.stir()
 
-    def keep_seat(self, run: str) -> None:
-        """Stop lending the seat of a run that may be about to make a call."""
-        self.quota.seats.keep(run)
-        self.stir()
-
-    def recall_seats(self) -> None:
-        """Stop lending the seats of quiet runs, since a fault may be what has silenced them."""
-        self.quota.seats.recall_quiet()
-        self.stir()
-
     def reached(self, guess: Charge | None) -> None:
         self.quota.reached(self._loop.time(), guess)
 

@@ -1,19 +1,17 @@
-"""How many tokens to set aside for a call, going by what the provider has stated for calls like it.
+"""How many tokens to set aside for a call, and how many it is likely to use.
 
-A request shows only the most that it can count for. Its answer is usually far shorter than `max_tokens`, and most of
-its prompt may be in the cache. So a call counts for what the last answers of its kind did, with a margin, and with one
-call of the greatest size counted in. The first call of a kind counts in full.
+A call in flight counts for the most that its request allows, so no surprise can overdraw a limit. Its answer is usually
+far shorter than `max_tokens`, and most of its prompt may be in the cache. So a forecast goes by the last answers of its
+kind instead. journal/rates.md has what setting aside less would gain.
 """
 
 from __future__ import annotations
 
-import math
 from collections import OrderedDict, deque
 from collections.abc import Hashable
 from typing import NamedTuple
 
 _ANSWERS = 64  # A call is judged by so many before it.
-_SETTLED, _SURPRISE = 16, 3  # After so many answers, one that is this many times the largest starts a kind afresh.
 _MOST_KINDS = 4096
 
 
@@ -40,31 +38,17 @@ def amounts(weight: Weight, tokens: Tokens) -> dict[str, int]:
     return {"requests": 1, "tokens": total, "input_tokens": tokens.input, "output_tokens": tokens.output}
 
 
-class _Series:
-    """One figure of the latest answers of a kind."""
+class _Means(NamedTuple):
+    """Running averages over the latest answers of one kind."""
 
-    def __init__(self) -> None:
-        self._values: deque[float] = deque(maxlen=_ANSWERS)
-        self._count = 0
-        self.mean = self._top = 0.0
-
-    def note(self, value: float) -> None:
-        if self._count >= _SETTLED and value > _SURPRISE * self._top:  # The earlier ones no longer tell anything.
-            self._values.clear()
-            self._count = 0
-        self._values.append(value)
-        self._count += 1
-        self.mean, self._top = sum(self._values) / len(self._values), max(self._values)
-
-    def bound(self, most: float, caution: float) -> float:
-        """With a `caution` of 0 this tends to the mean, and with 1 to the largest."""
-        usual = self.mean + caution * (self._top - self.mean)
-        return usual + max(0.0, most - usual) / (self._count + 1)
+    answers: int = 0
+    input_share: float = 0.0  # Of what the request showed.
+    output: float = 0.0
 
 
 class Estimates:
     def __init__(self) -> None:
-        self._kinds: OrderedDict[Hashable, tuple[_Series, _Series]] = OrderedDict()  # Shares of `input`, and outputs.
+        self._kinds: OrderedDict[Hashable, _Means] = OrderedDict()
         self._overruns: deque[int] = deque(maxlen=_ANSWERS)
         self.overrun: int | None = None  # The most by which an open call of any kind has lately passed its weight.
 
@@ -75,25 +59,19 @@ class Estimates:
             self.overrun = max(self._overruns)
         if weight.kind is None or not any(stated):
             return
-        inputs, outputs = self._kinds[weight.kind] = self._kinds.get(weight.kind) or (_Series(), _Series())
-        self._kinds.move_to_end(weight.kind)
-        inputs.note(stated.input / max(1, weight.input))
-        outputs.note(stated.output)
+        answers, share, output = self._kinds.pop(weight.kind, _Means())
+        answers = min(answers + 1, _ANSWERS)
+        share += (stated.input / max(1, weight.input) - share) / answers
+        self._kinds[weight.kind] = _Means(answers, share, output + (stated.output - output) / answers)
         if len(self._kinds) > _MOST_KINDS:
             self._kinds.popitem(last=False)
 
-    def set_aside(self, weight: Weight, beside: int = 0) -> Tokens:
-        """The errors of many calls cancel out, so one that goes `beside` many others needs less of a margin."""
-        most_output = weight.output + (self.overrun or 0) * weight.is_open
-        if (known := self._kinds.get(weight.kind)) is None:
-            return Tokens(weight.input, most_output)
-        (inputs, outputs), caution = known, min(1.0, 2 / math.sqrt(1 + beside))
-        return Tokens(
-            math.ceil(weight.input * inputs.bound(1.0, caution)), math.ceil(outputs.bound(most_output, caution))
-        )
+    def set_aside(self, weight: Weight) -> Tokens:
+        """Return the most that a call can use. With no limit on its answer, go by the longest of the latest."""
+        return Tokens(weight.input, weight.output + (self.overrun or 0) * weight.is_open)
 
     def likely(self, weight: Weight) -> Tokens:
         """Return what a forecast should take a call like this for. An answer of an unknown kind is left out."""
         if (known := self._kinds.get(weight.kind)) is None:
             return Tokens(weight.input)
-        return Tokens(round(weight.input * known[0].mean), round(known[1].mean))
+        return Tokens(round(weight.input * known.input_share), round(known.output))

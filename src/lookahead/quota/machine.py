@@ -13,7 +13,7 @@ from __future__ import annotations
 import heapq
 import math
 from collections import Counter, OrderedDict
-from collections.abc import Hashable, Iterable
+from collections.abc import Hashable, Iterable, Iterator
 from dataclasses import dataclass
 from enum import Enum
 from typing import Generic, NamedTuple, TypeVar
@@ -22,7 +22,7 @@ from lookahead.quota.backlog import SURE, Backlog
 from lookahead.quota.congestion import Congestion, Scope
 from lookahead.quota.estimates import Estimates, Tokens, Weight
 from lookahead.quota.fairness import ANYONE, FairQueue, Owner
-from lookahead.quota.limit import Limit
+from lookahead.quota.limit import SLOWEST_SECONDS, Limit
 from lookahead.quota.peak import Peak
 from lookahead.quota.rates import WINDOW, Appetite, Charge, Rates
 from lookahead.quota.seats import Seats
@@ -37,6 +37,9 @@ MOVING_SECONDS = 3.0
 
 GUESS_BURST, GUESSES_A_SECOND = 300, 600
 """Guesses that start together also end together, and needed calls would queue for CPU behind that wave."""
+
+LONGEST_GUESS = SLOWEST_SECONDS + 120
+"""After so many seconds, even a guess that cannot be cancelled is hung up on if it is in a run's seat."""
 
 _MEMORY = 3600.0  # Seconds for which a long call is remembered.
 _WAKING_SECONDS = 5.0  # A sleeper's seat is free so long before it wakes, since its word may have come late.
@@ -150,7 +153,7 @@ class Quota(Generic[H]):
         self._is_rationed = False  # The last step could have started more guesses than it was allowed.
         self._is_congested = False  # Or it was the controller that kept them back.
         self._first_start = math.inf
-        self._stated_longest = 0.0
+        self._longest_guess = LONGEST_GUESS
         self._typical: float | None = None
         self.longest = Peak(_MEMORY)  # Of the calls that were seen to end.
 
@@ -165,7 +168,7 @@ class Quota(Generic[H]):
 
     def sleep(self, run: str, until: float, longest_call: float) -> None:
         """A run will make no call until then. The server is said to work on no call for longer than `longest_call`."""
-        self._stated_longest = longest_call
+        self._longest_guess = max(LONGEST_GUESS, longest_call)
         self.seats.sleep(run, until)
         if run in self._joining:
             self._dozing[run] = until
@@ -293,6 +296,8 @@ class Quota(Generic[H]):
             self.congestion.ended(holder, now, answered=tokens is not None)
             took = now - self._flying.pop(holder)
             if hung_up and self.limit.slots is not None:
+                if claim.guess:
+                    rest = min(rest, max(0.0, self._longest_guess - took))
                 heapq.heappush(self._cooling, (now + COOLING + rest, claim.guess))
             else:
                 self._free(claim.guess)
@@ -340,6 +345,8 @@ class Quota(Generic[H]):
             goal = slots if self.limit.goal is None else self.limit.goal
             excess = self._committed() + len(self._joining) - self._leaving - len(self._cooling) - goal
             todo += self._preempt(excess + least_of(self.limit.reserve), self._guessing.items())
+        elif self._speculative and self._committed() > slots:
+            todo += self._preempt(self._committed() - self._leaving - slots, self._overdue_guesses(now))
         if not self.drains and (surplus := self.congestion.surplus(now)):
             guesses = ((holder, claim) for holder in self._flying if (claim := self._claims[holder]).guess)
             troubled = (each for each in guesses if self.congestion.is_troubled(each[1].scope, now))
@@ -413,8 +420,10 @@ class Quota(Generic[H]):
     def wake_at(self, now: float) -> float | None:
         """When the passing of time alone may next give `step` something to say."""
         times = [self._cooling[0][0] if self._cooling else math.inf]
-        if self.limit.slots is not None and self.limit.cancellable and self._hoping:
-            times.append(self.seats.next_sweep())
+        if self.limit.slots is not None and self._speculative:
+            times.append(self.seats.next_recall(self._notice()))
+            if self.drains and self._committed() > self.limit.slots:
+                times.append(now + _WAKING_SECONDS / 5)  # A guess may become overdue.
         if self._shelved:
             times.append(self.backlog.full_until)
         if self._paced_to >= now and self._may_guess():
@@ -475,9 +484,19 @@ class Quota(Generic[H]):
             self._leaving += 1
         return [Preempt(holder) for holder, _ in victims]
 
+    def _overdue_guesses(self, now: float) -> Iterator[tuple[H, _Claim]]:
+        for holder, started in self._flying.items():
+            if now - started < self._longest_guess:
+                return
+            if (claim := self._claims[holder]).guess:
+                yield holder, claim
+
+    def _notice(self) -> float:
+        """Return how long before a sleeper wakes its seat must stop being lent."""
+        return (self._longest_guess if self.drains else COOLING) + _WAKING_SECONDS
+
     def _advance_seats(self, now: float) -> None:
-        guess_lasts = max(self._stated_longest, 1.5 * self._longest_seen(now)) if self.drains else COOLING
-        self.seats.advance(now, guess_lasts + _WAKING_SECONDS, self.limit.cancellable)
+        self.seats.advance(now, self._notice())
 
     def _longest_seen(self, now: float) -> float:
         """Return the seconds of the longest recent call, counting those that are still in flight."""

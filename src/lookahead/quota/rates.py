@@ -1,6 +1,6 @@
 """A quota's limits by the minute. A cancel refunds nothing, so guesses get only what needed calls will not use.
 
-Each limit has a `Meter`. A call is charged an estimate as it starts, and its stated usage replaces that as it ends.
+Each limit has a `Meter`. A call is charged in full as it starts, and its stated usage replaces that as it ends.
 A needed call goes when it fits. A guess must also leave room for the next minute's needed calls, as they are forecast.
 A guess that its script has reached counts once: as a part of that forecast, or else as a guess.
 """
@@ -56,7 +56,7 @@ class Rates:
         self._refills: dict[str, bool] = {}  # What the provider's headers have shown of each limit.
         self._typical: dict[str, float] = {}  # What a call has lately counted for.
         self._flying = 0
-        self._discounted_at = -math.inf  # When a call was last charged less than it could count for.
+        self._unbounded_at = -math.inf  # When a call was last charged whose answer has no limit.
         self._waited_at = -math.inf  # When a needed call was last seen to wait.
         self._reached: deque[float] = deque()
         self._just_reached: deque[float] = deque()
@@ -108,13 +108,11 @@ class Rates:
         self._refills[kind] = refills and self._refills.get(kind, True)
 
     def charge(self, weight: Weight, is_guess: bool) -> Charge:
-        cost = self._cost(weight, is_guess)
+        cost = self._cost(weight)
         charge = Charge(weight, {kind: meter.add(cost[kind], is_guess) for kind, meter in self._meters.items()})
         self._flying += 1
-        most = amounts(weight, Tokens(weight.input, weight.output))
-        most["tokens"] = weight.least or most["tokens"]
-        if any(cost[kind] < most[kind] for kind in self._meters):
-            self._discounted_at = self._now
+        if self._is_unbounded(weight):
+            self._unbounded_at = self._now
         if is_guess:
             self._fresh_guesses.append((self._now, charge))
             for kind, entry in charge.entries.items():
@@ -162,16 +160,16 @@ class Rates:
     def admits_needed(self, weight: Weight, without_guesses: bool = False) -> bool:
         if not self._meters:
             return True
-        cost = self._cost(weight, is_guess=False)
+        cost = self._cost(weight)
         return all(
             max(0, meter.used - meter.guessed * without_guesses) <= self._level_for(meter, cost[kind])
             for kind, meter in self._meters.items()
         )
 
     def admits_guess(self, weight: Weight, pace: float) -> bool:
-        if weight.is_open and self._estimates.overrun is None and self._meters.keys() & {"tokens", "output_tokens"}:
+        if self._estimates.overrun is None and self._is_unbounded(weight):
             return False  # Nobody knows yet how long an answer is.
-        cost, sizes = self._cost(weight, is_guess=True), self._sizes(weight)
+        cost, sizes = self._cost(weight), self._sizes(weight)
         return all(
             self._share_for(kind, cost[kind], self._forecast(it, pace) * sizes[kind]) <= it.size
             for kind, it in self._meters.items()
@@ -189,14 +187,14 @@ class Rates:
         return True
 
     def may_be_overdrawn(self) -> bool:
-        """Tell whether a call that was charged less than its most may still be in flight, or unpaid at the provider."""
-        return self._now < self._discounted_at + SLOWEST_SECONDS
+        """Tell whether a call whose answer has no limit may still be in flight, or unpaid at the provider."""
+        return self._now < self._unbounded_at + SLOWEST_SECONDS
 
     def wake_at(self, needed: Weight | None) -> float:
         """Return when to look again for room: for this needed call, or with none, for a guess or a new run."""
         if needed is None:
             return self._now + _LOOK_SECONDS
-        cost = self._cost(needed, is_guess=False)
+        cost = self._cost(needed)
         levels = ((meter, self._level_for(meter, cost[kind])) for kind, meter in self._meters.items())
         return max((meter.falls_at(level) for meter, level in levels if meter.used > level), default=math.inf)
 
@@ -207,7 +205,7 @@ class Rates:
         if not self._meters:
             return {}
         found, sizes = {}, self._sizes(guesses[0])
-        needed_cost, guess_cost = self._cost(needed[0], is_guess=False), self._cost(guesses[0], is_guess=True)
+        needed_cost, guess_cost = self._cost(needed[0]), self._cost(guesses[0])
         if needed[1]:
             self._waited_at = self._now
         for kind, meter in self._meters.items():
@@ -246,8 +244,11 @@ class Rates:
         # Right guesses add nothing to a minute's calls, but a burst of them must leave what is needed meanwhile.
         return max(beside_guesses, used + meter.room_for(expected), used / (1 - _LEAST_FREE))
 
-    def _cost(self, weight: Weight, is_guess: bool) -> dict[str, int]:
-        return amounts(weight, self._estimates.set_aside(weight, 0 if is_guess else self._flying))
+    def _is_unbounded(self, weight: Weight) -> bool:
+        return weight.is_open and bool(self._meters.keys() & {"tokens", "output_tokens"})
+
+    def _cost(self, weight: Weight) -> dict[str, int]:
+        return amounts(weight, self._estimates.set_aside(weight))
 
     def _sizes(self, guess: Weight) -> dict[str, float]:
         """Return what each of the next needed calls may count for: as much as the last ones, or as this guess."""

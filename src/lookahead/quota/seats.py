@@ -1,16 +1,14 @@
 """The slots that one quota keeps from guesses, for the needed calls of its live runs. It has no clock and does no I/O.
 
-A run's seat is in one of five states. A needed call of the run always puts it back in the first.
+A run's seat is in one of four states. A needed call of the run always puts it back in the first.
 
     KEPT    No guess may take it.
     UNUSED  The run's program does not use this quota, so guesses may have the seat.
     ASLEEP  The run has said when it wakes. Guesses may have the seat if they are sure to be out of it by then.
     AWAY    The same, and the run sleeps for longer than even a lost gateway can keep a slot.
-    QUIET   The run's last call ended a while ago, and nobody knows when its next will come. Quiet runs share a cushion
-            of free slots. Whenever one takes a slot from it, a guess is hung up on to fill it again.
 
-So seats become quiet only under a quota whose guesses can be cancelled. Only seats that are unused or away may go to
-the guesses of another gateway. journal/seats.md has the figures.
+A run that is only silent keeps its seat, since even a cancelled guess takes time to leave one. Only seats that are
+unused or away may go to the guesses of another gateway. journal/seats.md has the figures.
 """
 
 from __future__ import annotations
@@ -25,15 +23,7 @@ from itertools import count
 
 from lookahead.quota.limit import SLOWEST_SECONDS
 
-QUIET_SECONDS = 2.0
-"""A seat becomes quiet once it has been empty for this long, or up to twice as long.
-
-By then a gateway has noticed a stalled store or a silent runner, whose runs would all come back at once.
-"""
-
 _AWAY_SECONDS = 1.1 * SLOWEST_SECONDS  # With the usual notice, this outlasts the last slots of a lost gateway.
-_LEAST_CUSHION = 8
-_QUIET_PER_SLOT = 3  # The cushion has one slot for this many quiet seats.
 
 
 class _State(Enum):
@@ -41,7 +31,6 @@ class _State(Enum):
     UNUSED = auto()
     ASLEEP = auto()
     AWAY = auto()
-    QUIET = auto()
 
 
 @dataclass(slots=True)
@@ -56,15 +45,12 @@ class Seats:
     def __init__(self) -> None:
         self.total = 0  # The sum over runs of the larger of its seat and its needed calls.
         self._absent = 0  # The part of `total` that is unused or away.
-        self._asleep = self._quiet = 0
+        self.lent_at_home = 0  # The part that guesses may take at this gateway, but at no other.
         self._seats: dict[str, _Seat] = {}
         self._needs: Counter[str] = Counter()  # Each run's needed calls, waiting or in flight.
         self._ages = count()
         # For each state of sleep, a heap of `wakes_at`, which also holds entries that are stale.
         self._alarms: dict[_State, list[tuple[float, str]]] = {_State.AWAY: [], _State.ASLEEP: []}
-        self._emptied: set[str] = set()  # Runs whose last needed call has ended since the last sweep.
-        self._still_empty: set[str] = set()  # Those from before the last sweep, which the next one makes quiet.
-        self._sweep_at = -math.inf
 
     def __len__(self) -> int:
         return len(self._seats)
@@ -74,12 +60,6 @@ class Seats:
         """The slots that no guess may take, those of needed calls included."""
         return self.total - self._absent - self.lent_at_home
 
-    @property
-    def lent_at_home(self) -> int:
-        """The slots that guesses may take at this gateway, but at no other."""
-        cushion = max(_LEAST_CUSHION, math.ceil(self._quiet / _QUIET_PER_SLOT))
-        return self._asleep + max(0, self._quiet - cushion)
-
     def age(self, run: str) -> int:
         """Return a number that is lower for a run that was seated earlier."""
         seat = self._seats.get(run)
@@ -88,9 +68,9 @@ class Seats:
     def has_needs(self, run: str) -> bool:
         return run in self._needs
 
-    def next_sweep(self) -> float:
-        """Return when `advance` may next make a seat quiet."""
-        return self._sweep_at if self._emptied or self._still_empty else math.inf
+    def next_recall(self, notice: float) -> float:
+        """Return the earliest time at which `advance` may take a seat back."""
+        return min((alarms[0][0] for alarms in self._alarms.values() if alarms), default=math.inf) - notice
 
     # Events.
 
@@ -115,14 +95,7 @@ class Seats:
             seat.size = max(seat.size, needs)
         if not needs:
             del self._needs[run]
-            if seat:
-                self._emptied.add(run)
         self._count(run, 1)
-
-    def keep(self, run: str) -> None:
-        """Keep a run's whole seat until its next needed call has ended, unless it is known not to want it."""
-        if (seat := self._seats.get(run)) and seat.state in (_State.KEPT, _State.QUIET):
-            self._move(run, _State.KEPT)
 
     def sleep(self, run: str, until: float) -> None:
         """Note that a run will make no new call until then. One that has a needed call keeps its seat."""
@@ -144,33 +117,14 @@ class Seats:
             if (seat := self._seats.get(run)) and seat.state is state and seat.wakes_at == wakes_at:
                 yield run
 
-    def recall_quiet(self) -> None:
-        """Take back the seats of all quiet runs, and start to count their silence anew."""
-        self._emptied |= self._still_empty
-        self._still_empty.clear()
-        if self._quiet:
-            for run in [run for run, seat in self._seats.items() if seat.state is _State.QUIET]:
-                self.keep(run)
-                self._emptied.add(run)
-
-    def advance(self, now: float, notice: float, is_cancellable: bool) -> None:
+    def advance(self, now: float, notice: float) -> None:
         """Make the changes of state that are due. It takes `notice` seconds to get a seat back from a guess."""
         for run in self._waking(_State.AWAY, now + notice + _AWAY_SECONDS):
             self._set_alarm(run, _State.ASLEEP)
         for run in self._waking(_State.ASLEEP, now + notice):
             self._move(run, _State.KEPT)
-        if self._quiet and not is_cancellable:  # An operator has changed the quota.
-            self.recall_quiet()
-        if now >= self._sweep_at:
-            silent, self._still_empty, self._emptied = self._still_empty, self._emptied, set()
-            self._sweep_at = now + QUIET_SECONDS
-            if is_cancellable:
-                for run in silent:
-                    self._move(run, _State.QUIET)
 
     def _move(self, run: str, state: _State) -> None:
-        self._emptied.discard(run)
-        self._still_empty.discard(run)
         if (seat := self._seats.get(run)) and seat.state is not state:
             self._count(run, -1)
             seat.state = state
@@ -183,6 +137,4 @@ class Seats:
         if seat and seat.state in (_State.UNUSED, _State.AWAY):
             self._absent += sign * seat.size
         elif seat and seat.state is _State.ASLEEP:
-            self._asleep += sign * seat.size
-        elif seat and seat.state is _State.QUIET:
-            self._quiet += sign * seat.size
+            self.lent_at_home += sign * seat.size
