@@ -5,6 +5,7 @@ from __future__ import annotations
 import re
 from typing import TYPE_CHECKING, NamedTuple
 
+from lookahead.core.callers import own_name, prefix_of
 from lookahead.core.errors import UsageError
 from lookahead.core.settings import MODULE, Settings
 from lookahead.core.wire import record
@@ -52,11 +53,12 @@ class Job(NamedTuple):
     search_path: tuple[str, ...] = ()  # Folders of the bundle in which modules are looked for.
     is_retry: bool = False  # Its record is not empty at its first attempt.
     callback: tuple[str, ...] = ()  # The address to which its end is reported, and the secret that signs the report.
+    team: str = ""  # Set by the gateway, whatever the client says. An operator's own runs have none.
 
     @property
     def program(self) -> str:
-        """Equal for runs of the same code. One submitter's share is divided between their programs."""
-        return f"{self.script} {(self.code or self.bundle)[:16]}"
+        """Equal for a team's runs of the same code. One submitter's share is divided between their programs."""
+        return f"{prefix_of(self.team)}{self.script} {(self.code or self.bundle)[:16]}"
 
     def settings(self, run: str, quotas: dict[str, Quota]) -> Settings:
         """What the script's process is told, on a cluster with these quotas."""
@@ -89,7 +91,7 @@ def check(run: str, job: Job, env: dict[str, str]) -> None:
     texts += (job.batch, job.project, *job.search_path)
     if not all(type(text) is str and "\0" not in text for text in texts):
         raise UsageError("the run id, arguments and environment must be text with no NUL character")
-    if not 0 < len(run) <= MAX_RUN_ID or not run.isprintable():
+    if not 0 < len(own_name(run)) <= MAX_RUN_ID or not run.isprintable():
         raise UsageError(f"a run id has 1 to {MAX_RUN_ID:,} printable characters: choose another, or leave it out")
     if type(job.submitter) is not str or len(job.submitter) > MAX_SUBMITTER or not job.submitter.isprintable():
         raise UsageError(f"a submitter's name has at most {MAX_SUBMITTER} printable characters: choose another")

@@ -19,12 +19,14 @@ from lookahead.gateway.outcomes import Outcomes
 from lookahead.gateway.peers import Peers
 from lookahead.gateway.reruns import Reruns
 from lookahead.gateway.shares import want_of
+from lookahead.gateway.tokens import Tokens
 from lookahead.store.base import Kind, Run
 from lookahead.store.cleanup import STOPPING_SECONDS, Cleanup
 from lookahead.store.folders import with_folder
 from lookahead.store.postgres import PostgresStore
 from lookahead.store.queue import Queue
 from lookahead.store.record import Record, trail_row
+from lookahead.store.teams import Teams
 
 _DELETE_TRIES = 12
 _LAST_TRY_SECONDS = 1.0
@@ -45,7 +47,10 @@ class Desk:
         followers: Followers,
         bundles: Bundles,
         outcomes: Outcomes,
+        teams: Teams,
+        tokens: Tokens,
     ) -> None:
+        self.teams, self.tokens = teams, tokens
         self._queue, self._peers, self._fleet, self._host, self._followers = queue, peers, fleet, host, followers
         self.store, self.hub, self.counters = store, peers.hub, host.counters
         self.bundles, self._outcomes = bundles, outcomes

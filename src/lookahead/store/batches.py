@@ -13,6 +13,7 @@ from collections.abc import Iterable, Mapping
 from typing import Any, NamedTuple
 
 from lookahead.core.api import Conflict, UnknownRun
+from lookahead.core.callers import own_name
 from lookahead.core.errors import UsageError
 from lookahead.core.superseded import last_try
 from lookahead.core.wire import pack, record
@@ -129,7 +130,7 @@ def too_many_failures(count: int) -> str:
 
 def check(name: str, size: int, max_live: int | None, max_failures: int | None) -> None:
     """Raise `UsageError` if no batch can be like this."""
-    if type(name) is not str or not 0 < len(name) <= MAX_NAME or not name.isprintable():
+    if type(name) is not str or not 0 < len(own_name(name)) <= MAX_NAME or not name.isprintable():
         raise UsageError(f"a batch's name has 1 to {MAX_NAME} printable characters: choose another, or leave it out")
     if not 0 < size <= MAX_ROWS:
         raise UsageError(f"a batch has 1 to {MAX_ROWS:,} rows, not {size:,}")
