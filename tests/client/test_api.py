@@ -20,6 +20,7 @@ from lookahead.core.errors import UsageError
 from lookahead.core.job import MAX_STDIN, Job
 from lookahead.core.messages import Output
 from lookahead.gateway import api
+from lookahead.gateway.tokens import Tokens
 from lookahead.store.base import Ending, Run
 
 OPERATIONS = ["upload", "submit", "follow", "runs", "run", "rows", "checkout", "cancel", "resume", "other"]
@@ -76,7 +77,7 @@ def test_a_folder_is_uploaded_once(cluster, scripts, monkeypatch):
 
 
 class Stalled:
-    ready = True
+    ready, tokens = True, Tokens(None, "secret", None)
 
     async def run(self, run):
         await asyncio.Event().wait()

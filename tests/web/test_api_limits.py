@@ -4,11 +4,13 @@ import asyncio
 import json
 import socket
 from contextlib import asynccontextmanager
+from types import SimpleNamespace
 
 from aiohttp.test_utils import TestClient, TestServer
 
 from lookahead.core import config
 from lookahead.gateway import api
+from lookahead.gateway.tokens import Tokens
 from lookahead.web.api import bodies, server
 from lookahead.web.api.calls import Service
 
@@ -18,9 +20,11 @@ async def gateway(folder):
     listener = socket.create_server(("127.0.0.1", 0))
     node = config.Node("gateway1", "gateway", "127.0.0.1", "", {"api": listener.getsockname()[1]}, str(folder))
     cluster = config.Config(str(folder / "cluster.toml"), "secret", (node,), {})
-    app = api.make_app(None, cluster)
-    server.mount(app, Service(cluster, node, None), lambda request: True)
+    tokens = Tokens(None, cluster.secret, None)
+    app = api.make_app(SimpleNamespace(tokens=tokens), cluster)
+    server.mount(app, Service(cluster, node, None), tokens)
     async with TestClient(TestServer(app, host="127.0.0.1", socket_factory=lambda *_: listener)) as client:
+        client.session.headers["Authorization"] = "Bearer secret"
         yield client
 
 

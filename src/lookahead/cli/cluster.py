@@ -11,21 +11,13 @@ from typing import Any
 
 import click
 
+from lookahead.cli.options import cluster_folder as _folder
+from lookahead.cli.tokens import token
 from lookahead.core.config import FILE_NAME, Config, Quota, check_quotas, load
 from lookahead.core.errors import UsageError
 from lookahead.core.quotas import check_cancellable
 
 _COUNT = click.IntRange(1, 2000)
-_folder = click.option(
-    "--dir",
-    "--cluster",
-    "folder",
-    required=True,
-    type=click.Path(path_type=Path),
-    envvar="LOOKAHEAD_CLUSTER",
-    callback=lambda _context, _option, path: path.parent if path.name == FILE_NAME else path,
-    help=f"The folder that holds {FILE_NAME}, or that file.  [default: $LOOKAHEAD_CLUSTER]",
-)
 
 
 def _layout_options(command: Callable[..., Any]) -> Callable[..., Any]:
@@ -61,6 +53,9 @@ def cluster() -> None:
     """Start, watch and stop a cluster."""
 
 
+cluster.add_command(token)
+
+
 @cluster.command()
 @_layout_options
 def up(folder: Path, sizes: tuple[str, ...], cancellable: tuple[str, ...], **options: Any) -> None:
@@ -79,8 +74,10 @@ def up(folder: Path, sizes: tuple[str, ...], cancellable: tuple[str, ...], **opt
         config = layout.create(folder, quotas=_quotas(sizes, cancellable, {}), **given)
     with _start_errors():
         control.up(config)
-    click.echo(f"The cluster is ready. Its web page is at {config.api_url(config.of_role('gateway')[0])}/")
+    url = config.api_urls[0]
+    click.echo(f"The cluster is ready. Its web page is at {url}/")
     click.echo(f"Run a script with: lookahead submit --cluster {shlex.quote(config.path)} --wait SCRIPT")
+    click.echo(f"A team needs a token from `lookahead cluster token create`, and LOOKAHEAD_URL={url}")
 
 
 @cluster.command()
@@ -326,7 +323,7 @@ def rotate_secret(folder: Path) -> None:
 
     with _start_errors():
         elsewhere = rotate_secret(config := load(folder))
-    click.echo(f"{config.path} has a new secret. Give the file to everyone who submits runs.")
+    click.echo(f"{config.path} has a new secret. Give the file to everyone who had the old one. Tokens stay valid.")
     if elsewhere:
         click.echo(f"Copy it to every machine, and then start or restart: {', '.join(elsewhere)}")
 

@@ -3,12 +3,24 @@
 from __future__ import annotations
 
 from collections.abc import Callable
+from pathlib import Path
 from typing import Any
 
 import click
 
+from lookahead.core.config import FILE_NAME
 from lookahead.core.errors import UsageError
 
+cluster_folder = click.option(
+    "--dir",
+    "--cluster",
+    "folder",
+    required=True,
+    type=click.Path(path_type=Path),
+    envvar="LOOKAHEAD_CLUSTER",
+    callback=lambda _context, _option, path: path.parent if path.name == FILE_NAME else path,
+    help=f"The folder that holds {FILE_NAME}, or that file.  [default: $LOOKAHEAD_CLUSTER]",
+)
 _SHARED = (
     click.option(
         "--prefetch", multiple=True, metavar="ROUTE", help="Mark requests: 'POST */search', or 'models' for all models."

@@ -8,7 +8,7 @@ from collections.abc import Iterable
 
 import click
 
-from lookahead.client import Client
+from lookahead.client.client import client_for
 from lookahead.report.summary import printable
 
 _MOST_FITTED = 500  # Rows that are fitted to a terminal's width, which takes 0.4 ms each.
@@ -16,10 +16,9 @@ _MOST_FITTED = 500  # Rows that are fitted to a terminal's width, which takes 0.
 cluster_option = click.option(
     "--cluster",
     "client",
-    metavar="FILE",
-    envvar="LOOKAHEAD_CLUSTER",
-    callback=lambda _context, _option, path: Client(path),
-    help="The cluster's cluster.toml.  [default: $LOOKAHEAD_CLUSTER, else this machine's runs]",
+    metavar="FILE|URL",
+    callback=lambda _context, _option, path: client_for(path),
+    help="cluster.toml, or an address.  [default: $LOOKAHEAD_URL, $LOOKAHEAD_CLUSTER, else this machine's runs]",
 )
 json_option = click.option("--json", "as_json", is_flag=True, help="Print JSON.")
 

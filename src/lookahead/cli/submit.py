@@ -15,7 +15,11 @@ from lookahead.core.settings import MODULE
 @click.command(context_settings={"allow_interspersed_args": False})
 @click.option("-m", "is_module", is_flag=True, help="SCRIPT names a module, as after `python -m`.")
 @click.option("--project/--no-project", default=None, help="Ship and install its project.  [default: as it needs]")
-@click.option("--cluster", metavar="FILE", help="The cluster's cluster.toml.  [default: $LOOKAHEAD_CLUSTER]")
+@click.option(
+    "--cluster",
+    metavar="FILE|URL",
+    help="Its cluster.toml or its address.  [default: $LOOKAHEAD_URL, $LOOKAHEAD_CLUSTER]",
+)
 @click.option("--run-id", metavar="ID", help="Name the run. The same id again is the same run.")
 @click.option("--env", multiple=True, metavar="NAME[=VALUE]", help="Set a variable, or pass on this shell's.")
 @click.option("--wait", is_flag=True, help="Give the script's output and exit code.")

@@ -28,7 +28,7 @@ _PACE_SECONDS = 600.0  # The estimated end goes by the pace over this long.
 
 def run_here(script: str, args: Sequence[str], name: str | None, as_json: bool, **options: Any) -> int:
     """Run a batch on this machine until it ends, or this process does. Returns the exit code."""
-    client = Client()
+    client = Client(local=True)
     given, name = name, client.submit_batch(script, args, name=name, start=False, **options)
     if given is None:
         say(f"this is batch {name}")

@@ -15,7 +15,7 @@ from lookahead.client import folder
 from lookahead.client.describe import STATES, STOPPABLE, STOPPED, kept_as
 from lookahead.client.folder import Shipment
 from lookahead.client.remote import Remote
-from lookahead.core import config, job
+from lookahead.core import config, job, login
 from lookahead.core.api import Conflict, UnknownRun
 from lookahead.core.errors import UsageError
 from lookahead.core.kept import File, Tally, read_index
@@ -35,6 +35,7 @@ if TYPE_CHECKING:
     from lookahead.store.record import Record, Span
 
 Path = str | os.PathLike[str]
+Cluster = config.Config | login.Login
 
 _SEARCHED_FOR_FAILURES = 10_000  # The newest runs, outside a batch.
 _LOOK_SECONDS, _LOOK_DUTY = 0.2, 0.05  # Counting a large batch takes at most this share of the time.
@@ -66,13 +67,14 @@ class Result(NamedTuple):
 
 
 class Client:
-    """`Client("cluster.toml")` manages that cluster's runs, and `Client()` those of `lookahead run` on this machine.
+    """`Client("cluster.toml")` manages all of a cluster's runs, and `Client(URL, token=TOKEN)` those of one team.
 
+    `Client()` goes by `$LOOKAHEAD_URL` and `$LOOKAHEAD_TOKEN`, and without them manages the runs of `lookahead run`.
     It holds no connection, so threads can share it. Every error that it raises is a `UsageError`.
     """
 
-    def __init__(self, cluster: Path | config.Config | None = None) -> None:
-        self.config = cluster if cluster is None or isinstance(cluster, config.Config) else config.load(cluster)
+    def __init__(self, cluster: Path | Cluster | None = None, token: str | None = None, *, local: bool = False) -> None:
+        self.config = None if local else _cluster_at(cluster, token)
         self._backend: Backend
         if self.config is None:
             from lookahead.client.local import Local
@@ -87,12 +89,12 @@ class Client:
         `script` may also be a console script's name, or "-m" with the module as the first of `args`.
         `project` says whether to ship the project that it belongs to. By default that goes by what it needs.
         """
-        salt = self.config.data_keys("folder names")[0][:16] if self.config else b""
+        salt = self._backend.folder_salt() if isinstance(self._backend, Remote) else b""
         return folder.pack(script, self._private(), salt, args=_texts(args), use_project=project)
 
     def _private(self) -> Sequence[str]:
         private = [state_folder()]
-        if self.config:
+        if isinstance(self.config, config.Config):
             nodes, place = self.config.nodes, self.config.folder
             private += [self.config.path, *(node.data for node in nodes)]
             # Beside a submitter's copy of cluster.toml, folders of these names are the project's own.
@@ -356,6 +358,27 @@ class Client:
 
         return local_retry.prepare(run_id, code, bool(repeat_effects))
 
+    # A team's keys.
+
+    def set_key(self, name: str, value: str) -> None:
+        """Store or replace a provider's key. The team's scripts get it from now on, as the variable `name`."""
+        job.check_key(name, value or "")
+        self._key_store().set_key(name, value)
+
+    def keys(self) -> dict[str, float]:
+        """Return the Unix time at which each of the team's keys was stored, by its name. No key can be read back."""
+        return self._key_store().keys()
+
+    def delete_key(self, name: str) -> None:
+        if name not in self.keys():
+            raise UsageError("the team has no key of that name: `lookahead key list` shows them")
+        self._key_store().set_key(name, None)
+
+    def _key_store(self) -> Remote:
+        if not isinstance(self._backend, Remote):
+            raise UsageError("keys are kept by a cluster, for a team: set $LOOKAHEAD_URL and $LOOKAHEAD_TOKEN")
+        return self._backend
+
     # Batches.
 
     @cached_property
@@ -506,6 +529,23 @@ class Client:
                 with suppress(UnknownRun):
                     self.delete(earlier, force=True)
         self._batches.delete(batch)
+
+
+def _cluster_at(cluster: Path | Cluster | None, token: str | None) -> Cluster | None:
+    if login.is_url(cluster):
+        return login.login(str(cluster), token)
+    if cluster is None and (url := os.environ.get(login.URL_VARIABLE)):
+        return login.login(url, token)
+    if token is not None:
+        raise UsageError(f"a token goes with the cluster's address: give that too, or set ${login.URL_VARIABLE}")
+    return cluster if cluster is None or isinstance(cluster, Cluster) else config.load(cluster)
+
+
+def client_for(cluster: str | None) -> Client:
+    """Return a command's client: that of --cluster, `$LOOKAHEAD_URL` or `$LOOKAHEAD_CLUSTER`, or else a local one."""
+    if not (cluster or os.environ.get(login.URL_VARIABLE)):
+        cluster = os.environ.get("LOOKAHEAD_CLUSTER")
+    return Client(cluster or None)
 
 
 def _if_whole(batch: BatchStatus) -> BatchStatus:

@@ -12,7 +12,7 @@ import sys
 from collections.abc import Callable, Sequence
 from typing import Any
 
-from lookahead.client.client import Client
+from lookahead.client.client import Client, client_for
 from lookahead.client.describe import describe, files_remark, flags_for, target, trouble
 from lookahead.client.folder import Shipment
 from lookahead.client.stdin_use import names_stdin
@@ -40,9 +40,11 @@ def submit(
     **options: Any,
 ) -> int:
     """Takes the options as they were typed, and returns the exit code. `batch` has those that go with --each."""
-    if not (cluster := cluster or os.environ.get("LOOKAHEAD_CLUSTER")):
-        raise UsageError("submit needs --cluster DIR/cluster.toml: use `lookahead run` to run a script without one")
-    client = Client(cluster)
+    if (client := client_for(cluster)).config is None:
+        raise UsageError(
+            "submit needs --cluster DIR/cluster.toml, or $LOOKAHEAD_URL and $LOOKAHEAD_TOKEN: "
+            "use `lookahead run` to run a script without a cluster"
+        )
     shipment, variables = client.pack(script, args, project), environment_of(env)
     if shipment.remark:
         say(shipment.remark)

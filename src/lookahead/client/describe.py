@@ -2,17 +2,19 @@
 
 from __future__ import annotations
 
+import os
 import shlex
 from collections import Counter
 from collections.abc import Sequence
 from typing import TYPE_CHECKING, Any
 
 from lookahead.core import parking
+from lookahead.core.config import Config
 from lookahead.core.kept import File, Tally
 from lookahead.store.endings import ACTIVE, exit_code, reason_of
 
 if TYPE_CHECKING:
-    from lookahead.core.config import Config
+    from lookahead.core.login import Login
     from lookahead.store.base import Run
     from lookahead.store.batches import BatchStatus, RowResult
     from lookahead.store.record import Span
@@ -22,9 +24,10 @@ STATES = (*ACTIVE, "finished", "parked", "interrupted", "cancelled", "failed")
 STOPPED = tuple(state for state in STATES if state not in ACTIVE)
 
 
-def flags_for(cluster: Config | None) -> str:
+def flags_for(cluster: Config | Login | None) -> str:
     """What commands need in order to find this cluster's runs."""
-    return f"--cluster {shlex.quote(cluster.path)}" if cluster else ""
+    place = cluster and (cluster.path if isinstance(cluster, Config) else ",".join(cluster.urls))
+    return f"--cluster {shlex.quote(place)}" if place and place != os.environ.get("LOOKAHEAD_URL") else ""
 
 
 def target(flags: str, run_id: str) -> str:

@@ -9,10 +9,12 @@ from typing import TYPE_CHECKING, cast
 from lookahead.client.backend import Origin
 from lookahead.client.folder import Shipment
 from lookahead.client.gateways import Gateways
-from lookahead.core import bundle
+from lookahead.client.token_gateways import TokenGateways
+from lookahead.core import bundle, wire
 from lookahead.core.api import Answer, NoBundle
-from lookahead.core.config import Config
+from lookahead.core.config import Config, Quota
 from lookahead.core.job import Job
+from lookahead.core.login import Login
 from lookahead.core.messages import Output
 from lookahead.store.base import Kind, Row, Run
 
@@ -23,8 +25,26 @@ if TYPE_CHECKING:
 
 
 class Remote:
-    def __init__(self, config: Config) -> None:
-        self.config, self._gateways = config, Gateways(config)
+    def __init__(self, config: Config | Login) -> None:
+        self.config = config
+        self._gateways = TokenGateways(config) if isinstance(config, Login) else Gateways(config)
+
+    def folder_salt(self) -> bytes:
+        if isinstance(self.config, Config):
+            return self.config.folder_salt()
+        return cast(TokenGateways, self._gateways).welcome().salt
+
+    def _quotas(self) -> dict[str, Quota]:
+        if isinstance(self.config, Config):
+            return self.config.quotas
+        quotas = cast(TokenGateways, self._gateways).welcome().quotas
+        return {name: wire.fit(Quota, fields) for name, fields in quotas.items()}
+
+    def keys(self) -> dict[str, float]:
+        return cast("dict[str, float]", self._gateways.ask("keys", ""))
+
+    def set_key(self, name: str, value: str | None) -> None:
+        self._gateways.ask("set_key", name, value, self._now())
 
     def batches(self) -> RemoteBatches:
         from lookahead.client.remote_batches import RemoteBatches
@@ -62,7 +82,7 @@ class Remote:
         if os.path.isdir(folder):
             os.rmdir(folder)
         bundle.unpack(bundle.read(data, job.bundle), folder)
-        return Origin(os.path.join(folder, job.script), job.args, job.settings(run, self.config.quotas))
+        return Origin(os.path.join(folder, job.script), job.args, job.settings(run, self._quotas()))
 
     def follow(self, run: str, is_final: bool = False) -> Iterator[Output | Run]:
         seen, base = {1: 0, 2: 0}, [-1]

@@ -1,7 +1,7 @@
 """What clients and gateways say to each other.
 
-A request is `POST /api/vN/OPERATION` with `Authorization: Bearer SECRET`, and its body is the packed tuple of the
-operation's arguments. A status other than 200 refuses it, with the reason as text. Otherwise the body is a stream of
+A request is `POST /api/vN/OPERATION` with the secret or a token in `Authorization: Bearer`. Its body is the packed
+tuple of its arguments. A status other than 200 refuses it, with the reason as text. Otherwise the body is a stream of
 packed values. `None` comes every `PULSE_SECONDS` while there is nothing to say, so that a client can tell a waiting
 gateway from one that is frozen or cut off from the store. The last value is an `Answer` or a `Fault`. Silence, or a
 stream that ends without one, means "ask another gateway": every operation may be asked twice. The first copy may
@@ -20,6 +20,7 @@ from lookahead.core.wire import PROTOCOL, record
 
 PREFIX = f"/api/v{PROTOCOL}/"
 PULSE_SECONDS = 1.0
+NO_STORE = "it cannot reach the store, which has the tokens"  # With the status 503.
 
 
 @record
@@ -46,7 +47,7 @@ class NoBundle(UsageError):
 
 
 class Refused(UsageError):
-    """The secret is wrong, or the request is malformed or past a limit."""
+    """The secret or token is wrong, or the request is malformed or past a limit."""
 
 
 class TooOften(Refused):

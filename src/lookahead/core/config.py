@@ -118,8 +118,16 @@ class Config(NamedTuple):
 
         return [hmac.digest(key, purpose.encode(), "sha256") for key in unwrap(self)]
 
+    def folder_salt(self, team: str = "") -> bytes:
+        """Return what is hashed with a team's shipped folders, so that a hash tells others nothing of a folder."""
+        return self.data_keys(f"folder names {team}".strip())[0][:16]
+
     def api_url(self, gateway: Node) -> str:
         return f"{'https' if self.tls else 'http'}://{gateway.address('api')}"
+
+    @property
+    def api_urls(self) -> tuple[str, ...]:
+        return tuple(map(self.api_url, self.of_role("gateway")))
 
     def client_tls(self) -> ssl.SSLContext | None:
         """For connecting to a gateway's ports. None if the cluster does not use TLS."""

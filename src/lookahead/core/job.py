@@ -20,6 +20,7 @@ MAX_ARGUMENTS = MIB  # Arguments, options and environment together.
 MAX_OUTPUT = 64 * MIB  # Of each stream.
 MAX_SUBMITTER = 100
 MAX_PRIORITY = 1000
+MAX_KEY = 8192  # Bytes of a team's stored key.
 CANNOT_INSTALL = "the script's dependencies could not be installed"  # Begins the reason, and stops a batch.
 
 
@@ -121,3 +122,11 @@ def check(run: str, job: Job, env: dict[str, str]) -> None:
         raise UsageError(
             "the limit on waste is a share of the time in needed calls, such as 0.2: it cannot be negative"
         )
+
+
+def check_key(name: str, value: str | None) -> None:
+    """Raise `UsageError` unless a team's key could be an environment variable. No message repeats either of them."""
+    if not re.fullmatch(r"[A-Za-z_][A-Za-z0-9_]{0,99}", name):
+        raise UsageError("name a key as the variable that scripts read, such as OPENAI_API_KEY, and give it apart")
+    if value is not None and (re.search("[\0\ud800-\udfff]", value) or not 0 < len(value.encode()) <= MAX_KEY):
+        raise UsageError(f"a key is 1 to {MAX_KEY:,} bytes of UTF-8 text with no NUL character")

@@ -3,26 +3,28 @@
 from __future__ import annotations
 
 import asyncio
-import hmac
 import inspect
 import logging
 import time
 import typing
-from collections.abc import AsyncGenerator, Callable
-from contextlib import aclosing, suppress
+from collections.abc import AsyncGenerator, AsyncIterator, Callable
+from contextlib import aclosing, asynccontextmanager, suppress
 from types import GenericAlias
 from typing import Any, cast
 
 import msgspec
 from aiohttp import web
 
-from lookahead.core import bundle, job, wire
-from lookahead.core.api import ERRORS, PULSE_SECONDS, Answer, Fault, Refused, UnknownRun
+from lookahead.core import bundle, callers, job, wire
+from lookahead.core.api import ERRORS, NO_STORE, PULSE_SECONDS, Answer, Fault, NoBundle, Refused, UnknownRun
+from lookahead.core.callers import Caller
 from lookahead.core.config import Config
 from lookahead.core.errors import UsageError
 from lookahead.core.job import MIB, Job
+from lookahead.core.login import Welcome
 from lookahead.core.messages import Output
 from lookahead.core.superseded import kept_pieces
+from lookahead.gateway import access
 from lookahead.gateway.desk import Desk
 from lookahead.gateway.follow import PAST_THE_END
 from lookahead.store import batches
@@ -34,32 +36,83 @@ from lookahead.store.queue import Superseded
 
 log = logging.getLogger(__name__)
 
-REQUESTS_PER_SECOND = 2_000  # To one gateway, in bursts of up to `BURST`.
+REQUESTS_PER_SECOND = 2_000  # From one team to one gateway, in bursts of up to `BURST`.
 BURST = 20_000
 MOST_LISTED = 10_000
 _LARGEST_JOB = job.MAX_STDIN + 5 * job.MAX_ARGUMENTS
 _LARGEST_BODY = {"upload": bundle.MAX_BUNDLE, "submit": _LARGEST_JOB, "open_batch": _LARGEST_JOB}
 _LARGEST_OTHER_BODY = 8 * MIB
+_SIGN_IN_SECONDS = 3 * PULSE_SECONDS  # Less than a client waits in silence.
 _PROTOCOLS = {f"v{number}" for number in range(wire.OLDEST_PROTOCOL, wire.PROTOCOL + 1)}
 
 Values = AsyncGenerator[Any, None]
 
 
 class Operations:
-    """Each public method is an operation, and its arguments are checked against its annotations."""
+    """Each public method is an operation, and its arguments are checked against its annotations.
 
-    def __init__(self, desk: Desk) -> None:
-        self._desk = desk
+    Only an operator can ask for one, unless `gateway.access` lists it. Runs and batches have their stored names here.
+    """
+
+    def __init__(self, desk: Desk, config: Config, caller: Caller) -> None:
+        self._desk, self._config, self._caller = desk, config, caller
+
+    async def _admit(self, name: str, asked: Job) -> Job:
+        """Return a new run's or batch's job with what its submitter has no say in."""
+        await self._check_folder(asked)
+        if self._caller.max_priority is not None:
+            asked = asked._replace(priority=min(asked.priority, self._caller.max_priority))
+        return asked._replace(team=callers.team_of(name), batch="")
+
+    async def _check_folder(self, code: Job | None) -> None:
+        """Treat a folder as missing unless the caller's team has uploaded it."""
+        if code and self._caller.team and not await self._desk.teams.has_folder(self._caller.team, code.bundle):
+            raise NoBundle(f"the store has no folder with hash {code.bundle}: upload it first")
+
+    def _team(self) -> str:
+        if not self._caller.team:
+            raise Refused("keys belong to a team: set $LOOKAHEAD_URL, and $LOOKAHEAD_TOKEN to one of its tokens")
+        return self._caller.team
+
+    async def hello(self, _: str) -> Values:
+        config, team = self._config, self._caller.team
+        quotas = {name: tuple(quota) for name, quota in config.quotas.items()}
+        yield Answer(
+            Welcome(team, config.folder_salt(team), (*map(config.api_url, config.of_role("gateway")),), quotas)
+        )
+
+    async def add_token(self, team: str, role: typing.Literal["team", "runner"], hashed: bytes) -> Values:
+        if team or role == "team":
+            await self._desk.teams.add(team)
+        await self._desk.teams.add_token(hashed, role, team)
+        yield Answer(None)
+
+    async def tokens(self, _: str) -> Values:
+        yield Answer(await self._desk.teams.tokens())
+
+    async def revoke_token(self, token_id: str) -> Values:
+        await self._desk.teams.revoke(token_id)
+        yield Answer(None)
+
+    async def keys(self, _: str) -> Values:
+        yield Answer(await self._desk.teams.key_names(self._team()))
+
+    async def set_key(self, name: str, value: str | None, asked: float) -> Values:
+        job.check_key(name, value)
+        await self._desk.teams.set_key(self._team(), name, value, asked)
+        yield Answer(None)
 
     async def upload(self, name: str, data: bytes) -> Values:
         await self._desk.bundles.put(name, data)
+        if self._caller.team:
+            await self._desk.teams.add_folder(self._caller.team, name)
         yield Answer(None)
 
     async def submit(self, run: str, asked: Job, env: dict[str, str], base: int | None = None) -> Values:
         """If the id has another `base`, that is the answer, and a client that is still there asks again with it."""
         job.check(run, asked, env)
         try:
-            await self._desk.submit(run, asked, env, base)
+            await self._desk.submit(run, await self._admit(run, asked), env, base)
         except Superseded as superseded:
             yield Answer(superseded.base)
         else:
@@ -96,7 +149,7 @@ class Operations:
     async def runs(self, limit: int, state: str | None) -> Values:
         if not 0 < limit <= MOST_LISTED:
             raise Refused(f"a list has 1 to {MOST_LISTED:,} runs: ask for fewer, or for those in one state")
-        yield Answer(await self._desk.store.runs(limit, state))
+        yield Answer(await self._desk.store.runs(limit, state, self._caller.only_team))
 
     async def run(self, run: str) -> Values:
         yield Answer(await self._desk.run(run))
@@ -131,7 +184,8 @@ class Operations:
     ) -> Values:
         if not (submitter or "").isprintable():
             raise Refused("a submitter's name has only printable characters")
-        yield Answer(await self._desk.cancel_all(state, submitter, script, asked))
+        cancelled = await self._desk.cancel_all(state, submitter, script, asked, self._caller.only_team)
+        yield Answer([*map(self._caller.shown, cancelled)])
 
     async def delete(self, run: str, turn: str | None = None) -> Values:
         await self._desk.delete(run, turn)
@@ -142,7 +196,7 @@ class Operations:
     ) -> Values:
         if not (seconds >= 0 and "".join([*states, submitter or ""]).isprintable()):
             raise Refused("pruning takes an age of 0 or more, and names with only printable characters")
-        yield Answer(await self._desk.cleanup.prune(seconds, states, submitter, dry, asked))
+        yield Answer(await self._desk.cleanup.prune(seconds, states, submitter, dry, asked, self._caller.only_team))
 
     async def place(self, run: str) -> Values:
         yield Answer(await self._desk.place(run))
@@ -160,7 +214,8 @@ class Operations:
         yield Answer(None)
 
     async def retry(self, run: str, code: Job | None, env: dict[str, str], may_repeat: bool, waits: bool) -> Values:
-        yield Answer(await self._desk.retry(run, code, env, may_repeat, waits))
+        await self._check_folder(code)
+        yield Answer(self._caller.shown(await self._desk.retry(run, code, env, may_repeat, waits)))
 
     async def open_batch(
         self,
@@ -175,7 +230,7 @@ class Operations:
         """The answer is the batch's ticket, and how many of its rows the store has."""
         batches.check(name, size, max_live, max_failures)
         job.check(name, asked, env)
-        terms = name, Plan(asked, digest, env), size, max_live, max_failures
+        terms = name, Plan(await self._admit(name, asked), digest, env), size, max_live, max_failures
         yield Answer(await with_folder(self._desk.store, asked.bundle, lambda: self._desk.batches.store.open(*terms)))
 
     async def add_rows(self, name: str, ticket: bytes, loaded: int, rows: tuple[Input, ...]) -> Values:
@@ -187,7 +242,7 @@ class Operations:
     async def batches(self, limit: int) -> Values:
         if not 0 < limit <= MOST_LISTED:
             raise Refused(f"a list has 1 to {MOST_LISTED:,} batches: ask for fewer")
-        yield Answer(await self._desk.batches.store.newest(limit))
+        yield Answer(await self._desk.batches.store.newest(limit, self._caller.only_team))
 
     async def results(self, name: str, ticket: bytes, after: int, outcomes: tuple[str, ...], whole: bool) -> Values:
         batch = await self._desk.batches.named(name, ticket)
@@ -201,6 +256,7 @@ class Operations:
         yield Answer(None)
 
     async def change_batch(self, name: str, ticket: bytes, turn: int, code: Job | None, env: dict[str, str]) -> Values:
+        await self._check_folder(code)
         await self._desk.batches.change_code(await self._desk.batches.named(name, ticket, turn), code, env)
         yield Answer(None)
 
@@ -225,28 +281,47 @@ _ARGUMENTS = {
 }
 
 
+@asynccontextmanager
+async def waiting_for_store() -> AsyncIterator[None]:
+    """Give up on the check of a token after a while, with an answer that tells a client to keep trying."""
+    try:
+        async with asyncio.timeout(_SIGN_IN_SECONDS):
+            yield
+    except TimeoutError:
+        raise web.HTTPServiceUnavailable(text=NO_STORE) from None
+
+
 class Api:
-    def __init__(self, desk: Desk, secret: str) -> None:
-        self._desk, self._operations = desk, Operations(desk)
-        self._authorization = f"Bearer {secret}".encode()
-        self._allowance, self._counted_at = float(BURST), time.monotonic()
+    def __init__(self, desk: Desk, config: Config) -> None:
+        self._desk, self._config = desk, config
+        self._allowances: dict[str, tuple[float, float]] = {}  # By team: the requests that it had left, and when.
 
     async def handle(self, request: web.Request) -> web.StreamResponse:
-        given = request.headers.get("Authorization", "").encode(errors="surrogateescape")
-        if not hmac.compare_digest(given, self._authorization):
-            raise web.HTTPUnauthorized(text="the secret is missing or wrong: use this cluster's own cluster.toml")
+        async with waiting_for_store():
+            caller = await self._desk.tokens.resolve(access.credential_of(request))
+        if caller is None:
+            raise web.HTTPUnauthorized(text=access.NOT_SIGNED_IN)
+        with access.until_revoked(request, self._desk.tokens, caller):
+            return await self._serve(request, caller)
+
+    async def _serve(self, request: web.Request, caller: Caller) -> web.StreamResponse:
         protocol, _, name = request.path.removeprefix("/api/").partition("/")
         if protocol not in _PROTOCOLS:
             text = "this client's release of lookahead cannot talk to the cluster's: install the cluster's release"
             raise web.HTTPNotFound(text=text)
         if request.method != "POST" or name not in _ARGUMENTS:
             raise web.HTTPNotFound(text="there is no such operation: use the cluster's version of lookahead")
+        if not access.allows(caller, name):
+            raise web.HTTPForbidden(text=access.NOT_ALLOWED)
         if name not in ("follow", "add_rows"):  # Refusing those would abandon a run that was accepted.
-            self._count()
+            self._count(caller.team)
         args = await _arguments(request, name)
+        if name in access.NAMING_OPERATIONS:
+            args = caller.stored(args[0]), *args[1:]
         response = web.StreamResponse(headers={"Content-Type": "application/vnd.msgpack"})
         await response.prepare(request)
-        relaying = asyncio.create_task(_relay(getattr(self._operations, name)(*args), response))
+        values = getattr(Operations(self._desk, self._config, caller), name)(*args)
+        relaying = asyncio.create_task(_relay(values, response, caller))
         try:
             with suppress(ConnectionError):
                 while not (await asyncio.wait([relaying], timeout=PULSE_SECONDS))[0] and request.transport:
@@ -256,14 +331,14 @@ class Api:
             relaying.cancel()
         return response
 
-    def _count(self) -> None:
+    def _count(self, team: str) -> None:
         now = time.monotonic()
-        self._allowance = min(BURST, self._allowance + (now - self._counted_at) * REQUESTS_PER_SECOND)
-        self._counted_at = now
-        if self._allowance < 1:
+        allowance, counted_at = self._allowances.get(team, (BURST, now))
+        allowance = min(BURST, allowance + (now - counted_at) * REQUESTS_PER_SECOND)
+        if allowance < 1:
             text = f"a gateway takes {REQUESTS_PER_SECOND:,} requests a second: slow down, or add gateways"
             raise web.HTTPTooManyRequests(text=text, headers={"Retry-After": "1"})
-        self._allowance -= 1
+        self._allowances[team] = allowance - 1, now
 
 
 async def _arguments(request: web.Request, name: str) -> tuple[Any, ...]:
@@ -289,15 +364,15 @@ async def _arguments(request: web.Request, name: str) -> tuple[Any, ...]:
     return args
 
 
-async def _relay(values: Values, response: web.StreamResponse) -> None:
+async def _relay(values: Values, response: web.StreamResponse, caller: Caller) -> None:
     with suppress(ConnectionError):
         try:
             async with aclosing(values):
                 async for value in values:
-                    await response.write(wire.pack(value))
+                    await response.write(wire.pack(access.as_shown(caller, value) if caller.team else value))
         except UsageError as error:
             kind = type(error).__name__
-            await response.write(wire.pack(Fault(kind if kind in ERRORS else "Refused", str(error))))
+            await response.write(wire.pack(Fault(kind if kind in ERRORS else "Refused", caller.reworded(str(error)))))
         except ConnectionError:
             raise
         except Exception as error:
@@ -308,5 +383,5 @@ async def _relay(values: Values, response: web.StreamResponse) -> None:
 def make_app(desk: Desk, config: Config) -> web.Application:
     """An app with everything under /api/. More routes may be added to it."""
     app = web.Application()
-    app.router.add_route("*", "/api/{rest:.*}", Api(desk, config.secret).handle)
+    app.router.add_route("*", "/api/{rest:.*}", Api(desk, config).handle)
     return app

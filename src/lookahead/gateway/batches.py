@@ -67,13 +67,15 @@ class Batches:
             raise Conflict(f"batch {batch.name} was not cancelled, since another command changed it first")
         await self._outcomes.await_ends(cancelled)
 
-    async def stop_matching(self, submitter: str | None, script: str | None, asked: float | None) -> list[str]:
+    async def stop_matching(
+        self, submitter: str | None, script: str | None, asked: float | None, team: str | None
+    ) -> list[str]:
         """Stop the batches whose queued runs are to be cancelled, or their next rows would take their place.
 
         Returns the runs that this has cancelled.
         """
         cancelled = []
-        for going in await self.store.going():
+        for going in await self.store.going(team):
             batch = await self.store.status(going.name)
             is_chosen = submitter in (None, batch.submitter) and script in (None, os.path.basename(batch.script))
             if is_chosen and going.has_waiting and (asked is None or batch.submitted <= asked):

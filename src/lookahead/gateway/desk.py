@@ -121,10 +121,17 @@ class Desk:
         await self._outcomes.await_ends([run])
 
     async def cancel_all(
-        self, state: str | None, submitter: str | None, script: str | None, asked: float | None = None
+        self,
+        state: str | None,
+        submitter: str | None,
+        script: str | None,
+        asked: float | None = None,
+        team: str | None = None,
     ) -> list[str]:
-        cancelled = await self.batches.stop_matching(submitter, script, asked) if state in (None, "queued") else []
-        cancelled += await self._queue.cancel_all(state, submitter, script, asked)
+        cancelled = []
+        if state in (None, "queued"):
+            cancelled = await self.batches.stop_matching(submitter, script, asked, team)
+        cancelled += await self._queue.cancel_all(state, submitter, script, asked, team)
         self._host.check_soon()
         await self._outcomes.await_ends(cancelled)
         return cancelled

@@ -86,5 +86,6 @@ class Tokens:
             if not answer.done():
                 answer.set_result(valid.get(token_id))
         for watch, (token_id, on_revoked) in watchers.items():
-            if token_id not in valid and self._watchers.pop(watch, None):
+            if token_id not in valid and watch in self._watchers:
+                del self._watchers[watch]
                 on_revoked()

@@ -15,6 +15,7 @@ from lookahead.report.summary import used
 
 if TYPE_CHECKING:
     from lookahead.core.config import Config
+    from lookahead.core.login import Login
     from lookahead.store.record import Span
 
 KINDS = ("input", "cached_input", "cache_write", "output")  # In the order of a span's `usage`.
@@ -83,9 +84,9 @@ class Bill(NamedTuple):
         return f"{amount:,.{decimals}f} {self.currency}"
 
 
-def prices_path(cluster: Config | None) -> str:
+def prices_path(cluster: Config | Login | None) -> str:
     """Return `$LOOKAHEAD_PRICES`, or else the path of prices.toml beside cluster.toml or in the state folder."""
-    folder = cluster.folder if cluster else state_folder()
+    folder = getattr(cluster, "folder", None) or state_folder()
     return os.environ.get("LOOKAHEAD_PRICES") or os.path.join(folder, "prices.toml")
 
 

@@ -151,4 +151,5 @@ def differs(name: str) -> Conflict:
 
 
 def id_is_taken(name: str, run: str) -> Conflict:
+    name, run = own_name(name), own_name(run)
     return Conflict(f"batch {name} needs the id {run}, which another run has: choose another --batch, or delete that")

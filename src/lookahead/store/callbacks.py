@@ -11,6 +11,7 @@ from collections import Counter
 from datetime import UTC, datetime
 from typing import Any, NamedTuple
 
+from lookahead.core.callers import own_name
 from lookahead.store import endings
 from lookahead.store.base import Run
 from lookahead.store.cipher import UNREADABLE
@@ -74,7 +75,7 @@ class Callbacks:
             opened = self._cipher.unpack(subject, ending, UNREADABLE) if ending else None
             run = Run(subject, "", (), state, 0, 0.0, None, opened)
             data = {
-                "id": subject,
+                "id": own_name(subject),
                 "state": state,
                 "exit_code": endings.exit_code(run),
                 "reason": endings.reason_of(run),
@@ -83,7 +84,7 @@ class Callbacks:
             counts: Counter[str] = Counter()
             for row_state, count in batch["rows"].items():
                 counts[shown_outcome(row_state, state)] += count
-            data = {"name": subject, "state": state, "reason": batch["reason"] or None, "size": batch["size"]}
-            data["counts"] = dict(counts)
+            data = {"name": own_name(subject), "state": state, "reason": batch["reason"] or None}
+            data |= {"size": batch["size"], "counts": dict(counts)}
         kind = "run.ended" if batch is None else "batch.ended"
         return {"type": kind, "timestamp": at.astimezone(UTC).isoformat(), "data": data}

@@ -10,6 +10,7 @@ from collections.abc import Callable, Collection, Sequence
 from lookahead.store.postgres import TURN, PostgresStore
 from lookahead.store.primary import Lane
 from lookahead.store.rollback import PASSED_LIMIT
+from lookahead.store.teams import is_of
 
 STOPPING_SECONDS = 2.0  # By then, a gateway that still works for a stopped run has told the others so.
 _PAGE = 200
@@ -70,19 +71,25 @@ class Cleanup:
         return float(now)
 
     async def prune(
-        self, seconds: float, states: Sequence[str], submitter: str | None, dry: bool, asked: float | None = None
+        self,
+        seconds: float,
+        states: Sequence[str],
+        submitter: str | None,
+        dry: bool,
+        asked: float | None = None,
+        team: str | None = None,
     ) -> dict[str, int]:
         """Delete the runs in these states that stopped at least so long before it was `asked`. Counts them by state."""
-        now = asked or await self.now()
+        now, chosen = asked or await self.now(), f"{_CHOSEN} AND {is_of(team)}"
         counts: Counter[str] = Counter()
         for state in dict.fromkeys(states):
             values = {"state": state, "submitter": submitter, "before": max(0.0, now - seconds)}
             if dry:
-                [(counts[state],)] = await self._lane.run(f"SELECT count(*) FROM runs WHERE {_CHOSEN}", values)
+                [(counts[state],)] = await self._lane.run(f"SELECT count(*) FROM runs WHERE {chosen}", values)
                 continue
             if state != "finished":
                 await asyncio.sleep(STOPPING_SECONDS - seconds)
-            page = f"{_CHOSEN} AND submitted >= %(start)s::timestamptz ORDER BY submitted LIMIT {_PAGE}"
+            page = f"{chosen} AND submitted >= %(start)s::timestamptz ORDER BY submitted LIMIT {_PAGE}"
             start = "-infinity"
             while start:
                 began = time.monotonic()

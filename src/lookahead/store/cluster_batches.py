@@ -26,6 +26,7 @@ from lookahead.store.postgres import RUN_COLUMNS, PostgresStore, run_of
 from lookahead.store.primary import Lane
 from lookahead.store.queue import Queue, essence
 from lookahead.store.rollback import PASSED_LIMIT
+from lookahead.store.teams import is_of
 
 _JUDGED_AT_ONCE, _EXPIRY_PAGE = 500, 50
 _OWN = "name = %(name)s AND ticket = %(ticket)b"
@@ -44,7 +45,7 @@ _RUNNING = f"""
         CASE WHEN max_live IS NOT NULL THEN {_COUNT.format("'running'")} ELSE 0 END,
         CASE WHEN max_failures IS NOT NULL THEN {_COUNT.format("'errored', 'failed', 'parked'")} - forgiven ELSE 0 END,
         {_ANY.format("'waiting'")}
-    FROM batches WHERE state = 'running' ORDER BY submitted
+    FROM batches WHERE state = 'running'
 """
 _FINISH = f"""
     UPDATE batches SET state = 'finished', ended = now()
@@ -195,8 +196,8 @@ class ClusterBatches:
             return await self._status(found[0])
         raise batches.unknown(name)
 
-    async def newest(self, limit: int) -> list[BatchStatus]:
-        found = await self._lane.run(f"{_STATUS} ORDER BY submitted DESC LIMIT %s", [limit])
+    async def newest(self, limit: int, team: str | None = None) -> list[BatchStatus]:
+        found = await self._lane.run(f"{_STATUS} WHERE {is_of(team)} ORDER BY submitted DESC LIMIT %s", [limit])
         return [await self._status(row) for row in found]
 
     async def _status(self, row: Sequence[Any]) -> BatchStatus:
@@ -219,8 +220,9 @@ class ClusterBatches:
 
     # Feeding.
 
-    async def going(self) -> list[Going]:
-        return [Going(*row) for row in await self._feeding.run(_RUNNING, barrier=False)]
+    async def going(self, team: str | None = None) -> list[Going]:
+        statement = f"{_RUNNING} AND {is_of(team)} ORDER BY submitted"
+        return [Going(*row) for row in await self._feeding.run(statement, barrier=False)]
 
     async def start(self, batch: Going, job: Job, env: Mapping[str, str], most: int) -> None:
         """Queue runs for the first rows that are waiting."""

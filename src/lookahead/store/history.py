@@ -12,6 +12,7 @@ from lookahead.store.base import Run
 from lookahead.store.cipher import UNREADABLE
 from lookahead.store.postgres import RUN_COLUMNS, PostgresStore, run_of
 from lookahead.store.primary import Lane
+from lookahead.store.teams import is_of
 
 STEPS = {10: 2 * 3600, 300: 2 * 86400, 3600: 35 * 86400}
 """Activity is counted in intervals of each of these lengths, which are kept for so many seconds."""
@@ -62,9 +63,9 @@ class History:
             [boot.partition("/")[0] for boot in owners],
         )
 
-    async def backlog(self) -> Backlog:
+    async def backlog(self, team: str | None = None) -> Backlog:
         counts = ", ".join(
-            f"(SELECT count(*) FROM runs WHERE state IN ({states}))"
+            f"(SELECT count(*) FROM runs WHERE state IN ({states}) AND {is_of(team)})"
             for states in ("'queued'", "'running'", "'parked'", "'cancelled', 'failed'")
         )
         [row] = await self._reads.run(
@@ -72,7 +73,7 @@ class History:
             SELECT {counts}, coalesce((
                 SELECT extract(epoch FROM now())
                     - coalesce((changes -> -1 -> 0)::numeric, extract(epoch FROM submitted))
-                FROM runs WHERE state = 'queued' ORDER BY submitted LIMIT 1
+                FROM runs WHERE state = 'queued' AND {is_of(team)} ORDER BY submitted LIMIT 1
             ), 0)::float8
             """,
             barrier=False,

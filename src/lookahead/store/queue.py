@@ -29,6 +29,7 @@ from lookahead.store.lines import read_lines
 from lookahead.store.postgres import TURN
 from lookahead.store.primary import Lane, Primary
 from lookahead.store.search import words_of
+from lookahead.store.teams import is_of
 from lookahead.store.turns import Line, Turns, place
 
 _LIVE = "EXISTS (SELECT FROM gateways WHERE boot = %(me)s AND state = 'live')"
@@ -349,7 +350,12 @@ class Queue:
         )
 
     async def cancel_all(
-        self, state: str | None, submitter: str | None, script: str | None, asked: float | None = None
+        self,
+        state: str | None,
+        submitter: str | None,
+        script: str | None,
+        asked: float | None = None,
+        team: str | None = None,
     ) -> list[str]:
         """The queued, running and parked runs that match whatever is given. Returns their ids.
 
@@ -358,6 +364,7 @@ class Queue:
         """
         found = await self._submits.run(
             "SELECT id, title FROM runs WHERE state = ANY (%(states)s) AND submitter = coalesce(%(name)s, submitter) "
+            f"AND {is_of(team)} "
             "ORDER BY state = 'running', submitted",  # Otherwise queued runs would start in the room that is made.
             {"states": (states := [each for each in _STOPPABLE if state in (None, each)]), "name": submitter},
             barrier=False,

@@ -8,6 +8,7 @@ from collections.abc import Collection
 from lookahead.store.base import Run
 from lookahead.store.postgres import RUN_COLUMNS, PostgresStore, run_of
 from lookahead.store.primary import Lane
+from lookahead.store.teams import is_of
 
 _MOST_PASSED = 20_000  # So many of the newest runs are looked through for those outside a batch.
 
@@ -21,9 +22,9 @@ class Recent:
     async def named(self, runs: Collection[str]) -> list[Run]:
         return await self._runs("runs WHERE id = ANY (%b)", [list(runs)])
 
-    async def outside_batches(self, limit: int) -> list[Run]:
+    async def outside_batches(self, limit: int, team: str | None = None) -> list[Run]:
         """Return the newest runs that belong to no batch, the newest first."""
-        newest = f"SELECT * FROM runs ORDER BY submitted DESC LIMIT {_MOST_PASSED}"
+        newest = f"SELECT * FROM runs WHERE {is_of(team)} ORDER BY submitted DESC LIMIT {_MOST_PASSED}"
         return await self._runs(f"({newest}) runs WHERE batch IS NULL ORDER BY submitted DESC LIMIT %s", [limit])
 
     async def failed_in(self, batch: str, limit: int) -> list[Run]:

@@ -11,6 +11,7 @@ from lookahead.store.base import Run
 from lookahead.store.cipher import Cipher
 from lookahead.store.postgres import RUN_COLUMNS, PostgresStore, run_of
 from lookahead.store.primary import Lane
+from lookahead.store.teams import is_of
 
 FIELDS = ("id", "script", "argument", "submitter")
 ORDERS = ("newest", "oldest", "longest", "shortest")
@@ -41,6 +42,7 @@ class Query(NamedTuple):
     state: str = ""  # Or several, as in "failed or cancelled".
     order: str = "newest"
     after: Cursor | None = None
+    team: str | None = None  # None is any.
 
     @property
     def states(self) -> list[str]:
@@ -92,7 +94,7 @@ def _ordered(query: Query, source: str, limit: int) -> str:
     selects, start = [], origin + _MICROSECONDS.format("%(value)s::bigint")
     states = [f" AND state = %(state{number})s" for number in range(len(query.states))] or [""]
     for (value, where), state in product(parts.items(), states):  # Each part can then follow an index.
-        where += state
+        where += f"{state} AND {is_of(query.team)}"
         if query.after:
             where += f" AND {value} {sign}= {start} AND ({value}, id) {sign} ({start}, %(run)s)"
         order = f"ORDER BY value {way}, id {way} LIMIT {limit}"
@@ -122,7 +124,7 @@ class Search:
                     break
             if len(found) <= size:
                 matches = """(
-                    SELECT id, state, submitted, ended FROM runs
+                    SELECT id, state, submitted, ended, team FROM runs
                     WHERE id = ANY (ARRAY(
                         SELECT run FROM (SELECT * FROM words WHERE words @@ %(rare)s::tsquery OFFSET 0) indexed
                         WHERE words @@ %(wanted)s::tsquery

@@ -1,7 +1,8 @@
-"""Who may look: whoever sends the secret as a bearer token, or has typed it into the form."""
+"""Who may look at the page: whoever sends a token or the secret as a bearer token, or has typed one into the form."""
 
 from __future__ import annotations
 
+import asyncio
 import hmac
 import re
 import time
@@ -9,25 +10,48 @@ import time
 from aiohttp import web
 from aiohttp.typedefs import Handler
 
+from lookahead.core import callers, tls
+from lookahead.core.callers import OPERATOR, Caller
 from lookahead.core.config import Config
-from lookahead.web.render import page
+from lookahead.core.login import vouch
+from lookahead.gateway import access
+from lookahead.gateway.api import waiting_for_store
+from lookahead.gateway.tokens import Tokens
+from lookahead.web.render import VIEWER, page
 
 _SESSION_SECONDS = 12 * 3600
+_STORE_SECONDS = 10.0
+_GUARDED_ELSEWHERE = r"\S+ /(api|v1)/"  # These ask the same table, and refuse in their own formats.
 
 
 class Access:
-    def __init__(self, config: Config) -> None:
-        self._config = config
+    def __init__(self, config: Config, tokens: Tokens) -> None:
+        self._config, self._tokens = config, tokens
         # Browsers share cookies between ports, so clusters on one machine need different names.
         self._cookie = f"lookahead-{config.key('cookie name').hex()[:8]}"
+        self._authority = tls.authority(config).encode()
 
-    def guard(self, handler: Handler) -> Handler:
-        async def guarded(request: web.Request) -> web.StreamResponse:
-            if self.has_secret(request) or self._has_session(request):
-                return await handler(request)
+    @web.middleware
+    async def guard(self, request: web.Request, handler: Handler) -> web.StreamResponse:
+        """Let a request reach a route only if `gateway.access` allows that. `VIEWER` then says whose it is."""
+        entry = access.entry_of(request.match_info.route)
+        if entry in access.PUBLIC or re.match(_GUARDED_ELSEWHERE, entry) or request.match_info.http_exception:
+            return await handler(request)
+        try:
+            async with asyncio.timeout(_STORE_SECONDS):
+                caller = await self._tokens.resolve(access.credential_of(request)) or await self._signed_in(request)
+        except TimeoutError:
+            return page("stalled", status=503)
+        if caller is None:
             return _form(request.path_qs, wrong=False)
-
-        return guarded
+        if not access.allows(caller, entry):
+            raise web.HTTPForbidden(text=access.NOT_ALLOWED)
+        viewing = VIEWER.set(caller)
+        try:
+            with access.until_revoked(request, self._tokens, caller):
+                return await handler(request)
+        finally:
+            VIEWER.reset(viewing)
 
     async def log_in(self, request: web.Request) -> web.Response:
         try:
@@ -37,24 +61,49 @@ class Access:
         target = str(form.get("next", "/"))
         if not re.fullmatch(r"/[a-z]*(\?.*)?", target) or not target.isprintable():
             target = "/"
-        if not _equal(str(form.get("secret", "")).strip(), self._config.secret):
+        async with waiting_for_store():
+            caller = await self._tokens.resolve(str(form.get("secret", "")).strip())
+        if caller is None or not access.allows(caller, "GET /"):
             return _form(target, wrong=True)
         response = web.Response(status=303, headers={"Location": target})
-        ticket = self._ticket(str(int(time.time()) + _SESSION_SECONDS))
+        ticket = self._ticket(f"{int(time.time()) + _SESSION_SECONDS}-{caller.token}")
         response.set_cookie(self._cookie, ticket, httponly=True, samesite="Strict", secure=self._config.tls)
         return response
 
+    async def log_out(self, request: web.Request) -> web.Response:
+        response = web.Response(status=303, headers={"Location": "/"})
+        response.del_cookie(self._cookie)
+        return response
+
+    async def authority(self, request: web.Request) -> web.Response:
+        """Give the cluster's certificate, with a proof for the holder of the token that has this id."""
+        token_id, hashed = request.query.get("token", ""), callers.hash_of(self._config.secret)
+        if not _equal(token_id, callers.id_of(hashed)):
+            async with waiting_for_store():
+                holder = await self._tokens.holder(token_id) if re.fullmatch(r"[0-9a-f]+", token_id) else None
+            if holder is None:
+                raise web.HTTPUnauthorized(text=access.NOT_SIGNED_IN)
+            hashed = holder[0]
+        proof = vouch(hashed, request.query.get("nonce", ""), self._authority)
+        return web.Response(body=proof + b"\n" + self._authority)
+
     def has_secret(self, request: web.Request) -> bool:
-        return _equal(request.headers.get("Authorization", ""), f"Bearer {self._config.secret}")
+        return _equal(access.credential_of(request), self._config.secret)
 
-    def _has_session(self, request: web.Request) -> bool:
+    async def _signed_in(self, request: web.Request) -> Caller | None:
         ticket = request.cookies.get(self._cookie, "")
-        expiry = ticket.partition(".")[0]
-        return expiry.isascii() and _equal(ticket, self._ticket(expiry)) and int(expiry) > time.time()
+        session = ticket.partition(".")[0]
+        expiry, _, token_id = session.partition("-")
+        if not (session.isascii() and _equal(ticket, self._ticket(session)) and int(expiry) > time.time()):
+            return None
+        if not token_id:
+            return OPERATOR
+        holder = await self._tokens.holder(token_id)
+        return holder[1] if holder else None
 
-    def _ticket(self, expiry: str) -> str:
-        """Good for viewing pages until it expires. It does not hold the secret, and cannot submit a run."""
-        return f"{expiry}.{self._config.key(f'web session {expiry}').hex()}"
+    def _ticket(self, session: str) -> str:
+        """Sign an expiry and a token's id. The ticket is good for viewing pages, and cannot submit a run."""
+        return f"{session}.{self._config.key(f'web session {session}').hex()}"
 
 
 def _form(target: str, wrong: bool) -> web.Response:

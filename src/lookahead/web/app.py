@@ -35,7 +35,7 @@ def mounter(config: Config, gateway: Node) -> Callable[[web.Application, Desk], 
         activity = Activity(desk, history, search, fleet)
         metrics = Metrics(desk, fleet, history, activity)
         pages = Pages(config, gateway, desk, fleet, history, search)
-        access = Access(config)
+        access = Access(config, desk.tokens)
         observers: list[Callable[[str, Span], None]] = [metrics.observe, activity.observe]
         traces = None
         if any(os.environ.get(f"OTEL_EXPORTER_OTLP_{kind}ENDPOINT") for kind in ("", "TRACES_")):
@@ -75,10 +75,13 @@ def mounter(config: Config, gateway: Node) -> Callable[[web.Application, Desk], 
         desk.hub.on_span = observe
         app.on_response_prepare.append(hide_versions)
         app.cleanup_ctx.append(lifetime)
-        server.mount(app, Service(config, gateway, desk), access.has_secret)
+        server.mount(app, Service(config, gateway, desk), desk.tokens)
+        app.middlewares.append(access.guard)
         app.router.add_get("/healthz", alive)
         app.router.add_get("/readyz", ready)
         app.router.add_post("/login", access.log_in)
+        app.router.add_post("/logout", access.log_out)
+        app.router.add_get("/authority", access.authority)
         app.router.add_get("/static/{name}", static)
         for path, handler in {
             "/metrics": metrics.serve,
@@ -86,6 +89,6 @@ def mounter(config: Config, gateway: Node) -> Callable[[web.Application, Desk], 
             "/flights": fleet.serve_flights,
             **pages.routes(),
         }.items():
-            app.router.add_get(path, access.guard(handler))
+            app.router.add_get(path, handler)
 
     return mount

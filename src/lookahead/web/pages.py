@@ -22,6 +22,7 @@ from lookahead.core.config import Config, Node
 from lookahead.core.job import Job
 from lookahead.core.kept import LEFT_OUT, File, read_index
 from lookahead.core.superseded import last_try
+from lookahead.gateway.access import as_shown
 from lookahead.gateway.desk import Desk
 from lookahead.report import bill
 from lookahead.report.answers import Calls
@@ -39,7 +40,7 @@ from lookahead.web import plots
 from lookahead.web.fleet import Fleet
 from lookahead.web.overview import WINDOWS, plots_of, starts_of
 from lookahead.web.progress import MOST_FAILURES, MOST_RUNS, Follower
-from lookahead.web.render import page
+from lookahead.web.render import VIEWER, page
 
 _T = TypeVar("_T")
 PAGE_SIZE = 100
@@ -85,10 +86,12 @@ class Pages:
             raise web.HTTPMovedPermanently(request.rel_url.with_path("/runs").with_query(request.query))
         starts = starts_of(window := _choice(request, "window", list(WINDOWS), "1h"), time.time())
         backlog, drawn, batches, series = None, [], [], []
-        nodes = await self._fleet.nodes()
+        team = VIEWER.get().only_team  # A team is shown nothing of the fleet.
+        nodes, quotas = ([], []) if team else (await self._fleet.nodes(), self._desk.quotas())
         with suppress(StoreIsDown):
-            backlog = await self._read(self._history.backlog())
-            drawn = plots_of(await self._read(self._history.activity(starts.start, starts.step)), starts)
+            backlog = await self._read(self._history.backlog(team))
+            if not team:
+                drawn = plots_of(await self._read(self._history.activity(starts.start, starts.step)), starts)
             batches = await self._read(self._follower.batches(_MOST_BATCHES))
             series = await self._read(self._follower.series())
         return page(
@@ -104,7 +107,7 @@ class Pages:
             plots=drawn,
             frame=(plots.WIDTH, plots.HEIGHT),
             nodes=nodes,
-            slowed=sorted({quota["name"] for quota in self._desk.quotas() if quota["phase"] != "calm"}),
+            slowed=sorted({quota["name"] for quota in quotas if quota["phase"] != "calm"}),
         )
 
     async def runs(self, request: web.Request) -> web.Response:
@@ -114,11 +117,12 @@ class Pages:
             _choice(request, "state", _STATES, ""),
             _choice(request, "order", ORDERS, "newest"),
             _cursor(request.query.get("after", "")),
+            VIEWER.get().only_team,
         )
         runs, following = await self._read(self._search.page(query, PAGE_SIZE))
         if query.text and query.text.isprintable() and query.field in ("", "id") and not query.after:
-            exact = await self._read(self._desk.store.run(query.text))  # It leads, however many others match.
-            if exact and (not query.state or exact.state in query.states):
+            exact = await self._read(self._desk.store.run(VIEWER.get().stored(query.text)))
+            if exact and (not query.state or exact.state in query.states):  # It leads, however many others match.
                 runs = [exact, *(run for run in runs if run.id != exact.id)]
 
         def link(**changes: str) -> str:
@@ -136,7 +140,7 @@ class Pages:
         )
 
     async def run(self, request: web.Request) -> web.Response:
-        name, store = request.query.get("id", ""), self._desk.store
+        name, store = _named(request, "id"), self._desk.store
         if not (name.isprintable() and (life := await self._read(self._history.life(name)))):
             return page("missing", status=404, what="run", name=name)
         run = life.run
@@ -160,7 +164,7 @@ class Pages:
         return sorted(files, key=lambda file: (file.fate != LEFT_OUT, file.path.count("/"), file.path))
 
     async def calls(self, request: web.Request) -> web.Response:
-        name, skip, store = request.query.get("id", ""), request.query.get("skip", "0"), self._desk.store
+        name, skip, store = _named(request, "id"), request.query.get("skip", "0"), self._desk.store
         if not (skip.isdecimal() and len(skip) < 10):
             raise web.HTTPBadRequest(text="skip is a number of calls")
         if not (name.isprintable() and (run := await self._read(store.run(name)))):
@@ -190,7 +194,13 @@ class Pages:
         return await asyncio.to_thread(draw)
 
     def _command(self, words: str, run: Run) -> str:
-        return f"lookahead {words} {flags_for(self._config)} {'-- ' * run.id.startswith('-')}{shlex.quote(run.id)}"
+        name = VIEWER.get().shown(run.id)
+        return " ".join(
+            filter(None, ["lookahead", words, self._flags(), "--" * name.startswith("-"), shlex.quote(name)])
+        )
+
+    def _flags(self) -> str:
+        return "" if VIEWER.get().team else flags_for(self._config)
 
     async def batches(self, request: web.Request) -> web.Response:
         return page(
@@ -203,7 +213,7 @@ class Pages:
         )
 
     async def batch(self, request: web.Request) -> web.Response:
-        name, batch = request.query.get("name", ""), None
+        name, batch = _named(request, "name"), None
         with suppress(UnknownRun):
             batch = await self._read(self._desk.batches.store.status(name)) if name.isprintable() else None
         if batch is None:
@@ -273,7 +283,7 @@ class Pages:
             "run",
             run=run,
             place=place,
-            trouble=trouble(run, flags_for(self._config)) or error_of(run, tails[1][1]),
+            trouble=trouble(as_shown(VIEWER.get(), run), self._flags()) or error_of(run, tails[1][1]),
             gateway=self._gateway.name,
             summary=str(summary) if ended else "",
             findings=[(HEADINGS[kind], list(alike)) for kind, alike in groupby(found, lambda finding: finding.kind)],
@@ -313,6 +323,11 @@ def _or_notice(handler: Handler) -> Handler:
             raise web.HTTPServiceUnavailable(text=str(error)) from None
 
     return handle
+
+
+def _named(request: web.Request, field: str) -> str:
+    """Return the store's name for the run or batch that a request names."""
+    return VIEWER.get().stored(request.query.get(field, ""))
 
 
 def _choice(request: web.Request, name: str, choices: Sequence[str], default: str) -> str:

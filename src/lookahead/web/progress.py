@@ -20,6 +20,7 @@ from lookahead.store.base import Run
 from lookahead.store.batches import FAILURES, STDERR_TAIL, BatchStatus
 from lookahead.store.endings import ACTIVE, error_of, outcome_of
 from lookahead.store.recent import Recent
+from lookahead.web.render import VIEWER
 
 MOST_RUNS = 2000  # Of those outside a batch, only the newest are read.
 MOST_FAILURES = 500
@@ -84,15 +85,17 @@ def _series(runs: Sequence[Run], now: float) -> Progress:
 
 
 class Follower:
+    """Reads only what the `VIEWER` may see."""
+
     def __init__(self, desk: Desk, recent: Recent) -> None:
         self._desk, self._recent = desk, recent
         self._errors: dict[tuple[str, str, int], str] = {}  # Each takes a query, and a page asks again and again.
 
     async def batches(self, limit: int) -> list[Progress]:
         """Return the newest batches, and then as many older ones that are still running."""
-        store = self._desk.batches.store
-        found = {batch.name: batch for batch in await store.newest(limit)}
-        for name in [going.name for going in await store.going() if going.name not in found][:limit]:
+        store, team = self._desk.batches.store, VIEWER.get().only_team
+        found = {batch.name: batch for batch in await store.newest(limit, team)}
+        for name in [going.name for going in await store.going(team) if going.name not in found][:limit]:
             with suppress(UnknownRun):
                 found[name] = await store.status(name)
         return await self.progress_of([*found.values()])
@@ -101,18 +104,19 @@ class Follower:
         lately = await self._recent.ended_by_batch(_PACE_SECONDS) if any(it.is_active for it in batches) else {}
         found = []
         for batch in batches:
-            link = "/batch?" + urlencode({"name": batch.name})
+            name = VIEWER.get().shown(batch.name)
+            link = "/batch?" + urlencode({"name": name})
             facts = batch.submitter, batch.submitted, batch.state, batch.counts, batch.size
-            found.append(Progress(batch.name, link, *facts, lately.get(batch.name, 0)))
+            found.append(Progress(name, link, *facts, lately.get(batch.name, 0)))
         return found
 
     async def series(self) -> list[Progress]:
-        return series_of(await self._recent.outside_batches(MOST_RUNS), time.time())
+        return series_of(await self._recent.outside_batches(MOST_RUNS, VIEWER.get().only_team), time.time())
 
     async def failures(self, batch: str | None) -> list[Failure]:
         """Return the first failures of a batch, or the latest of the runs that are in none."""
         if batch is None:
-            runs = await self._recent.outside_batches(MOST_RUNS)
+            runs = await self._recent.outside_batches(MOST_RUNS, VIEWER.get().only_team)
         else:
             runs = await self._recent.failed_in(batch, MOST_FAILURES)
         failed = [run for run in runs if outcome_of(run) in FAILURES][:MOST_FAILURES]

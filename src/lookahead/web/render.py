@@ -3,6 +3,7 @@
 from __future__ import annotations
 
 import shlex
+from contextvars import ContextVar
 from datetime import UTC, datetime
 from importlib.resources import files
 from typing import Any
@@ -10,9 +11,14 @@ from typing import Any
 import jinja2
 from aiohttp import web
 
+from lookahead.core.callers import Caller
+from lookahead.gateway.access import allows
 from lookahead.report.summary import limit_passed
 from lookahead.store.base import Run
 from lookahead.store.endings import exit_code
+
+VIEWER: ContextVar[Caller] = ContextVar("viewer")
+"""Who has asked for the page that is being made."""
 
 _HEADERS = {
     "Content-Security-Policy": "default-src 'none'; style-src 'self'; script-src 'self'; connect-src 'self'; "
@@ -53,10 +59,12 @@ def _colour(run: Run) -> str:
 _TEMPLATES.filters |= {"duration": duration, "outcome": _outcome, "colour": _colour, "count_of": "{:,}".format}
 _TEMPLATES.filters["moment"] = lambda time: datetime.fromtimestamp(time, UTC).strftime("%Y-%m-%d %H:%M:%S")
 _TEMPLATES.filters["command"] = lambda run: shlex.join([run.script, *run.args])
+_TEMPLATES.filters["shown"] = lambda stored: VIEWER.get().shown(stored)
+_TEMPLATES.globals["allows"] = allows
 
 
 def page(template: str, status: int = 200, **values: Any) -> web.Response:
-    body = _TEMPLATES.get_template(f"{template}.html").render(values).encode(errors="replace")
+    body = _TEMPLATES.get_template(f"{template}.html").render(values, viewer=VIEWER.get(None)).encode(errors="replace")
     return web.Response(body=body, status=status, headers=_HEADERS, content_type="text/html", charset="utf-8")
 
 

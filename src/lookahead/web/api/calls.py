@@ -16,7 +16,10 @@ from subprocess import PIPE
 from typing import Any, NamedTuple, TypeVar
 
 from lookahead.client.client import Client
+from lookahead.core import tls
+from lookahead.core.callers import Caller
 from lookahead.core.config import Config, Node
+from lookahead.core.login import Login
 from lookahead.gateway.api import Operations
 from lookahead.gateway.desk import Desk
 from lookahead.web.api.errors import Rejection
@@ -32,20 +35,24 @@ class Service:
     """What all the requests to one gateway share."""
 
     def __init__(self, config: Config, gateway: Node, desk: Desk) -> None:
-        self.desk, self.operations = desk, Operations(desk)
-        self._config, self._client = config, Client(config)
+        self.desk, self.config, self._client = desk, config, Client(config)
+        self._authority = tls.authority(config) if config.tls else ""
         self._threads, self._processes = asyncio.Semaphore(_THREADS), asyncio.Semaphore(_PROCESSES)
         self._batch_retries = asyncio.Semaphore(_PROCESSES)  # They can take long, and must not keep submits waiting.
         self._uploads = os.path.join(gateway.data, "uploads")
         shutil.rmtree(self._uploads, ignore_errors=True)  # What a killed gateway has left there is not encrypted.
 
-    async def ask(self, work: Callable[[Client], _T]) -> _T:
+    def _login(self, token: str) -> Login:
+        """A team's request is carried out with its own token, so it can do no more than that team's commands can."""
+        return Login(self.config.api_urls, token, self._authority)
+
+    async def ask(self, work: Callable[[Client], _T], token: str | None) -> _T:
         """Call the client in a thread. It is a daemon, so one that waits for the store cannot hold up a shutdown."""
         outcome: Future[_T] = Future()
 
         def run() -> None:
             try:
-                outcome.set_result(work(self._client))
+                outcome.set_result(work(self._client if token is None else Client(self._login(token))))
             except Exception as error:
                 outcome.set_exception(error)
 
@@ -56,7 +63,7 @@ class Service:
         threading.Thread(target=run, daemon=True).start()
         return await asyncio.shield(ended)
 
-    async def ship(self, upload: Upload) -> Any:
+    async def ship(self, upload: Upload, token: str | None) -> Any:
         """Have a `submitter` process carry out a request that has code, and return its answer."""
         async with self._batch_retries if upload.shape is BatchRetry else self._processes:
             os.makedirs(self._uploads, exist_ok=True)
@@ -64,8 +71,9 @@ class Service:
                 process = await asyncio.create_subprocess_exec(
                     sys.executable, *_SUBMITTER, cwd=folder, stdin=PIPE, stdout=PIPE
                 )
+                cluster = self.config if token is None else self._login(token)
                 try:
-                    printed, _ = await process.communicate(pickle.dumps((self._config, upload)))
+                    printed, _ = await process.communicate(pickle.dumps((cluster, upload)))
                 finally:
                     if process.returncode is None:
                         process.kill()
@@ -80,7 +88,24 @@ class Service:
 
 class Call(NamedTuple):
     service: Service
-    subject: str  # The run or batch that the path names.
+    caller: Caller
+    credential: str
+    subject: str  # The run or batch that the path names, as the caller knows it.
     path: str  # The file that it names.
     query: Any  # Of the route's `query` type.
     body: Any  # Of its `body` type, or an `Upload` if that type has code.
+
+    @property
+    def stored(self) -> str:
+        """The store's name for the subject."""
+        return self.caller.stored(self.subject)
+
+    @property
+    def operations(self) -> Operations:
+        return Operations(self.service.desk, self.service.config, self.caller)
+
+    async def ask(self, work: Callable[[Client], _T]) -> _T:
+        return await self.service.ask(work, self.credential if self.caller.token else None)
+
+    async def ship(self) -> Any:
+        return await self.service.ship(self.body, self.credential if self.caller.token else None)

@@ -14,6 +14,7 @@ from msgspec import UNSET
 from lookahead.client.describe import describe, describe_batch, describe_file, describe_result
 from lookahead.core import kept
 from lookahead.core.messages import Output
+from lookahead.gateway.access import as_shown
 from lookahead.gateway.follow import PAST_THE_END
 from lookahead.store.batches import FAILURES, OUTCOMES
 from lookahead.store.endings import ACTIVE, tally_of
@@ -39,13 +40,13 @@ class Route(NamedTuple):
 
 async def submit_run(call: Call) -> Any:
     """Ship a script or a folder, and queue a run of it."""
-    return await call.service.ship(call.body)
+    return await call.ship()
 
 
 async def list_runs(call: Call) -> Any:
     """List the newest runs, or a batch's runs in the order of its rows."""
     limit, state, batch = call.query.limit, call.query.state or None, call.query.batch or None
-    return await call.service.ask(lambda client: [describe(run) for run in client.list(limit, state, batch=batch)])
+    return await call.ask(lambda client: [describe(run) for run in client.list(limit, state, batch=batch)])
 
 
 async def get_run(call: Call) -> Any:
@@ -55,10 +56,10 @@ async def get_run(call: Call) -> Any:
         with suppress(TimeoutError):
             async with (
                 asyncio.timeout(call.query.wait),
-                aclosing(desk.follow(call.subject, [PAST_THE_END] * 2)) as end,
+                aclosing(desk.follow(call.stored, [PAST_THE_END] * 2)) as end,
             ):
                 await anext(end)
-    return describe(await desk.run(call.subject))
+    return describe(as_shown(call.caller, await desk.run(call.stored)))
 
 
 async def get_stdout(call: Call) -> Chunks:
@@ -72,7 +73,7 @@ async def get_stderr(call: Call) -> Chunks:
 
 
 async def _output(call: Call, stream: int) -> Chunks:
-    run, end = await call.service.desk.run(call.subject), PAST_THE_END
+    run, end = await call.service.desk.run(call.stored), PAST_THE_END
     if run.state in ACTIVE and not call.query.follow:
         end, _ = await call.service.desk.store.tail(run.id, stream, 1)
     offsets = (0, PAST_THE_END) if stream == 1 else (PAST_THE_END, 0)
@@ -80,7 +81,7 @@ async def _output(call: Call, stream: int) -> Chunks:
     async def chunks() -> Chunks:
         if not end:
             return
-        async with aclosing(call.service.operations.follow(run.id, offsets, -1, skips=True)) as items:
+        async with aclosing(call.operations.follow(run.id, offsets, -1, skips=True)) as items:
             async for item in items:
                 if isinstance(item, Output):
                     yield item.data
@@ -92,12 +93,12 @@ async def _output(call: Call, stream: int) -> Chunks:
 
 async def list_files(call: Call) -> Any:
     """List the files that a finished run made, changed or deleted."""
-    return await call.service.ask(lambda client: [describe_file(file) for file in client.files(call.subject)])
+    return await call.ask(lambda client: [describe_file(file) for file in client.files(call.subject)])
 
 
 async def get_file(call: Call) -> Chunks:
     """Stream one of the files that a finished run has kept."""
-    bundles, run = call.service.desk.bundles, await call.service.desk.run(call.subject)
+    bundles, run = call.service.desk.bundles, await call.service.desk.run(call.stored)
     if run.state != "finished":
         raise Rejection(409, f"run {run.id} is {run.state}, and files are kept when a run finishes")
     attempt, start = tally.attempt if (tally := tally_of(run)) else 0, 0
@@ -121,12 +122,12 @@ async def _content(pieces: Callable[[str, int, range], Chunks], run: str, attemp
 
 async def cancel_run(call: Call) -> Any:
     """Stop a run. What it has saved is kept, so it can be resumed."""
-    return describe(await call.service.ask(lambda client: client.cancel(call.subject)))
+    return describe(await call.ask(lambda client: client.cancel(call.subject)))
 
 
 async def resume_run(call: Call) -> Any:
     """Start a cancelled, failed or parked run again from what it has saved."""
-    return describe(await call.service.ask(lambda client: client.resume(call.subject)))
+    return describe(await call.ask(lambda client: client.resume(call.subject)))
 
 
 async def settle_run(call: Call) -> Any:
@@ -135,28 +136,28 @@ async def settle_run(call: Call) -> Any:
     if said.value is not UNSET and not said.done:
         raise Rejection(400, "a call that was not done has no value: leave `value` out, or say that it was `done`")
     value = ... if said.value is UNSET else said.value
-    settled = await call.service.ask(lambda it: it.settle(call.subject, said.done, value, said.status, said.force))
+    settled = await call.ask(lambda it: it.settle(call.subject, said.done, value, said.status, said.force))
     return describe(settled)
 
 
 async def retry_run(call: Call) -> Any:
     """Start a stopped run again under a new id, with the results that it paid for. The answer is the new run."""
-    return await call.service.ship(call.body)
+    return await call.ship()
 
 
 async def delete_run(call: Call) -> None:
     """Delete a run with its record, output and files."""
-    await call.service.ask(lambda client: client.delete(call.subject, call.query.force))
+    await call.ask(lambda client: client.delete(call.subject, call.query.force))
 
 
 async def submit_batch(call: Call) -> Any:
     """Ship a script or a folder, and make one run of it for each row."""
-    return await call.service.ship(call.body)
+    return await call.ship()
 
 
 async def list_batches(call: Call) -> Any:
     """List the newest batches."""
-    return [describe_batch(batch) for batch in await call.service.ask(lambda client: client.batches(call.query.limit))]
+    return [describe_batch(batch) for batch in await call.ask(lambda client: client.batches(call.query.limit))]
 
 
 async def get_batch(call: Call) -> Any:
@@ -164,43 +165,43 @@ async def get_batch(call: Call) -> Any:
     clock = asyncio.get_running_loop().time
     deadline = clock() + call.query.wait
     while True:
-        began, batch = clock(), await call.service.desk.batches.store.status(call.subject)
+        began, batch = clock(), await call.service.desk.batches.store.status(call.stored)
         if not batch.is_active or clock() >= deadline:
-            return describe_batch(batch)
+            return describe_batch(as_shown(call.caller, batch))
         await asyncio.sleep(min(max(_LOOK_SECONDS, (clock() - began) / _LOOK_DUTY), 5.0, deadline - clock()))
 
 
 async def get_results(call: Call) -> Chunks:
     """Stream a line of JSON for each row of a batch, in input order."""
     batches = call.service.desk.batches
-    batch = await batches.store.status(call.subject)
+    batch = await batches.store.status(call.stored)
 
     async def lines() -> Chunks:
         async with aclosing(batches.results.read(batch, 0, FAILURES if call.query.failed else OUTCOMES, True)) as rows:
             async for row in rows:
-                yield f"{json.dumps(describe_result(row))}\n".encode()
+                yield f"{json.dumps(describe_result(as_shown(call.caller, row)))}\n".encode()
 
     return lines()
 
 
 async def cancel_batch(call: Call) -> Any:
     """Stop a batch's runs, and start no more."""
-    return describe_batch(await call.service.ask(lambda client: client.cancel_batch(call.subject)))
+    return describe_batch(await call.ask(lambda client: client.cancel_batch(call.subject)))
 
 
 async def resume_batch(call: Call) -> Any:
     """Start the rows that have not begun, or whose runs were cancelled or have failed."""
-    return describe_batch(await call.service.ask(lambda client: client.resume_batch(call.subject)))
+    return describe_batch(await call.ask(lambda client: client.resume_batch(call.subject)))
 
 
 async def retry_batch(call: Call) -> Any:
     """Retry each failed run of a batch, whose results then show the new runs."""
-    return await call.service.ship(call.body)
+    return await call.ship()
 
 
 async def delete_batch(call: Call) -> None:
     """Delete a batch with its rows and its runs."""
-    await call.service.ask(lambda client: client.delete_batch(call.subject, call.query.force))
+    await call.ask(lambda client: client.delete_batch(call.subject, call.query.force))
 
 
 ROUTES = (

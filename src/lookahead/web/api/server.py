@@ -4,7 +4,6 @@ from __future__ import annotations
 
 import asyncio
 import logging
-from collections.abc import Callable
 from contextlib import aclosing, nullcontext
 from functools import partial
 from http import HTTPStatus
@@ -14,10 +13,13 @@ from aiohttp import web
 from aiohttp.typedefs import Handler
 
 from lookahead.core.errors import UsageError
+from lookahead.gateway import access
+from lookahead.gateway.tokens import Tokens
 from lookahead.web.api import bodies, openapi, shapes
 from lookahead.web.api.calls import Call, Service
 from lookahead.web.api.errors import Rejection, status_of
 from lookahead.web.api.routes import JSON, ROUTES, Chunks, Route
+from lookahead.web.render import VIEWER
 
 log = logging.getLogger(__name__)
 
@@ -29,16 +31,28 @@ _RETRY_AFTER = {429: {"Retry-After": "1"}, 503: {"Retry-After": "5"}}
 _WORDS = {413: "too_large"}  # Its phrase differs between versions of Python.
 
 
-def mount(app: web.Application, service: Service, has_token: Callable[[web.Request], bool]) -> None:
+def mount(app: web.Application, service: Service, tokens: Tokens) -> None:
+    async def admit(request: web.Request, handler: Handler) -> web.StreamResponse:
+        async with asyncio.timeout(_READ_SECONDS):
+            caller = await tokens.resolve(access.credential_of(request))
+        if caller is None:
+            message = f"{access.NOT_SIGNED_IN}, and send it as `Authorization: Bearer TOKEN`"
+            return _error(401, message, {"WWW-Authenticate": "Bearer"})
+        if not (request.match_info.http_exception or access.allows(caller, access.entry_of(request.match_info.route))):
+            return _error(403, access.NOT_ALLOWED)
+        viewing = VIEWER.set(caller)
+        try:
+            with access.until_revoked(request, tokens, caller):
+                return await handler(request)
+        except UsageError as error:
+            return _error(status_of(error), caller.reworded(str(error)))
+        finally:
+            VIEWER.reset(viewing)
+
     @web.middleware
     async def guard(request: web.Request, handler: Handler) -> web.StreamResponse:
-        if not has_token(request):
-            message = "send `Authorization: Bearer TOKEN`, with the secret from the cluster's cluster.toml"
-            return _error(401, message, {"WWW-Authenticate": "Bearer"})
         try:
-            return await handler(request)
-        except UsageError as error:
-            return _error(status_of(error), str(error))
+            return await admit(request, handler)
         except TimeoutError:
             message = "that took too long, and may still take effect: the store may be down, so try again"
             return _error(503, message)
@@ -75,7 +89,10 @@ async def _serve(
     async with uploads if route.body and bodies.may_be_large(request, route.body) else nullcontext():
         body = await bodies.body(request, route.body, subject) if route.body else None
         async with asyncio.timeout(_time_limit(route, query)):
-            answer = await route.handler(Call(service, subject, request.match_info.get("path", ""), query, body))
+            asker = VIEWER.get(), access.credential_of(request)
+            answer = await route.handler(
+                Call(service, *asker, subject, request.match_info.get("path", ""), query, body)
+            )
     if route.media != JSON:
         return await _stream(request, route.media, answer)
     return web.Response(status=204) if route.answer is None else web.json_response(answer)

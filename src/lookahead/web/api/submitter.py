@@ -20,6 +20,7 @@ from lookahead.client.describe import describe, describe_batch
 from lookahead.client.folder import Shipment
 from lookahead.core.config import Config
 from lookahead.core.errors import UsageError
+from lookahead.core.login import Login
 from lookahead.core.settings import MODULE
 from lookahead.web.api import shapes, uploads
 from lookahead.web.api.errors import status_of
@@ -109,7 +110,7 @@ def _script(asked: shapes.Code, upload: Upload) -> str:
     return MODULE if script == MODULE else os.fsdecode(uploads.inside(script))
 
 
-def _answer(config: Config, upload: Upload) -> tuple[int, object]:
+def _answer(config: Config | Login, upload: Upload) -> tuple[int, object]:
     top = os.getcwd()
     try:
         try:
