@@ -40,14 +40,16 @@ async def test_a_body_that_never_arrives_is_given_up(monkeypatch, tmp_path):
     monkeypatch.setattr(bodies, "_ARRIVAL_SECONDS", 0.01)
     async with gateway(tmp_path) as client:
         reader, writer = await asyncio.open_connection(client.host, client.port)
-        writer.write(b"POST /v1/runs HTTP/1.1\r\nHost: x\r\nContent-Length: 10\r\n\r\n{")
+        writer.write(
+            b"POST /v1/runs HTTP/1.1\r\nHost: x\r\nAuthorization: Bearer secret\r\nContent-Length: 10\r\n\r\n{"
+        )
         await reader.readuntil(b"\r\n\r\n")
         assert json.loads(await reader.readuntil(b"}"))["error"] == "request_timeout"
         writer.close()
 
 
 async def test_only_the_retry_of_a_batch_may_take_any_time(monkeypatch, tmp_path):
-    async def ship(service, upload):
+    async def ship(service, upload, token):
         await asyncio.sleep(0.01)
         return {}
 

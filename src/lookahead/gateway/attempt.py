@@ -60,6 +60,7 @@ class Attempt:
         self._pulled_at = -FINISH_SECONDS
         owner = Owner(claim.job.submitter, claim.job.program, claim.job.priority)
         self._hub = hub
+        self.env = claim.env or {}  # The host adds its team's keys, which are never stored with the run.
         self.session = Session(hub, claim.run, claim.epoch, self._send, claim.job.max_waste, orphan, owner, claim.base)
         if not claim.job.routes:  # A route's mark may bring in a quota that no tool names.
             self.session.never_uses = witness.program.never_uses
@@ -88,13 +89,13 @@ class Attempt:
         return self._runner is not None and self._adopting is None
 
     def start(self, runner: Runner, record: Record, quotas: dict[str, tuple[Any, ...]]) -> None:
-        run, epoch, job, env = self._claim[:4]
+        run, epoch, job = self._claim[:3]
         written = tuple((len(stream), sha256(stream).hexdigest()) for stream in (record.output[1], record.output[2]))
         unfinished = tuple(key for key in record.parts if not record.whole(key))
         self.session.recorder.row(place_row(epoch, Place(runner.name, runner.boot, *runner.home, unfinished)))
         self._counters["scripts_restarted"] += bool(record.places)
         self._join(runner)
-        assign = Assign(run, epoch, job, env or {}, quotas, tuple(record.trail), written, runner.local)
+        assign = Assign(run, epoch, job, self.env, quotas, tuple(record.trail), written, runner.local)
         for stream, data in record.output.items():
             if data:
                 runner.channel.send(Saved(stream, bytes(data), tuple(record.loose)))

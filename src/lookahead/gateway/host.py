@@ -78,6 +78,7 @@ class Host:
         self._reconcile_at = 0.0
         self._claiming = asyncio.Lock()
         self.draining = False
+        self.keys_of: Callable[[str], Awaitable[dict[str, str] | None]] | None = None  # A team's stored keys.
         self.on_exit: Callable[[str], Coroutine[Any, Any, None]] | None = None  # Told of each run that finishes.
         self.counters: Counter[str] = Counter()
         self._running_seconds, self._counted_at = 0.0, time.monotonic()
@@ -248,7 +249,7 @@ class Host:
             pause = STANDBY_AFTER_SECONDS
             while not (await asyncio.wait(stops, timeout=pause, return_when=asyncio.FIRST_COMPLETED))[0]:
                 if owned.runner:
-                    self._fleet.prepare_standby(owned.runner, owned.claim.job, owned.claim.env or {})
+                    self._fleet.prepare_standby(owned.runner, owned.claim.job, attempt.env)
                 pause = WARM_SECONDS / 2
             stopped = time.monotonic()
         finally:
@@ -298,6 +299,10 @@ class Host:
             return "its environment was encrypted under another secret: restore the cluster's secret, and resume it"
         self._unplaced += 1
         try:
+            if self.keys_of and claim.job.team:
+                if (keys := await self.keys_of(claim.job.team)) is None:
+                    return "a key of its team was encrypted under another secret: store that again, and resume it"
+                attempt.env = keys | attempt.env
             record = await attempt.session.open(fresh=claim.epoch == claim.base + 1 and not claim.job.is_retry)
             attempt.witness.resume_from(record.trail)
             lost = owned.runner if owned.runner and owned.runner.channel.closed.done() else None

@@ -12,6 +12,7 @@ from collections.abc import Iterator, Sequence
 from typing import Any, NamedTuple
 
 from lookahead.core.api import Conflict
+from lookahead.core.callers import own_name
 from lookahead.core.identity import fences_of, is_lookup_key, may_be_early
 from lookahead.core.messages import UNSENT, Part
 from lookahead.dialects.reader import Reader
@@ -67,7 +68,7 @@ def warning(run: Run) -> bytes | None:
     """
     if run.state == "finished" and run.ending and run.ending.code == 0 and not run.ending.has_passed_limit:
         return None
-    reason = f"it has been retried as {next_id(run.id)}, and may repeat the side effects of that run."
+    reason = f"it has been retried as {own_name(next_id(run.id))}, and may repeat the side effects of that run."
     return trail.encode(trail.Doubt("retried", reason))
 
 

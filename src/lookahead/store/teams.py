@@ -90,12 +90,12 @@ class Teams:
         statement = "SELECT name, extract(epoch FROM changed)::float8 FROM team_keys WHERE team = %s AND value NOTNULL"
         return dict(sorted(await self._lane.run(statement, [team])))
 
-    async def keys(self, team: str) -> dict[str, str]:
-        """Return a team's keys, for the environment of one of its runs. No client is ever given them."""
+    async def keys(self, team: str) -> dict[str, str] | None:
+        """Return a team's keys for one of its runs, or None if any was encrypted under another secret."""
         keys, statement = {}, "SELECT name, value FROM team_keys WHERE team = %s AND value NOTNULL"
-        for name, sealed in await self._lane.run(statement, [team], barrier=False) if team else ():
+        for name, sealed in await self._lane.run(statement, [team], barrier=False):
             if (value := self._seal.open(f"{team} {name}", sealed)) is None:
-                raise Refused(f"the team's key {name} was encrypted under another secret: store it again, and resume")
+                return None
             keys[name] = value.decode()
         return keys
 
