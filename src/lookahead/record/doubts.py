@@ -1,4 +1,4 @@
-"""Which of a trail's doubts are still open. `script.doubts` says what a doubt is for."""
+"""Which of a trail's doubts are still open. `replay.doubts` says what a doubt is for."""
 
 from __future__ import annotations
 

@@ -20,6 +20,7 @@ from lookahead.record.legacy import CALL, EFFECT, HELD, LOOKUP, MODEL, NEW, TAKE
 from lookahead.record.trail import End, Input, Leg, Step
 from lookahead.script.files import raw
 from lookahead.script.files.earlier import is_within
+from lookahead.script.replay.steps import Visit
 
 TYPE_CHECKING = False
 if TYPE_CHECKING:
@@ -27,8 +28,8 @@ if TYPE_CHECKING:
 
     from lookahead.core.messages import Request
     from lookahead.record.past import Past
-    from lookahead.script.calls.scope import Scope
     from lookahead.script.interfaces import Runtime
+    from lookahead.script.replay.position import Scope
 
     T = TypeVar("T", Item, Step)
 
@@ -87,13 +88,13 @@ class Heir:
         value: bytes | None = self._take(step, LOOKUP, fences_of(step.key)[0])
         return value
 
-    def response_to(self, step: Step, scope: Scope, request: Request) -> Part | None:
+    def response_to(self, visit: Visit, request: Request) -> Part | None:
         """The response that a request inherits, if it does."""
-        step = _addressed(step)
+        step, scope = _addressed(visit.step), visit.scope
         if step.write and legacy.is_model_call(step.shown) and self._asks_model(step, request):
             found = self._take(step, MODEL, step.asked)
         elif step.write:
-            found = self.before_effect(step, scope, can_replay=True)
+            found = self.before_effect(Visit(visit.steps, scope, step), can_replay=True)
         elif step.key in self.keys or (scope.body and scope.body.key):
             return None
         else:
@@ -103,22 +104,23 @@ class Heir:
         data, head, failure, cuts = found
         return Part(step.key, 0, data, True, head and Head(*head), failure and Failure(*failure), cuts)
 
-    def before_crossing(self, step: Step, scope: Scope, can_replay: bool) -> tuple[End, Any] | None:
+    def before_crossing(self, visit: Visit, can_replay: bool) -> tuple[End, Any] | None:
         """The end and the events of the command that a crossing inherits, if it does."""
+        step = visit.step
         number = self._first(EFFECT, step.name, step.asked)
         if can_replay and number >= 0 and (outcome := self._items[number].outcome):
             can_replay = isinstance(values.decode(outcome[0])[1], list | tuple)  # A `Popen` ends with its process id.
-        found = self.before_effect(step, scope, can_replay)
+        found = self.before_effect(visit, can_replay)
         return found and (End(step.number, trail.SKIP, [Leg(values.RETURNED, found[0])]), found[1])
 
-    def before_effect(self, step: Step, scope: Scope, can_replay: bool = False) -> Any:
+    def before_effect(self, visit: Visit, can_replay: bool = False) -> Any:
         """Return the outcome that a recorded side effect inherits, or None if it is to be made. It may park the run."""
-        runtime = self._runtime
+        runtime, step, scope = self._runtime, visit.step, visit.innermost
         with runtime.journal.lock:
             choice = self._choices.get((step.number, EFFECT)) or self._choose(self._judge(step, scope, can_replay))
         if choice.what == HELD and (step.number, legacy.FREED) not in self._choices:
             if not (settled := runtime.settled.get(trail.name_of(step))):
-                runtime.ends.park_unknown(step._replace(time=0), scope, self._why_held(choice))
+                Visit(visit.steps, scope, step._replace(time=0)).park(self._why_held(choice))
             self._choose(Choice(step.number, legacy.FREED, NEW, -1, -1 if settled.done else choice.excuses))
         return self._items[choice.item].outcome if choice.what == TAKEN else None
 

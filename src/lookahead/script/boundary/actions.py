@@ -36,7 +36,7 @@ class Actions:
         if kind == audit.SOCKET:
             runtime.fence.connecting(subject)
         if kind in (audit.PROCESS, audit.SOCKET):
-            runtime.crossings.stray(f"a {kind}")
+            runtime.strays.stray(f"a {kind}")
             if not scope.body:
                 runtime.writes.outside(has_children if kind == audit.PROCESS else is_open(subject))
         else:

@@ -124,7 +124,7 @@ def guard(runtime: Runtime, code: int) -> None:
 
     So it does as one opens a file for appending, but not after a failure or on a cluster, where files may be made anew.
     """
-    earlier, place = runtime.root.earlier, (code, runtime.steps)
+    earlier, place = runtime.root.earlier, (code, runtime.steps.count)
     has_exited = earlier and place in map(tuple, earlier.inputs.get((-1, _EXITED), ()))
     if not (has_exited or runtime.files.recorder.is_trial):
         return runtime.journal.add(Input(0, -1, _EXITED, place))

@@ -9,46 +9,45 @@ tool or the script. Nothing has then followed from the refusal, and `settle --no
 from __future__ import annotations
 
 from lookahead.core.messages import REFUSED_FOR_GUESSES
-from lookahead.record import trail
-from lookahead.script.ends import describe
 
 TYPE_CHECKING = False
 if TYPE_CHECKING:
-    from lookahead.script.calls.scope import Scope
     from lookahead.script.interfaces import Runtime
+    from lookahead.script.replay.steps import Visit
 
 
 class Refusals:
     def __init__(self, runtime: Runtime) -> None:
         self._runtime = runtime
-        self.open: list[tuple[trail.Step, Scope]] = []  # The refused requests that have not been sent again yet.
+        self.open: list[Visit] = []  # The refused requests that have not been sent again yet.
 
     def can_watch(self) -> bool:
         """Tell whether the runtime would notice all that the script might do about a refusal."""
         return not self._runtime.writes.may_go_unseen()
 
-    def note(self, step: trail.Step, scope: Scope) -> None:
+    def note(self, visit: Visit) -> None:
         """The script is about to get such a refusal."""
         if not self.open:
             self._runtime.streams.flush()  # What it prints from now on stays in the buffer, and is lost at a park.
-        self.open.append((step, scope))
+        self.open.append(visit)
         if not self.can_watch():
             self.before_change()
 
-    def reach(self, step: trail.Step, is_new: bool) -> None:
-        """Call at each step, if any refusal is open."""
+    def reach(self, visit: Visit) -> None:
+        """Close the refusal that this step retries. If it retries none and is new, park the run."""
+        if not self.open:
+            return
         with self._runtime.journal.lock:
-            retried = next((each for each in self.open if each[0].asked == step.asked), None)
+            retried = next((each for each in self.open if each.step.asked == visit.step.asked), None)
             if retried:
                 self.open.remove(retried)
-        if is_new and not retried:
+        if not (visit.earlier or retried):
             self.before_change()
 
     def before_change(self) -> None:
         """The script is about to do something that is no retry. Park if a refusal is open."""
         runtime = self._runtime
-        for step, scope in () if runtime.detached or runtime.root.replaying else self.open[:1]:
+        for visit in () if runtime.detached or runtime.root.replaying else self.open[:1]:
             self.open = []  # Parking writes to files too.
-            call_id = runtime.call_id(scope)
-            about = describe(step, scope, call_id, "", is_unknown=False)
-            runtime.ends.park_unflushed(f"{REFUSED_FOR_GUESSES}: {about}", step.line, trail.name_of(step), call_id)
+            reason = f"{REFUSED_FOR_GUESSES}: {visit.describe()}"
+            runtime.steps.park(reason, visit.step.line, visit.name, visit.call_id(), flushes=False)

@@ -7,14 +7,13 @@ from zlib import crc32
 
 from lookahead.core.messages import ALONE, Anew, Call, Leave, Need
 from lookahead.record import trail
-from lookahead.script.ends import describe
 
 TYPE_CHECKING = False
 if TYPE_CHECKING:
     from typing import Any
 
-    from lookahead.script.calls.scope import Scope
     from lookahead.script.interfaces import Runtime
+    from lookahead.script.replay.steps import Visit
 
 
 _FORGIVEN = "forgiven"  # The kind of input that names a settlement whose first try's output is no longer due.
@@ -38,13 +37,12 @@ def announce(runtime: Runtime, settled: trail.Settled | None = None) -> None:
         runtime.link.drain()
 
 
-def await_alone(runtime: Runtime, step: Any, scope: Scope) -> None:
-    """A runner that is only paused would finish the step on waking, after later ones. The run waits, or is parked."""
+def await_alone(runtime: Runtime, visit: Visit) -> None:
+    """Wait until the runner that began this step is known to be gone. A paused one would finish it on waking."""
     if runtime.local:
         return
-    key, call_id = ALONE + trail.name_of(step), runtime.call_id(scope)
+    step, key, call_id, about = visit.step, ALONE + visit.name, visit.call_id(), visit.describe()
     inbox: deque[Any] = deque()
-    about = describe(step, scope, call_id, "", is_unknown=False)
     runtime.link.inboxes[key] = inbox
     try:
         runtime.link.send(Need(key, Call(step.name, None, step.line), None, call_id=call_id, about=about))

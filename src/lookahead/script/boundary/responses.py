@@ -31,13 +31,14 @@ from lookahead.core.messages import (
 )
 from lookahead.process import origin
 from lookahead.process.threads import RLock, get_ident
-from lookahead.record.trail import Input, Settled
-from lookahead.script.boundary import overdue, repeats
+from lookahead.record.trail import Input
+from lookahead.script.boundary import overdue
 from lookahead.script.boundary.own_responses import OwnResponse
 from lookahead.script.calls import idle_slots
 from lookahead.script.calls.interrupts import PART
 from lookahead.script.calls.slot_line import lines
-from lookahead.script.ends import describe
+from lookahead.script.replay import parks, verdicts
+from lookahead.script.replay.steps import Visit
 from lookahead.script.threads import tasks
 from lookahead.script.threads.give_ups import held_until, patience
 from lookahead.transport import clients, follow_ups, framing
@@ -49,14 +50,12 @@ if TYPE_CHECKING:
     from typing import Any
 
     from lookahead.core.marks import Exchange
-    from lookahead.record.past import Earlier
     from lookahead.script.boundary.direct_reads import Fetch
-    from lookahead.script.calls.scope import Scope
     from lookahead.script.interfaces import Runtime
+    from lookahead.script.replay.position import Scope
 
 _POLLS = ("GET", "HEAD", "OPTIONS")  # A tool may give up on one of these, and ask again.
 _UNKNOWN = ("disconnected", "read_timeout")
-_AGAIN = 10**9  # Added to the end of a key, it gives one that no other call has, under which to send it anew.
 _MOST_REPEATS = 3  # In one attempt, of an idempotent request that a fault of ours has cut short.
 _HANGS_UP_AT_LAST = 8.0  # Seconds that the script is taken to have waited, if the record has no time for that.
 _LOOK_SECONDS = 0.05
@@ -103,7 +102,7 @@ def refuse_resend(runtime: Runtime, scope: Scope, asked: str) -> None:
     """Park, if this request may already have had its effect in this very call of a tool."""
     if _in_doubt and (doubt := _in_doubt.get((_effect_around(runtime), asked))):
         reason = f"got no whole answer ({doubt[1]}), so its outcome is unknown, and its tool was about to send it again"
-        runtime.ends.park_unknown(doubt[0], scope, reason)
+        Visit(runtime.steps, scope, doubt[0]).park(reason)
 
 
 def _effect_around(runtime: Runtime) -> int:
@@ -119,16 +118,10 @@ class Response:
     """An `Exchange`. Creating it waits until the request has a sender, or its first part."""
 
     def __init__(
-        self,
-        runtime: Runtime,
-        scope: Scope,
-        step: Any,
-        call: Call,
-        request: Request,
-        direct: Callable[[], Exchange],
-        earlier: Earlier | None,
+        self, runtime: Runtime, visit: Visit, call: Call, request: Request, direct: Callable[[], Exchange]
     ) -> None:
-        self._runtime, self._scope, self._step, self._request = runtime, scope, step, request
+        step, earlier = visit.step, visit.earlier
+        self._runtime, self._visit, self._scope, self._step, self._request = runtime, visit, visit.scope, step, request
         self._is_replayed = bool(earlier)
         self._is_consumed = bool(earlier and (earlier.has_consequences or runtime.files.handles.have_unnoted_appends()))
         self._may_repeat = bool(step.write) and is_idempotent(runtime, request)
@@ -163,15 +156,16 @@ class Response:
 
     def _begin(self, call: Call, direct: Callable[[], Exchange]) -> None:
         runtime, step = self._runtime, self._step
-        if part := runtime.heir and runtime.heir.response_to(step, self._scope, self._request):
-            self._end_unsent() if step.write else None
+        part = runtime.heir and runtime.heir.response_to(self._visit, self._request)
+        if part and step.write:
+            self._end_unsent()
         part = part or runtime.alone.fetched.pop(step.key, None) or self._settled()
         self._hold_as_recorded()
         if part:
             self._inbox.append(part)
         else:
             is_harmless = self._may_repeat or self._request.method in _POLLS
-            if step.write and step is self._step and not is_harmless:  # A new step is one that an operator asked for.
+            if step.write and not (is_harmless or self._visit.verdict == verdicts.NOT_DONE):
                 self._refuse_retry()
             self._ask(call, direct)
             while self._may_repeat and self._inbox and _is_our_fault(self._inbox[0]):
@@ -192,7 +186,7 @@ class Response:
             if is_retry:
                 runtime.journal.add(Input(0, -1, kind, True))
         if is_retry:
-            runtime.ends.park_unknown(self._step, self._scope, _RETRY)
+            self._visit.park(_RETRY)
 
     def _end_unsent(self) -> None:
         if not (self._scope.body and self._scope.body.write):
@@ -338,27 +332,24 @@ class Response:
         self._runtime.ends.park(f"{self._step.shown} {what}.", self._step.line)
 
     def _settled(self) -> Part | None:
-        """The response that an operator gave for a request whose own was lost."""
-        runtime = self._runtime
-        while settled := runtime.settled.get(key := self._step.key):
-            repeats.announce(runtime, settled)
-            if settled.done:
-                self._end_unsent()
-                return _as_settled(key, settled)
-            front, _, last = key.rpartition(".")
-            self._step, self._is_replayed = self._step._replace(key=f"{front}.{int(last) + _AGAIN}"), False
-        return None
+        """Return the response that an operator gave in place of a lost one, or take the key under which to ask."""
+        visit = self._visit
+        settled = visit.judge_request()
+        self._step, self._is_replayed = visit.step, visit.verdict == verdicts.REPLAYED
+        if not settled:
+            return None
+        self._end_unsent()
+        return _as_settled(visit.step.key, settled)
 
     def _repeat(self, call: Call, direct: Callable[[], Exchange]) -> None:
-        """Its outcome is unknown, and the user has said that it may be made again. So it settles itself."""
+        """Send an idempotent request again under a new key, after a fault of ours has lost its outcome."""
         runtime, key = self._runtime, self._step.key
         self._inbox.clear()
         idle_slots.responses.pop(key, None)
         del runtime.link.inboxes[key], runtime.in_flight[key]
         self._is_needed, self._repeats = False, self._repeats + 1
         self._may_repeat = self._repeats < _MOST_REPEATS
-        runtime.settled[key] = settled = Settled(key, False, "", 0)
-        runtime.journal.add(settled)
+        runtime.steps.settled.allow(key)
         self._settled()
         self._ask(call, direct)
 
@@ -379,7 +370,7 @@ class Response:
             idle_slots.responses[key] = call.quota, lambda: self._taken > 0 and self._reader is None
         if need.effect or self._is_replayed:
             shown = self._step.shown + (runtime.describer.fields(request) if need.effect and self._is_replayed else "")
-            about = describe(self._step._replace(shown=shown), self._scope, None, "", is_unknown=need.effect)
+            about = parks.describe(self._step._replace(shown=shown), self._scope, None, "", is_unknown=need.effect)
             need = need._replace(may_repeat=self._may_repeat, is_consumed=self._is_consumed, about=about)
         if need.effect:
             need = need._replace(may_retry=runtime.refusals.can_watch(), url="" if relayed else request.url)
@@ -419,7 +410,7 @@ class Response:
         part = self._pass_on() if self._is_passing else self._next_saved()
         if part.failure and part.failure.message == HUNG_UP:  # The script met no error here.
             self._await_hang_up(0 if self._was_stopped() else _HANGS_UP_AT_LAST)
-            self._runtime.ends.park_unknown(self._step, self._scope, "has no more answer: the script had hung up here")
+            self._visit.park("has no more answer: the script had hung up here")
         if self._is_given_up:
             raise _GivenUp
         return part
@@ -481,9 +472,9 @@ class Response:
         """Keep from the script what it would not have met under plain Python."""
         runtime, failure, head = self._runtime, part.failure, part.head
         if failure and failure.kind == "ours":
-            runtime.ends.park_unknown(self._step, self._scope, f"has no answer to give the script: {failure.message}")
+            self._visit.park(f"has no answer to give the script: {failure.message}")
         if part.blames_guesses:
-            runtime.refusals.note(self._step, self._scope)
+            runtime.refusals.note(self._visit)
         if failure and failure.kind in _UNKNOWN and self._effect:
             _in_doubt[self._effect, self._step.asked] = self._step, failure.message
         if self._start is not None:

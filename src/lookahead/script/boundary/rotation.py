@@ -45,7 +45,7 @@ def comparable(runtime: Runtime, request: Request) -> Request:
     elif url != plain:
         return request
     # Runs that began in an earlier format left every `key` and `token` out of their records.
-    if "?" in request.url and runtime.crossings.version >= 3 and (kept := with_data_kept(request.url)) != request.url:
+    if "?" in request.url and runtime.steps.version >= 3 and (kept := with_data_kept(request.url)) != request.url:
         return request._replace(url=kept)
     return request
 

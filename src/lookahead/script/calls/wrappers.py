@@ -10,29 +10,23 @@ from lookahead.core.marks import hide_runtime_frames, set_fields
 from lookahead.process.threads import pause
 from lookahead.record.values import RAISED, RETURNED, YIELDED
 from lookahead.script.calls.body import Body
-from lookahead.script.calls.scope import Diverged
 from lookahead.script.calls.states import NEW, RESUMING, SKIPPING
 
 TYPE_CHECKING = False
 if TYPE_CHECKING:
     from collections.abc import Callable, Iterator
-    from typing import Any, NoReturn
+    from typing import Any
 
 _TICK = 0.001
 
 
 class _Guard:
-    """Keeps the runtime out of what the script sees: its frames, and its errors."""
-
-    def __init__(self, on_diverged: Callable[[Diverged], NoReturn]) -> None:
-        self._on_diverged = on_diverged
+    """Takes the runtime's frames out of the traceback of an exception that passes through."""
 
     def __enter__(self) -> None:
         pass
 
     def __exit__(self, kind: object, error: BaseException | None, traceback: object) -> None:
-        if isinstance(error, Diverged):
-            self._on_diverged(error)
         if error is not None:
             hide_runtime_frames(error)
 
@@ -117,10 +111,10 @@ def call(body: Body, function: Callable[[], Any]) -> Any:
     return _run(body, function, RETURNED)[1]
 
 
-def wrap(body: Body, made: Any, on_diverged: Callable[[Diverged], NoReturn]) -> Any:
+def wrap(body: Body, made: Any) -> Any:
     """A stand-in for a tool's generator or coroutine, whose call begins when it is first advanced."""
     driver = {GeneratorType: _generate, CoroutineType: _await}.get(type(made), _generate_async)
-    wrapped: Any = driver(body, made, _Guard(on_diverged))
+    wrapped: Any = driver(body, made, _Guard())
     wrapped.__name__, wrapped.__qualname__ = made.__name__, made.__qualname__
     return wrapped
 

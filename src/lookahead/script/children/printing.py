@@ -7,15 +7,14 @@ from collections import deque
 from functools import partial
 
 from lookahead.process.threads import RLock
-from lookahead.script.calls.states import ENDED
 
 TYPE_CHECKING = False
 if TYPE_CHECKING:
     from collections.abc import Callable, Iterable
 
-    from lookahead.script.calls.scope import ToolCall
     from lookahead.script.children.relay import Relay
     from lookahead.script.interfaces import Runtime
+    from lookahead.script.replay.tool_call import ToolCall
 
 
 class Printing:
@@ -98,6 +97,6 @@ class Printing:
         if keep:
             keep(fd, data)
         for body in bodies:  # In case replay has to skip it.
-            if body.state != ENDED:
+            if not body.has_ended:
                 body.printed(-fd, data)
         self._runtime.streams.pass_on(fd, data)

@@ -89,7 +89,7 @@ class Appenders:
         recorder, own = self._recorder, self._counts.get(handle.number, 0) - handle.total_at_mark
         if handle.is_log or handle.matched <= max(own, 0):
             return
-        may_lack_count = has_rebooted or recorder.runtime.crossings.version < 4
+        may_lack_count = has_rebooted or recorder.runtime.steps.version < 4
         if not (may_lack_count and handle.path.startswith(recorder.root)):
             recorder.refuse(
                 f"leave out lines that {handle.path} has near its end already, though another writer may have added "

@@ -48,9 +48,9 @@ class Locks:
     def check(self) -> None:
         """Park if the script still holds a lock from before the crash, under which it had read more than files."""
         runtime = self._recorder.runtime
-        if not self._replayed or runtime.crossings.is_replaying() or self._recorder.is_trial:
+        if not self._replayed or runtime.steps.is_replaying() or self._recorder.is_trial:
             return
-        reads = filter(None, (runtime.crossings.last_lookup, self._last_command))
+        reads = filter(None, (runtime.steps.history.last_lookup, self._last_command))
         step = max(reads, key=lambda step: step.number, default=None)
         for handle, before in self._replayed.copy().items():
             if handle.fds and self._will_release(handle):
@@ -72,7 +72,9 @@ class Locks:
         earlier = self._recorder.runtime.scope.get().earlier
         if self._recorder.key()[1] < 0:  # Another thread's steps have no order.
             return 0
-        return int(earlier.ordered[0].step.number - 1 if earlier and earlier.ordered else self._recorder.runtime.steps)
+        return int(
+            earlier.ordered[0].step.number - 1 if earlier and earlier.ordered else self._recorder.runtime.steps.count
+        )
 
     def _will_release(self, handle: Handle) -> bool:
         """Return whether the run had let go of this lock before the crash, though replay has not come to that yet."""

@@ -67,7 +67,7 @@ class Stdin:
         self._compared: int | None = 0 if is_given_anew else None  # How much of the real input, while that can be.
         self._differs = False
         # Earlier records have no reads of the descriptor, which must not use up those of `sys.stdin`.
-        self._identity = _identity(0) if runtime.crossings.version >= 4 else None
+        self._identity = _identity(0) if runtime.steps.version >= 4 else None
         wrap(os, "read")(self._read_descriptor)
         old = self._old = sys.stdin
         if not isinstance(old, io.TextIOWrapper) or old.closed:

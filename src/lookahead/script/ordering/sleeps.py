@@ -12,8 +12,8 @@ from lookahead.script.calls import alarms
 
 TYPE_CHECKING = False
 if TYPE_CHECKING:
-    from lookahead.script.calls.scope import Scope
     from lookahead.script.interfaces import Runtime
+    from lookahead.script.replay.position import Scope
 
 SHORT = 0.01
 plain = sleep  # For modules that are imported once `time.sleep` has been replaced.
@@ -24,8 +24,8 @@ _LONG = 1.0  # From this many seconds, a gateway is told when the script will wa
 def take(runtime: Runtime, seconds: float) -> None:
     if not (isinstance(seconds, _NUMBERS) and 0 < seconds < 1e9):
         return sleep(seconds)
-    if runtime.trifler == get_ident() and seconds < SHORT:
-        return None if runtime.root.earlier and runtime.root.replaying else sleep(seconds)
+    if runtime.steps.quick_tools.thread == get_ident() and seconds < SHORT:
+        return None if runtime.root.replaying else sleep(seconds)
     scope = runtime.scope.get()
     body, ordered = scope.body, scope.thread == get_ident()
     if ordered and scope.replaying and not runtime.has_threads:

@@ -48,7 +48,12 @@ class GiveUp:
         saved = earlier and earlier.inputs.get((-1, self._kind))
         self._seconds: float | None = saved[-1] if saved else None
 
+    @property
+    def is_on_record(self) -> bool:
+        return self._seconds is not None
+
     def note(self, began: float) -> None:
+        """Record that the task has given up on a wait that `began` then."""
         if self._seconds is None and not self._runtime.detached:
             self._runtime.journal.add(Input(0, -1, self._kind, patience(self._runtime, began)))
 

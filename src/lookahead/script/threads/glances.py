@@ -129,7 +129,7 @@ class Glances:
         while not (is_ready() or known.is_off):
             runtime.order.baton.rest()
             pause(min(_TICK, (monotonic() - began) / 4))
-            now, state = monotonic(), (len(known.due), known.taken, known.admitted, runtime.steps)
+            now, state = monotonic(), (len(known.due), known.taken, known.admitted, runtime.steps.count)
             if state != last:
                 last, changed, idle_since, cpu = state, now, now, process_time()
             elif runtime.order.is_on_its_way() and now < changed + _LONGEST_WORK:

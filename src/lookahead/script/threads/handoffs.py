@@ -103,7 +103,7 @@ def _is_waiting(frame: FrameType | None) -> bool:
 
 def install(runtime: Runtime) -> None:
     def offer() -> None:
-        if runtime.is_resuming and runtime.root.earlier and runtime.root.earlier.left():
+        if runtime.steps.expects_steps():
             return  # A shadow would take the calls that threads have yet to replay for new occurrences.
         # A shadow redoes a library's call in progress, and one that has begun may send something else the second time.
         if _is_free(runtime) and not (runtime.shadowed and _is_in_package(sys._getframe())):

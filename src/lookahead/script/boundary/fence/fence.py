@@ -25,8 +25,8 @@ if TYPE_CHECKING:
     from typing import Any, NoReturn
 
     from lookahead.script.boundary.fence.guard import Guard
-    from lookahead.script.calls.scope import ToolCall
     from lookahead.script.interfaces import Runtime
+    from lookahead.script.replay.tool_call import ToolCall
 
 EVENTS = {
     **dict.fromkeys(("socket.connect", "socket.sendto", "socket.sendmsg"), verbs.SOCKET),
@@ -104,7 +104,7 @@ class Fence:
                 self._park_unless_settled(f"sent from C code, which replay cannot watch for here ({error})", line)
             from lookahead.script.boundary.fence import untraced
 
-            untraced.watch_files(lambda: runtime.is_resuming and not runtime.crossings.is_inside(), on_open)
+            untraced.watch_files(lambda: runtime.is_resuming and not runtime.steps.is_inside(), on_open)
             what = f"loaded C code whose sends replay cannot watch for here ({{}}; {error}; allow ptrace to have that)"
             return untraced.watch(
                 lambda: runtime.is_resuming, lambda name: self._park_unless_settled(what.format(name), origin.line())
@@ -140,7 +140,7 @@ class Fence:
             if not args[1] or abs(args[0]) == posix.getpid():
                 return False
             if not (args[0] == 0 or abs(args[0]) == os.getpgrp() or _is_child(abs(args[0]))):
-                runtime.crossings.stray("a signal")
+                runtime.strays.stray("a signal")
         if self.is_up and get_ident() not in self.permit.holders:
             verbs.say(kind)
         return kind != verbs.SIGNAL
@@ -170,15 +170,15 @@ class Fence:
             and sock.type != _socket.SOCK_DGRAM
             and not self._kept.opening(body, sock)
         ):
-            runtime.crossings.forbid_skip("used a bare `_socket.socket`, which may still be open")
+            runtime.steps.forbid_skip("used a bare `_socket.socket`, which may still be open")
         elif not body and sock.type != _socket.SOCK_DGRAM and not hasattr(type(sock), "tells"):
             self._kept.opening_outside(sock)
 
     def _sending_on_kept(self) -> None:
         """Outside a tool that is a write, which lasts as if the script had opened the socket there."""
         runtime = self._runtime
-        runtime.crossings.stray("a socket")
-        if not (runtime.crossings.is_inside() or runtime.scope.get().body):
+        runtime.strays.stray("a socket")
+        if not (runtime.steps.is_inside() or runtime.scope.get().body):
             runtime.writes.outside(self._kept.is_any_left)
 
     def leaving(self, body: ToolCall) -> None:

@@ -21,8 +21,8 @@ _CLAIM = 1.5  # The same, for the strand that made a call to come for it, before
 class Turns:
     """For the steps inside one scope, some of which came from other threads or tasks."""
 
-    def __init__(self, earlier: Earlier, strands: Strands) -> None:
-        self._earlier, self._strands = earlier, strands
+    def __init__(self, earlier: Earlier) -> None:
+        self._earlier = earlier
         self._makers = {name: {inner.step.strand for inner in steps} for name, steps in earlier.loose.items()}
         self._is_reshuffled = False  # The script shares out its work in a way that strands do not follow.
 
@@ -30,10 +30,11 @@ class Turns:
         """Whether an equal step is among those that are left."""
         return bool(self._earlier.loose.get((step.name, step.asked)))
 
-    def take(self, step: Any) -> Earlier | None:
-        name, strand = (step.name, step.asked), self._strands.current().name
+    def take(self, step: Any, strand: int) -> Earlier | None:
+        """Take the record of a step that the strand with this name has come to. Raises `Diverged`."""
+        name = step.name, step.asked
         steps = self._earlier.loose.get(name, ())
-        found = self._own(step) or (steps[0] if steps and self._is_reshuffled else None)
+        found = self._own(step, strand) or (steps[0] if steps and self._is_reshuffled else None)
         if found:
             if found.step.strand != strand and len(self._makers[name]) > 1:
                 raise Diverged(found.step, step._replace(shown=f"{step.shown}, from another thread than any before"))
@@ -42,17 +43,18 @@ class Turns:
             raise Diverged(step._replace(shown="the same, from a thread of a tool that is now skipped"), step)
         return found
 
-    def await_others(self, step: Any) -> Iterator[None]:
+    def await_others(self, step: Any, strands: Strands) -> Iterator[None]:
         """Yields until a step is known to be new, and not a recorded one whose thread or arguments have changed."""
         count, since = 0, 0.0
-        while not self._own(step):
+        while not self._own(step, strands.current().name):
             others = [
                 inner for inner in self._earlier.left() if not inner.step.ordered and inner.step.name == step.name
             ]
             equal = [inner for inner in others if inner.step.asked == step.asked]
             if not others or (equal and self._is_reshuffled):
                 return
-            if len(others) != count or self._is_busy(others):
+            is_one_asleep = not strands.asleep.isdisjoint(inner.step.strand for inner in others)
+            if len(others) != count or is_one_asleep:
                 count, since = len(others), monotonic()
             elif equal and monotonic() > since + _CLAIM:
                 if self._earlier.has_loose_changes:
@@ -62,11 +64,6 @@ class Turns:
                 raise Diverged(others[0].step, step)
             yield
 
-    def _own(self, step: Any) -> Earlier | None:
-        strand = self._strands.current().name
+    def _own(self, step: Any, strand: int) -> Earlier | None:
         steps = list(self._earlier.loose.get((step.name, step.asked), ()))
         return next((inner for inner in steps if inner.step.strand == strand), None)
-
-    def _is_busy(self, steps: list[Any]) -> bool:
-        """Whether one of those who are to make these steps is asleep."""
-        return not self._strands.asleep.isdisjoint(inner.step.strand for inner in steps)

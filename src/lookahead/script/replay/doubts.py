@@ -17,14 +17,16 @@ if TYPE_CHECKING:
     from collections.abc import Iterator
 
     from lookahead.record.doubts import OpenDoubts
-    from lookahead.script.interfaces import Runtime
+    from lookahead.script.journal import Journal
+    from lookahead.script.replay.parks import Parks
+    from lookahead.script.replay.position import Position
 
 _NAMED = 5  # A park lists at most so many reasons.
 
 
 class Doubts:
-    def __init__(self, runtime: Runtime, record: OpenDoubts) -> None:
-        self._runtime, self._record = runtime, record
+    def __init__(self, position: Position, journal: Journal, parks: Parks, record: OpenDoubts) -> None:
+        self._position, self._journal, self._parks, self._record = position, journal, parks, record
         self._holders: dict[int, int] = {}  # For each doubt of this attempt, how many callers have not withdrawn it.
         self._numbers: dict[tuple[str, str], int] = {}  # The same doubts, by kind and reason.
         self._saved: set[int] = set()  # Those of them that are known to be saved.
@@ -35,32 +37,30 @@ class Doubts:
 
         `kind` is a short, fixed name by which parks are counted. `reason` is one or more sentences for the operator.
         """
-        runtime = self._runtime
-        if runtime.detached:
+        if self._position.detached:
             return 0
-        with runtime.journal.lock:
+        with self._journal.lock:
             number = self._numbers.get((kind, reason), 0)
             if number not in self._holders:
                 number = self._numbers[kind, reason] = self._record.count + 1
                 self._note(trail.Doubt(kind, reason, origin.line()))
             self._holders[number] = self._holders.get(number, 0) + 1
         if number not in self._saved:
-            runtime.journal.save(sync=False)
+            self._journal.save(sync=False)
             self._saved.add(number)
         return number
 
     def withdraw(self, number: int) -> None:
         """Say that the danger has passed. The doubt ends when all who added it have said so."""
-        runtime = self._runtime
-        with runtime.journal.lock:
-            if runtime.detached or number not in self._holders:
+        with self._journal.lock:
+            if self._position.detached or number not in self._holders:
                 return
             self._holders[number] -= 1
             if not self._holders[number]:
                 del self._holders[number]
                 self._saved.discard(number)
                 self._note(trail.Undoubt(number))
-                runtime.journal.flush()
+                self._journal.flush()
 
     @contextmanager
     def during(self, kind: str, reason: str) -> Iterator[None]:
@@ -82,18 +82,18 @@ class Doubts:
 
     def park_if_any(self) -> None:
         """Park the run if a doubt is open, naming the oldest ones."""
-        with self._runtime.journal.lock:
+        with self._journal.lock:
             doubts, key = list(self._record.open.values()), self._record.key
         if doubts:
             first, *others = dict.fromkeys(doubts)
             lines = [_describe(first), *(f"Also{_place(doubt)}: {_describe(doubt)}" for doubt in others[: _NAMED - 1])]
             if len(others) >= _NAMED:
                 lines.append(f"There are {len(others) - _NAMED + 1} more such doubts.")
-            self._runtime.ends.park("\n".join(lines), first.line, key)
+            self._parks.park("\n".join(lines), first.line, key)
 
     def _note(self, entry: object) -> None:
         self._record.take(entry)
-        self._runtime.journal.add(entry)
+        self._journal.add(entry)
 
 
 def _describe(doubt: trail.Doubt) -> str:
