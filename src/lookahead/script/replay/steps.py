@@ -11,6 +11,7 @@ from time import time
 from lookahead.core.identity import digest
 from lookahead.process.threads import RLock, get_ident
 from lookahead.record import trail
+from lookahead.record.facts import Facts
 from lookahead.record.past import Diverged
 from lookahead.record.trail import Step
 from lookahead.script.replay import parks, verdicts
@@ -56,6 +57,7 @@ class Steps(Position):
         self.journal, self.order, self.call_id, self.is_trial = journal, order, call_id, is_trial
         self.count = past.last_step  # The number of the latest step of any attempt.
         self.version: int = past.start.version  # Of the format in which the run began.
+        self.facts, self.lacks = Facts(past.root.inputs, journal.add), past.lacks
         self.listeners, self.history, self.settled = Listeners(), History(past), Settlements(past, journal)
         self.quiet, self.unrecorded = Quiet(self.scope), Unrecorded(self.scope)
         ways_to_park = parks.Parks(leave_parked, past.asked_anew)
