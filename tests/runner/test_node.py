@@ -17,7 +17,7 @@ from support.waiting import until
 from lookahead.core.handover import Strays
 from lookahead.core.job import MAX_OUTPUT
 from lookahead.core.messages import Exit, Granted, Need, Output, Park, Plan, Put, Trail
-from lookahead.core.nodes import Beat, Ended, Fetch, Hello, Outcome, OutcomeKept, Revoke
+from lookahead.core.nodes import Beat, Ended, Fetch, Hello, Outcome, Revoke, receipt_for
 from lookahead.runner.node import Link
 
 FAMILY = """
@@ -374,7 +374,7 @@ async def test_a_side_effect_in_flight_is_finished_and_handed_to_the_next_gatewa
     assert outcome.parts[0].head.status == 200 and outcome.parts[-1].last and not attempt.of(Put)
     await all_gone(script)
     assert not (tmp_path / "after").exists()
-    gateway.channel.send(OutcomeKept(outcome.run, need.key))
+    gateway.channel.send(receipt_for(outcome))
     await gateway.until(lambda: not gateway.messages[Beat][-1].finishing)
 
 

@@ -28,6 +28,7 @@ from lookahead.core.nodes import (
     Hello,
     OutcomeKept,
     Revoke,
+    Saved,
 )
 
 SECRET = "a-secret-for-these-tests-only"
@@ -123,6 +124,9 @@ class StandInGateway:
             local=local,
         )
         attempt = self._attempts[assign.run, epoch] = Attempt(self, assign)
+        for stream, data in enumerate(written, 1):
+            if data:
+                self.channel.send(Saved(stream, data, ()))
         self.channel.send(assign)
         return attempt
 

@@ -103,7 +103,7 @@ def test_a_parked_run_shows_why_and_what_to_do(browser, cluster, scripts, tmp_pa
         launch()
     """)
     assert scripts.submit(cluster, script, str(tmp_path / "launched"), options=["--run-id=stuck"]).code == 75
-    visit(browser, cluster, "/?state=parked")
+    visit(browser, cluster, "/runs?state=parked")
     assert "stuck" in text(browser, "parked")
     browser.find_element(By.LINK_TEXT, "stuck").click()
     assert "lookahead settle" in text(browser, "parked-run")

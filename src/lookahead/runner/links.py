@@ -121,8 +121,6 @@ class Links:
             link.fetched(message)
         elif type(message) is OutcomeKept:
             self._news.pop(message, None)
-            if not message.epoch:  # A gateway of protocol 2 drops an outcome's epoch.
-                self._news = {name: it for name, it in self._news.items() if name[:2] != message[:2] or name.epoch > 0}
         else:
             return False
         return True

@@ -13,7 +13,6 @@ the writes of a first try, which are superseded if nothing else was written betw
 
 from __future__ import annotations
 
-import hashlib
 import re
 from bisect import insort
 from collections import Counter
@@ -31,15 +30,14 @@ _MOST_COMPARED = 256 << 20  # Bytes in that search, which holds up the whole run
 
 
 class Stream:
-    """One of which only a digest of the saved bytes is known, as from a gateway of protocol 2, or none are saved."""
+    """One of which nothing is saved. Its subclasses deal with what earlier attempts have saved."""
 
-    def __init__(self, number: int, saved: int, saved_hash: str = "") -> None:
+    def __init__(self, number: int, saved: int = 0) -> None:
         self.number, self.length = number, saved  # With what is saved.
         self.superseded: list[tuple[int, int]] = []  # The ranges that replay has skipped.
         self.differs = False  # The replayed bytes are not the saved ones.
         self.has_skipped = False  # Replay has just left the last of the saved bytes behind.
         self._at, self._end = 0, saved  # Replay's place among the saved bytes.
-        self._saved_hash, self._hash = saved_hash, hashlib.sha256()
 
     @property
     def replaying(self) -> bool:
@@ -73,11 +71,8 @@ class Stream:
         return Output(self.number, self.length - len(data), data) if data else None
 
     def _sift(self, data: bytes) -> bytes:
-        again = data[: self._end - self._at]
-        self._hash.update(again)
-        self._at += len(again)
-        self.differs = not self.replaying and self._hash.hexdigest() != self._saved_hash
-        return data[len(again) :]
+        """Return the part of `data` that is not a replay of saved bytes."""
+        return data
 
 
 class Printed(Stream):
@@ -199,5 +194,5 @@ def is_replay_of(saved: Saved, printed: bytes) -> bool:
     return not (stream.take(printed) or stream.finish() or stream.differs or stream.replaying)
 
 
-def stream_of(number: int, written: tuple[int, str], saved: Saved | None) -> Stream:
-    return Stream(number, *written) if saved is None else Printed(saved) if number == 1 else Logged(saved)
+def stream_of(number: int, saved: Saved | None) -> Stream:
+    return Stream(number) if saved is None else Printed(saved) if number == 1 else Logged(saved)

@@ -19,7 +19,7 @@ class Stopwatch:
         self._script: int | None = None
         self._is_queued = self.has_expired = False
         self._since = self._credited = 0.0
-        self._served_until = math.inf  # A gateway of protocol 2 never says.
+        self._served_until = math.inf  # Until the gateway first says so.
         self._timer: asyncio.TimerHandle | None = None
 
     def start(self, script: int) -> None:

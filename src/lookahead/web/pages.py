@@ -82,8 +82,6 @@ class Pages:
         return {path: _or_notice(handler) for path, handler in handlers.items()}
 
     async def overview(self, request: web.Request) -> web.Response:
-        if "state" in request.query:  # Links from 0.1.0 expect the list of runs here.
-            raise web.HTTPMovedPermanently(request.rel_url.with_path("/runs").with_query(request.query))
         starts = starts_of(window := _choice(request, "window", list(WINDOWS), "1h"), time.time())
         backlog, drawn, batches, series = None, [], [], []
         team = VIEWER.get().only_team  # A team is shown nothing of the fleet.
