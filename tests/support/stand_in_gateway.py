@@ -76,17 +76,18 @@ class Attempt:
 
 
 class StandInGateway:
-    def __init__(self, root, name="runner1", capacity=8, env=None, terminal=None):
+    def __init__(self, root, name="runner1", capacity=8, env=None, terminal=None, prefix=()):
         self.root, self.data, self._capacity, self._env = root, root / "data" / name, capacity, env or {}
         self.data.mkdir(parents=True)
         self.messages, self._attempts, self._bundles = defaultdict(list), {}, {}
         self._news = asyncio.Event()
-        self.keeps_files, self._terminal = True, terminal
+        self.keeps_files, self._terminal, self._prefix = True, terminal, prefix
 
     async def __aenter__(self):
         self._server = await channel.listen("127.0.0.1", 0, SECRET, self._accept)
         port = next(s.getsockname()[1] for s in self._server.sockets if s.family == socket.AF_INET)
         self.runner = await asyncio.create_subprocess_exec(
+            *self._prefix,
             *(sys.executable, "-c", _RUNNER, str(port), str(self.data), str(self._capacity)),
             stdin=asyncio.subprocess.PIPE,
             env=os.environ | self._env,

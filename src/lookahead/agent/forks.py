@@ -3,13 +3,17 @@
 from __future__ import annotations
 
 import asyncio
+import socket
 from collections.abc import Callable, Coroutine
 from contextlib import closing, suppress
 from typing import Any, NamedTuple
 
+from lookahead.agent.kin import Kin
 from lookahead.core import wire
 from lookahead.core.messages import BORROWS, Asleep, Forked, Granted, Leave, Need
 from lookahead.process import proc
+
+_OUR_ADDRESSES = "\0lookahead-"  # At any other, a script could have the agent use what the script may not.
 
 
 class _Asker(NamedTuple):
@@ -22,8 +26,8 @@ class _Asker(NamedTuple):
 class Forks:
     """A tool that holds a slot may be waiting for processes that it has started, so one at a time can borrow it."""
 
-    def __init__(self, to_script: Callable[[Any], None], to_gateway: Callable[[Any], None]) -> None:
-        self._to_script, self._to_gateway = to_script, to_gateway
+    def __init__(self, to_script: Callable[[Any], None], to_gateway: Callable[[Any], None], kin: Kin) -> None:
+        self._to_script, self._to_gateway, self._kin = to_script, to_gateway, kin
         self._askers: dict[str, _Asker] = {}
         self._granted: set[str] = set()
         self._loans: dict[str, str] = {}  # By borrower: the key of the slot.
@@ -33,7 +37,8 @@ class Forks:
         """Handle a message from the script or the gateway if it concerns a child, and say whether it did."""
         kind = type(message)
         if kind is Forked:
-            self._spawn(self._listen(message.address) if message.listen else self._connect(message.address))
+            if message.address.startswith(_OUR_ADDRESSES):
+                self._spawn(self._listen(message.address) if message.listen else self._connect(message.address))
             return True
         if kind is Asleep:
             return bool(self._tasks)  # A child may want the run's seat while the script sleeps.
@@ -55,13 +60,17 @@ class Forks:
         self._tasks.add(task)
         task.add_done_callback(self._tasks.discard)
 
-    async def _connect(self, address: str) -> None:
-        with suppress(OSError):
-            await self._serve(*await asyncio.open_unix_connection(address))
+    async def _connect(self, own_address: str) -> None:
+        with suppress(OSError), socket.socket(socket.AF_UNIX) as link:
+            link.setblocking(False)
+            link.bind(own_address)
+            link.connect(proc.address_for(own_address.encode()))
+            if self._kin.peer(link):
+                await self._serve(*await asyncio.open_unix_connection(sock=socket.socket(fileno=link.detach())))
 
     async def _listen(self, address: str) -> None:
         def accept(stream: asyncio.StreamReader, writer: asyncio.StreamWriter) -> None:
-            if pid := proc.own_peer(writer.get_extra_info("socket")):
+            if pid := self._kin.peer(writer.get_extra_info("socket")):
                 self._spawn(self._serve(stream, writer, pid))
             else:
                 writer.close()
@@ -83,7 +92,7 @@ class Forks:
                     for message in reader:
                         if type(message) is Need:
                             pid = int(message.key.rpartition("-")[2])
-                            lenders = (0, *proc.ancestors(peer or pid)) if message.key.startswith(BORROWS) else ()
+                            lenders = (0, *self._kin.ancestors(peer or pid)) if message.key.startswith(BORROWS) else ()
                             self._askers[message.key] = _Asker(writer, message.call.quota, pid, lenders)
                             self._to_gateway(message)
                             self._lend()

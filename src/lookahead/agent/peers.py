@@ -5,10 +5,10 @@ from __future__ import annotations
 import asyncio
 import os
 import socket
-import struct
 from collections.abc import Callable
 from typing import Any
 
+from lookahead.agent.kin import Kin
 from lookahead.core import wire
 from lookahead.shadow.processes.protocol import Joined
 
@@ -48,9 +48,9 @@ class Peer(asyncio.Protocol):
 
 
 class Door:
-    def __init__(self, on_message: Callable[[Peer, Any], None]) -> None:
+    def __init__(self, on_message: Callable[[Peer, Any], None], kin: Kin) -> None:
         """`on_message` gets None when a peer has gone."""
-        self.on_message = on_message
+        self.on_message, self._kin = on_message, kin
         self.peers: set[Peer] = set()
         self.address = f"\0lookahead-{os.urandom(12).hex()}"
         self._loop = asyncio.get_running_loop()
@@ -66,8 +66,7 @@ class Door:
             link, _ = self._socket.accept()
         except OSError:
             return
-        _, user, _ = struct.unpack("3i", link.getsockopt(socket.SOL_SOCKET, socket.SO_PEERCRED, 12))
-        if user != os.geteuid():  # An abstract address has no permissions of its own.
+        if not self._kin.peer(link):
             return link.close()
         task = self._loop.create_task(self._loop.connect_accepted_socket(lambda: Peer(self), link))
         self._joining.add(task)

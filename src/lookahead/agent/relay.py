@@ -10,6 +10,7 @@ from typing import Any
 
 from lookahead.agent.director import Director
 from lookahead.agent.forks import Forks
+from lookahead.agent.kin import Kin
 from lookahead.agent.peers import Send
 from lookahead.core.identity import is_lookup_key, may_be_early
 from lookahead.core.messages import (
@@ -31,7 +32,6 @@ from lookahead.core.messages import (
     Wrote,
 )
 from lookahead.core.wire import Unknown
-from lookahead.purity import workers
 from lookahead.shadow.processes.fork import unsupported
 
 _QUICK = 0.1  # Relaying a longer call adds under 3% to it.
@@ -54,6 +54,7 @@ class Agent:
         before_rest: Callable[[], None] | None = None,
         for_shadow: Send | None = None,
         demand: Callable[[], float] = float,
+        kin: Kin | None = None,
     ) -> None:
         """`cache` is a folder in which branch counts are kept from run to run.
 
@@ -66,9 +67,11 @@ class Agent:
         self._held: defaultdict[str, list[Part]] = defaultdict(list)
         self._kept: dict[str, int] = {}
         self._needed: set[str] = set()
-        self._forks = Forks(to_script, to_gateway)
+        self._kin = kin = kin or Kin()
+        self._forks = Forks(to_script, to_gateway, kin)
         self._for_shadow = for_shadow or to_gateway
-        self._director = None if sequential or unsupported() else Director(to_script, self._for_shadow, cache, demand)
+        has_shadow = not (sequential or unsupported())
+        self._director = Director(to_script, self._for_shadow, cache, demand, kin) if has_shadow else None
         if self._director and is_resume:
             self._director.resumed()
 
@@ -86,7 +89,7 @@ class Agent:
         if kind is Made and director and is_lookup_key(message.key):  # The script has sent it unseen, and by now.
             director.caught_up()
         if kind is Worked:  # The script computes this call itself.
-            return workers.cancel(message.pid)
+            return self._kin.cancel_worker(message.pid)
         if kind is Adopted and director:
             return director.adopted(message)
         if kind in (Need, Began):

@@ -1,4 +1,4 @@
-"""Makes files outlast a power cut. These functions block."""
+"""Makes files outlast a power cut, and opens those in folders that others control. These functions block."""
 
 from __future__ import annotations
 
@@ -26,3 +26,14 @@ def sync_tree(folder: Path) -> None:
     paths = (path for path in folder.rglob("*") if not path.is_symlink() and (path.is_file() or path.is_dir()))
     with ThreadPoolExecutor(_AT_ONCE) as pool:
         list(pool.map(sync, [folder, *paths]))
+
+
+def open_exactly(path: Path | str, flags: int = os.O_RDONLY) -> int:
+    """Open a path, unless any part of it is a symbolic link. It also serves as the `opener` of `open`."""
+    place = os.open(path, os.O_PATH)
+    try:
+        if os.readlink(f"/proc/self/fd/{place}") != os.path.abspath(path):
+            raise OSError(errno.ELOOP, "a symbolic link leads to it", str(path))
+        return os.open(f"/proc/self/fd/{place}", flags | os.O_NONBLOCK)
+    finally:
+        os.close(place)

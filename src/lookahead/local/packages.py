@@ -55,16 +55,16 @@ def _install(script: str) -> dict[str, str] | str:
     from pathlib import Path
 
     from lookahead.core.job import CannotInstall
-    from lookahead.runner.dependencies import Installer, declared, environment
+    from lookahead.runner.dependencies import Installer, declared, environment, prune
 
     env = dict(os.environ)
     try:
         if not (requirements := os.path.isfile(script) and declared(Path(script).read_bytes())):
             return {}
         os.makedirs(state_folder(), 0o700, exist_ok=True)
-        installer = Installer(Path(state_folder(), "packages"), env)
+        installer = Installer(installs := Path(state_folder(), "packages"), env)
         packages = asyncio.run(installer.install(requirements, env))
-        installer.prune()
+        prune(installs)
     except ModuleNotFoundError:
         return "--install needs two more packages: run `pip install uv packaging`"
     except (CannotInstall, OSError) as error:

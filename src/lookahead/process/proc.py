@@ -32,10 +32,15 @@ def status(task: Task) -> list[bytes]:
     return _read(task, "stat").rpartition(b")")[2].split()
 
 
-def ancestors(pid: int) -> list[int]:
-    """Its parent first."""
+def nested_ids(task: Task) -> list[int]:
+    """Return its id as we know it, and then its id in each namespace below ours that it is in."""
+    return [*map(int, _read(task, "status").partition(b"\nNSpid:")[2].partition(b"\n")[0].split())]
+
+
+def ancestors(pid: int, table: str = "") -> list[int]:
+    """Its parent first. `table` leads from our /proc to that of another namespace."""
     found = []
-    while (fields := status(pid)) and (pid := int(fields[1])):
+    while (fields := status(f"{table}{pid}")) and (pid := int(fields[1])):
         found.append(pid)
     return found
 
@@ -44,6 +49,16 @@ def own_peer(socket: Any) -> int:
     """The process at the other end of a Unix socket, or 0 if it is another user's."""
     pid, user, _ = memoryview(socket.getsockopt(_socket.SOL_SOCKET, _socket.SO_PEERCRED, 12)).cast("I")
     return (pid or -1) * (user in (0, getuid()))
+
+
+def address_for(caller: bytes) -> bytes:
+    """Return the abstract address at which to listen for a socket that is bound to `caller`.
+
+    Any process can list the addresses in use. It cannot work out from one of these what a caller has to be bound to.
+    """
+    from _blake2 import blake2b
+
+    return f"\0lookahead-{blake2b(caller, digest_size=12).hexdigest()}".encode()
 
 
 def cpu_seconds(task: Task) -> tuple[float, float]:

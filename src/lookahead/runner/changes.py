@@ -54,7 +54,7 @@ class Changes:
         self._processes: set[int] = set()
         self._touched: dict[_Folder, set[bytes]] = {}  # The names in each folder, since the last report.
         self._is_new: dict[tuple[_Folder, bytes], bool] = {}  # Whether the first event of a name was its making.
-        for point, disk in _writable_disks(script):
+        for point, disk in writable_disks(script):
             if self._watch(point):
                 self._watched.setdefault(disk, point)
             else:
@@ -90,9 +90,7 @@ class Changes:
                 path = os.path.normpath(os.path.join(parent, os.fsdecode(name)))
                 if (how := self._outcome(path, self._is_new[folder, name])) is not None:
                     found[path] = how
-        outermost = sorted(item for item in found.items() if os.path.dirname(item[0]) not in found)
-        unlisted = [os.path.dirname(path) for path, _ in outermost[_MOST_REPORTED:][:1]]
-        return outermost[:_MOST_REPORTED] + [(folder, UNWATCHED) for folder in (*unlisted, *self._unwatched)]
+        return summary(found, self._unwatched)
 
     def _watch(self, point: str) -> bool:
         path = os.fsencode(self._inside(point))
@@ -151,7 +149,14 @@ class Changes:
         return f"/proc/{self._script}/root{path}"
 
 
-def _writable_disks(script: int) -> Iterator[tuple[str, int]]:
+def summary(found: dict[str, int], unwatched: list[str]) -> list[tuple[str, int]]:
+    """Return the outermost of these changes, as many as fit in a report, and the folders that may hold more."""
+    outermost = sorted(item for item in found.items() if os.path.dirname(item[0]) not in found)
+    unlisted = [os.path.dirname(path) for path, _ in outermost[_MOST_REPORTED:][:1]]
+    return outermost[:_MOST_REPORTED] + [(folder, UNWATCHED) for folder in (*unlisted, *unwatched)]
+
+
+def writable_disks(script: int) -> Iterator[tuple[str, int]]:
     """Yield each mount point at which a script could leave files on this machine, with its file system's id."""
     try:
         mounts = Path(f"/proc/{script}/mounts").read_bytes().splitlines()

@@ -23,7 +23,7 @@ from lookahead.core import disk
 from lookahead.core.job import CANNOT_INSTALL, CannotInstall
 from lookahead.runner import sources
 from lookahead.runner.launch import search_path
-from lookahead.runner.projects import Project, RunUv, are_installed
+from lookahead.runner.projects import Project, RunUv, are_installed, read_output
 
 INSTALL_SECONDS = 600.0
 UNUSED_SECONDS = 7 * 24 * 3600.0  # What no script has used for this long is deleted.
@@ -69,10 +69,23 @@ def environment(packages: Path, env: dict[str, str]) -> dict[str, str]:
     }
 
 
+class Builder:
+    """Starts uv, which runs a package's own code if it has to build it."""
+
+    def __init__(self, confine: Callable[[], None] | None = None) -> None:
+        """`confine` is called in uv's process."""
+        self._confine = confine
+
+    def sees(self, path: str) -> bool:
+        return True
+
+    async def start(self, *command: str, writable: list[str], **options: Any) -> asyncio.subprocess.Process:
+        return await asyncio.create_subprocess_exec(*command, preexec_fn=self._confine, **options)
+
+
 class Installer:
-    def __init__(self, folder: Path, base_env: dict[str, str], confine: Callable[[], None] | None = None) -> None:
-        """`confine` is called in uv's process, which runs a package's own code if it has to build it."""
-        self._folder, self._base_env, self._confine = folder, base_env, confine
+    def __init__(self, folder: Path, base_env: dict[str, str], builder: Builder | None = None) -> None:
+        self._folder, self._base_env, self._builder = folder, base_env, builder or Builder()
         self._locks: WeakValueDictionary[str, asyncio.Lock] = WeakValueDictionary()
         self._answers: dict[tuple[str, str], Any] = {}  # By the question, and the occasion on which it was asked.
 
@@ -86,7 +99,7 @@ class Installer:
         uv's own settings are taken from `env`.
         """
         settings = {name: env[name] for name in sorted(env) if name.startswith(_INSTALLER_VARIABLES)}
-        uv = partial(_run_uv, self._base_env | settings, self._confine)
+        uv = partial(_run_uv, self._base_env | settings, self._builder)
         if project:
             question = repr((project.declarations(), settings))
             listed = await self._once(question, "always" if project.is_locked else occasion, project.requirements, uv)
@@ -122,7 +135,7 @@ class Installer:
         return answer
 
     async def _provide(self, asked: str, requirements: list[str], project: Project | None, uv: RunUv) -> Path:
-        contents = await _contents(requirements, uv)
+        contents = await _contents(requirements, uv, self._builder)
         target = self._folder / hashlib.sha256((asked + contents).encode()).hexdigest()[:32]
         if target.exists():
             return target
@@ -133,10 +146,12 @@ class Installer:
             options = _afresh("--reinstall", [text for text in requirements if sources.address_of(text)])
             options += ["--compile-bytecode", "--link-mode=copy", f"--target={os.path.join(unfinished, _LIBRARIES)}"]
             if project:
-                await project.install(requirements, options, uv)
+                await project.install(requirements, options, unfinished, uv)
             else:
-                await uv(["pip", "install", *options, "--", *requirements], _NOWHERE)
-            if await _contents(requirements, uv) != contents:  # It is not known which of the two was installed.
+                await uv(["pip", "install", *options, "--", *requirements], _NOWHERE, [unfinished])
+            if (
+                await _contents(requirements, uv, self._builder) != contents
+            ):  # It is not known which of the two was installed.
                 target = self._folder / os.urandom(16).hex()
             await asyncio.to_thread(disk.sync_tree, Path(unfinished))  # Or a power cut could leave empty files.
             os.rename(unfinished, target)
@@ -147,25 +162,26 @@ class Installer:
             shutil.rmtree(unfinished, ignore_errors=True)
         return target
 
-    def prune(self) -> None:
-        """It blocks."""
-        for path in list(self._folder.glob("*")):
-            with suppress(FileNotFoundError):
-                if time.time() - path.stat().st_mtime > UNUSED_SECONDS:
-                    shutil.rmtree(path.rename(path.with_name(f"old-{path.name}")), ignore_errors=True)
+
+def prune(folder: Path) -> None:
+    """Delete the installs in an `Installer`'s folder that no script has used for long. It blocks."""
+    for path in list(folder.glob("*")):
+        with suppress(FileNotFoundError):
+            if time.time() - path.stat().st_mtime > UNUSED_SECONDS:
+                shutil.rmtree(path.rename(path.with_name(f"old-{path.name}")), ignore_errors=True)
 
 
-async def _contents(requirements: list[str], uv: RunUv) -> str:
+async def _contents(requirements: list[str], uv: RunUv, builder: Builder) -> str:
     """Text that changes with whatever is behind the requirements' addresses."""
     addresses = {text: found[1] for text in requirements if (found := sources.address_of(text))}
-    paths = filter(None, map(sources.local_path, addresses.values()))
+    paths = [path for path in map(sources.local_path, addresses.values()) if path and builder.sees(path)]
     contents = "".join([await asyncio.to_thread(sources.content_hash, path) for path in paths])
     if moving := [text for text, address in addresses.items() if sources.can_move(address)]:
         options = ["--no-deps", "--no-header", "--no-annotate", "--generate-hashes", *_afresh("--upgrade", moving)]
         with tempfile.TemporaryDirectory() as folder:
             Path(folder, "asked").write_text("\n".join(moving), "utf-8")
-            await uv(["pip", "compile", *options, f"-o{folder}/pinned", f"{folder}/asked"], _NOWHERE)
-            contents += Path(folder, "pinned").read_text("utf-8")
+            await uv(["pip", "compile", *options, f"-o{folder}/pinned", f"{folder}/asked"], _NOWHERE, [folder])
+            contents += read_output(Path(folder, "pinned")).decode()
     return contents
 
 
@@ -175,19 +191,19 @@ def _afresh(option: str, addressed: list[str]) -> list[str]:
     return [f"{option}-package={name}" for name in names] if all(names) else [option]
 
 
-async def _run_uv(env: dict[str, str], confine: Callable[[], None] | None, words: list[str], folder: str) -> None:
+async def _run_uv(env: dict[str, str], builder: Builder, words: list[str], folder: str, writable: list[str]) -> None:
     """Run the command `uv WORDS` in a folder, for this Python."""
     import uv
 
     command = words[: 1 + (words[0] == "pip")]
-    process = await asyncio.create_subprocess_exec(
+    process = await builder.start(
         *(uv.find_uv_bin(), *command, "--quiet", "--python", sys.executable, *words[len(command) :]),
         stdin=asyncio.subprocess.DEVNULL,
         stdout=asyncio.subprocess.DEVNULL,
         stderr=asyncio.subprocess.PIPE,
         cwd=folder,
         env=env,
-        preexec_fn=confine,
+        writable=writable,
     )
     try:
         _, said = await asyncio.wait_for(process.communicate(), INSTALL_SECONDS)

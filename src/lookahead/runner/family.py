@@ -6,7 +6,6 @@ import ctypes
 import fcntl
 import os
 import signal
-import termios
 import time
 from collections import defaultdict
 from collections.abc import Callable
@@ -36,16 +35,6 @@ def die_with(parent: int) -> None:
     _prctl(_PR_SET_PDEATHSIG, signal.SIGKILL, 0, 0, 0)
     if os.getppid() != parent:
         os._exit(1)
-
-
-def leave_runners_group() -> None:
-    """In a keeper. It also gives up the runner's terminal, which would stop any other group that touched it.
-
-    A session of its own would do both, but would get a share of the CPU that no priority could lower.
-    """
-    os.setpgid(0, 0)
-    with suppress(OSError), open(os.open("/dev/tty", os.O_RDONLY | os.O_NONBLOCK), "rb", buffering=0) as terminal:
-        fcntl.ioctl(terminal, termios.TIOCNOTTY)
 
 
 def found_group(lifeline: tuple[int, int]) -> None:

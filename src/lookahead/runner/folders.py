@@ -17,8 +17,8 @@ import os
 import shutil
 import stat
 from contextlib import suppress
+from dataclasses import dataclass
 from pathlib import Path
-from typing import NamedTuple
 
 log = logging.getLogger(__name__)
 
@@ -33,9 +33,14 @@ _PROJECT_MARKS = (
 )
 
 
-class Folder(NamedTuple):
+@dataclass
+class Folder:
     locked: Path
     lock: int  # Held by the runner and by the script's keeper, so until no process can write here.
+
+    def move_into(self, parent: Path) -> None:
+        """Move it there under a new name, which frees its path for the run's next attempt."""
+        self.locked = self.locked.rename(parent / os.urandom(10).hex())
 
     @property
     def path(self) -> Path:
@@ -60,6 +65,13 @@ class Folders:
             else:
                 await asyncio.sleep(_PAUSE_SECONDS)
         raise OSError(f"cannot get an empty folder in {self.root}")
+
+    def claim_any(self) -> Folder:
+        """Return a new folder that belongs to no run."""
+        while True:
+            (path := self.root / (_PREFIX + os.urandom(10).hex())).mkdir(0o700)
+            if folder := _lock(path):  # Unless another runner has just swept it away.
+                return folder
 
     async def release(self, folder: Folder) -> None:
         await asyncio.shield(asyncio.to_thread(_delete, folder))

@@ -12,7 +12,7 @@ from collections.abc import Callable, Iterator, Sequence
 from contextlib import suppress
 from pathlib import Path
 
-from lookahead.core import kept
+from lookahead.core import disk, kept
 from lookahead.core.channel import Channel
 from lookahead.core.job import MIB
 from lookahead.core.kept import DELETED, KEPT, LEFT_OUT, MAX_KEPT_BYTES, MAX_KEPT_FILES, PIECE, File, Tally
@@ -39,7 +39,7 @@ def _walk(root: Path, above: bool = False) -> Iterator[tuple[str, os.stat_result
     folders: list[tuple[str, Environment | None]] = [("", None), (kept.ABOVE, None)] if above else [("", None)]
     for folder, environment in folders:
         try:
-            entries = list(os.scandir(root / folder))
+            entries = _entries(root / folder)
         except (FileNotFoundError, NotADirectoryError):
             continue
         except OSError as error:
@@ -47,26 +47,38 @@ def _walk(root: Path, above: bool = False) -> Iterator[tuple[str, os.stat_result
                 raise
             yield folder, f"it could not be read ({error.strerror})"
             continue
-        if folder not in ("", kept.ABOVE) and any(entry.name in MARKS for entry in entries):
+        if folder not in ("", kept.ABOVE) and any(name in MARKS for name in entries):
             yield folder, kept.ENVIRONMENT
             environment = Environment(root, folder)
-        for entry in entries:
-            path = folder + entry.name
+        for name, status in entries.items():
+            path = folder + name
             if path == kept.ABOVE + root.name or (environment and environment.has_installed(path)):
                 continue
-            try:
-                status = entry.stat(follow_symlinks=False)
-            except FileNotFoundError:
-                continue
-            except OSError as error:
-                yield path, f"it could not be read ({error.strerror})"
-                continue
-            if stat.S_ISDIR(status.st_mode) and entry.name != "__pycache__":
+            if isinstance(status, str):
+                yield path, status
+            elif stat.S_ISDIR(status.st_mode) and name != "__pycache__":
                 folders.append((f"{path}/", environment))
                 if not environment:
                     yield f"{path}/", status
             elif stat.S_ISREG(status.st_mode) or stat.S_ISLNK(status.st_mode):
                 yield path, status
+
+
+def _entries(folder: Path) -> dict[str, os.stat_result | str]:
+    """Return the status of each name in a folder, or the reason why it is not known."""
+    found: dict[str, os.stat_result | str] = {}
+    fd = disk.open_exactly(folder, os.O_DIRECTORY)
+    try:
+        for name in os.listdir(fd):
+            try:
+                found[name] = os.lstat(name, dir_fd=fd)
+            except FileNotFoundError:
+                continue
+            except OSError as error:
+                found[name] = f"it could not be read ({error.strerror})"
+    finally:
+        os.close(fd)
+    return found
 
 
 def inventory(root: Path) -> Inventory:
@@ -135,7 +147,7 @@ def _contents(root: Path, files: list[File]) -> Iterator[bytes]:
         if file.fate != KEPT or not file.size:
             continue
         try:
-            fd = os.open(root / file.path, os.O_RDONLY | os.O_NOFOLLOW | os.O_NONBLOCK)
+            fd = disk.open_exactly(root / file.path)
         except OSError as error:
             if error.errno in _RUNNERS_FAULT:
                 raise

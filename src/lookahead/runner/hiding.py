@@ -14,13 +14,13 @@ from pathlib import Path
 
 from lookahead.core.config import FILE_NAME, KEPT_OUT_OF_GIT, Config, Node
 from lookahead.core.errors import UsageError
+from lookahead.runner import walls
 
 log = logging.getLogger(__name__)
 
-_NEW_MOUNTS, _NEW_USERS, _LAZILY = 0x20000, 0x10000000, 2
+_NEW_MOUNTS, _LAZILY = 0x20000, 2
 _BIND, _RECURSIVE, _FOLLOW_HOST = 0x1000, 0x4000, 0x80000
 _AGAIN, _READ_ONLY = 0x20, 1
-_CAPABILITIES_VERSION = 0x20080522
 _SSH_SETTINGS = Path("/etc/ssh/ssh_config.d")
 _libc = ctypes.CDLL(None, use_errno=True)
 _libc.mount.argtypes = [*[ctypes.c_char_p] * 3, ctypes.c_ulong, ctypes.c_char_p]
@@ -70,7 +70,7 @@ def hide(places: tuple[str, ...]) -> None:
         _cover_file(settings)
         _cover_file(f"{os.path.realpath(settings)}.next")  # A rotation that was cut short leaves the next secret there.
     if os.geteuid():  # With the capabilities that made the mounts, the script could undo them.
-        _check(_libc.capset((ctypes.c_uint32 * 2)(_CAPABILITIES_VERSION, 0), (ctypes.c_uint32 * 6)()))
+        walls.drop_capabilities()
 
 
 def _own_folder(settings: str) -> str:
@@ -118,19 +118,12 @@ def _enter_namespace() -> None:
     """Give this process mounts of its own, which go on following the machine's."""
     has_own_users = bool(_libc.unshare(_NEW_MOUNTS))
     if has_own_users:
-        _make_user_namespace()
+        if not os.geteuid():
+            raise PermissionError("root would lose its rights to other users' files")
+        walls.enter_user_namespace(_NEW_MOUNTS)
     _mount(None, "/", None, _RECURSIVE | _FOLLOW_HOST)
     if has_own_users:
         _adopt_ssh_settings()
-
-
-def _make_user_namespace() -> None:
-    user, group = os.geteuid(), os.getegid()
-    if not user:
-        raise PermissionError("root would lose its rights to other users' files")
-    _check(_libc.unshare(_NEW_USERS | _NEW_MOUNTS))
-    for name, text in ("setgroups", "deny"), ("uid_map", f"{user} {user} 1"), ("gid_map", f"{group} {group} 1"):
-        Path("/proc/self", name).write_text(text)
 
 
 def _adopt_ssh_settings() -> None:

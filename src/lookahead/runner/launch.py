@@ -3,7 +3,7 @@
 from __future__ import annotations
 
 import os
-from typing import NamedTuple
+from typing import Any, NamedTuple
 
 from lookahead.core.job import Job
 from lookahead.core.settings import Settings
@@ -29,6 +29,7 @@ class Launch(NamedTuple):
     shadowed: tuple[str, ...]  # Modules to forget, because the script's folder has its own.
     watched: tuple[str, ...]  # Libraries that could have been warm. The keeper says which the script imports.
     hidden: tuple[str, ...] = ()  # Paths that the script must not read.
+    view: tuple[Any, ...] = ()  # The fields of a `walls.View`, for a team's script.
 
 
 class Descriptors(NamedTuple):
@@ -46,7 +47,9 @@ class Descriptors(NamedTuple):
 
 @record
 class Started(NamedTuple):
-    pid: int
+    """The script sends this itself, so the kernel adds the id by which the runner knows it."""
+
+    pid: int  # As the script knows it.
 
 
 @record

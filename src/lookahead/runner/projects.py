@@ -22,8 +22,8 @@ from lookahead.core.bundle import Entry
 from lookahead.core.job import CANNOT_INSTALL, CannotInstall
 from lookahead.core.project import OWN_NAME
 
-RunUv = Callable[[list[str], str], Awaitable[None]]
-"""Runs uv with these words, in this folder."""
+RunUv = Callable[[list[str], str, list[str]], Awaitable[None]]
+"""Runs uv with these words, in this folder. It has to be able to change the folders that follow."""
 
 _OVERRIDES = "--overrides=../never"
 
@@ -92,17 +92,20 @@ class Project:
             text = text.replace(";", "\n")
         return list(project.requirement_lines((self._files | {"setup.cfg": text.encode()}).get, "setup.cfg"))
 
-    async def install(self, requirements: Sequence[str], options: list[str], run_uv: RunUv) -> None:
+    async def install(self, requirements: Sequence[str], options: list[str], target: str, run_uv: RunUv) -> None:
         """Run uv inside a copy of the project, so that its paths and its settings for uv apply."""
         with self._unpacked() as folder:
-            Path(folder, listed := ".lookahead-requirements.txt").write_text("\n".join(requirements), "utf-8")
-            await run_uv(["pip", "install", *options, _OVERRIDES, "-r", listed], folder)
+            Path(folder, listed := ".lookahead-requirements.txt").unlink(missing_ok=True)  # It might be a link.
+            Path(folder, listed).write_text("\n".join(requirements), "utf-8")
+            await run_uv(
+                ["pip", "install", *options, _OVERRIDES, "-r", listed], folder, [os.path.dirname(folder), target]
+            )
 
     async def _ask(self, words: list[str], run_uv: RunUv) -> list[str]:
         with self._unpacked() as folder:
             more = [_OVERRIDES] if words[0] == "pip" else []
-            await run_uv([*words, *more, "--no-header", "--output-file=../listed"], folder)
-            return list(project.requirement_lines(lambda _: Path(folder, "..", "listed").read_bytes()))
+            await run_uv([*words, *more, "--no-header", "--output-file=../listed"], folder, [os.path.dirname(folder)])
+            return list(project.requirement_lines(lambda _: read_output(Path(folder).with_name("listed"))))
 
     def content(self, requirements: Sequence[str]) -> str:
         """Text that changes with uv's settings, and with those files of the project that the requirements name."""
@@ -122,6 +125,13 @@ class Project:
             bundle.unpack(self._entries, folder := os.path.join(scratch, "project"))
             Path(scratch, "never").write_text("".join(f"{name}; sys_platform == 'none'\n" for name in self._provided))
             yield folder
+
+
+def read_output(path: Path) -> bytes:
+    """Read a file that uv has written. A package's build may have put a link to some other file in its place."""
+    if path.is_symlink() or not path.is_file():
+        raise CannotInstall(f"{CANNOT_INSTALL}: a package's build has replaced the list of packages")
+    return path.read_bytes()
 
 
 def _not_editable(line: str) -> str:

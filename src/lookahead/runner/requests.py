@@ -4,11 +4,13 @@ from __future__ import annotations
 
 import socket
 import time
+from collections.abc import Callable
 from contextlib import suppress
 
 from lookahead.core import wire
 from lookahead.runner.changes import Changes
 from lookahead.runner.last_output import LastOutput
+from lookahead.runner.scratch_changes import ScratchChanges
 from lookahead.script.children import keeper_link
 
 _READ_EVERY_SECONDS = 0.25
@@ -16,11 +18,13 @@ _LINGER_SECONDS = 2.0  # Ending a watch takes milliseconds, which the next comma
 
 
 class Requests:
-    def __init__(self, link: socket.socket, script: int, own_folder: str, last_output: LastOutput) -> None:
+    def __init__(
+        self, link: socket.socket, watch: Callable[[], Changes | ScratchChanges], last_output: LastOutput
+    ) -> None:
         self._link = link
         self.fds = [link.fileno()]  # For `select`. It is empty once the script has hung up.
-        self._script, self._own_folder, self._last_output = script, own_folder, last_output
-        self._changes: Changes | None = None
+        self._watch, self._last_output = watch, last_output
+        self._changes: Changes | ScratchChanges | None = None
         self._idle_since: float | None = None  # When the last command ended, if none is running.
 
     def shorten(self, pause: float) -> float:
@@ -44,6 +48,8 @@ class Requests:
                 self._changes = None
 
     def _answer(self, kind: int) -> list[tuple[str, int]]:
-        self._changes = self._changes or Changes(self._script, self._own_folder)
+        if self._idle_since and isinstance(self._changes, ScratchChanges):
+            self._changes = None  # What has changed since the last command is the script's own work.
+        self._changes = self._changes or self._watch()
         self._idle_since = time.monotonic() if kind == keeper_link.LAST_REPORT else None
         return [] if kind == keeper_link.WATCH else self._changes.report()

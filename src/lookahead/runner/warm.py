@@ -7,11 +7,14 @@ import os
 import socket
 import sys
 import time
+from collections import defaultdict
 from collections.abc import Iterable
 from contextlib import suppress
+from functools import partial
 from typing import NamedTuple
 
 from lookahead.core import wire
+from lookahead.runner.enclosures import Enclosure, Enclosures
 from lookahead.runner.launch import Descriptors, Warmed, search_path
 
 IDLE_SECONDS = 600.0
@@ -42,6 +45,7 @@ class _Recipe(NamedTuple):
     modules: tuple[str, ...]
     env: tuple[tuple[str, str], ...]
     installed: tuple[int, ...]
+    enclosure: Enclosure | None
 
 
 def _installed() -> tuple[int, ...]:
@@ -57,16 +61,19 @@ def _installed() -> tuple[int, ...]:
 class Interpreter:
     """The runner's end of one zygote."""
 
-    def __init__(self, link: socket.socket, process: asyncio.subprocess.Process, warmed: Warmed) -> None:
-        self._link, self._process, self.warmed = link, process, warmed
+    def __init__(
+        self, link: socket.socket, process: asyncio.subprocess.Process, warmed: Warmed, enclosure: Enclosure | None
+    ) -> None:
+        self._link, self._process, self.warmed, self.enclosure = link, process, warmed, enclosure
 
     @classmethod
-    async def start(cls, modules: tuple[str, ...], env: dict[str, str]) -> Interpreter:
+    async def start(cls, modules: tuple[str, ...], env: dict[str, str], enclosure: Enclosure | None) -> Interpreter:
+        start = partial(enclosure.start, writable=[enclosure.yard]) if enclosure else asyncio.create_subprocess_exec
         link, theirs = socket.socketpair(socket.AF_UNIX, socket.SOCK_SEQPACKET)
         noise, noisy = os.pipe()  # A pipe, because `sys.stdout` remembers what kind of file it began with.
         with open(noise, "rb", buffering=0) as printed:
             with theirs, open(noisy, "wb"):
-                process = await asyncio.create_subprocess_exec(
+                process = await start(
                     *(sys.executable, "-c", _ENTRY, str(theirs.fileno()), *modules),
                     stdin=asyncio.subprocess.DEVNULL,
                     stdout=noisy,
@@ -88,7 +95,7 @@ class Interpreter:
             raise CannotStart(f"Python did not start: {said.decode(errors='replace').strip()[-2000:]}")
         warmed: Warmed = wire.unpack(answer)
         # What an import prints belongs in the output of each script that makes it.
-        return cls(link, process, warmed._replace(forkable=warmed.forkable and not said))
+        return cls(link, process, warmed._replace(forkable=warmed.forkable and not said), enclosure)
 
     @property
     def alive(self) -> bool:
@@ -109,20 +116,22 @@ class Interpreter:
 class Interpreters:
     """None is started until a script needs it, so an idle runner is one small process."""
 
-    def __init__(self, base_env: dict[str, str]) -> None:
-        self._base_env = base_env
+    def __init__(self, base_env: dict[str, str], enclosures: Enclosures | None = None) -> None:
+        self._base_env, self._enclosures = base_env, enclosures
         self._started: dict[_Recipe, asyncio.Task[Interpreter]] = {}
         self._used: dict[_Recipe, float] = {}
-        self._variables: set[str] = set()  # Seen to be read by some import.
+        self._variables = defaultdict[str, set[str]](set)  # By team: those seen to be read by some import.
 
-    async def pick(self, modules: tuple[str, ...], env: dict[str, str], own: Iterable[str]) -> Interpreter:
+    async def pick(
+        self, modules: tuple[str, ...], env: dict[str, str], own: Iterable[str], team: str = ""
+    ) -> Interpreter:
         """One that differs from a new Python with `env` only by its imports. `own` names the script's modules."""
         while True:
-            recipe = self._recipe(modules, env)
+            recipe = self._recipe(modules, env, team)
             interpreter = await self._get(recipe)
             warmed = interpreter.warmed
-            self._variables.update(warmed.variables)
-            if recipe != self._recipe(modules, env):
+            self._variables[team].update(warmed.variables)
+            if recipe != self._recipe(modules, env, team):
                 continue
             if not modules or (warmed.forkable and set(warmed.modules).isdisjoint(own)):
                 return interpreter
@@ -135,18 +144,24 @@ class Interpreters:
             if self._started[recipe].done() and idle > (IDLE_SECONDS if rank < MOST_INTERPRETERS else 1.0):
                 self._forget(recipe)
 
-    def _recipe(self, modules: tuple[str, ...], env: dict[str, str]) -> _Recipe:
-        early = {name: env[name] for name in env if name.startswith(_READ_AT_START) or name in self._variables}
+    def _recipe(self, modules: tuple[str, ...], env: dict[str, str], team: str) -> _Recipe:
+        early = {name: env[name] for name in env if name.startswith(_READ_AT_START) or name in self._variables[team]}
         if "PYTHONPATH" in early:  # Relative entries mean the run's folder, and are added after the fork.
             early["PYTHONPATH"] = os.pathsep.join(filter(os.path.isabs, search_path(early)))
-        return _Recipe(modules, tuple(sorted((self._base_env | early).items())), _installed())
+        base, enclosure = self._base_env, None
+        if team and self._enclosures:
+            base = self._enclosures.env
+            is_ordinary = early.items() <= ({"PYTHONPATH": ""} | base).items()
+            enclosure = self._enclosures.of(None if is_ordinary else team)
+        return _Recipe(modules, tuple(sorted((base | early).items())), _installed(), enclosure)
 
     async def _get(self, recipe: _Recipe) -> Interpreter:
         task = self._started.get(recipe)
         if task and task.done() and (task.exception() or not task.result().alive):
             self._forget(recipe)
         if recipe not in self._started:
-            self._started[recipe] = asyncio.create_task(Interpreter.start(recipe.modules, dict(recipe.env)))
+            starting = Interpreter.start(recipe.modules, dict(recipe.env), recipe.enclosure)
+            self._started[recipe] = asyncio.create_task(starting)
         self._used[recipe] = time.monotonic()
         interpreter = await asyncio.shield(self._started[recipe])
         if recipe in self._used:

@@ -13,6 +13,7 @@ from functools import partial
 from pathlib import Path
 from typing import NamedTuple
 
+from lookahead.agent.kin import Kin
 from lookahead.core import bundle, memory_files, wire
 from lookahead.core.config import Config, Node, Quota
 from lookahead.core.job import MIB, CannotInstall, Job
@@ -20,11 +21,14 @@ from lookahead.core.nodes import Assign, Prepare
 from lookahead.core.sealing import Seal
 from lookahead.core.settings import MODULE
 from lookahead.runner import dependencies, harvest, hiding, imports
+from lookahead.runner.enclosed_kin import EnclosedKin
+from lookahead.runner.enclosures import Enclosures, hand_over
 from lookahead.runner.folders import Folder, Folders
 from lookahead.runner.launch import Descriptors, Launch, search_path
 from lookahead.runner.pressure import Pressure
 from lookahead.runner.projects import Project
 from lookahead.runner.starts import Starts
+from lookahead.runner.team_builds import installer_for
 from lookahead.runner.warm import CannotStart, Interpreters
 
 BUNDLE_CACHE_BYTES = 1024 * MIB
@@ -44,6 +48,7 @@ class Process(NamedTuple):
     agent: socket.socket
     pipes: dict[int, int]  # By stream.
     shipped: harvest.Inventory
+    kin: Kin
 
 
 class _Ready(NamedTuple):
@@ -59,17 +64,23 @@ class Workshop:
         self.seal = Seal(*config.data_keys("folders"))
         self._hidden = hiding.secret_places(config, node)
         self._bundles = data / "bundles"
-        self.branch_counts = data / "branches"
-        for folder in (self._bundles, self.branch_counts):
+        self._branch_counts, self._packages = data / "branches", data / "packages"
+        for folder in (self._bundles, self._branch_counts):
             folder.mkdir(0o700, parents=True, exist_ok=True)
         self._base_env = _without_secrets(config) | {"PYTHONHASHSEED": "0"}
         ceilings = (str(self.folders.root), self._base_env.get("GIT_CEILING_DIRECTORIES"))
         self._base_env["GIT_CEILING_DIRECTORIES"] = os.pathsep.join(filter(None, ceilings))
-        self._installer = dependencies.Installer(data / "packages", self._base_env, partial(hiding.hide, self._hidden))
+        builder = dependencies.Builder(partial(hiding.hide, self._hidden))
+        self._installers = {"": dependencies.Installer(self._packages, self._base_env, builder)}  # By team.
+        secrets = [path for path in (config.path, *(other.data for other in config.nodes)) if path]
+        self.enclosures = Enclosures(data, self.folders, secrets, self._base_env)
         common = data.parent if data.name == node.name and os.access(data.parent, os.W_OK) else data
         self.pressure = Pressure(common / f".runners-{zlib.crc32(socket.gethostname().encode()):08x}")
         self.starts = Starts(config, node, self.pressure.cores)
-        self.interpreters = Interpreters(self._base_env)
+        self.interpreters = Interpreters(self._base_env, self.enclosures)
+
+    def branch_counts(self, team: str) -> Path:
+        return self.enclosures.folder_of(team) / "branches" if team else self._branch_counts
 
     async def start(self, assign: Assign, claimed: Folder, fetch: Fetch, before_fork: Callable[[], None]) -> Process:
         """Raises `CannotStart`, `CannotInstall`, `BadBundle` or `OSError`."""
@@ -85,7 +96,7 @@ class Workshop:
         )
         with ExitStack() as theirs, ExitStack() as ours:
             place = await self.starts.place(theirs)
-            interpreter = await self.interpreters.pick(libraries.warm, env, own)
+            interpreter = await self.interpreters.pick(libraries.warm, env, own, job.team)
             shadowed = tuple(own.intersection(interpreter.warmed.modules))
             launch = Launch(
                 str(folder),
@@ -95,9 +106,15 @@ class Workshop:
                 assign.trail,
                 shadowed,
                 libraries.watched,
-                self._hidden,
             )
+            if enclosure := interpreter.enclosure:
+                claimed.move_into(enclosure.yard)
+                launch = launch._replace(view=(*enclosure.view_for(claimed.locked, folder.parent, job.memory_limit),))
+                lock = _memory_file(b"", theirs)  # The descriptor of a folder would lead out through the walls.
+            else:
+                launch, lock = launch._replace(hidden=self._hidden), claimed.lock
             keeper, agent = socket.socketpair(), socket.socketpair()
+            keeper[0].setsockopt(socket.SOL_SOCKET, socket.SO_PASSCRED, True)
             for near, far in (keeper, agent):
                 ours.enter_context(near).setblocking(False)
                 theirs.enter_context(far)
@@ -105,15 +122,15 @@ class Workshop:
             told, stdin = _memory_file(wire.pack(launch), theirs), _memory_file(job.stdin, theirs)
             before_fork()
             await interpreter.fork(
-                Descriptors(told, place, claimed.lock, keeper[1].fileno(), agent[1].fileno(), stdin, out[1], err[1])
+                Descriptors(told, place, lock, keeper[1].fileno(), agent[1].fileno(), stdin, out[1], err[1])
             )
             ours.pop_all()
-        return Process(keeper[0], agent[0], {1: out[0], 2: err[0]}, shipped)
+        return Process(keeper[0], agent[0], {1: out[0], 2: err[0]}, shipped, EnclosedKin() if enclosure else Kin())
 
     async def prepare(self, asked: Prepare, fetch: Fetch) -> None:
         """A failure is left for a real attempt to report."""
         with suppress(CannotStart, CannotInstall, bundle.BadBundle, OSError):
-            claimed = await self.folders.claim(os.urandom(16).hex(), 0)
+            claimed = self.folders.claim_any()
             try:
                 await self._get_ready(asked.job, asked.env, claimed.path, fetch)
             finally:
@@ -123,20 +140,28 @@ class Workshop:
         """All that takes long, and so must not hold a place among the scripts that are starting."""
         env, script = env | {"PWD": str(folder)}, folder / job.script
         shipped, entries = await self._unpack(job, folder, fetch)
+        if job.team and not script.resolve().is_relative_to(folder):
+            raise CannotStart(f"{job.script} is a link to a file outside the folder that was shipped")
         module = "".join(job.args[:1]) if job.script == MODULE else ""
-        places = (*search_path(self._base_env | env), *job.search_path)
+        base = self.enclosures.env if job.team else self._base_env
+        places = (*search_path(base | env), *job.search_path)
         own_path = [str(script.parent), *(str(folder / entry) for entry in places)]
         requirements = [] if module else dependencies.declared(script.read_bytes())
         project = await asyncio.to_thread(Project, entries, job.project) if job.project else None
         # The top of a project may hold folders that are named like libraries, so it comes after those.
-        env |= _searching([place for place in job.search_path if place != "."], self._base_env | env)
-        if packages := await self._installer.install(requirements, env, job.batch, project):
-            env |= dependencies.environment(packages, self._base_env | env)
-        env |= _searching([place for place in job.search_path if place == "."], self._base_env | env)
+        env |= _searching([place for place in job.search_path if place != "."], base | env)
+        if packages := await self._installer(job.team).install(requirements, env, job.batch, project):
+            env |= dependencies.environment(packages, base | env)
+        env |= _searching([place for place in job.search_path if place == "."], base | env)
         own = {name for path in own_path if Path(path).is_relative_to(folder) for name in _modules_in(path)}
         libraries = await asyncio.to_thread(imports.plan, str(script), own_path, job.imports, module)
-        await self.interpreters.pick(libraries.warm, env, own)
+        await self.interpreters.pick(libraries.warm, env, own, job.team)
         return _Ready(shipped, env, libraries, own)
+
+    def _installer(self, team: str) -> dependencies.Installer:
+        if team not in self._installers:
+            self._installers[team] = installer_for(team, self.enclosures, self._base_env)
+        return self._installers[team]
 
     def prune(self) -> None:
         """Keep the caches within their limits. It blocks."""
@@ -146,7 +171,8 @@ class Workshop:
             kept += status.st_size
             if kept > BUNDLE_CACHE_BYTES or time.time() - status.st_mtime > dependencies.UNUSED_SECONDS:
                 path.unlink(missing_ok=True)
-        self._installer.prune()
+        for packages in self._packages, *self.enclosures.teams.glob("*/packages"):
+            dependencies.prune(packages)
 
     async def _unpack(self, job: Job, folder: Path, fetch: Fetch) -> tuple[harvest.Inventory, list[bundle.Entry]]:
         name, cached = job.bundle, self._bundles / job.bundle
@@ -162,7 +188,7 @@ class Workshop:
         files = (entry.path for entry in entries if entry.data is not None)
         if job.script != MODULE and os.fsencode(job.script) not in files:
             raise CannotStart(f"{job.script} is not in the folder that was shipped")
-        writing = asyncio.ensure_future(asyncio.to_thread(_write, entries, folder))
+        writing = asyncio.ensure_future(asyncio.to_thread(_write, entries, folder, bool(job.team)))
         try:
             return await asyncio.shield(writing), entries
         finally:
@@ -177,8 +203,10 @@ def _searching(places: list[str], env: dict[str, str]) -> dict[str, str]:
     return {"PYTHONPATH": os.pathsep.join([*search_path(env), *places])} if places else {}
 
 
-def _write(entries: list[bundle.Entry], folder: Path) -> harvest.Inventory:
+def _write(entries: list[bundle.Entry], folder: Path, is_enclosed: bool) -> harvest.Inventory:
     bundle.unpack(entries, str(folder))
+    if is_enclosed:
+        hand_over(folder.parent)
     return harvest.inventory(folder)
 
 
@@ -210,6 +238,7 @@ def _pipe(ours: ExitStack, theirs: ExitStack) -> tuple[int, int]:
     reading, writing = os.pipe()
     ours.callback(os.close, reading)
     theirs.callback(os.close, writing)
+    os.fchmod(writing, 0o666)  # So that /dev/stdout can be opened by a script that runs as another user.
     os.set_blocking(reading, False)
     return reading, writing
 

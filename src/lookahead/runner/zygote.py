@@ -21,7 +21,7 @@ from typing import Any, NoReturn
 
 from lookahead import dialects, transport
 from lookahead.core import wire
-from lookahead.runner import family, hiding, keeper, rehearsal
+from lookahead.runner import family, hiding, keeper, rehearsal, walls
 from lookahead.runner.launch import Descriptors, Launch, Warmed, search_path
 from lookahead.runner.sightings import Sightings
 from lookahead.script import boot
@@ -41,12 +41,19 @@ def main(at_start: set[str]) -> NoReturn:
     while True:
         _, fds, _, _ = socket.recv_fds(runner, 1, len(Descriptors._fields))
         if not fds:
-            os._exit(0)
+            _retire()
         if os.fork() == 0:
             runner.close()
             _attempt(Descriptors(*fds))
         for fd in fds:
             os.close(fd)
+
+
+def _retire() -> NoReturn:
+    with suppress(ChildProcessError):
+        while os.getpid() == 1:  # Inside walls, the end of the first process would kill all the others.
+            os.wait()
+    os._exit(0)
 
 
 def _warm(modules: list[str], at_start: set[str]) -> Warmed:
@@ -111,9 +118,14 @@ def _attempt(fds: Descriptors) -> NoReturn:
         os.dup2(fd, target)
         os.close(fd)
     seen = Sightings(tuple(name for name in launch.watched if name not in sys.modules))
+    if launch.view:
+        walls.enter(walls.View(*launch.view))
     keeper.fork(fds.keeper, fds.place, (fds.agent, 0, 1, 2), launch, seen)
     os.close(fds.folder_lock)
-    hiding.hide(launch.hidden)
+    if launch.view:
+        walls.drop_capabilities()
+    else:
+        hiding.hide(launch.hidden)
     _settle_in(launch)
     seen.watch()
     boot.execute(fds.agent, launch.job.script, launch.job.args, launch.settings, launch.trail)

@@ -8,6 +8,7 @@ from typing import Any
 
 from lookahead.agent.budget import Budget
 from lookahead.agent.guesses import Guesses
+from lookahead.agent.kin import Kin
 from lookahead.agent.knowledge import Knowledge, size_of
 from lookahead.agent.lanes.samples import Sample, StandIns
 from lookahead.agent.lanes.sweep import FIRST_WIDTH, MISSES_PER_HIT, MOST_MEGABYTES, Limits, Sweep
@@ -39,8 +40,9 @@ _MOST_SAMPLES, _LARGEST_SAMPLE = 32, 1 << 20
 
 
 class Lanes:
-    def __init__(self, to_script: Send, guesses: Guesses, knowledge: Knowledge, budget: Budget) -> None:
+    def __init__(self, to_script: Send, guesses: Guesses, knowledge: Knowledge, budget: Budget, kin: Kin) -> None:
         self._to_script, self._guesses, self._knowledge, self._budget = to_script, guesses, knowledge, budget
+        self._kin = kin
         self._door: Door | None = None
         self._sweep: Sweep | None = None
         self._is_asked = self._is_closed = False
@@ -141,7 +143,7 @@ class Lanes:
         is_wasteful = self._guesses.starved or self._misses > FIRST_WIDTH + MISSES_PER_HIT * self.hits
         is_cheap = self._budget.price() * SWEEP_CPU < self._waited / 2**self._failures
         if has_stand_ins and is_cheap and not (self._sweep or self._is_asked or self._is_closed or is_wasteful):
-            self._door, self._is_asked = self._door or Door(self._from_process), True
+            self._door, self._is_asked = self._door or Door(self._from_process, self._kin), True
             megabytes = min(MOST_MEGABYTES, MEGABYTES_PER_SECOND * self._waited)
             self._to_script(Snapshot(f"{self._door.address} {megabytes:.0f}", for_lanes=True))
 

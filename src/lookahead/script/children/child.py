@@ -37,7 +37,7 @@ def offer(link: Link) -> _socket.socket | None:
         return None
     address = f"\0lookahead-{os.urandom(12).hex()}"
     listener = _socket.socket(_socket.AF_UNIX)
-    listener.bind(address)
+    listener.bind(proc.address_for(address.encode()))
     listener.listen()
     link.send(Forked(address))
     link.drain()
@@ -152,8 +152,9 @@ class ChildRuntime:
         with self._connecting:
             while self._link is None:
                 self._listener.settimeout(None)
-                peer = _socket.socket(fileno=self._listener._accept()[0])  # type: ignore[attr-defined]
-                if proc.own_peer(peer):
+                fd, caller = self._listener._accept()  # type: ignore[attr-defined]
+                peer = _socket.socket(fileno=fd)
+                if proc.address_for(os.fsencode(caller)) == self._listener.getsockname():
                     self._note_socket(peer)
                     self._link = Link(peer.detach(), _orphaned, _orphaned)
                 peer.close()

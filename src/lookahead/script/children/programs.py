@@ -22,7 +22,7 @@ LOKY = "joblib.externals.loky.backend.fork_exec", "loky.backend.fork_exec"
 
 
 def _address(pid: int) -> str:
-    return f"\0lookahead-slots-{pid}-{b''.join(proc.status(pid)[19:20]).decode()}"  # With its time of birth.
+    return f"\0lookahead-slots-{pid}-{proc.identity(pid)[1]}-{proc.table().decode()}"
 
 
 def expect(link: Link) -> None:

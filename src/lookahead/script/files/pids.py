@@ -40,7 +40,7 @@ def renamed(path: str, old: int, new: int) -> str:
 
 
 def is_parents(data: bytes) -> bool:
-    return len(data) < 32 and data.strip() == b"%d" % posix.getppid()
+    return len(data) < 32 and data.strip() == b"%d" % posix.getppid() != b"1"  # That id is the same in each attempt.
 
 
 def checksums(pieces: Iterable[bytes]) -> tuple[int, int]:

@@ -1,0 +1,209 @@
+"""Puts a process into namespaces in which it sees no other process, and only the files that a `View` lists.
+
+There are two ways in. Run as a program, this file starts a command inside such walls, with no privilege. A process
+that is already inside calls `enter` to build narrower walls for itself, which takes no new program, and so keeps a
+warm interpreter warm. `enclosures` decides what each view holds.
+
+As a program it is run with no site packages, so it imports only from the standard library.
+"""
+
+from __future__ import annotations
+
+import ctypes
+import fcntl
+import marshal
+import os
+import signal
+import struct
+import sys
+import termios
+from contextlib import suppress
+from typing import NamedTuple, NoReturn
+
+NOBODY = 65534
+"""The user and group that a command gets if the runner is root."""
+
+_NEW_MOUNTS, _NEW_IPC, _NEW_USERS, _NEW_PIDS = 0x20000, 0x8000000, 0x10000000, 0x20000000
+_RECURSIVE, _PRIVATE, _NO_SETUID, _NO_DEVICES, _NO_PROGRAMS, _LAZILY = 0x4000, 0x40000, 2, 4, 8, 2
+_OPEN_TREE, _MOVE_MOUNT, _MOUNT_SETATTR = 428, 429, 442  # These have the same numbers on every architecture.
+_WORKING_FOLDER, _CLONE_TREE, _WHOLE_TREE, _EMPTY_PATH, _FROM_EMPTY_PATH, _READ_ONLY = -100, 1, 0x8000, 0x1000, 4, 1
+_SET_DEATH_SIGNAL, _SET_SECCOMP, _FILTER_MODE, _NO_NEW_PRIVILEGES = 1, 22, 2, 38
+_CAPABILITIES_VERSION = 0x20080522
+_GROUP_SIGNALS = signal.SIGTERM, signal.SIGINT, signal.SIGHUP
+_DEVICES = tuple(f"/dev/{name}" for name in ("null", "zero", "full", "random", "urandom", "tty"))
+_DEVICE_LINKS = {
+    "/dev/fd": "/proc/self/fd",
+    "/dev/stdin": "/proc/self/fd/0",
+    "/dev/stdout": "/proc/self/fd/1",
+    "/dev/stderr": "/proc/self/fd/2",
+    "/dev/ptmx": "pts/ptmx",
+}
+
+_libc = ctypes.CDLL(None, use_errno=True)
+_libc.mount.argtypes = [*[ctypes.c_char_p] * 3, ctypes.c_ulong, ctypes.c_char_p]
+
+
+class View(NamedTuple):
+    """The files that are visible inside. All else there is a new, empty file system in memory."""
+
+    shown: tuple[str, ...]  # These are read-only, at their own paths.
+    writable: tuple[tuple[str, str], ...] = ()  # Each is a path outside, and the path that it has inside.
+    covered: tuple[str, ...] = ()  # Folders within the others that look empty, but for what is shown below them.
+    home: str = "/home/script"
+    scratch_bytes: int = 0  # The most that the new file system holds. With 0, that is a quarter of the memory.
+
+
+def enter(view: View) -> None:
+    """Go on inside new walls, as their first process. The calling process exits.
+
+    The caller keeps the capabilities with which it made the walls, until `drop_capabilities`.
+    """
+    _unshare()
+    if os.fork():
+        os._exit(0)
+    _build(view)
+    # Replay tells a process id from other numbers by its value, so ids must be large, and differ between attempts.
+    with open("/proc/sys/kernel/pid_max", "rb") as limit:
+        third = int(limit.read()) // 3
+    _write("/proc/sys/kernel/ns_last_pid", str(third + int.from_bytes(os.urandom(4)) % third))
+
+
+def drop_capabilities() -> None:
+    check(_libc.capset((ctypes.c_uint32 * 2)(_CAPABILITIES_VERSION, 0), (ctypes.c_uint32 * 6)()), "capset")
+
+
+def enter_user_namespace(others: int) -> None:
+    """Enter a new user namespace with unchanged ids, and the other new namespaces that these flags name."""
+    user, group = os.geteuid(), os.getegid()
+    check(_libc.unshare(_NEW_USERS | others), "a new user namespace")
+    for name, text in ("setgroups", "deny"), ("uid_map", f"{user} {user} 1"), ("gid_map", f"{group} {group} 1"):
+        _write(f"/proc/self/{name}", text)
+
+
+def leave_group() -> None:
+    """Leave the runner's process group, and give up its terminal, which would stop any other group that touched it.
+
+    A session of its own would do both, but would get a share of the CPU that no priority could lower.
+    """
+    os.setpgid(0, 0)
+    with suppress(OSError), open(os.open("/dev/tty", os.O_RDONLY | os.O_NONBLOCK), "rb", buffering=0) as terminal:
+        fcntl.ioctl(terminal, termios.TIOCNOTTY)
+
+
+def check(result: int, subject: str) -> int:
+    """Return the result of a call into the C library, or raise its error."""
+    if result < 0:
+        raise OSError(ctypes.get_errno(), os.strerror(ctypes.get_errno()), subject)
+    return result
+
+
+def _unshare() -> None:
+    """Root needs no user namespace, and from inside one it could not become another user."""
+    namespaces = _NEW_MOUNTS | _NEW_IPC | _NEW_PIDS
+    if os.geteuid():
+        enter_user_namespace(namespaces)
+    else:
+        check(_libc.unshare(namespaces), "new namespaces")
+
+
+def _build(view: View) -> None:
+    """Replace the root folder. The old one is detached before anything is attached, so that no link can lead to it."""
+    check(_libc.mount(None, b"/", None, _RECURSIVE | _PRIVATE, None), "/")
+    links = {path: os.readlink(path) for path in view.shown if os.path.islink(path)}
+    trees = {path: _copy_mounts(path, True) for path in view.shown if path not in links and os.path.exists(path)}
+    trees |= {inside: _copy_mounts(outside, False) for outside, inside in view.writable}
+    trees |= {path: _copy_mounts(path, False) for path in _DEVICES}
+    links |= _DEVICE_LINKS
+
+    mask = os.umask(0o022)
+    _mount_new("tmpfs", "/tmp", _NO_DEVICES, f"mode=755,size={view.scratch_bytes or '25%'}")
+    _mount_new("proc", "/tmp/proc", _NO_DEVICES | _NO_PROGRAMS, "")
+    os.chdir("/tmp")
+    check(_libc.pivot_root(b".", b"."), "pivot_root")
+    check(_libc.umount2(b".", _LAZILY), "the old root")
+    os.chdir("/")
+    for folder in "/tmp", "/var/tmp", "/dev/shm":
+        os.makedirs(folder)
+        os.chmod(folder, 0o1777)
+    os.makedirs(view.home, exist_ok=True)
+    if not os.geteuid():
+        os.chown(view.home, NOBODY, NOBODY)
+    _mount_new("devpts", "/dev/pts", _NO_PROGRAMS, "ptmxmode=666")
+    for path in sorted({*trees, *links, *view.covered}):  # A folder comes before what is in it.
+        os.makedirs(os.path.dirname(path), exist_ok=True)
+        if path in trees:
+            _attach(trees[path], path)
+        elif path in links:
+            os.symlink(links[path], path)
+        else:
+            _mount_new("tmpfs", path, _NO_DEVICES, "mode=755,size=1m")
+    os.umask(mask)
+
+
+def _mount_new(kind: str, folder: str, flags: int, options: str) -> None:
+    os.makedirs(folder, exist_ok=True)
+    check(_libc.mount(kind.encode(), os.fsencode(folder), kind.encode(), flags | _NO_SETUID, options.encode()), folder)
+
+
+def _copy_mounts(path: str, is_read_only: bool) -> int:
+    """Return a descriptor for a detached copy of what is mounted at and below a path."""
+    tree = check(_call(_OPEN_TREE, _WORKING_FOLDER, os.fsencode(path), _CLONE_TREE | _WHOLE_TREE), path)
+    if is_read_only:
+        change = struct.pack("4Q", _READ_ONLY, 0, 0, 0)
+        check(_call(_MOUNT_SETATTR, tree, b"", _EMPTY_PATH | _WHOLE_TREE, change, len(change)), path)
+    return tree
+
+
+def _attach(tree: int, path: str) -> None:
+    if os.path.isdir(tree):
+        os.makedirs(path, exist_ok=True)
+    elif not os.path.exists(path):
+        os.mknod(path)
+    check(_call(_MOVE_MOUNT, tree, b"", _WORKING_FOLDER, os.fsencode(path), _FROM_EMPTY_PATH), path)
+    os.close(tree)
+
+
+def _call(*args: int | bytes) -> int:
+    return int(_libc.syscall(*(ctypes.c_long(arg) if isinstance(arg, int) else arg for arg in args)))
+
+
+def _write(path: str, text: str) -> None:
+    with open(path, "wb", buffering=0) as file:
+        file.write(text.encode())
+
+
+def _give_up_privileges(system_call_filter: bytes) -> None:
+    if not os.geteuid():
+        os.setgroups([])
+        os.setgid(NOBODY)
+        os.setuid(NOBODY)
+    drop_capabilities()
+    check(_libc.prctl(_NO_NEW_PRIVILEGES, 1, 0, 0, 0), "no_new_privs")
+    code = ctypes.create_string_buffer(system_call_filter)
+    program = struct.pack("HP", len(system_call_filter) // 8, ctypes.addressof(code))
+    check(_libc.prctl(_SET_SECCOMP, _FILTER_MODE, program, 0, 0), "seccomp")
+
+
+def _run(order: int) -> NoReturn:
+    """Run the command that the file `order` describes, and exit with its code. If this process is killed, so is it."""
+    with open(order, "rb") as file:
+        view, system_call_filter, command, env, folder = marshal.load(file)
+    _unshare()
+    if child := os.fork():
+        for number in _GROUP_SIGNALS:
+            signal.signal(number, signal.SIG_IGN)
+        os.closerange(0, os.sysconf("SC_OPEN_MAX"))
+        os._exit(os.waitstatus_to_exitcode(os.waitpid(child, 0)[1]) & 0xFF)
+    leave_group()  # A signal to one's own group would pass through the walls.
+    _build(View(*view))
+    _give_up_privileges(system_call_filter)
+    _libc.prctl(_SET_DEATH_SIGNAL, signal.SIGKILL, 0, 0, 0)
+    os.chdir(folder)
+    os.execve(command[0], command, env)
+
+
+if __name__ == "__main__":
+    try:
+        _run(int(sys.argv[1]))
+    except OSError as error:
+        sys.exit(str(error))

@@ -1,0 +1,162 @@
+"""A team's script sees only what is its own, under a runner that is root and under one that is not."""
+
+import ast
+import asyncio
+import os
+import subprocess
+
+import psutil
+import pytest
+from support.stand_in_gateway import StandInGateway
+from support.waiting import wait_until
+from support.wheels import BACKEND
+
+from lookahead.core.messages import Exit, Plan
+from lookahead.core.nodes import Alive, FilePiece
+
+AS_A_USER = ["unshare", "--map-user=1234", "--map-group=1234"]
+pytestmark = pytest.mark.skipif(
+    subprocess.run([*AS_A_USER, "--pid", "--fork", "--mount-proc", "true"], capture_output=True).returncode != 0,
+    reason="this machine allows no namespaces",
+)
+TRYING = """
+        import glob, os, socket, subprocess, sys, time
+        def works(action, *args):
+            try:
+                action(*args)
+            except OSError:
+                return False
+            return True
+"""
+PLACES = '["note", "../note", "/tmp/note", "/var/tmp/note", "/dev/shm/note", os.path.expanduser("~/note")]'
+
+
+@pytest.fixture(params=[(), AS_A_USER], ids=["as it is", "ordinary user"])
+async def gateway(request, tmp_path):
+    (tmp_path / "shared").mkdir()
+    (tmp_path / "shared").chmod(0o777)
+    env = {"OPERATORS_KEY": "private", "LOOKAHEAD_SHARED_FOLDERS": str(tmp_path / "shared")}
+    async with StandInGateway(tmp_path, env=env, prefix=request.param) as started:
+        staying = asyncio.create_task(stay_in_touch(started))
+        yield started
+        staying.cancel()
+
+
+async def stay_in_touch(gateway):
+    while True:
+        gateway.channel.send(Alive())
+        await asyncio.sleep(1)
+
+
+def project_with(name, source, before_build=""):
+    """The files of a project that has a package of one module to build."""
+    return {
+        "requirements.txt": "./package",
+        f"package/{name}.py": source,
+        "package/backend.py": before_build + BACKEND.format(name=name),
+        "package/pyproject.toml": '[build-system]\nrequires=[]\nbuild-backend="backend"\nbackend-path=["."]',
+    }
+
+
+@pytest.mark.parametrize("neighbour", ["red", "blue", ""])
+async def test_a_script_finds_nothing_of_another_run_or_of_the_runner(gateway, neighbour):
+    places = PLACES if neighbour else '["note"]'
+    waiting = f"""{TRYING}
+        for path in {places}:
+            open(path, "w").close()
+        print(os.getcwd())
+        time.sleep(600)
+    """
+    other = gateway.start(waiting, team=neighbour, env={"KEY": "theirs"})
+    folder = await other.line()
+    pids = [gateway.runner.pid, *(one.pid for one in psutil.Process(gateway.runner.pid).children(recursive=True))]
+    looking = f"""{TRYING}
+        print([path for path in {PLACES} + {[folder, str(gateway.data)]} if os.path.exists(path)])
+        print(sorted(int(name) for name in os.listdir("/proc") if name.isdigit()) == [1, os.getpid()])
+        print([pid for pid in {pids} if str(pid) not in os.listdir("/proc/self/task") and works(os.kill, pid, 0)])
+        print(works(open, "/proc/1/environ"), "OPERATORS_KEY" in os.environ, "KEY" in os.environ)
+        print([link for link in glob.glob("/proc/self/fd/*") if os.path.isdir(link)])
+        print([line.split()[1] for line in open("/proc/self/status") if line.startswith(("CapPrm", "NoNewPrivs"))])
+    """
+    lines = (await gateway.start(looking, team="red").output()).splitlines()
+    assert lines == ["[]", "True", "[]", "False False False", "[]", "['0000000000000000', '1']"]
+
+
+async def test_a_script_can_change_only_its_own_places_and_the_shared_folders(gateway, tmp_path):
+    source = f"""{TRYING}
+        import lookahead
+        folders = [sys.prefix, os.path.dirname(os.__file__), *lookahead.__path__, "/usr/bin", "/etc", "/sys/fs/cgroup"]
+        print([path for path in folders if not os.statvfs(path).f_flag & os.ST_RDONLY])
+        print([path for path in {PLACES} + ["{tmp_path}/shared/note"] if not works(open, path, "w")], flush=True)
+        subprocess.run("echo from a command > /dev/stdout", shell=True, check=True)
+        os.openpty()
+    """
+    assert await gateway.start(source, team="red").output() == "[]\n[]\nfrom a command\n"
+    assert os.listdir(tmp_path / "shared") == ["note"]
+
+
+async def test_a_teams_builds_and_warm_imports_are_enclosed_and_reach_no_other_team(gateway):
+    look = f"import os, sys\nsys.saw_runner = os.path.exists({str(gateway.data / 'bundles')!r})\n"
+    files = project_with("sitecustomize", look, before_build=look + "assert not sys.saw_runner\n")
+    source = f"""{TRYING}
+        import sitecustomize
+        print([sys.saw_runner, works(open, sitecustomize.__file__, "a"), sitecustomize.__file__])
+    """
+    red, blue = [gateway.start(source, files, team=team, project=".") for team in ("red", "blue")]
+    red, blue = ast.literal_eval(await red.output()), ast.literal_eval(await blue.output())
+    assert red[:2] == blue[:2] == [False, False] and red[2] != blue[2]
+    plain = f"import os, sys\nprint(hasattr(sys, 'saw_runner'), os.path.exists({red[2]!r}))"
+    assert await gateway.start(plain, team="blue").output() == "False False\n"
+
+
+async def test_teams_that_load_nothing_of_their_own_share_a_warm_interpreter(gateway):
+    async def interpreters_after(team, **env):
+        await gateway.start("pass", team=team, env=env).output()
+        return len(psutil.Process(gateway.runner.pid).children())
+
+    assert [await interpreters_after(team, KEY=team) for team in ("red", "blue")] == [1, 1]
+    assert [await interpreters_after(team, PYTHONOPTIMIZE="0") for team in ("red", "blue")] == [2, 3]
+
+
+async def test_the_runner_keeps_no_file_to_which_a_script_has_left_a_link(gateway, tmp_path):
+    (private := tmp_path / "private").mkdir()
+    (private / "key").write_text("private")
+    source = f"import os\nos.system('cd .. && rm -r script && ln -s {private} script')"
+    attempt = gateway.start(source, team="red")
+    assert type(await attempt.end()) is Exit
+    assert [piece.number for piece in gateway.messages[FilePiece]] == [0], "only the index"
+
+
+@pytest.mark.parametrize("neighbour", ["blue", ""])
+async def test_a_shadow_reaches_its_own_agent_and_another_script_does_not(gateway, sim, neighbour):
+    asking = """
+        import httpx, os, lookahead
+        ask = lookahead.tool(prefetch=True)(lambda n: httpx.get(f"{os.environ['URL']}/{n}", timeout=600))
+        for n in range(3):
+            ask(n)
+    """
+    await gateway.start(asking, team=neighbour, env={"URL": sim.url}, sequential=False).first(Plan)
+    sockets = psutil.Process(gateway.runner.pid).net_connections("unix")
+    doors = sorted({"\0" + one.laddr[1:] for one in sockets if one.laddr.startswith("@lookahead")})
+    knocking = f"""{TRYING}
+        for door in {doors}:
+            with socket.socket(socket.AF_UNIX) as link:
+                link.connect(door)
+                print(link.recv(1))
+    """
+    assert doors and await gateway.start(knocking, team="red").output() == "b''\n" * len(doors)
+
+
+async def test_nothing_of_a_teams_outlives_its_runner(gateway):
+    source = "import subprocess, time\nsubprocess.Popen(['setsid', 'sleep', '600'])\nprint()\ntime.sleep(600)"
+    await gateway.start(source, team="red").line()
+    processes = psutil.Process(gateway.runner.pid).children(recursive=True)
+    gateway.runner.kill()
+
+    def is_alive(process):
+        try:
+            return process.is_running() and process.status() != psutil.STATUS_ZOMBIE
+        except psutil.NoSuchProcess:
+            return False
+
+    wait_until(lambda: not any(map(is_alive, processes)))
