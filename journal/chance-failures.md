@@ -64,7 +64,7 @@ be writing there.
 | Test | Cause | Change |
 |---|---|---|
 | A retry after a stall parked twice, in 1 of 4 runs that shared two cores | By reading: the main thread withdrew a doubt that a worker was still saving, and so had no number for. | It waits for the number. |
-| A closed function sent its request twice, once | By reading: the script began it while the agent's offer was on its way. | A slow function that connects asks first. One that is first called after the shadow has started still has the race. |
+| A closed function sent its request twice, once | By reading: the script began it while the agent's offer was on its way. | A slow function that connects asks first. At first that missed one which is first called after the shadow has started, or inside another tool: `tests/early/test_late_offers.py` repeated both every time. The race is left for a function whose last call took under 10 ms, and for one under its caller's slot. Both are marked as safe to repeat. |
 
 ## A server's refusals outlived their test
 

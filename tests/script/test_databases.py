@@ -1750,7 +1750,8 @@ def test_sqlites_logs_in_a_folder_that_was_listed_under_a_lock_park_nothing(tria
 
 
 @pytest.mark.xfail(
-    raises=AssertionError, strict=True,
+    raises=AssertionError,
+    strict=True,
     reason="A pipeline's results come apart from its statements, and are not recorded.",
 )
 def test_a_pipeline_is_replayed(trial):
