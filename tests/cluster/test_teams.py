@@ -171,6 +171,36 @@ def test_a_key_reaches_only_its_teams_scripts_and_is_never_shown(cluster, team, 
         assert refused.code == 2 and "sk-typed" not in refused.stderr
 
 
+def test_a_run_resumes_with_a_replaced_key_and_pays_for_nothing_again(team, scripts, tmp_path):
+    script = scripts.write("""
+        import json, os, subprocess, urllib.request
+        from lookahead import tool
+
+        @tool(prefetch=True)
+        def search(query):
+            headers = {"Authorization": "Bearer " + os.environ["MODEL_KEY"]}
+            body = json.dumps({"query": query, "k": 1}).encode()
+            request = urllib.request.Request(os.environ["AGENT_URL"] + "/tools/search", body, headers)
+            return urllib.request.urlopen(request).read() and 200
+
+        @tool
+        def crash():
+            os.kill(os.getpid(), 9)
+
+        print(search(os.environ["QUERY"]), subprocess.run(["true"]).returncode)
+        crash()
+        print(os.environ["MODEL_KEY"][::-1])
+    """)
+    client, env = team.client, scripts.sim.env(tmp_path.name) | {"QUERY": uuid.uuid4().hex}
+    client.set_key("MODEL_KEY", "sk-the-first-one")
+    assert client.run(script, run_id="goes on", env=env).code == 75
+    client.set_key("MODEL_KEY", "wen")
+    client.set_key("ANOTHER_KEY", "added")
+    client.settle("goes on", True, None)
+    assert client.wait("goes on")[1:3] == (0, b"200 0\nnew\n")
+    assert sum(env["QUERY"] in repr(call["args"]) for call in scripts.sim.log()) == 1
+
+
 def test_an_upload_cannot_name_a_file_of_the_gateways(team, tmp_path):
     (private := tmp_path / "private.txt").write_text("#!python\nprint('of the gateway')")
     archive, link = io.BytesIO(), tarfile.TarInfo("main.py")

@@ -22,6 +22,7 @@ MAX_SUBMITTER = 100
 MAX_PRIORITY = 1000
 MAX_KEY = 8192  # Bytes of a team's stored key.
 CANNOT_INSTALL = "the script's dependencies could not be installed"  # Begins the reason, and stops a batch.
+_IGNORED = "LOOKAHEAD_IGNORE_VARIABLES"  # See `script.children.environment`.
 
 
 class CannotInstall(Exception):
@@ -84,6 +85,13 @@ def with_code(job: Job, code: Job | None) -> Job:
         raise UsageError("new code has to start as the old did: give --script=-m for a module, and otherwise a script")
     job = job._replace(bundle=code.bundle, script=code.script, code=code.code)
     return job._replace(project=code.project, search_path=code.search_path)
+
+
+def with_keys(env: dict[str, str], keys: dict[str, str]) -> dict[str, str]:
+    """Return a run's variables with its team's keys. Those may change between attempts, so replay is told as much."""
+    if not (added := sorted(keys.keys() - env.keys())):
+        return env
+    return keys | env | {_IGNORED: ",".join([*added, *env.get(_IGNORED, "").split()])}
 
 
 def check(run: str, job: Job, env: dict[str, str]) -> None:

@@ -11,7 +11,7 @@ from collections.abc import Awaitable, Callable, Coroutine, Mapping, Sequence
 from functools import partial
 from typing import Any
 
-from lookahead.core.job import Job
+from lookahead.core.job import Job, with_keys
 from lookahead.core.nodes import BEAT_SECONDS
 from lookahead.gateway.admission import Admission
 from lookahead.gateway.attempt import HANDED_OVER, LAST_SECONDS, TAKEOVER_SECONDS, Attempt, Cut
@@ -302,7 +302,7 @@ class Host:
             if self.keys_of and claim.job.team:
                 if (keys := await self.keys_of(claim.job.team)) is None:
                     return "a key of its team was encrypted under another secret: store that again, and resume it"
-                attempt.env = keys | attempt.env
+                attempt.env = with_keys(attempt.env, keys)
             record = await attempt.session.open(fresh=claim.epoch == claim.base + 1 and not claim.job.is_retry)
             attempt.witness.resume_from(record.trail)
             lost = owned.runner if owned.runner and owned.runner.channel.closed.done() else None
