@@ -9,7 +9,7 @@ from pathlib import Path
 
 import psycopg
 
-from lookahead.cluster.layout import _free_ports
+from lookahead.cluster.ports import free_ports
 from lookahead.cluster.programs import postgres_folder
 
 _USER = "nobody" if os.getuid() == 0 else None
@@ -19,7 +19,7 @@ _SWEEP = 'read -r _; for data in "$1"/*/; do "$0" stop -D "$data" -m immediate; 
 
 # Outside the range that the kernel hands out, where another program could take a stopped server's port.
 _reservation = tempfile.TemporaryDirectory(prefix="ports-")  # The ports are this process's for as long as it exists.
-free_port = _free_ports(Path(_reservation.name)).__next__
+free_port = free_ports(Path(_reservation.name)).__next__
 
 
 class Replicas:

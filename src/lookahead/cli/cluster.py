@@ -13,7 +13,7 @@ import click
 
 from lookahead.cli.options import cluster_folder as _folder
 from lookahead.cli.tokens import token
-from lookahead.core.config import FILE_NAME, Config, Quota, check_quotas, load
+from lookahead.core.config import FILE_NAME, PORTS, Config, Quota, check_quotas, load
 from lookahead.core.errors import UsageError
 from lookahead.core.quotas import check_cancellable
 
@@ -25,6 +25,7 @@ def _layout_options(command: Callable[..., Any]) -> Callable[..., Any]:
         _folder,
         click.option("--runners", type=click.IntRange(0, 2000), help="Default: 3."),
         click.option("--gateways", type=_COUNT, help="Default: 3."),
+        click.option("--zones", type=_COUNT, help="Spread each role's nodes over this many zones. Default: none."),
         click.option(
             "--quota", "sizes", multiple=True, metavar="NAME=N", help="Calls at once. Or NAME=N,600rpm,90000tpm."
         ),
@@ -72,6 +73,7 @@ def up(folder: Path, sizes: tuple[str, ...], cancellable: tuple[str, ...], **opt
         config = _amend(config, _quotas(sizes, cancellable, config.quotas), given)
     else:
         config = layout.create(folder, quotas=_quotas(sizes, cancellable, {}), **given)
+    _warn_of_zones(config)
     with _start_errors():
         control.up(config)
     url = config.api_urls[0]
@@ -95,6 +97,7 @@ def init(
         raise UsageError("write --host NODE=ADDRESS, such as --host store2=10.0.0.2")
     given = {name: value for name, value in options.items() if value is not None}
     config = layout.create(folder, quotas=_quotas(sizes, cancellable, {}), hosts=placed, **given)
+    _warn_of_zones(config)
     unplaced = [node.name for node in config.nodes if is_loopback(node.host)]
     if unplaced and len(unplaced) < len(config.nodes):
         click.echo(f"These are on loopback, which other machines cannot reach: {', '.join(unplaced)}", err=True)
@@ -143,7 +146,8 @@ def ps(folder: Path, as_json: bool) -> None:
     if as_json:
         print_json(nodes)
     else:
-        columns = ("name", "role", "host", "pid", "state")
+        zone = ["zone"] if any(node.get("zone") for node in nodes) else []
+        columns = ("name", "role", "host", *zone, "pid", "state")
         print_table(tuple(map(str.upper, columns)), (tuple(str(node[c] or "-") for c in columns) for node in nodes))
 
 
@@ -213,10 +217,11 @@ def down(folder: Path, timeout: float) -> None:
 @click.argument("number", type=_COUNT, default=1)
 @_folder
 @click.option("--host", metavar="ADDRESS", help="The machine that they will run on. Default: this one.")
+@click.option("--zone", metavar="NAME", help="Default: that of their machine, or the zones with the fewest runners.")
 @click.option("--start/--no-start", default=True, help="--no-start leaves that to systemd.")
-def add_runners(number: int, folder: Path, host: str | None, start: bool) -> None:
+def add_runners(number: int, folder: Path, host: str | None, zone: str | None, start: bool) -> None:
     """Add runners to cluster.toml, and start them if they belong on this machine."""
-    _add_nodes(folder, "runner", number, host, start)
+    _add_nodes(folder, "runner", number, host, start, zone)
 
 
 @cluster.command("add-archive")
@@ -228,10 +233,17 @@ def add_archive(folder: Path, host: str | None, start: bool) -> None:
     _add_nodes(folder, "archive", 1, host, start)
 
 
-def _add_nodes(folder: Path, role: str, number: int, host: str | None, start: bool) -> None:
+def _warn_of_zones(config: Config) -> None:
+    from lookahead.cluster.zones import weak_spots
+
+    for warning in weak_spots(config):
+        _tell(warning)
+
+
+def _add_nodes(folder: Path, role: str, number: int, host: str | None, start: bool, zone: str | None = None) -> None:
     from lookahead.cluster import control, layout
 
-    config = layout.add_nodes(load(folder), role, number, host)
+    config = layout.add_nodes(load(folder), role, number, host, zone)
     added = config.of_role(role)[-number:]
     if start and control.is_here(added[0]):
         with _start_errors():
@@ -259,7 +271,7 @@ def remove(names: tuple[str, ...], folder: Path, timeout: float) -> None:
 @click.argument("name")
 @_folder
 def node(name: str, folder: Path) -> None:
-    """Run one node in the foreground, as under systemd. SIGTERM drains it."""
+    """Run one node in the foreground, as under systemd. On SIGTERM it hands over its runs."""
     from lookahead.cluster.node import run
 
     config = load(folder)
@@ -383,6 +395,9 @@ def _amend(config: Config, quotas: dict[str, Quota], given: dict[str, Any]) -> C
         if given.get(setting, getattr(config, setting)) != getattr(config, setting):
             flag = setting.replace("_", "-")
             raise UsageError(f"--{flag} differs from {config.path}: edit that file, or choose another --dir")
+    zones = {node.zone for node in config.nodes} - {""}
+    if "zones" in given and len(zones) != min(given["zones"], max(len(config.of_role(role)) for role in PORTS)):
+        raise UsageError(f"--zones differs from {config.path}: edit each node's zone there, or choose another --dir")
     extra = {
         role: given[f"{role}s"] - len(config.of_role(role)) for role in ("gateway", "runner") if f"{role}s" in given
     }

@@ -4,26 +4,24 @@ from __future__ import annotations
 
 import fcntl
 import os
-import random
 import secrets
-import socket
 import tempfile
 import time
 from collections.abc import Iterator, Mapping, Sequence
 from contextlib import contextmanager, suppress
-from itertools import chain, count
+from itertools import count
 from pathlib import Path
 from typing import Any
 
 import tomlkit
 
+from lookahead.cluster.ports import free_ports
+from lookahead.cluster.zones import deal
 from lookahead.core import data_keys, disk
 from lookahead.core.config import FILE_NAME, KEPT_OUT_OF_GIT, PORTS, REPLICAS, VERSION, Config, Quota, load, parse
 from lookahead.core.errors import UsageError
 
 RUNNERS = GATEWAYS = 3
-_PORT_BLOCK = 32
-_PORT_BLOCKS = range(10240, 32768, _PORT_BLOCK)  # Below the ports that the kernel hands out while a node is down.
 
 
 def create(
@@ -36,10 +34,12 @@ def create(
     tls: bool | None = None,
     postgres: str | None = None,
     trust_scripts: bool | None = None,
+    zones: int = 0,
 ) -> Config:
     """Write a new cluster.toml with a new secret. `hosts` maps node names to addresses; the rest are on loopback.
 
     A cluster with `hosts` gets an archive node only if they place it, since it needs a disk of its own.
+    With `zones`, the nodes of each role are dealt in turn to that many zones.
     """
     path = Path(folder, FILE_NAME).absolute()
     try:
@@ -56,12 +56,13 @@ def create(
     _set_quotas(document, quotas or {})
     document["nodes"] = tomlkit.table(is_super_table=True)
     replicas = 0 if postgres else REPLICAS
-    ports = _free_ports(path.parent)
+    ports = free_ports(path.parent)
     archives = int(not postgres and (not hosts or "archive1" in hosts))
     counts = {"etcd": replicas, "store": replicas, "gateway": gateways, "runner": runners, "archive": archives}
+    names = [f"zone{number}" for number in range(1, zones + 1)]
     for role, number in counts.items():
-        for _ in range(number):
-            _add(document, role, ports)
+        for zone in deal(names, [], number):
+            _add(document, role, ports, None, zone)
     for name, host in (hosts or {}).items():
         if name not in document["nodes"]:
             raise UsageError(f"there is no node {name!r} to give a host: use one of {', '.join(document['nodes'])}")
@@ -73,11 +74,14 @@ def create(
     return load(path)
 
 
-def add_nodes(config: Config, role: str, number: int, host: str | None = None) -> Config:
-    ports = _free_ports(Path(config.folder))
+def add_nodes(config: Config, role: str, number: int, host: str | None = None, zone: str | None = None) -> Config:
+    """Unless `zone` is given, the nodes join the zone of their host, or else those with the fewest of their role."""
+    neighbours = [node for node in config.nodes if node.host == host and node.zone] or config.nodes
+    names = [zone] if zone else sorted({node.zone for node in neighbours} - {""})
+    ports = free_ports(Path(config.folder))
     with _editing(config) as document:
-        for _ in range(number):
-            _add(document, role, ports, host)
+        for each in deal(names, [node.zone for node in config.of_role(role)], number):
+            _add(document, role, ports, host, each)
     return parse(document.unwrap(), config.path)  # Its last nodes are these, whatever others have added since.
 
 
@@ -144,10 +148,12 @@ def _set_quotas(document: Any, quotas: Mapping[str, Quota]) -> None:
         group[name] = {key: value for key, value in quota._asdict().items() if value is not None}
 
 
-def _add(document: Any, role: str, ports: Iterator[int], host: str | None = None) -> None:
+def _add(document: Any, role: str, ports: Iterator[int], host: str | None, zone: str) -> None:
     name = next(name for number in count(1) if (name := f"{role}{number}") not in document["nodes"])
     node_ports = {f"{port}_port": next(ports) for port in PORTS[role]}
     document["nodes"][name] = {"role": role, "host": host or "127.0.0.1", **node_ports}
+    if zone:
+        document["nodes"][name]["zone"] = zone
 
 
 @contextmanager
@@ -186,31 +192,3 @@ def _write(text: str, path: Path) -> None:
         os.fsync(file.fileno())
     os.replace(file.name, path)
     disk.sync(path.parent)
-
-
-def _free_ports(folder: Path) -> Iterator[int]:
-    """Ports from wholly unused blocks, which other clusters then avoid for as long as `folder` exists."""
-    blocks = random.SystemRandom().sample(_PORT_BLOCKS, len(_PORT_BLOCKS))
-    for first in chain((first for first in blocks if _reserve(first, folder)), blocks):
-        block = range(first, first + _PORT_BLOCK)
-        try:
-            for port in block:
-                with socket.socket() as trial:
-                    trial.bind(("127.0.0.1", port))
-        except OSError:
-            continue
-        yield from block
-    raise UsageError("this machine has no free ports: stop some of its servers")
-
-
-def _reserve(first_port: int, folder: Path) -> bool:
-    """A stopped cluster's ports look free, so each block is noted by a link to its cluster's folder."""
-    link = Path(tempfile.gettempdir(), f"lookahead-ports-{os.getuid()}", str(first_port))
-    try:
-        link.parent.mkdir(mode=0o700, exist_ok=True)
-        if link.is_symlink() and not link.exists():
-            link.unlink()
-        link.symlink_to(folder)
-    except OSError:
-        return False
-    return True

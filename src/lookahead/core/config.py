@@ -51,6 +51,7 @@ class Node(NamedTuple):
     ports: dict[str, int]
     data: str  # Holds all of its durable state.
     capacity: int | None = None  # Most scripts at once on a runner. None leaves it to the runner.
+    zone: str = ""  # Nodes of one zone may be lost together.
 
     def address(self, port: str) -> str:
         return join_address(self.host, self.ports[port])
@@ -84,6 +85,7 @@ class Config(NamedTuple):
     seal_after_seconds: float = 8 * 60.0  # At most so long does a finished run stay as rows.
     object_store: ObjectStore | None = None  # Where sealed runs go, in place of PostgreSQL.
     quota_revision: int = 0  # As in `cluster.quotas`.
+    lease_seconds: float | None = None  # For which a gateway starts calls with no word from the store.
 
     def __repr__(self) -> str:
         return f"<Config {self.path}>"
@@ -197,7 +199,7 @@ def parse(document: dict[str, Any], path: str) -> Config:
         top.fail(f"version is {version}, but this lookahead reads version {VERSION}: install the cluster's release")
     top.allow(
         *("version", "secret", "keys", "tls", "trust_scripts", "keep_runs_hours", "longest_call_seconds"),
-        *("seal_after_minutes", "object_store"),
+        *("lease_seconds", "seal_after_minutes", "object_store"),
         *("postgres", "quota_revision", "quotas", "nodes"),
     )
     secret = top.need("secret", str)
@@ -215,6 +217,7 @@ def parse(document: dict[str, Any], path: str) -> Config:
         tls=not all(is_loopback(node.host) and is_loopback(node.listen) for node in nodes) if tls is None else tls,
         keep_runs_seconds=hours * 3600.0 if hours else config.keep_runs_seconds,
         longest_call_seconds=top.positive("longest_call_seconds", float) or config.longest_call_seconds,
+        lease_seconds=_lease(top),
         postgres=top.get("postgres", str),
         keys=tuple(keys),
         quota_revision=top.positive("quota_revision", int) or 0,
@@ -225,6 +228,13 @@ def parse(document: dict[str, Any], path: str) -> Config:
     check_quotas(config.quotas)
     _check_layout(config, top)
     return config
+
+
+def _lease(top: _Table) -> float | None:
+    seconds: float | None = top.get("lease_seconds", float)
+    if seconds is not None and not 3 <= seconds <= 600:
+        top.fail(f"lease_seconds is {seconds}: use 3 to 600, or leave it out")
+    return seconds
 
 
 def _object_store(top: _Table) -> ObjectStore | None:
@@ -278,7 +288,7 @@ def _node(name: str, table: _Table) -> Node:
     if role not in PORTS:
         table.fail(f"there is no role {role!r}{_suggestion(role, list(PORTS))}")
     extra = ["capacity"] if role == "runner" else []
-    table.allow("role", "host", "listen", "data", *extra, *(f"{port}_port" for port in PORTS[role]))
+    table.allow("role", "host", "listen", "data", "zone", *extra, *(f"{port}_port" for port in PORTS[role]))
     host = table.get("host", str) or "127.0.0.1"
     listen = table.get("listen", str) or host
     for address in (host, listen):
@@ -289,7 +299,10 @@ def _node(name: str, table: _Table) -> Node:
         if not 0 < number < 65536:
             table.fail(f"{port}_port is {number}: use a port from 1 to 65535")
     data = os.path.join(os.path.dirname(table.path), table.get("data", str) or os.path.join("data", name))
-    return Node(name, role, host, listen, ports, data, table.positive("capacity", int))
+    zone = table.get("zone", str) or ""
+    if not re.fullmatch(r"[\w.-]{0,63}", zone, re.ASCII):
+        table.fail("a zone's name is up to 63 letters, digits, dots, - and _, such as us-east-1a: rename it")
+    return Node(name, role, host, listen, ports, data, table.positive("capacity", int), zone)
 
 
 def _check_layout(config: Config, top: _Table) -> None:
