@@ -110,7 +110,7 @@ class Gateway:
         self._plan()
         if self._beat is None and (world.time >= self._next_beat or self.share.pressing):
             self._beats += 1
-            report = Report(self.boot, Process("", 0, ""), {POOL: self.share.want})
+            report = Report(self.boot, Process("", 0, ""), {POOL: self.share.want}, lease=self.lease.seconds)
             bid = self.share.bid(self.quota.demand(self.now()).busy)
             self._beat = self.now(), (self.boot, self._beats, report, bid), None
         elif self._beat and world.time >= max(self.cut_until, world.stalled_until):
@@ -313,8 +313,17 @@ def test_lost_gateways_together_keep_no_more_than_one_would():
     assert watch.observe(lost, (), 2 * LONGEST_CALL) == [Reclaim("b", 1, POOL, 0)]
 
 
+@pytest.mark.parametrize(("setting", "seconds"), [(None, 15), (60, 60)])
+def test_a_silent_gateways_share_is_kept_for_the_lease_that_it_has_declared(setting, seconds):
+    lease, watch = Lease(0.0, setting), Watch(pools_of({"model": Limit(4)}), LONGEST_CALL)
+    lease.renew(0.0, 0.0)
+    assert next(second for second in range(100) if lease.tick(second) or not lease.valid(second)) == seconds
+    watch.observe([lost := Member("a", "deposed", 1, 1, {POOL: 2}, Report("a", None, {}, lease=lease.seconds))], (), 0)
+    assert watch.waits(lost, POOL, 0)[0] == (seconds + LONGEST_CALL) * ownership.DRIFT
+
+
 def test_a_lease_outlasts_a_failover_but_not_a_pause():
-    lease = Lease(0.0)
+    lease = Lease(0.0, 30.0)
     lease.renew(0.0, 0.0)
     for second in range(26):
         lease.tick(second)

@@ -22,6 +22,8 @@ if TYPE_CHECKING:
 Nodes = Sequence[str]
 WRITING_SECONDS = 6.0
 """Long enough under load for results to be saved and consumed."""
+NOTICE_SECONDS = 30.0
+"""From the signal that a spot machine is being taken back until it loses power."""
 
 
 @contextmanager
@@ -37,6 +39,31 @@ def drain(lab: Lab, nodes: Nodes) -> Iterator[None]:
     wait_for(lambda: not any(lab.nodes()[name]["pid"] for name in nodes), "the gateway to hand over its runs")
     yield
     lab.start(nodes)
+
+
+@contextmanager
+def preempt(lab: Lab, nodes: Nodes) -> Iterator[None]:
+    deadline = lab.signal(nodes, signal.SIGTERM) + NOTICE_SECONDS
+    while time.time() < deadline and any(lab.nodes()[name]["pid"] for name in nodes):
+        time.sleep(1)
+    with unplug(lab, nodes):
+        yield
+
+
+@contextmanager
+def slow(lab: Lab, nodes: Nodes) -> Iterator[None]:
+    over = threading.Event()
+
+    def stutter() -> None:
+        while not over.wait(0.1):
+            with lab.frozen(nodes):
+                over.wait(0.9)
+
+    stutterer = threading.Thread(target=stutter, daemon=True)
+    stutterer.start()
+    yield
+    over.set()
+    stutterer.join()
 
 
 @contextmanager
@@ -146,6 +173,7 @@ TARGETS: dict[str, Callable[[Lab, random.Random], list[str]]] = {
     "two-replicas": lambda lab, rng: _replicas(lab, rng)[1:],
     "primary-and-replica": lambda lab, rng: _replicas(lab, rng)[:2],
     "store": _replicas,
+    "zone": lambda lab, rng: lab.zone_of(lab.primary()),
     "cluster": lambda lab, rng: list(lab.roles),
     "provider": lambda lab, rng: [],
 }
@@ -164,12 +192,16 @@ class Kind(NamedTuple):
 KINDS = {
     "kill": Kind(kill, _SINGLE + _SEVERAL, "SIGKILL to the node's process group, then a restart"),
     "drain": Kind(drain, ("gateway",), "SIGTERM, which may park no run, then a restart", alone=True),
+    "preempt": Kind(preempt, ("runner",), "SIGTERM, and its machine loses power once it has left, or after 30 s"),
+    "slow": Kind(slow, ("runner", "gateway"), "its machine runs for a tenth of each second"),
     "pause": Kind(pause, _SINGLE, "SIGSTOP to its process group, then SIGCONT"),
-    "freeze": Kind(freeze, _SINGLE + _SEVERAL, "its whole machine stands still, then wakes"),
+    "freeze": Kind(freeze, (*_SINGLE, *_SEVERAL, "zone"), "its whole machine stands still, then wakes"),
     "unplug": Kind(
-        unplug, (*_SINGLE, "store", "cluster"), "its machine loses power: no connection closes, no write syncs"
+        unplug, (*_SINGLE, "store", "zone", "cluster"), "its machine loses power: no connection closes, no write syncs"
     ),
-    "cut": Kind(cut, _SINGLE + _SEVERAL, "no packets to or from other nodes; clients and tools still reach it"),
+    "cut": Kind(
+        cut, (*_SINGLE, *_SEVERAL, "zone"), "no packets to or from other nodes; clients and tools still reach it"
+    ),
     "mute": Kind(mute, _SINGLE, "one way: what it sends to other nodes is lost"),
     "deafen": Kind(deafen, _SINGLE, "one way: what other nodes send to it is lost"),
     "unstore": Kind(unstore, ("gateway", "primary", "replica"), "cut off from the store's replicas alone"),

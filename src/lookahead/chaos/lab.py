@@ -35,7 +35,8 @@ class Lab(Operator):
     sim: SimClient  # Likewise.
     excused = 0  # Calls that the provider refused during faults of its own.
 
-    def __init__(self, folder: Path, runners: int, gateways: int, quota: Quota) -> None:
+    def __init__(self, folder: Path, runners: int, gateways: int, quota: Quota, **settings: float) -> None:
+        """`settings` are further entries of cluster.toml."""
         super().__init__(folder)
         folder.mkdir()
         prepare_router(folder)
@@ -43,9 +44,9 @@ class Lab(Operator):
         self.roles = {f"{role}{n}": role for role, count in counts.items() for n in range(1, count + 1)}
         self.machines = {name: Machine(name, number, folder) for number, name in enumerate(self.roles, 1)}
         hosts = {name: machine.address for name, machine in self.machines.items()}
-        create(str(folder), runners=runners, gateways=gateways, quotas={"model": quota}, hosts=hosts)
+        create(str(folder), runners=runners, gateways=gateways, quotas={"model": quota}, hosts=hosts, zones=REPLICAS)
         # Runners whose data folders are side by side would keep their runs' files in one place, on none of the disks.
-        document = tomllib.loads(Path(self.config).read_text())
+        document: dict[str, Any] = tomllib.loads(Path(self.config).read_text()) | settings
         for name in self.named("runner"):
             document["nodes"][name]["data"] = f"data/{name}/disk"
         Path(self.config).write_text(tomlkit.dumps(document))
@@ -53,6 +54,11 @@ class Lab(Operator):
 
     def _on(self, name: str, command: list[str]) -> list[str]:
         return self.machines[name].command(command)
+
+    def zone_of(self, name: str) -> list[str]:
+        """Return the nodes that are in the same zone as this one, with itself."""
+        config = load(self.config)
+        return [node.name for node in config.nodes if node.zone == config.node(name).zone]
 
     @contextmanager
     def losing(self, senders: Sequence[str], receivers: Sequence[str]) -> Iterator[None]:

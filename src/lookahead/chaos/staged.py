@@ -17,6 +17,8 @@ if TYPE_CHECKING:
 
 FAILOVER_SECONDS = 30.0
 """For how long an old copy has to be seen to stay out of elections."""
+LEASE_SECONDS = 30.0
+"""That gateways need for `usurp`, in which one goes on through all of a takeover."""
 STALLED_SECONDS = 20.0
 """The longest that heartbeats are held up, which is within a lease."""
 FIRSTS = ("result", "effect")

@@ -11,7 +11,7 @@ from pathlib import Path
 
 import msgspec
 
-from lookahead.chaos import database, faults
+from lookahead.chaos import database, faults, staged
 from lookahead.chaos.lab import Lab
 from lookahead.chaos.load import Load
 from lookahead.chaos.machine import ROUTER
@@ -41,7 +41,9 @@ class Trial(msgspec.Struct):
 
 def conduct(trial: Trial) -> None:
     folder = Path(trial.folder)
-    lab = Lab(folder / "cluster", trial.runners, trial.gateways, Quota(trial.quota, trial.cancellable))
+    usurps = any("usurp:gateway" in faults.matching(pattern) for pattern in trial.patterns)
+    settings = {"lease_seconds": staged.LEASE_SECONDS} if usurps else {}
+    lab = Lab(folder / "cluster", trial.runners, trial.gateways, Quota(trial.quota, trial.cancellable), **settings)
     lab.start(lab.roles)
     if unwell := lab.unwell():
         raise UsageError(f"{', '.join(unwell)} did not start: see {lab.folder / 'logs'}")

@@ -133,6 +133,7 @@ def ps(config: Config) -> list[dict[str, Any]]:
             "pid": pids[node.name],
             "data": node.data,
             "host": node.host,
+            "zone": node.zone or None,
             "state": health[node.name].state,
             "ready": health[node.name].ready,
             "primary": health[node.name].primary,
@@ -288,7 +289,10 @@ def _holdup(node: Node, seconds_left: float) -> str:
 
 
 def _ask_to_drain(config: Config, nodes: Sequence[Node], is_urgent: bool = False) -> dict[str, int]:
-    """A node takes a second SIGTERM for "leave now", so it gets one only if that is meant. Returns the pids."""
+    """A node takes a second signal for "leave now", so it gets one only if that is meant. Returns the pids.
+
+    A runner gets SIGINT, on which it finishes its scripts. On SIGTERM it would have them start again elsewhere.
+    """
     pids = {node.name: pid for node in nodes if (pid := pid_of(config, node)) is not None}
     for name, pid in pids.items():
         with _taking_turns(config), contextlib.suppress(psutil.NoSuchProcess):
@@ -296,7 +300,7 @@ def _ask_to_drain(config: Config, nodes: Sequence[Node], is_urgent: bool = False
             if is_urgent or not note.exists() or note.read_text() != life:
                 with contextlib.suppress(OSError):
                     Path(config.node(name).data, DRAINING_FILE).unlink()
-                psutil.Process(pid).terminate()
+                psutil.Process(pid).send_signal(signal.SIGINT if config.node(name).role == "runner" else signal.SIGTERM)
                 with contextlib.suppress(OSError):  # The disk may be full.
                     note.write_text(life)
     return pids

@@ -84,6 +84,10 @@ class Supervisor(ABC, Generic[_S]):
     @abstractmethod
     async def stop(self) -> None: ...
 
+    async def news_of(self, peer: Node) -> _S | None:
+        """Wait for a peer's next word. Return None if it counts as gone."""
+        return await ask(self.session, peer, "news", self._status_type)
+
     def others(self) -> list[_S]:
         """The last word of each peer that is answering."""
         return [status for status in self._heard.values() if status is not None]
@@ -172,7 +176,7 @@ class Supervisor(ABC, Generic[_S]):
 
     async def _listen_to(self, peer: Node) -> None:
         while True:
-            self._heard[peer.name] = status = await ask(self.session, peer, "news", self._status_type)
+            self._heard[peer.name] = status = await self.news_of(peer)
             if status is None or not status.ready:
                 self._stirred.set()
             await asyncio.sleep(TICK)

@@ -16,6 +16,8 @@ from typing import Literal, NamedTuple
 
 import msgspec
 
+from lookahead.core.machine import Process
+
 
 class Position(NamedTuple):
     timeline: int
@@ -45,6 +47,7 @@ class Replica(msgspec.Struct, frozen=True):
     sees_primary: bool = False
     damaged: bool = False  # Its tables have a page that is changed or lost.
     full: bool = False  # Its disk has no room for them to grow.
+    process: Process | None = None  # Of its node.
 
 
 def newest_timeline(replicas: Sequence[Replica]) -> int:

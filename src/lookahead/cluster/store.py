@@ -19,6 +19,8 @@ from lookahead.cluster.peers import SILENCE, TICK, UNREACHABLE, Supervisor, answ
 from lookahead.cluster.postgres import Postgres
 from lookahead.cluster.rules import NOTHING, Position, Replica
 from lookahead.core.config import Config, Node
+from lookahead.core.machine import Process
+from lookahead.core.presence import Door
 
 _STUCK_TICKS = round(15 / TICK)  # Counted in ticks, so that time spent frozen does not count.
 _FULL_BYTES, _FULL_STEPS = 1 << 20, 4  # Replicas that share a disk have all said that it is full by then.
@@ -54,6 +56,8 @@ class StoreNode(Supervisor[Replica]):
         self._rebuilding: asyncio.Task[None] | None = None
         self._keeping_log: asyncio.Task[None] | None = None
         self._doubts_indexes = False  # A damaged primary has given way.
+        self._process = Process.current()
+        self._vigils: dict[str, asyncio.Task[None]] = {}  # For a peer that is the primary. It ends if that is absent.
         self.app.router.add_post("/vote", self._vote)
         self.app.router.add_post("/elect", self._elect)
 
@@ -69,6 +73,7 @@ class StoreNode(Supervisor[Replica]):
             state=self.state,
             promised=self._postgres.promised,
             trusted=self._trusted,
+            process=self._process,
             promoting=time.monotonic() < self._promoting_until,
         )
         self._damaged |= me.damaged and is_believed
@@ -84,6 +89,20 @@ class StoreNode(Supervisor[Replica]):
             ready=in_step and self.state in ("primary", "standby"),
             sees_primary=primary is not None,
         )
+
+    async def news_of(self, peer: Node) -> Replica | None:
+        """Every run waits for the primary, so it counts as gone as soon as it is absent, as `core.presence` means."""
+        asking, vigil = asyncio.create_task(super().news_of(peer)), self._vigils.get(peer.name)
+        try:
+            await asyncio.wait([asking, vigil or asking], return_when=asyncio.FIRST_COMPLETED)
+            news = asking.result() if asking.done() else None
+        finally:
+            asking.cancel()
+        if vigil and (vigil.done() or not (news and news.primary)):
+            self._vigils.pop(peer.name).cancel()
+        elif news and news.primary and not vigil:
+            self._vigils[peer.name] = asyncio.create_task(_until_absent(peer, news.process))
+        return news
 
     def _is_full(self) -> bool:
         with suppress(OSError):
@@ -109,7 +128,7 @@ class StoreNode(Supervisor[Replica]):
         return me.ready and not self._still_ticks
 
     async def stop(self) -> None:
-        for task in filter(None, (self._inspecting, self._rebuilding, self._keeping_log)):
+        for task in filter(None, (self._inspecting, self._rebuilding, self._keeping_log, *self._vigils.values())):
             task.cancel()
         await programs.kill(self._patroni)
         await self._postgres.stop(_CLEAN_STOP_SECONDS)
@@ -372,6 +391,12 @@ class StoreNode(Supervisor[Replica]):
                 return answer(me)
             await asyncio.sleep(TICK / 8)
         raise web.HTTPConflict
+
+
+async def _until_absent(node: Node, process: Process | None) -> None:
+    while not (door := await Door.find(node.host, node.ports["gate"], process)):
+        await asyncio.sleep(SILENCE)
+    await door.until_absent()
 
 
 def _is_going(task: asyncio.Task[None] | None) -> bool:

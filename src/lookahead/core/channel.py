@@ -15,10 +15,12 @@ import os
 import ssl
 import struct
 from collections.abc import Callable
+from contextlib import suppress
 from functools import cache
 from typing import Any, cast
 
 from lookahead.core import wire
+from lookahead.core.presence import Acknowledgements
 
 log = logging.getLogger(__name__)
 
@@ -81,6 +83,13 @@ class Channel(asyncio.Protocol):
     def backlog(self) -> int:
         """Bytes that the other end has not taken yet."""
         return self._transport.get_write_buffer_size()
+
+    @property
+    def acknowledgements(self) -> Acknowledgements:
+        with suppress(OSError):  # The connection has only just ended.
+            if not self._transport.is_closing() and (connection := self._transport.get_extra_info("socket")):
+                return Acknowledgements.of(connection)
+        return Acknowledgements()
 
     def connection_made(self, transport: asyncio.BaseTransport) -> None:
         self._transport = cast(asyncio.Transport, transport)

@@ -55,6 +55,10 @@ def allow_most_files() -> None:
         resource.setrlimit(resource.RLIMIT_NOFILE, (most, most))
 
 
+def _table() -> str:
+    return f"{_boot()}/{_namespace('pid')}/{os.getuid()}"
+
+
 def _start_time(pid: int) -> str:
     """Empty if there is no such process, or only its remains."""
     fields = proc.status(pid)
@@ -69,7 +73,13 @@ class Process(NamedTuple):
 
     @classmethod
     def current(cls) -> Process:
-        return cls(f"{_boot()}/{_namespace('pid')}/{os.getuid()}", os.getpid(), _start_time(os.getpid()))
+        return cls(_table(), os.getpid(), _start_time(os.getpid()))
+
+    def stopped_after(self) -> float | None:
+        """Return the CPU seconds that it has used, if it is on this machine and a signal has stopped it."""
+        if self.table != _table() or proc.status(self.pid)[:1] != [b"T"]:
+            return None
+        return proc.cpu_seconds(self.pid)[0]
 
     def seen_dead_by(self, witness: Process) -> bool:
         """True only if certain. `witness` is the current process."""

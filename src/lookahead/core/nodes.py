@@ -15,8 +15,8 @@ from lookahead.core.wire import record
 
 BEAT_SECONDS = 0.5
 SILENT_SECONDS = 2.0  # A runner not heard for this long loses its guesses, and gets no new runs.
-# After a silence between these two, with no `Behind` either, the gateway hangs up, and the runs start elsewhere. The
-# first must stay above the lease for which a script trusts that it may change files outside its folder.
+# After a silence between these two, with no `Behind` either, the gateway hangs up, and the runs start elsewhere.
+# It does so after `SILENT_SECONDS` already if the runner is absent, as `core.presence` means it.
 SOONEST_LOST_SECONDS, LOST_SECONDS = 3.0, 8.0
 ABANDON_SECONDS = 10.0  # A runner hangs up on a gateway that it has not heard for this long, and calls again.
 SERVING_SECONDS = 0.25
@@ -38,6 +38,7 @@ class Hello(NamedTuple):
     cores_name: int = 0  # Equal for the runners of one machine that use the same cores.
     process: tuple[Any, ...] = ()  # The fields of its `core.machine.Process`.
     disk: str = ""  # Names its data folder, which only one life of a runner can have at a time.
+    zone: str = ""
 
 
 @record
@@ -60,6 +61,14 @@ class Beat(NamedTuple):
     load: float = 0.0  # Threads that run or wait to, for each core of its machine. Above 1, they are waiting.
     suspects: int = 0  # Its attempts that are under suspicion: see `Assign`.
     cpu_capacity: int | None = None  # The scripts that its cores can serve just now. It refuses none for this reason.
+    is_slow: bool = False  # As `core.lag` tells. It then gets runs only if no other runner has room.
+
+
+@record
+class Evict(NamedTuple):
+    """With each beat of a runner that is slow or about to be gone: these runs should start again on another."""
+
+    runs: tuple[str, ...]
 
 
 @record

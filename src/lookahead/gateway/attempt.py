@@ -15,8 +15,9 @@ from typing import Any, NamedTuple
 from lookahead.core.handover import Adopt, NoScript, Rejoined, Release, Restore, Sync, Synced, seal_of
 from lookahead.core.limits import PASSED
 from lookahead.core.messages import Made, Need, Park, Pull, Trail, hung_up
-from lookahead.core.nodes import SERVING_SECONDS, Assign, Cleared, Envelope, Queued, Revoke, Saved, Serving
+from lookahead.core.nodes import SERVING_SECONDS, Assign, Cleared, Envelope, Queued, Resting, Revoke, Saved, Serving
 from lookahead.gateway.fleet import Fleet, Runner
+from lookahead.gateway.flight import Flight
 from lookahead.gateway.hub import Hub
 from lookahead.gateway.session import Orphan, Session
 from lookahead.gateway.witness import Witness
@@ -44,6 +45,8 @@ class Cut(NamedTuple):
 
 HANDED_OVER = Cut("its gateway has handed it over", 0)
 _STREAM_CUT = Cut("its gateway was lost in the middle of a streamed answer", 0)
+_EVICTED = Cut("its runner is slow, or has been told to stop", 0)
+_EVICTING_SECONDS = 2.0  # For which a runner's wish holds. One that is slow repeats it late.
 
 
 class Attempt:
@@ -56,7 +59,7 @@ class Attempt:
         self._last_need: Need | None = None  # If the script has recorded nothing since.
         self._leaving_since: float | None = None
         self._alone = self._must_leave = False
-        self._stopped_at = 0.0
+        self._stopped_at = self._evicting_until = 0.0
         self._pulled_at = -FINISH_SECONDS
         owner = Owner(claim.job.submitter, claim.job.program, claim.job.priority)
         self._hub = hub
@@ -147,6 +150,8 @@ class Attempt:
             return self.stop(HANDED_OVER)  # It cannot act until the rest is saved, so it stays at a safe point.
         if self.witness.heard(message):
             self._send(Cleared())
+        if kind in (Need, Resting) and self._evicting_until and self._may_evict():
+            return self.stop(_EVICTED)
         if kind is Need:
             self._last_need = message
             if self._leaving_since is not None and self._may_leave():
@@ -209,6 +214,22 @@ class Attempt:
             self.stop(Cut(reason, 2 if blame else 0, final))
 
     # Letting go.
+
+    def evict(self) -> None:
+        """Have the script start again on another runner: now if it only waits for a call, or else when it next does."""
+        self._evicting_until = time.monotonic() + _EVICTING_SECONDS
+        if self._last_need and self._needed_flights() and self._may_evict():
+            self.stop(_EVICTED)
+
+    def _needed_flights(self) -> list[Flight]:
+        return [flight for flight in self.session.flights if flight.owner and not flight.guess]
+
+    def _may_evict(self) -> bool:
+        if time.monotonic() > self._evicting_until or not (self.is_placed and self.witness.steps.may_restart):
+            return False
+        if self._pulled_at > 0:  # It has read a response that was too large to save.
+            return False
+        return all(flight.by_gateway and not flight.effect for flight in self._needed_flights())
 
     def hand_over(self, alone: bool, must: bool = True) -> None:
         """Let go of the run when that costs least. Call this again and again.

@@ -210,6 +210,7 @@ class Desk:
                 "state": "silent" if runner.silent else "draining" if runner.draining else "live",
                 "running": runner.running,
                 "capacity": runner.capacity,
+                "zone": runner.zone,
             }
             for runner in self._fleet.runners
         ]

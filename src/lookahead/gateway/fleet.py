@@ -15,9 +15,21 @@ from typing import Any, Protocol
 from lookahead.core import machine
 from lookahead.core.channel import Channel
 from lookahead.core.job import Job
-from lookahead.core.nodes import LOST_SECONDS, SILENT_SECONDS, Alive, Beat, Behind, Ended, Envelope, Hello, Prepare
+from lookahead.core.nodes import (
+    LOST_SECONDS,
+    SILENT_SECONDS,
+    Alive,
+    Beat,
+    Behind,
+    Ended,
+    Envelope,
+    Evict,
+    Hello,
+    Prepare,
+)
+from lookahead.core.presence import Standstill
 from lookahead.core.wire import fit
-from lookahead.gateway.patience import Patience
+from lookahead.gateway.patience import CROWDED, Patience
 from lookahead.store.record import Place
 from lookahead.upstream.deadlines import Contact
 
@@ -25,6 +37,7 @@ log = logging.getLogger(__name__)
 
 CHECK_SECONDS = 0.25
 _ALIVE_SECONDS = 2.0
+_PROBE_SECONDS = 0.75  # After this silence, a runner that has runs is sent something for its kernel to acknowledge.
 _REST_SECONDS = 1.0
 _CHOICES = 8
 _SHOWING_SECONDS = 1.5  # About how long a new script takes to show in its machine's load.
@@ -42,6 +55,7 @@ class Guest(Protocol):
     def is_suspect(self) -> bool: ...
     def hear(self, epoch: int, message: Any) -> None: ...
     def mute(self, silent: bool) -> None: ...
+    def evict(self) -> None: ...
     def lose(self, epoch: int | None, reason: str, blame: bool, final: bool = False) -> None: ...
 
 
@@ -67,7 +81,8 @@ class Runner:
     def __init__(self, channel: Channel, hello: Hello, host: Machine) -> None:
         self.channel, self.name, self.capacity = channel, hello.name, hello.capacity
         self.cpu_capacity: int | None = None  # As in `Beat`.
-        self.machine = host
+        self.machine, self.zone = host, hello.zone
+        self.is_slow = False
         self.suspects = 0  # As it last said: see `gateway.witness`.
         self.warm: dict[str, float] = {}  # When it was last given each program, the oldest first.
         self.boot, self.home = hello.boot, (hello.process, hello.disk)
@@ -80,6 +95,7 @@ class Runner:
         self.silence = 0.0
         self.absence = 0.0  # The part of that silence since it last said that it is only behind.
         self.patience = Patience()
+        self._standstill = Standstill(fit(machine.Process, hello.process) if hello.process else None)
         self.heard = self.since = channel.heard
 
     @property
@@ -99,6 +115,14 @@ class Runner:
     def expected_suspects(self) -> int:
         """With those that are still starting."""
         return max(self.suspects, sum(guest.is_suspect for guest in self.guests.values()))
+
+    def seems_absent(self) -> bool:
+        """Tell whether there is evidence that it is gone, and not merely slow. Call this with each check."""
+        if self.silence < _PROBE_SECONDS or not self.guests:
+            return False
+        if self.silence <= SILENT_SECONDS:
+            self.channel.send(Alive(wants_beat=True))
+        return self._standstill.look() or self.channel.acknowledgements.have_stopped
 
     def is_warm_for(self, program: str) -> bool:
         return time.monotonic() - self.warm.get(program, -math.inf) < WARM_SECONDS
@@ -153,7 +177,8 @@ class Fleet:
         if resumed and not suspicions and not any(runner.is_warm_for(resumed) and runner.room for runner in few):
             warm = [runner for runner in self.runners if runner.is_warm_for(resumed)]
             few += random.sample(warm, min(_CHOICES, len(warm)))
-        open_ = [runner for runner in few if runner.room] or [runner for runner in self.runners if runner.room]
+        open_ = [runner for runner in few if runner.room and (suspicions or not runner.is_slow)]
+        open_ = open_ or [runner for runner in self.runners if runner.room]
         if protocol and any(runner.channel.protocol < protocol for runner in open_):
             open_ = [runner for runner in self.runners if runner.room and runner.channel.protocol >= protocol]
         if suspicions > 1:
@@ -161,25 +186,32 @@ class Fleet:
         loads = {runner.machine: 0.0 for runner in open_}
         loads = {each: each.load_with(cores) for each in loads}
 
-        def rank(runner: Runner) -> tuple[int, bool, float, float]:
+        def rank(runner: Runner) -> tuple[int, bool, bool, float, float]:
             cold = _COLD_COST if resumed and not runner.is_warm_for(resumed) else 0.0
             suspects = runner.expected_suspects if suspicions else 0
-            return suspects, runner.name == avoid, loads[runner.machine] + cold, runner.running / runner.capacity
+            load = loads[runner.machine] + cold
+            return suspects, runner.is_slow, runner.name == avoid, load, runner.running / runner.capacity
 
         if chosen := min(open_, key=rank, default=None):
             chosen.machine.add(cores)
         return chosen
 
     def prepare_standby(self, running_on: Runner, job: Job, env: dict[str, str]) -> None:
-        """See to it that a run could resume on a warm interpreter: on another machine, if there is one."""
+        """See to it that a run could resume on a warm interpreter: in another zone, or else on another machine."""
         program = job.program
         running_on.note_warm(program)
         others = [runner for runner in self.runners if runner is not running_on and runner.room]
+        others = [runner for runner in others if runner.zone != running_on.zone] or others
         others = [runner for runner in others if runner.machine is not running_on.machine] or others
         if others and not any(runner.is_warm_for(program) for runner in others):
             standby = min(others, key=lambda runner: runner.machine.reported)
             standby.note_warm(program)
             standby.channel.send(Prepare(job._replace(stdin=b"", args=()), env))
+
+    def round_trip(self) -> float:
+        """Return the seconds that packets take to the nearest of a few runners and back."""
+        few = random.sample(self.runners, min(_CHOICES, len(self.runners)))
+        return min((runner.channel.acknowledgements.round_trip for runner in few), default=0.0)
 
     def hears_any(self) -> bool:
         return any(not runner.silent for runner in self.runners)
@@ -246,6 +278,7 @@ class Fleet:
                 guest.mute(runner.silent)
         # If no runner is heard, the fault is more likely this gateway's, and there is nowhere to restart a run anyway.
         is_overdue = runner.absence >= runner.patience.seconds(runner.machine.load_with(0.0))
+        is_overdue |= runner.seems_absent() and runner.silent
         if is_overdue and (runner.absence >= LOST_SECONDS or self.hears_any()):
             self.vanished[runner.name] = asyncio.get_running_loop().time()
             runner.channel.abort()
@@ -284,12 +317,24 @@ class Fleet:
             runner.draining, runner.finishing = message.draining, message.finishing
             runner.capacity, runner.suspects = message.capacity or runner.capacity, message.suspects
             runner.machine.reported, runner.cpu_capacity = message.load, message.cpu_capacity
+            runner.is_slow = message.is_slow
+        elif type(message) is Evict:
+            self._relieve(runner, [runner.guests[run] for run in message.runs if run in runner.guests])
         elif type(message) is Ended:
             runner.rest = runner.rest if message.blame else _REST_SECONDS
             if guest := runner.guests.get(message.run):
                 guest.lose(message.epoch, message.reason, message.blame, message.final)
         else:
             self._errands(runner, message)
+
+    def _relieve(self, runner: Runner, guests: list[Guest]) -> None:
+        """Evict as many of a runner's guests as would be better off on others. None is, on the same crowded cores."""
+        better = [other for other in self.runners if other is not runner]
+        if not runner.draining:
+            crowded = runner.machine if runner.machine.reported > CROWDED else None
+            better = [other for other in better if not other.is_slow and other.machine is not crowded]
+        for guest in guests[: sum(other.room for other in better)]:
+            guest.evict()
 
     def _part(self, runner: Runner) -> None:
         self.runners.remove(runner)

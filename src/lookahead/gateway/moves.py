@@ -1,4 +1,4 @@
-"""Runs that change gateways while their scripts live: taking in strays, and shedding runs when this one is full."""
+"""Runs that change gateways while their scripts live: taking in strays, and shedding runs when it is full or slow."""
 
 from __future__ import annotations
 
@@ -58,19 +58,27 @@ class Moves:
                 await self._host.claim(queued)
 
     async def shed(self) -> None:
-        """While this gateway is too full to keep time, hand a few runs at a time to gateways that are not."""
+        """While this gateway is too full to keep time, hand a few runs at a time to gateways that are not.
+
+        While it is slow, hand over all that they have room for.
+        """
         leaving: list[Attempt] = []
         while True:
             await asyncio.sleep(_SHED_SECONDS)
             leaving = [attempt for attempt in leaving if not attempt.session.detached]
             runs = len(self._host.owned)
-            takers = [other.report for other in self._peers.takers()]
-            room = sum(min(other.room, (runs - other.running) // 2) for other in takers if other.running < runs)
+            takers = [other.report for other in self._peers.takers() if not other.report.lag]
+            if self._peers.lag.seconds:
+                room = sum(other.room for other in takers)
+            else:
+                room = sum(min(other.room, (runs - other.running) // 2) for other in takers if other.running < runs)
+            self._host.strain.is_slow = bool(self._peers.lag.seconds and room)
             if (count := min(self._host.strain.excess(runs), room) - len(leaving)) > 0:
                 hosted = (owned.attempt for owned in self._host.owned.values())
                 staying = (each for each in hosted if each and each.is_placed and each not in leaving)
                 leaving += heapq.nsmallest(count, staying, key=lambda attempt: len(attempt.session.flights))
                 self._host.strain.relieved()
-                log.info("this gateway is full, and hands %d runs to others", count)
+                state = "slow" if self._host.strain.is_slow else "full"
+                log.info("this gateway is %s, and hands %d runs to others", state, count)
             for attempt in leaving:
                 attempt.hand_over(alone=False, must=False)

@@ -10,7 +10,7 @@ from lookahead.core.nodes import BEAT_SECONDS, LOST_SECONDS, SOONEST_LOST_SECOND
 
 _USUAL_SECONDS = 2 * BEAT_SECONDS  # The gap on a link with nothing to say.
 _HALF_LIFE_SECONDS = 60.0  # Of the memory of a long gap.
-_CROWDED = 4.0  # Threads waiting for each core. Each one beyond this adds a quarter of a second.
+CROWDED = 4.0  # Threads waiting for each core. Each one beyond this adds a quarter of a second.
 
 
 class Patience:
@@ -29,4 +29,4 @@ class Patience:
 
     def seconds(self, load: float) -> float:
         """`load` is that of the runner's machine, with the scripts that are on their way there."""
-        return min(LOST_SECONDS, SOONEST_LOST_SECONDS + 4 * self._lateness + max(0.0, load - _CROWDED) / 4)
+        return min(LOST_SECONDS, SOONEST_LOST_SECONDS + 4 * self._lateness + max(0.0, load - CROWDED) / 4)

@@ -6,6 +6,10 @@ from collections.abc import Iterable
 
 from lookahead.core import wire
 from lookahead.record import trail
+from lookahead.script.files import notes
+
+# The script has changed files outside its folder, has left a process running, or has learnt more than can be saved.
+_ROOTS = notes.DISK, notes.OUTSIDE, notes.LEFT, notes.FULL
 
 
 class Steps:
@@ -16,6 +20,13 @@ class Steps:
         self.version = 0  # The newest format that an attempt has written.
         self._ended: set[int] = set()
         self._open: set[int] = set()  # Steps that act from the script's process, and that a resume would park on.
+        self._doubts = 0
+        self._is_rooted = False
+
+    @property
+    def may_restart(self) -> bool:
+        """Whether nothing is known that could park the run, if its script were killed and begun on another machine."""
+        return not (self._open or self._doubts or self._is_rooted)
 
     @property
     def is_acting(self) -> bool:
@@ -54,6 +65,10 @@ class Steps:
         elif kind is trail.Withdrawn:
             self._open.discard(trail.decode(data).step)
             self.progress -= 1
+        elif kind in (trail.Doubt, trail.Undoubt):
+            self._doubts += 1 if kind is trail.Doubt else -1
+        elif kind is trail.Files and not self._is_rooted:
+            self._is_rooted = any(note[0] in _ROOTS for note in trail.decode(data).notes)
         elif kind in (trail.Start, trail.Attempt):
             self.version = max(self.version, trail.decode(data).version)
         elif kind is None:  # A later release has written it.

@@ -27,6 +27,7 @@ class Strain:
         self._most, self._late = math.inf, 0.0
         self._overloaded = 0  # Observations in a row.
         self._shedding = 0  # Observations for which it takes no run, or it would claim back those that it has let go.
+        self.is_slow = False  # Its machine holds it up, as `core.lag` tells, and another gateway's does not.
 
     async def watch(self, runs: Callable[[], int]) -> None:
         while True:
@@ -48,6 +49,8 @@ class Strain:
 
     def excess(self, runs: int) -> int:
         """How many runs to hand to other gateways."""
+        if self.is_slow:
+            return runs
         return math.ceil(_SHED_SHARE * runs) if self._overloaded >= _SHED_AFTER and runs > 1 else 0
 
     def relieved(self) -> None:
@@ -56,6 +59,6 @@ class Strain:
 
     def room(self, runs: int, enough: int) -> int:
         """For this many more, counted no further than `enough`."""
-        if self._shedding:
+        if self._shedding or self.is_slow:
             return 0
         return int(max(0, min(enough, self._most - runs)))

@@ -17,6 +17,7 @@ from lookahead.core import machine
 from lookahead.core.channel import connect
 from lookahead.core.config import Config, Node
 from lookahead.core.handover import Gone
+from lookahead.core.lag import Lag
 from lookahead.core.nodes import (
     BEAT_SECONDS,
     DRAINING_FILE,
@@ -25,11 +26,13 @@ from lookahead.core.nodes import (
     Assign,
     Beat,
     Ended,
+    Evict,
     FilePieceKept,
     Hello,
     Inquire,
     Prepare,
 )
+from lookahead.process import proc
 from lookahead.runner.attempt import Attempt
 from lookahead.runner.harvest import Harvester
 from lookahead.runner.links import Link, Links
@@ -53,7 +56,8 @@ class Runner:
         self._links = Links()
         self._harvester = Harvester(self._workshop.seal, self._links.channels)
         self._attempts: dict[Attempt, asyncio.Task[None]] = {}
-        self._draining = self._leaving = False
+        self._draining = self._evicting = self._leaving = False
+        self._lag = Lag()
         self._resting_until = 0.0
 
     @property
@@ -64,14 +68,16 @@ class Runner:
         """Returns when it has drained."""
         loop = asyncio.get_running_loop()
         for number in (signal.SIGTERM, signal.SIGINT):
-            loop.add_signal_handler(number, self._drain)
+            loop.add_signal_handler(number, self._drain, number == signal.SIGTERM)
         async with asyncio.TaskGroup() as group:
             chores = [group.create_task(self._call(gateway)) for gateway in self._config.of_role("gateway")]
             chores += group.create_task(self._prune()), group.create_task(self._gauge())
+            chores.append(group.create_task(self._lag.watch(self._round_trip)))
             while not self._leaving and (not self._draining or self._attempts or self._links.unsettled()):
                 await asyncio.sleep(BEAT_SECONDS)
                 self._links.check()
                 self._beat()
+                self._evict()
                 if self._draining:
                     self._name_runs()
             for channel in (channels := self._links.channels()):
@@ -81,10 +87,26 @@ class Runner:
             for chore in chores:
                 chore.cancel()
 
-    def _drain(self) -> None:
-        self._leaving, self._draining = self._draining, True
-        log.info("leaving now" if self._leaving else f"draining {self._running()} scripts")
+    def _drain(self, evict: bool) -> None:
+        """Take no more runs. The same request again, or a milder one, means that it has to leave at once."""
+        self._leaving = self._evicting or (self._draining and not evict)
+        self._draining, self._evicting = True, evict
+        doing = "handing over" if evict else "draining"
+        log.info("leaving now" if self._leaving else f"{doing} {self._running()} scripts")
         self._beat()
+        self._evict()
+
+    def _evict(self) -> None:
+        for link in self._links.open if self._evicting or self._lag.seconds else ():
+            if runs := tuple(run for run, attempt in link.attempts.items() if self._is_worth_moving(attempt)):
+                link.channel.send(Evict(runs))
+
+    def _is_worth_moving(self, attempt: Attempt) -> bool:
+        """A script that moves computes everything again, so it bears a slow runner for as long as that would take."""
+        return self._evicting or not attempt.pid or proc.cpu_seconds(attempt.pid)[0] < self._lag.lasted
+
+    def _round_trip(self) -> float:
+        return min((channel.acknowledgements.round_trip for channel in self._links.channels()), default=0.0)
 
     def _name_runs(self) -> None:
         runs = {attempt.assign.run for attempt in self._attempts} | self._links.unsettled()
@@ -111,7 +133,9 @@ class Runner:
         self._links.open.add(link)
         try:
             hello = Hello(self._node.name, machine.identity(), self._capacity, self._boot)
-            hello = hello._replace(cores=self._pressure.cores, cores_name=self._pressure.cores_name)
+            hello = hello._replace(
+                cores=self._pressure.cores, cores_name=self._pressure.cores_name, zone=self._node.zone
+            )
             link.channel.send(hello._replace(process=tuple(machine.Process.current()), disk=self._disk))
             link.channel.send(self._state())
             link.channel.start(partial(self._receive, link))
@@ -172,7 +196,8 @@ class Runner:
         running, reading = self._running(), self._pressure.reading
         unstarted = sum(not (attempt.pid or attempt.over) for attempt in self._attempts)
         cpu_capacity = running - unstarted + reading.cpu_room
-        return Beat(running, self._draining, tuple(finishing), self._capacity, reading.load, suspects, cpu_capacity)
+        beat = Beat(running, self._draining, tuple(finishing), self._capacity, reading.load, suspects, cpu_capacity)
+        return beat._replace(is_slow=bool(self._lag.seconds))
 
     def _beat(self) -> None:
         self._pulse.beaten()
@@ -201,7 +226,7 @@ class Runner:
 
 
 def main(config: Config, name: str) -> None:
-    """Blocks until SIGTERM has drained the runner. A second signal ends it at once."""
+    """Blocks until the runner has handed over its runs after SIGTERM, or has finished them after SIGINT."""
     logging.basicConfig(level=logging.INFO, format="%(asctime)s %(levelname)s %(name)s: %(message)s")
     machine.allow_most_files()
     asyncio.run(Runner(config, config.node(name)).serve())

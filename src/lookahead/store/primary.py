@@ -130,6 +130,7 @@ class Primary:
         """`name` marks this process's sessions on the server."""
         self._logins, self._name = logins(conninfo, name), name
         self._links: set[_Link] = set()
+        self._opening: dict[asyncio.Timeout, Server] = {}  # Each of these ends a wait for a new connection.
         self._tasks: set[asyncio.Task[Any]] = set()
         self._search: asyncio.Task[Server] | None = None
         self._complained = time.monotonic() - _COMPLAIN_SECONDS + 1
@@ -139,14 +140,25 @@ class Primary:
         self.on_found: Callable[[Execute], Awaitable[None]] | None = None  # Looks at a primary before any lane uses it.
 
     async def connect(self) -> _Link:
-        if self.address is None:
-            if self._search is None or self._search.done():
-                self._search = self.spawn(self._find())
-            return await self._open(await asyncio.shield(self._search))
-        return await self._open(self.address)
+        while True:
+            address = self.address or await asyncio.shield(self.search())
+            with contextlib.suppress(TimeoutError):
+                async with asyncio.timeout(None) as patience:
+                    self._opening[patience] = address
+                    try:
+                        return await self._open(address)
+                    finally:
+                        self._opening.pop(patience, None)
+
+    def search(self) -> asyncio.Task[Server]:
+        """Look for the server that can commit. If it is not the one in use, all work moves to it at once."""
+        if self._search is None or self._search.done():
+            self._search = self.spawn(self._find())
+        return self._search
 
     async def give_up(self, link: _Link | None, error: Exception) -> None:
-        self.address = None
+        if link is None or link.address == self.address:
+            self.address = None
         self.complain(f"trying the store again after: {_first_line(error)}")
         if link is not None:
             await self.hang_up(link)
@@ -202,6 +214,9 @@ class Primary:
         for link in self._links:
             if link.address != self.address:
                 link.cut()
+        for patience in [patience for patience, address in self._opening.items() if address != self.address]:
+            del self._opening[patience]
+            patience.reschedule(0)
         return found.result()
 
     async def _probe(self, address: Server, found: asyncio.Future[Server]) -> None:

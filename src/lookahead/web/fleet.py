@@ -29,6 +29,7 @@ class NodeState(NamedTuple):
     name: str
     role: str
     host: str
+    zone: str
     state: str
     good: bool
     primary: bool = False
@@ -106,12 +107,19 @@ class Fleet:
             else:
                 state, good = health.state, health.ready
             counts = (known.get("running"), known.get("capacity")) if good or state == "draining" else ()
-            found.append(
-                NodeState(node.name, node.role, node.host, state, good, bool(health and health.primary), *counts)
-            )
+            is_primary = bool(health and health.primary)
+            found.append(NodeState(node.name, node.role, node.host, node.zone, state, good, is_primary, *counts))
         return found + [
             NodeState(
-                name, "runner", "", node["state"], node["state"] == "live", False, node["running"], node["capacity"]
+                name,
+                "runner",
+                "",
+                node["zone"],
+                node["state"],
+                node["state"] == "live",
+                False,
+                node["running"],
+                node["capacity"],
             )
             for name, node in heard.items()
             if node["role"] == "runner"

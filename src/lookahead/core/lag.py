@@ -1,0 +1,45 @@
+"""How long a node keeps its work waiting because its machine does not let it run, or its network is slow.
+
+A node that is merely busy is left out: moving its work would only make another node busy. So is a single long stall,
+which is over by the time that anything could be moved.
+"""
+
+from __future__ import annotations
+
+import asyncio
+import time
+from collections import deque
+from collections.abc import Callable
+
+SLOW_SECONDS = 0.15  # A call passes through a node several times, so this adds half a second or more to each.
+_TICK_SECONDS = 0.1
+_PERIOD_SECONDS = 0.9
+_PERIODS = 4
+_BUSY = 0.25  # Of a core.
+
+
+class Lag:
+    def __init__(self) -> None:
+        self._waits = deque([0.0] * _PERIODS, _PERIODS)
+        self.lasted = 0.0  # Seconds for which the wait has been long without a break.
+
+    @property
+    def seconds(self) -> float:
+        """Return the mean wait of a message, if it has been long in each of the last few periods, and otherwise 0."""
+        least = min(self._waits)
+        return round(least, 2) if least >= SLOW_SECONDS else 0.0
+
+    def observe(self, stalls: list[float], seconds: float, cpu_seconds: float, round_trip: float) -> None:
+        """Note a period in which timers were late by `stalls`. A message that meets a stall waits for half of it."""
+        stalled = 0.0 if cpu_seconds > _BUSY * seconds else sum(stall * stall / 2 for stall in stalls) / seconds
+        self._waits.append(wait := stalled + round_trip)
+        self.lasted = self.lasted + seconds if wait >= SLOW_SECONDS else 0.0
+
+    async def watch(self, round_trip: Callable[[], float]) -> None:
+        """`round_trip` returns the seconds that this node's packets take to the nearest other node and back."""
+        while True:
+            began, ran, stalls = time.monotonic(), time.process_time(), []
+            while (now := time.monotonic()) - began < _PERIOD_SECONDS:
+                await asyncio.sleep(_TICK_SECONDS)
+                stalls.append(time.monotonic() - now - _TICK_SECONDS)
+            self.observe(stalls, now - began, time.process_time() - ran, round_trip())
