@@ -3,6 +3,7 @@
     python benchmarks/commands.py [DIR/cluster.toml]
 
 Without a cluster it times local runs. With one it adds 20,000 runs to its store, so use a cluster made for this.
+With a cluster it first compares a team's token with the secret.
 """
 
 import argparse
@@ -83,6 +84,34 @@ def fetch(config, path):
     urllib.request.urlopen(request, context=config.client_tls()).read()
 
 
+def compare_token(config, script, rounds):
+    """Time commands and a client's requests with the secret and with a team's token, in turns."""
+    creating = [sys.executable, "-m", "lookahead", "cluster", "token", "create", "--team=timed", "--dir", config.path]
+    token, url = subprocess.check_output(creating, stderr=subprocess.DEVNULL, text=True).strip(), config.api_urls[0]
+    os.environ["LOOKAHEAD_TOKEN"] = token
+    clients = {place: Client(place) for place in (config.path, url)}
+
+    def command(name, *words):
+        return lambda place: lookahead(name, "--cluster", place, *words) and sys.exit(f"{name} failed")
+
+    for place in clients:
+        command("submit", "--wait", "--run-id=timed", script, "0", "0")(place)
+    for name, work in {
+        "submit --wait": command("submit", "--wait", script, "0", "0"),
+        "show": command("show", "timed"),
+        "list": command("list", "--limit=1"),
+        "Client.show": lambda place: clients[place].show("timed"),
+        "submit": command("submit", script, "0", "0"),
+    }.items():
+        times = {place: [] for place in clients}
+        for place in [*clients] * rounds:
+            began = time.monotonic()
+            work(place)
+            times[place].append(1000 * (time.monotonic() - began))
+        shown = (f"{statistics.median(each):.1f} ms ({min(each):.1f} to {max(each):.1f})" for each in times.values())
+        print("{:16} secret {:32} token {}".format(name, *shown), flush=True)
+
+
 def main():
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("cluster", nargs="?")
@@ -97,6 +126,9 @@ def main():
         client = Client(options.cluster)
         (script := folder / "code/script.py").parent.mkdir(parents=True, exist_ok=True)
         script.write_text(SCRIPT)
+
+        if client.config:
+            compare_token(client.config, script, max(1, round(15 * options.size)))
 
         def command(line):
             report(line, lambda: lookahead(*line.split()) and sys.exit(f"{line} failed"))
