@@ -121,7 +121,7 @@ def trial(tmp_path, monkeypatch):
             exec(compile(PRELUDE + source, module.__file__, "exec"), names)
             if link:
                 *news, refusal = in_a_worker(offering(names["work"]), has_seal)
-                adoption = Adoption(link, link.queue)
+                adoption = Adoption(link, [].append)
                 for message in news:
                     adoption.hear(message)
             exec(change, names)
@@ -325,12 +325,34 @@ print("done")
 """
 
 
-def test_a_resume_computes_again_what_was_adopted_and_goes_on(scripts):
-    path = scripts.write(SCRIPT)
+def test_a_resume_takes_what_was_adopted_from_the_record(scripts):
+    path = scripts.write(SCRIPT + "print(stubs.handler and len(stubs.handler.__self__._passed), file=sys.stderr)\n")
     first = scripts.ahead(path, "wait", options=["--run-id", "r"], env={"CRASH": "1"}, timeout=280)
-    again = scripts.ahead(path, "wait", options=["--run-id", "r"], run=first.run, cwd=first.cwd)
-    assert (first.code, again.code) == (-9, 0)
+    again = scripts.ahead(path, "wait", options=["--run-id", "r", "--sequential"], run=first.run, cwd=first.cwd)
+    assert (first.code, again.code, again.stderr) == (-9, 0, "0\n")  # It has computed no call itself.
     assert again.stdout == scripts.plain(path).stdout
+
+
+@pytest.mark.parametrize(
+    ("expression", "is_lasting"),
+    [
+        ("sorted(set(re.findall('[a-z]+', t)), key=len)", True),
+        ("[Piece(t), isinstance(t, str), collections.Counter(t), statistics.mean([1, 2.0]), json.dumps(None)]", True),
+        ("list({t, 'a', ROWS[0].get('kind')})", False),
+        ("hash((t, None))", False),
+        ("list({Piece, Point}) == [Piece, Point]", False),
+        ("hash(len)", False),
+        ("repr(helper)[-5:]", False),
+        ("hash(AGENT.note)", False),
+    ],
+)
+def test_a_value_is_saved_for_a_resume_only_if_it_used_no_address(tmp_path, monkeypatch, expression, is_lasting):
+    module = types.ModuleType("users_script")
+    module.__file__ = str(tmp_path / "users_script.py")
+    monkeypatch.setitem(sys.modules, module.__name__, module)
+    exec(compile(f"{PRELUDE}\ndef work(t):\n    return {expression}", module.__file__, "exec"), vars(module))
+    *_, last, refusal = in_a_worker(offering(module.work))
+    assert (refusal, last.is_lasting) == ("", is_lasting)
 
 
 SUBCLASSES = [

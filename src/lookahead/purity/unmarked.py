@@ -41,6 +41,7 @@ class UnmarkedInputs(Inputs):
     def __init__(self, function: FunctionType, arguments: Any) -> None:
         self.objects, self.numbers, self.pickled, self.constants = [], {}, {}, []
         self.classes: list[type] = []
+        self.addresses: list[int] = []
         self.catches = False  # No handler in reach can catch a `RecursionError`.
         self._hash = blake2b(b"unmarked", digest_size=16)
         self._operations, self._modules = set(), {}
@@ -52,6 +53,9 @@ class UnmarkedInputs(Inputs):
         nans = [identity(one) for one in self.constants if type(one) in (float, complex) and one != one]
         aliases = "IS_OP" in self._operations and aliases_in(self.constants)
         self._put(libraries.settings({}, set()), standard.state(self._modules), nans, aliases)
+        self._put(sys.version, hash("the seed decides the order of sets"))
+        self.lasting_key = self._hash.hexdigest()
+        self._put(self.addresses)
         self.key = self._hash.hexdigest()
 
     def is_same(self, earlier: Inputs) -> bool:
@@ -80,7 +84,8 @@ class UnmarkedInputs(Inputs):
             self._add_container(value, kind)
         else:
             if callable(value) and not is_users(kind):
-                self._put(identity(value))  # `repr` and `hash` give away the address of a function or a class.
+                self._put("address")
+                self.addresses.append(identity(value))  # `repr` and `hash` give it away.
             self._add_object(value, kind)
 
     def _add_object(self, value: Any, kind: type) -> None:
@@ -106,6 +111,8 @@ class UnmarkedInputs(Inputs):
             self._modules["collections"] = None
         if issubclass(kind, dict) and not is_plain_dict(value):
             raise _out_of_bounds(value)
+        if issubclass(kind, dict):
+            self._put(hash(tuple(dict.keys(value))))  # A set that is made from it takes its keys' hashes from it.
         if kind is set or kind is frozenset:
             self._put(_table_of(value))
         super()._add_container(value, kind)
