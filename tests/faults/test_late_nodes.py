@@ -183,7 +183,7 @@ def test_a_script_that_was_paused_between_its_check_and_its_write_writes_nothing
 
 IN_ANOTHER_CONTAINER = """
 from lookahead.core import marks
-from lookahead.script.files import notes
+from lookahead.record import notes
 marks.runtime.files.recorder.add(notes.NAMESPACE, 0, 1)
 """
 

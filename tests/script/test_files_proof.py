@@ -14,8 +14,8 @@ import pytest
 from support.trees import tree
 from support.waiting import wait_until
 
-from lookahead.record import spool, trail
-from lookahead.script.files import notes, pids, raw
+from lookahead.record import notes, spool, trail
+from lookahead.script.files import pids, raw
 
 PRELUDE = """
 import ctypes, json, logging, shutil, sqlite3, subprocess, tempfile, threading
@@ -271,7 +271,8 @@ print(call(0), work())
 )
 def test_ctrl_c_does_not_come_between_a_change_and_its_note(attempts, tmp_path, change):
     source = f"""
-from lookahead.script.files import notes, recorder
+from lookahead.record import notes
+from lookahead.script.files import recorder
 plain, times = recorder.Recorder.add, []
 
 def add_note(self, *fields):

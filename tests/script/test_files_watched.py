@@ -266,7 +266,8 @@ print([name for name, now in look().items() if now != old[name]])
 
 
 BURST = """
-from lookahead.script.files import notes, raw, recorder
+from lookahead.record import notes
+from lookahead.script.files import raw, recorder
 
 os.system("true")
 if IS_FIRST:  # A burst has begun, whose notes are lost. No runner's report of this script's death will match it.

@@ -490,7 +490,7 @@ class Client:
         repeat_effects: bool = False,
     ) -> BatchStatus:
         """As `retry` for each failed run of a batch, whose results then show the new runs. It resumes the batch too."""
-        from lookahead.script.bequest import ids_before
+        from lookahead.record.bequest import ids_before
         from lookahead.store.batches import FAILURES, run_id
 
         batch = _if_whole(self.batch(name))
@@ -521,7 +521,7 @@ class Client:
         left = batch.count("failed", "parked", "interrupted", "cancelled")
         if left and not force and batch.state != "deleting":
             raise Conflict(f"{left:,} rows of batch {name} could be resumed: to delete it anyway, add --force")
-        from lookahead.script.bequest import ids_before
+        from lookahead.record.bequest import ids_before
         from lookahead.store.batches import OUTCOMES, run_id
 
         for result in self._batches.results(batch, OUTCOMES, False) if batch.state != "incomplete" else ():

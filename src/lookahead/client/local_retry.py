@@ -16,8 +16,7 @@ from lookahead.core.errors import UsageError
 from lookahead.core.identity import digest
 from lookahead.core.settings import MODULE, absolute, run_folder, state_folder
 from lookahead.core.wire import pack
-from lookahead.record import complete, spool, trail
-from lookahead.script import bequest
+from lookahead.record import bequest, complete, spool, trail
 from lookahead.store import sqlite
 from lookahead.store.base import Batch, Kind
 

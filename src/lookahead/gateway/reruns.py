@@ -1,4 +1,4 @@
-"""Makes the retry of a cluster's run: a new run whose record begins with what `script.bequest` takes from the old."""
+"""Makes the retry of a cluster's run: a new run whose record begins with what `record.bequest` takes from the old."""
 
 from __future__ import annotations
 
@@ -13,7 +13,7 @@ from lookahead.core.messages import Trail
 from lookahead.core.wire import pack
 from lookahead.gateway.follow import unknown
 from lookahead.gateway.host import Host
-from lookahead.script import bequest
+from lookahead.record import bequest
 from lookahead.store.base import Kind
 from lookahead.store.folders import with_folder
 from lookahead.store.postgres import PostgresStore

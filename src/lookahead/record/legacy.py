@@ -2,7 +2,7 @@
 
 That trail begins with one `Heading` and an `Item` for each lookup and side effect of the earlier run. The retry then
 adds a `Choice` for each such step of its own, so a resume comes to the same choices. All three are stored as inputs of
-the script. `script.bequest` writes the beginning, and `script.heir` makes the choices.
+the script. `record.bequest` writes the beginning, and `script.heir` makes the choices.
 """
 
 from __future__ import annotations

@@ -7,7 +7,7 @@ from collections import deque
 from lookahead.core.errors import UsageError
 from lookahead.core.identity import Ledger
 from lookahead.core.tuples import NamedTuple
-from lookahead.record import facts, trail
+from lookahead.record import facts, notes, trail
 from lookahead.record.doubts import OpenDoubts
 from lookahead.record.older import Lacks
 from lookahead.record.trail import End, Input, Settled, Step
@@ -87,7 +87,7 @@ class Past:
         self.suspects: dict[str, _Mark] = {}  # By key: the other threads that made calls meanwhile.
         self.passed: dict[int, int] = {}
         self.fetched: dict[str, Any] = {}
-        self.files: list[trail.Files] = []
+        self.notes: list[notes.Note] = []  # About files and processes.
         self.work: list[trail.Work] = []
         self.contents: dict[str, Any] = {}
         self.elsewhere: list[trail.Elsewhere] = []
@@ -183,7 +183,7 @@ class Past:
                     self.taken_back.append([one for one in after if type(one) is Input and id(one) not in left])
                     is_stream = type(kept[place - 1]) is Step and kept[place - 1].key == entry.key and not entry.done
                     if is_stream and any(type(one) is trail.Files for one in kept[:place]):  # Format 1 has none.
-                        kept.insert(place, trail.Files([(_WITHDRAWN,)]))
+                        kept.insert(place, trail.Files([notes.WITHDRAWN()]))
                     places = {key: at for key, at in places.items() if at <= place}
                 last = self.doubted = entry if entry.done else None
                 if entry.done:
@@ -219,11 +219,11 @@ class Past:
 
     def _follow_consequences(self, entry: Any) -> None:
         kind = type(entry)
-        if kind is trail.Files and all(note[0] not in _CHANGES for note in entry.notes):
-            return
         if kind is trail.Files:
-            for key in (note[1] for note in entry.notes if note[0] == _MADE and note[1][1] < 0):
-                self.steps.get(key[0], self.root).has_loose_changes = True
+            if not (changes := [notes.read(note) for note in entry.notes if note[0] in _CHANGES]):
+                return
+            for key in (note.key for note in changes if note.kind == notes.MADE and note.key[notes.STRETCH] < 0):
+                self.steps.get(key[notes.STEP_NUMBER], self.root).has_loose_changes = True
             self._note_consequences(*self._open_reads)
         elif kind is trail.Strayed:
             self._note_consequences(*self._open_reads)
@@ -465,9 +465,7 @@ UNREAD = "unread"  # It comes just before a side effect, with the reads of which
 UNWINDS, DIED = "unwinds", "died of Ctrl-C"
 STOPPING = "stopping"  # Before a crossing that changes nothing, made as Ctrl-C unwinds the script from any point.
 _OF_CPU = "cpu", "thread"
-_MADE = 3
-_WITHDRAWN = 41  # The note that `files.withdrawn` looks for.
-_CHANGES = 2, 3, 4, 5, 9  # The notes in `files` that tell of a change: begun, made, closed, marked, or a window.
+_CHANGES = notes.BEGUN, notes.MADE, notes.CLOSED, notes.MARK, notes.WINDOW
 _CLIENTS = frozenset({"aiohttp", "http", "httpcore", "httpcore2", "httpx", "httpx2", "logging", "requests", "urllib3"})
 _OBSERVE_NOTHING = Input, trail.Work, trail.Tally, trail.Printed, trail.Passed, trail.Attempt
 _NEVER_FORGOTTEN = trail.Tally, trail.Files, trail.Attempt
@@ -490,7 +488,7 @@ _TAKERS: dict[type, Callable[[Past, Any], object]] = {
     trail.Passed: lambda past, entry: past.passed.update({entry.stretch: entry.calls}),
     trail.Printed: lambda past, entry: setattr(past, "printed", entry),
     Settled: Past._settled,
-    trail.Files: lambda past, entry: past.files.append(entry),
+    trail.Files: lambda past, entry: past.notes.extend(map(notes.read, entry.notes)),
     trail.End1: Past._old_end,
     trail.Touch1: Past._old_touch,
     trail.Content: lambda past, entry: past.contents.setdefault(entry.digest, entry),

@@ -131,7 +131,7 @@ class Withdrawn(NamedTuple):
 
 
 class Files(NamedTuple):
-    """What the run has done with files and processes. See `files.notes`."""
+    """What the run has done with files and processes. See `notes`."""
 
     notes: Sequence[tuple[Any, ...]]
 

@@ -6,6 +6,10 @@ its replay has to match what was recorded then. No other module compares the num
 
 from __future__ import annotations
 
+TYPE_CHECKING = False
+if TYPE_CHECKING:
+    from lookahead.record.notes import Note
+
 
 class Lacks:
     """What a trail in this format has no record of. Each field is true if the trail lacks what it names."""
@@ -32,3 +36,11 @@ class Lacks:
         self.logged_counts = before_4  # Of the lines written to standard error.
         self.work_items = before_4  # Every item from a queue counted as work, even one that a library took for itself.
         self.secrets_by_name = before_4  # Unless it has the fact that says so, it compared their values.
+
+
+def is_in_format_2(attempt: Note) -> bool:
+    """Tell by its first note whether an attempt's notes about files are in format 2.
+
+    Those lack the process id, how a clean-up has left each file, and what commands have removed.
+    """
+    return not attempt.process

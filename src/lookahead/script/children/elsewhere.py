@@ -7,8 +7,9 @@ from __future__ import annotations
 
 import os
 
+from lookahead.record import notes
 from lookahead.script.children import keeper_link
-from lookahead.script.files import notes, raw
+from lookahead.script.files import raw
 
 TYPE_CHECKING = False
 if TYPE_CHECKING:

@@ -11,7 +11,8 @@ import re
 
 from lookahead.core.identity import digest
 from lookahead.process import origin
-from lookahead.script.files import notes, raw
+from lookahead.record import notes
+from lookahead.script.files import raw
 
 TYPE_CHECKING = False
 if TYPE_CHECKING:

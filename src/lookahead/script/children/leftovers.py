@@ -14,8 +14,8 @@ from contextlib import suppress
 from zlib import crc32
 
 from lookahead.process import proc
+from lookahead.record import notes
 from lookahead.script.children import pipes
-from lookahead.script.files import notes
 
 TYPE_CHECKING = False
 if TYPE_CHECKING:
@@ -53,8 +53,11 @@ class Leftovers:
         self._recorder, self._mark, self._is_marked = recorder, _mark_of(run), False
         self._running: dict[int, tuple[int, str]] = {}  # By process id: its birth, and the command that left it.
         self._earlier: dict[int, tuple[int, str]] = {}
-        for pid, born, command in recorder.earlier.rest.get(notes.LEFT, ()):
-            self._earlier.update({pid: (born, command)}) if command else self._earlier.pop(pid, None)
+        for note in recorder.earlier.of(notes.LEFT):
+            if note.command:
+                self._earlier[note.pid] = note.born, note.command
+            else:
+                self._earlier.pop(note.pid, None)
 
     def before_command(self) -> int:
         """Returns the last process id that has been given out."""

@@ -12,8 +12,8 @@ import sys
 from contextlib import suppress
 
 from lookahead.core.settings import state_folder
-from lookahead.script.children import events
-from lookahead.script.files import notes, raw, trees
+from lookahead.record import events, notes
+from lookahead.script.files import raw, trees
 
 TYPE_CHECKING = False
 if TYPE_CHECKING:
@@ -28,7 +28,7 @@ _MOST_FILES = 50_000
 def changed_file(command: Command, pid: int) -> str | None:
     """Return a file that the earlier process `pid` of this command may have written."""
     files, recorder = command.files, command.files.recorder
-    began = max((time for (time,) in command.events.of(events.BEGAN)), default=recorder.earlier.attempts[0][2])
+    began = max((event.time for event in command.events.of(events.BEGAN)), default=recorder.earlier.attempts[0].time)
     spans = [span for number, span in command.children.spans if number != command.number]
     given = {recorder.short(one.path) for one in files.handles.writers.values() if one.number in command.wiring.shared}
     with recorder.lock, recorder.quiet:
@@ -38,7 +38,7 @@ def changed_file(command: Command, pid: int) -> str | None:
             return f"one of the over {_MOST_FILES:,} files in its folder"
     scripts = recorder.earlier.changed | set(map(recorder.short, files.operations.touched))
     for path, time, size in changes:
-        is_others = path in scripts or any(start <= time <= end for start, end in spans)
+        is_others = path in scripts or any(span.began <= time <= span.ended for span in spans)
         if (size if path in given else not is_others) and "__pycache__/" not in path:
             return path
     return None
@@ -46,8 +46,8 @@ def changed_file(command: Command, pid: int) -> str | None:
 
 def _saved(recorder: Recorder, command: int) -> Iterator[tuple[str, int, int]]:
     """Yield the path, time and size in chunks of each file that a cluster run saved while the command was running."""
-    for running, changes in recorder.earlier.rest.get(notes.SNAPSHOT, ()):
-        for _, path, mode, time, content in changes if command in running else ():
+    for snapshot in recorder.earlier.of(notes.SNAPSHOT):
+        for _, path, mode, time, content in snapshot.changes if command in snapshot.running else ():
             if stat.S_ISREG(mode):
                 yield path, time, len(content)
 

@@ -26,3 +26,5 @@ Nothing is undone or overwritten without proof that it is the run's own, and unt
 
 The rest of the runtime calls `tracker.Files`.
 """
+
+from lookahead.record import notes as notes

@@ -9,13 +9,15 @@ from __future__ import annotations
 import os
 from zlib import crc32
 
-from lookahead.script.files import notes, pids
-from lookahead.script.files.earlier import OPERATION, PATH
+from lookahead.record import notes
+from lookahead.record.notes import OPERATION, PATH, STEP_NUMBER, STRETCH, TRANSACTION
+from lookahead.script.files import pids
 
 TYPE_CHECKING = False
 if TYPE_CHECKING:
+    from lookahead.record.notes import Key
     from lookahead.record.past import Past
-    from lookahead.script.files.earlier import Answer, Key
+    from lookahead.script.files.earlier import Answer
     from lookahead.script.files.recorder import Recorder
     from lookahead.script.files.substitutes import Substitutes
     from lookahead.script.files.zones import Zones
@@ -55,7 +57,7 @@ class Accounts:
             path = recorder.full(key[PATH])
             is_temporary = key[PATH] in unmade and not os.path.lexists(path) and earlier.removals[key[PATH]] > 0
             is_replaced = self._substitutes.is_replaced(key[PATH])
-            if answer.attempt < len(earlier.attempts) - len(earlier.pids) and self._is_usual_in_format2(key, answer):
+            if answer.attempt < earlier.old_attempts and self._is_usual_in_format2(key, answer):
                 continue
             if (key[OPERATION] != "rename" and (is_temporary or is_replaced)) or (is_replaced and answer.errno is None):
                 continue
@@ -71,14 +73,13 @@ class Accounts:
         if key[OPERATION] != "sql":
             ours = {path.translate(_NO_DIGITS) for path in self._made if pids.is_in(os.fsencode(path), [os.getpid()])}
             return key[OPERATION] != "rename" and self._recorder.full(key[PATH]).translate(_NO_DIGITS) in ours
-        if not (answer.value and (transaction := answer.value[4]) and key[-1] == crc32(b"commit")):
+        if not (answer.value and (transaction := answer.value[TRANSACTION]) and key[-1] == crc32(b"commit")):
             return False
         left = (one for other, all in self._earlier.answers.items() if other[OPERATION] == "sql" for one in all)
-        return not any(one.value and one.value[4] == transaction and not one.is_change for one in left)
+        return not any(one.value and one.value[TRANSACTION] == transaction and not one.is_change for one in left)
 
     def _is_expected(self, key: Key, answer: Answer, has_threads: bool) -> bool:
-        if key[0] not in self._steps or key[OPERATION] in _HARMLESS or key in self._earlier.chores:
+        if key[STEP_NUMBER] not in self._steps or key[OPERATION] in _HARMLESS or key in self._earlier.chores:
             return False
-        is_mains = key[1] >= 0 and not key[2]
         may_lack = self._lacks_late_threads if answer.is_late else self._lacks_threads
-        return is_mains or not (has_threads or (key[1] < 0 and may_lack))
+        return notes.is_mains(key) or not (has_threads or (key[STRETCH] < 0 and may_lack))

@@ -9,7 +9,7 @@ import mmap
 import os
 from functools import cache
 
-from lookahead.script.files.earlier import OPERATION, PATH, REMOVALS
+from lookahead.record.notes import OPERATION, PATH, REMOVALS
 
 TYPE_CHECKING = False
 if TYPE_CHECKING:
@@ -40,8 +40,8 @@ class Ahead:
                 if key[OPERATION] in _OF_CONTENT and (key[OPERATION] != "open" or answer.value):
                     place = self._places.setdefault(os.path.join(folder, name), len(self._places))
                     self._changes[id(answer)] = place
-                    if key[OPERATION] == "open" and answer.value[0] in earlier.closed:
-                        self._closes[answer.value[0]] = place
+                    if key[OPERATION] == "open" and answer.opened.handle in earlier.closed:
+                        self._closes[answer.opened.handle] = place
         self._removals: dict[str, int] = {}  # By path: where its count of removals is.
         self._removing: dict[int, int] = {}  # The same, by the id of an answer.
         for key, answer in earlier.changes:

@@ -20,8 +20,8 @@ from time import monotonic
 
 from lookahead.process import descriptors
 from lookahead.process.threads import RLock
-from lookahead.record import trail
-from lookahead.script.files import notes, raw
+from lookahead.record import notes, trail
+from lookahead.script.files import raw
 from lookahead.script.files.recorder import Allowance
 
 TYPE_CHECKING = False
@@ -41,13 +41,13 @@ class Appenders:
         self.home = ""  # The run's folder among the state.
         self._recorder = recorder
         self._listed: set[str] = set()
-        self._others = list(recorder.earlier.rest.get(notes.OTHERS, ()))
-        woken = {number for (number,) in recorder.earlier.rest.get(notes.WAKES, ())}
-        last = {handle: number for handle, number in recorder.earlier.rest.get(notes.QUIET, ())}
+        self._others = list(recorder.earlier.of(notes.OTHERS))
+        woken = {note.number for note in recorder.earlier.of(notes.WAKES)}
+        last = {note.handle: note.number for note in recorder.earlier.of(notes.QUIET)}
         self.quiet = {handle: number for handle, number in last.items() if number not in woken}
         self._counts: dict[int, int] = {}  # By handle, from earlier attempts.
-        for handle, total in recorder.earlier.rest.get(notes.APPENDED, ()):
-            self._counts[handle] = max(total, self._counts.get(handle, 0))
+        for note in recorder.earlier.of(notes.APPENDED):
+            self._counts[note.handle] = max(note.total, self._counts.get(note.handle, 0))
         self._file, self._free = -1, deque(range(_SLOTS))  # A write to that file is far cheaper than a note.
         self._lock = RLock()
         self._time = Allowance(_SLOTS, 0.02)
@@ -134,10 +134,9 @@ class Appenders:
             for inode, size, name in (row.split(b" ", 2) for row in rows):
                 now = raw.stamp(raw.status(path := os.fsdecode(name)))
                 if now and now[0] == int(inode) and now[1] > int(size):
-                    self._others.append(
-                        (self._recorder.short(path), now[0], int(size), now[1], self._recorder.number())
-                    )
-                    self._recorder.add(notes.OTHERS, *self._others[-1])
+                    note = notes.OTHERS(self._recorder.short(path), now[0], int(size), now[1], self._recorder.number())
+                    self._others.append(note)
+                    self._recorder.add(*note)
 
     def begin(self) -> None:
         """The earlier list stays, since this attempt may end before it has opened those files again."""
@@ -160,14 +159,11 @@ class Appenders:
     def without_others(self, handle: Handle) -> bytes:
         """Its file, past the last mark. What others have added to a line that the crash cut short is left in."""
         path, start, data = handle.path, handle.size, b""
-        for short, inode, first, end, number in self._others:
-            if (
-                (self._recorder.full(short), inode) == (path, handle.inode)
-                and number > handle.number
-                and first >= start
-            ):
-                data += b"".join(raw.read_file(path, start, first))
-                start = end if data[-1:] in b"\n" else first
+        for others in self._others:
+            is_same_file = (self._recorder.full(others.path), others.inode) == (path, handle.inode)
+            if is_same_file and others.number > handle.number and others.start >= start:
+                data += b"".join(raw.read_file(path, start, others.start))
+                start = others.end if data[-1:] in b"\n" else others.start
         return data + b"".join(raw.read_file(path, start))
 
 

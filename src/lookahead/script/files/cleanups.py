@@ -15,15 +15,16 @@ from contextlib import suppress
 from time import monotonic
 
 from lookahead.process.threads import get_ident
-from lookahead.script.files import notes, raw, sealed
+from lookahead.record import notes
+from lookahead.script.files import raw, sealed
 
 TYPE_CHECKING = False
 if TYPE_CHECKING:
     from collections.abc import Callable, Iterator
     from typing import Any
 
+    from lookahead.record.notes import Note
     from lookahead.script.files.contents import Contents
-    from lookahead.script.files.earlier import Note
     from lookahead.script.files.recorder import Recorder
 
 ABSENT, APPENDED, COPIED, RENAMED, COMMITTED = range(5)
@@ -183,36 +184,38 @@ class Undo:
     """How to take back one clean-up."""
 
     def __init__(self, saved: list[Note]) -> None:
-        self._steps = [note[1:] for note in saved if note[0] == notes.UNDO]
-        self._after = {note[1]: note[2] for note in saved if note[0] == notes.AFTER}
-        self._is_interrupted = saved[0][1] == INTERRUPTED
+        self._steps = [note for note in saved if note.kind == notes.UNDO]
+        self._after = {note.path: note.state for note in saved if note.kind == notes.AFTER}
+        self._is_interrupted = saved[0].why == INTERRUPTED
 
     def trust(self, ended: int | None) -> None:
         """Format 2 has no notes of how the files were left, so the time of the attempt's end has to tell."""
-        for path in {step[1] for step in self._steps} if ended else ():
+        for path in {step.path for step in self._steps} if ended else ():
             if not (found := raw.status(path, follow=False)) or found.st_ctime_ns <= (ended or 0):
                 self._after[path] = state(path)
 
     def obstacle(self) -> str | None:
-        """A file whose change cannot be taken back."""
-        first = {step[1]: step[0] for step in reversed(self._steps)}
-        for how, path, mode, _, detail, *stamp in self._steps:
+        """Return a file whose change cannot be taken back."""
+        first = {step.path: step.how for step in reversed(self._steps)}
+        for step in self._steps:
+            how, path = step.how, step.path
             if self._is_interrupted and first[path] == ABSENT and not os.path.lexists(path):
                 continue  # It was not there before either.
-            if how in (COPIED, COMMITTED) and detail is None:
+            if how in (COPIED, COMMITTED) and step.detail is None:
                 return str(path)
             now = digest_of_rows(path) if how == COMMITTED else state(path)
             if now is None or self._after.get(path) != now:
                 return str(path)
-            has_copy = (how == COPIED and stat.S_ISREG(mode)) or (how == COMMITTED and detail)
-            if has_copy and stamp and [sealed.size(detail)] != stamp[1:]:
+            has_copy = (how == COPIED and stat.S_ISREG(step.mode)) or (how == COMMITTED and step.detail)
+            if has_copy and step.size is not None and sealed.size(step.detail) != step.size:
                 return str(path)
         return None
 
     def take_back(self) -> list[tuple[str, int, int]]:
         """Returns the paths that have come back as other files, with their old and new inodes."""
         inodes: dict[str, int] = {}
-        for how, path, mode, time, detail, *stamp in reversed(self._steps):
+        for step in reversed(self._steps):
+            how, path, time, detail = step.how, step.path, step.time, step.detail
             with suppress(FileNotFoundError):
                 if how == RENAMED and not os.path.lexists(path):
                     posix.rename(detail, path)
@@ -228,8 +231,8 @@ class Undo:
 
                     images.load(path, b"".join(sealed.read(detail)))
                 elif how == COPIED:
-                    _bring_back(path, mode, time, detail)
-                    inodes[path] = sum(stamp[:1])
+                    _bring_back(path, step.mode, time, detail)
+                    inodes[path] = step.inode
         found = [(path, old, sum(raw.stamp(raw.status(path))[:1])) for path, old in inodes.items()]
         return [(path, old, new) for path, old, new in found if old != new]
 

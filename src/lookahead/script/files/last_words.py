@@ -9,12 +9,13 @@ import os
 from errno import ENOENT
 from zlib import crc32
 
-from lookahead.script.files import notes
-from lookahead.script.files.earlier import OPERATION, PATH
+from lookahead.record import notes
+from lookahead.record.notes import OPERATION, PATH, STRAND, TRANSACTION
 
 TYPE_CHECKING = False
 if TYPE_CHECKING:
-    from lookahead.script.files.earlier import Answer, Key
+    from lookahead.record.notes import Key
+    from lookahead.script.files.earlier import Answer
     from lookahead.script.files.recorder import Recorder
     from lookahead.script.files.zones import Zones
 
@@ -59,7 +60,7 @@ class LastWords:
     def before_command(self) -> None:
         """Park if a new command could see a late change that its thread has left out, as it went on with new work."""
         for key, changed in self._unreached_paths():
-            if key[2] in self._gone_on and os.path.lexists(changed) and not self._zones.is_own(changed):
+            if key[STRAND] in self._gone_on and os.path.lexists(changed) and not self._zones.is_own(changed):
                 self._refuse_unreached(key, changed)
 
     def _unreached_paths(self) -> list[tuple[Key, str]]:
@@ -74,12 +75,14 @@ class LastWords:
 
     def _appended(self, key: Key, answer: Answer) -> int | None:
         """How many bytes, if this opened a file to append to it."""
-        sums = self._earlier.checksums.get(answer.value[0], ()) if key[OPERATION] == "open" and answer.value else ()
+        sums = (
+            self._earlier.checksums.get(answer.opened.handle, ()) if key[OPERATION] == "open" and answer.value else ()
+        )
         return sums[1] if len(sums) == 2 and sums[0] in (notes.SOLE, notes.MINGLED) else None
 
     def _has_lasted(self, statement: Answer) -> bool:
         """Whether its transaction was committed, on whichever thread."""
-        return bool(statement.value and self._earlier.ended.get(statement.value[4]))
+        return bool(statement.value and self._earlier.ended.get(statement.value[TRANSACTION]))
 
     def _is_harmless(self, key: Key, answer: Answer) -> bool:
         """A commit stands without its note, since the end of its transaction has another."""
@@ -105,7 +108,7 @@ class LastWords:
                 recorder.refuse(f"append again to {path} the last lines, which a worker added as the run stopped")
             for key in keys:
                 answers = earlier.answers[key]
-                if key[OPERATION] == "open" and answers and all(one.value and not one.value[2] for one in answers):
+                if key[OPERATION] == "open" and answers and all(one.value and not one.opened.size for one in answers):
                     self._whole.add(key[PATH])
             for path in sorted({key[PATH] for key, _ in left if key[OPERATION] == "rename"} - self._whole):
                 recorder.refuse(f"go on without {recorder.full(path)}, which the run moved away when it stopped")
@@ -121,7 +124,7 @@ class LastWords:
 
     def check(self, key: Key, answer: Answer, path: str) -> Answer | None:
         """For a rename, or the removal or emptying of a file that this attempt has written. None if it is to be new."""
-        if not (answer.is_late and key[2] in self._gone_on) or answer.errno:
+        if not (answer.is_late and key[STRAND] in self._gone_on) or answer.errno:
             return answer
         if key[OPERATION] == "rename" and key[PATH] in self._whole:  # What it writes there has been compared.
             return answer

@@ -12,7 +12,8 @@ from contextlib import suppress
 from time import monotonic, sleep
 
 from lookahead.process import proc
-from lookahead.script.files import notes, raw
+from lookahead.record import notes
+from lookahead.script.files import raw
 from lookahead.script.files.recorder import machine
 
 TYPE_CHECKING = False
@@ -20,7 +21,8 @@ if TYPE_CHECKING:
     from collections.abc import Callable, Container
     from typing import Any
 
-    from lookahead.script.files.earlier import Earlier, Note
+    from lookahead.record.notes import Note
+    from lookahead.script.files.earlier import Earlier
     from lookahead.script.files.handle import Handle
     from lookahead.script.files.operations import Operations
     from lookahead.script.files.recorder import Recorder
@@ -32,17 +34,17 @@ def take_deaths(saved: list[Note]) -> tuple[list[Note], dict[int, int]]:
     """The scripts' own notes, and by attempt, when a runner saw it die. No note of such an attempt is lost."""
     kept: list[Note] = []
     deaths: dict[int, int] = {}
-    attempt, pid, has_window = -1, (), False
+    attempt, pid, has_window = -1, None, False
     for note in saved:
-        if note[0] == notes.ATTEMPT:
-            attempt, pid, has_window = attempt + 1, note[5:6], False
-        elif note[0] == notes.WINDOW:
-            has_window = bool(note[1])
-        if note[0] != notes.KILLED:
+        if note.kind == notes.ATTEMPT:
+            attempt, pid, has_window = attempt + 1, next(iter(note.process), None), False
+        elif note.kind == notes.WINDOW:
+            has_window = bool(note.time)
+        if note.kind != notes.KILLED:
             kept.append(note)
-        elif note[1:2] == pid:
-            deaths[attempt] = note[2]
-            kept += [(notes.WINDOW, 0, False)] * has_window
+        elif note.pid == pid:
+            deaths[attempt] = note.time
+            kept += [notes.WINDOW(0, False)] * has_window
     return kept, deaths
 
 
@@ -54,17 +56,17 @@ def outlive(operations: Operations, dead: Container[int]) -> None:
     """
     recorder, earlier = operations.recorder, operations.earlier
     recorder.add(notes.NAMESPACE, len(earlier.attempts), _namespace())
-    gone = {attempt for (attempt,) in earlier.rest.get(notes.GONE, ())}
+    gone = {note.attempt for note in earlier.of(notes.GONE)}
     for attempt in range(len(earlier.attempts)) if earlier.disks else ():
         if attempt in gone or attempt in dead:
             continue
         path = _being_changed(operations, attempt) if attempt == earlier.last_writer else None
-        is_same_host = earlier.attempts[attempt][1] == machine()[1]
+        is_same_host = earlier.attempts[attempt].host == machine()[1]
         if ((path or is_same_host) and _end(earlier, attempt)) or attempt != earlier.last_writer:
             continue
         if path:
             recorder.refuse(
-                f"go on though the run's script on {earlier.attempts[attempt][1]} was changing {path}, and is not "
+                f"go on though the run's script on {earlier.attempts[attempt].host} was changing {path}, and is not "
                 "known to be dead. If it is only frozen, it may make that change when it wakes"
             )
         recorder.add(notes.GONE, attempt)
@@ -72,14 +74,15 @@ def outlive(operations: Operations, dead: Container[int]) -> None:
 
 def _end(earlier: Earlier, attempt: int) -> bool:
     """Kill an attempt's script if it is within reach. Return whether it is known to be dead."""
-    (boot, name, _, _, *process), here = earlier.attempts[attempt], machine()
+    began, here = earlier.attempts[attempt], machine()
+    boot, name, process = began.boot, began.host, began.process
     if boot != here[0] or not process:
         return bool(boot != here[0] and name == here[1])  # The machine has restarted.
-    namespaces = [inode for one, inode in earlier.rest.get(notes.NAMESPACE, ()) if one == attempt]
+    namespaces = [note.inode for note in earlier.of(notes.NAMESPACE) if note.attempt == attempt]
     if namespaces[-1] != _namespace() if namespaces else name != here[1]:  # It is in another container.
         return False
     pid, deadline = process[0], monotonic() + _DYING_SECONDS
-    while proc.identity(pid) == tuple(process[:2]) and proc.status(pid)[:1] not in ([], [b"Z"]):
+    while proc.identity(pid) == process[:2] and proc.status(pid)[:1] not in ([], [b"Z"]):
         if monotonic() > deadline:
             return False
         with suppress(OSError):

@@ -8,7 +8,7 @@ from __future__ import annotations
 
 import fcntl
 
-from lookahead.script.files.earlier import OPERATION, PATH
+from lookahead.record.notes import OPERATION, PATH
 
 TYPE_CHECKING = False
 if TYPE_CHECKING:

@@ -12,8 +12,9 @@ from functools import wraps
 
 from lookahead.core.marks import hide_runtime_frames
 from lookahead.process import origin
-from lookahead.script.files import notes, raw
-from lookahead.script.files.earlier import OPERATION, PATH
+from lookahead.record import notes
+from lookahead.record.notes import OPERATION, PATH
+from lookahead.script.files import raw
 
 TYPE_CHECKING = False
 if TYPE_CHECKING:
@@ -33,7 +34,7 @@ def install(stand_ins: StandIns) -> None:
         if key[OPERATION] == "import":
             versions.setdefault(key[PATH], set()).update(answer.value[1:3] for answer in answers)
     rewritten = {path for path in versions if len(versions[path]) > 1 or path in operations.earlier.changed}
-    rewritten.update(path for (path,) in operations.earlier.rest.get(notes.EDITED, ()))
+    rewritten.update(note.path for note in operations.earlier.of(notes.EDITED))
 
     @wraps(plain)
     def get_code(self: Any, name: str) -> Any:

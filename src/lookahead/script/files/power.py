@@ -14,14 +14,15 @@ import os
 import posix
 from contextlib import suppress
 
+from lookahead.record.notes import OPERATION, PATH, REMOVALS
 from lookahead.script.files import pids, raw
-from lookahead.script.files.earlier import OPERATION, PATH, REMOVALS
 from lookahead.script.files.repeats import without_repeats
 from lookahead.script.files.zones import is_networked
 
 TYPE_CHECKING = False
 if TYPE_CHECKING:
-    from lookahead.script.files.earlier import Answer, Key
+    from lookahead.record.notes import Key
+    from lookahead.script.files.earlier import Answer
     from lookahead.script.files.handle import Handle
     from lookahead.script.files.recorder import Recorder
 
@@ -46,7 +47,7 @@ class PowerCut:
     def has_doubtful_command(self, boot: bytes) -> bool:
         """Whether a command ended so shortly before the machine went down that its files may not be on the disk."""
         attempt, time = self._earlier.last_command or (0, -1)
-        return time > self._until - _WRITTEN_BACK and self._earlier.attempts[attempt][0] != boot
+        return time > self._until - _WRITTEN_BACK and self._earlier.attempts[attempt].boot != boot
 
     def find_lost(self) -> str | None:
         """Mark the changes that the disks have lost. Returns a file that may have been lost, or may have been taken."""

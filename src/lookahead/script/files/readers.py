@@ -10,7 +10,7 @@ import posix
 from _io import FileIO
 from _weakref import ref
 
-from lookahead.script.files import notes
+from lookahead.record import notes
 
 TYPE_CHECKING = False
 if TYPE_CHECKING:

@@ -13,9 +13,10 @@ from bisect import bisect_left
 from contextlib import suppress
 
 from lookahead.core.messages import MAX_RESULT
-from lookahead.script.files import notes, raw, room, trees
+from lookahead.record import notes
+from lookahead.record.notes import OPERATION
+from lookahead.script.files import raw, room, trees
 from lookahead.script.files.contents import RECENT
-from lookahead.script.files.earlier import OPERATION
 
 TYPE_CHECKING = False
 if TYPE_CHECKING:
@@ -34,7 +35,7 @@ _SMALL = 1 << 20
 class Snapshots:
     def __init__(self, recorder: Recorder, contents: Contents, zones: Zones) -> None:
         self._recorder, self._contents, self._zones = recorder, contents, zones
-        self._saved = recorder.earlier.rest.get(notes.SNAPSHOT, [])
+        self._saved = [(note.running, note.changes) for note in recorder.earlier.of(notes.SNAPSHOT)]
         self._with: dict[str, list[int]] = {}  # By path: the places of the snapshots that have it.
         for at, (_, changes) in enumerate(self._saved):
             for short in [one[1] for one in changes if one[0] != _MIXED]:

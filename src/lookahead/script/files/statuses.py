@@ -11,8 +11,8 @@ import posix
 import stat
 from contextlib import suppress
 
+from lookahead.record.notes import OPERATION, PATH
 from lookahead.script.files import listings, raw
-from lookahead.script.files.earlier import OPERATION, PATH
 
 TYPE_CHECKING = False
 if TYPE_CHECKING:
@@ -36,7 +36,7 @@ class Statuses:
         for key, answer in recorder.earlier.changes:
             if not answer.errno and key[OPERATION] != "sql":
                 paths = [recorder.full(short) for short in key[PATH:] if short and type(short) is str]
-                is_named_anew = key[OPERATION] != "open" or not (answer.value and answer.value[2])
+                is_named_anew = key[OPERATION] != "open" or not (answer.value and answer.opened.size)
                 paths += [os.path.dirname(path) for path in paths if is_named_anew]
                 self._last_change.update(dict.fromkeys(paths, answer.number))
 

@@ -16,14 +16,16 @@ import posix
 from collections import Counter
 from contextlib import suppress
 
-from lookahead.script.files import notes, pids, raw
-from lookahead.script.files.earlier import OPERATION, PATH, is_within
+from lookahead.record import notes
+from lookahead.record.notes import OPERATION, PATH
+from lookahead.script.files import pids, raw
+from lookahead.script.files.earlier import is_within
 
 TYPE_CHECKING = False
 if TYPE_CHECKING:
     from collections.abc import Iterator
 
-    from lookahead.script.files.earlier import Key
+    from lookahead.record.notes import Key
     from lookahead.script.files.handles import Handles
     from lookahead.script.files.recorder import Recorder
 

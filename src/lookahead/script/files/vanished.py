@@ -11,7 +11,8 @@ import os
 import posix
 
 from lookahead.core.errors import say
-from lookahead.script.files import notes, raw
+from lookahead.record import notes
+from lookahead.script.files import raw
 
 TYPE_CHECKING = False
 if TYPE_CHECKING:
@@ -33,7 +34,7 @@ class Vanished:
     def find(self) -> None:
         """Call before replay changes anything."""
         earlier = self._recorder.earlier
-        is_old = earlier.has_commands and len(earlier.pids) < len(earlier.attempts)  # No notes tell what those removed.
+        is_old = earlier.has_commands and earlier.old_attempts  # No notes tell what those removed.
         for short, attempt in earlier.left.items():
             path = self._recorder.full(short)
             if raw.status(path, follow=False) or self._zones.is_rebuilt(path, attempt):

@@ -8,37 +8,38 @@ from __future__ import annotations
 
 import os
 
-from lookahead.script.files import notes
+from lookahead.record import notes
+from lookahead.record.notes import OPERATION, PATH, STRETCH, Opened
 from lookahead.script.files.cleanups import APPENDED, COPIED, INTERRUPTED
-from lookahead.script.files.earlier import OPERATION, PATH
 
 TYPE_CHECKING = False
 if TYPE_CHECKING:
-    from lookahead.script.files.earlier import Note
+    from lookahead.record.notes import Note
 
 
 def as_clean_up(saved: list[Note], root: str, is_fresh: bool) -> list[Note]:
     """`saved` is one attempt's notes. A folder that `is_fresh` in each attempt has nothing to take back."""
-    start = next((at for at, note in enumerate(saved) if note[0] == notes.WITHDRAWN), len(saved))
-    tail = [note for note in saved[start:] if note[0] not in (notes.WITHDRAWN, notes.UNWINDING)]
-    if not any(note[0] == notes.MADE and note[1][1] >= 0 for note in tail):
-        return [note for note in saved if note[0] != notes.WITHDRAWN]
-    found: list[Note] = [(notes.UNWINDING, INTERRUPTED)]
+    start = next((at for at, note in enumerate(saved) if note.kind == notes.WITHDRAWN), len(saved))
+    tail = [note for note in saved[start:] if note.kind not in (notes.WITHDRAWN, notes.UNWINDING)]
+    if not any(note.kind == notes.MADE and note.key[STRETCH] >= 0 for note in tail):
+        return [note for note in saved if note.kind != notes.WITHDRAWN]
+    found: list[Note] = [notes.UNWINDING(INTERRUPTED)]
     opened: dict[int, tuple[str, int]] = {}  # By handle: its path, and the file's size then.
     sizes: dict[str, int] = {}  # How the last handle left each file.
     for note in tail:
-        is_keyed = note[0] in (notes.SEEN, notes.BEGUN, notes.MADE)
-        if (is_keyed and note[1][1] < 0) or (note[0] == notes.CLOSED and note[1] not in opened):
-            found.append((notes.ASIDE,))  # It is another thread's, or the file was open before.
-        elif note[0] == notes.MADE and not note[2] and note[1][OPERATION] == "open" and note[3]:
-            opened[note[3][0]] = note[1][PATH], note[3][2]
-        elif note[0] == notes.MADE and not note[2]:
-            found += _undo(note[1][PATH], root, is_fresh)
-        elif note[0] == notes.CLOSED:
-            path, size = opened.pop(note[1])
-            is_sole = note[6:7] == (notes.SOLE,) and sizes.get(path, size) == size
-            found += _undo(path, root, is_fresh, (size, note[3:6]) if is_sole else None)
-            sizes[path] = note[4]
+        is_keyed = note.kind in (notes.SEEN, notes.BEGUN, notes.MADE)
+        if (is_keyed and note.key[STRETCH] < 0) or (note.kind == notes.CLOSED and note.handle not in opened):
+            found.append(notes.ASIDE())  # It is another thread's, or the file was open before.
+        elif note.kind == notes.MADE and not note.errno and note.key[OPERATION] == "open" and note.value:
+            file = Opened(*note.value)
+            opened[file.handle] = note.key[PATH], file.size
+        elif note.kind == notes.MADE and not note.errno:
+            found += _undo(note.key[PATH], root, is_fresh)
+        elif note.kind == notes.CLOSED:
+            path, size = opened.pop(note.handle)
+            is_sole = note.checksums[:1] == (notes.SOLE,) and sizes.get(path, size) == size
+            found += _undo(path, root, is_fresh, (size, (note.inode, note.size, note.time)) if is_sole else None)
+            sizes[path] = note.size
         found.append(note)
     return saved[:start] + found + [note for path, _ in opened.values() for note in _undo(path, root, is_fresh)]
 
@@ -49,5 +50,5 @@ def _undo(path: str, root: str, is_fresh: bool, append: tuple[int, tuple[int, ..
         return []
     path = os.path.join(root, path)
     if append is None:
-        return [(notes.UNDO, COPIED, path, 0, 0, None)]
-    return [(notes.UNDO, APPENDED, path, 0, append[1][2], append[0]), (notes.AFTER, path, append[1])]
+        return [notes.UNDO(COPIED, path, 0, 0, None)]
+    return [notes.UNDO(APPENDED, path, 0, append[1][2], append[0]), notes.AFTER(path, append[1])]

@@ -20,9 +20,9 @@ from lookahead.core.parking import OUTPUT
 from lookahead.process import origin
 from lookahead.process.threads import get_ident
 from lookahead.record import trail
+from lookahead.record.notes import OPERATION, PATH
 from lookahead.script.calls.wrappers import sit_out
 from lookahead.script.files import pids
-from lookahead.script.files.earlier import OPERATION, PATH
 from lookahead.script.files.recorder import Allowance
 from lookahead.script.output.accounts import NOTHING, Account
 
@@ -87,7 +87,7 @@ class Sums:
         recorder, never_run = self._runtime.files.recorder, past.never_run()
         earlier = recorder.earlier
         opened = {  # By handle: whether replay is sure to open it. If not, its accounts are due only once it does.
-            answer.value[0]: not (answer.is_late or pids.is_in(os.fsencode(key[PATH]), earlier.pids))
+            answer.opened.handle: not (answer.is_late or pids.is_in(os.fsencode(key[PATH]), earlier.pids))
             for key, answer in earlier.changes
             if key[OPERATION] == "open" and answer.value
         }

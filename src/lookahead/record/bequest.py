@@ -16,13 +16,11 @@ from lookahead.core.callers import own_name
 from lookahead.core.identity import fences_of, is_lookup_key, may_be_early
 from lookahead.core.messages import UNSENT, Part
 from lookahead.dialects.reader import Reader
-from lookahead.record import legacy, private, trail, values
+from lookahead.record import events, legacy, notes, private, trail, values
 from lookahead.record.doubts import OpenDoubts
 from lookahead.record.legacy import CALL, EFFECT, LOOKUP, MODEL, Choice, Heading, Item
+from lookahead.record.notes import OPERATION, PATH, REMOVALS
 from lookahead.record.trail import End, Input, Leg, Step
-from lookahead.script.children import events
-from lookahead.script.files import notes
-from lookahead.script.files.earlier import OPERATION, PATH, REMOVALS
 from lookahead.store.base import Row, Run
 from lookahead.store.endings import ACTIVE
 from lookahead.store.record import Record, part_row
@@ -116,7 +114,7 @@ class _Earlier:
         self._strayed: set[int] = set()
         self._settled: dict[str, trail.Settled] = {}
         self._notes: defaultdict[int, list[Any]] = defaultdict(list)
-        self._uses: list[tuple[int, Any, Any]] = []  # Of files, in order: the note's tag, its key and its value.
+        self._uses: list[notes.Note] = []  # The intents to change a file, and the looks and changes that succeeded.
         self._commands: dict[int, int] = {}  # For each, how often the script had looked at files by its first event.
         self._looks = 0
         self._doubts = OpenDoubts()
@@ -131,8 +129,8 @@ class _Earlier:
         # The calls of tools that parked it before they had done anything.
         self._only_held = {write for write, _ in writes} - {write for write, was_made in writes if was_made}
         self._events: defaultdict[int, list[Any]] = defaultdict(list)
-        for number, *event in self._notes[notes.PROCESS]:
-            self._events[number].append(event)
+        for note in self._notes[notes.PROCESS]:
+            self._events[note.number].append(note.event)
         self._shares_files = any(self.files()) or len(set(self._commands.values())) > 1
 
     def _take(self, entry: Any) -> None:
@@ -153,13 +151,13 @@ class _Earlier:
         elif type(entry) is Input and not entry.step:
             self.inputs[entry.kind].append(entry.value)
         elif type(entry) is trail.Files:
-            for tag, *fields in entry.notes:
-                self._notes[tag].append(fields)
-                self._looks += tag == notes.SEEN and not fields[1] and _may_be_output(fields[0][PATH])
-                if tag == notes.PROCESS:
-                    self._commands.setdefault(fields[0], self._looks)
-                if tag == notes.BEGUN or (tag in (notes.SEEN, notes.MADE) and not fields[1]):
-                    self._uses.append((tag, fields[0], fields[2]))
+            for note in map(notes.read, entry.notes):
+                self._notes[note.kind].append(note)
+                self._looks += note.kind == notes.SEEN and not note.errno and _may_be_output(note.key[PATH])
+                if note.kind == notes.PROCESS:
+                    self._commands.setdefault(note.number, self._looks)
+                if note.kind == notes.BEGUN or (note.kind in (notes.SEEN, notes.MADE) and not note.errno):
+                    self._uses.append(note)
 
     def model_results(self) -> dict[str, list[Part]]:
         """The successes among equal calls are numbered anew, so that the retry does not meet the errors between."""
@@ -176,14 +174,15 @@ class _Earlier:
 
     def files(self) -> tuple[set[str], set[str], set[str], set[str]]:
         """The paths that it has written, edited, removed and filled, as in `Heading`."""
-        chores = {fields[0] for fields in self._notes[notes.CHORE]}
-        sizes = {fields[0]: fields[3] for fields in self._notes[notes.CLOSED]}
+        chores = {note.key for note in self._notes[notes.CHORE]}
+        sizes = {note.handle: note.size for note in self._notes[notes.CLOSED]}
         read, written, edited, removed, filled = (set[str]() for _ in range(5))
-        for tag, key, value in self._uses:
+        for note in self._uses:
+            key = note.key
             verb, paths = key[OPERATION], [one for one in key[PATH:] if type(one) is str and one]
             if not paths or key in chores:
                 continue
-            if tag == notes.SEEN:
+            if note.kind == notes.SEEN:
                 read.update(paths[:1] * (verb == "read" and paths[0] not in written))
                 continue
             if verb in REMOVALS:
@@ -192,9 +191,11 @@ class _Earlier:
                     continue
             path = paths[-1] if verb == "rename" else paths[0]
             edited.update({path} & read)
-            if verb != "open" or (tag == notes.MADE and not (value and sizes.get(value[0]) == value[2])):
+            opened = notes.Opened(*note.value) if verb == "open" and note.kind == notes.MADE and note.value else None
+            is_unchanged = opened and sizes.get(opened.handle) == opened.size
+            if verb != "open" or (note.kind == notes.MADE and not is_unchanged):
                 written.add(path)
-                if verb == "open" and value and value[0] in sizes:
+                if opened and opened.handle in sizes:
                     filled.add(path)
         return written, edited, removed, filled
 
@@ -283,15 +284,16 @@ class _Earlier:
         It cannot if a fresh folder would lack what the command made, if the command may have worked on a file that the
         script makes anew, or if the script looked at files between two commands, since the later may have changed them.
         """
-        end, noted = self._ends.get(step.number), self._events[step.number]
+        end, noted = self._ends.get(step.number), list(map(events.read, self._events[step.number]))
         if step.name != "subprocess" or not end or end.plan != trail.SKIP or trail.name_of(step) in self._settled:
             return None
         if self._shares_files or self._notes[notes.SNAPSHOT] or self._notes[notes.LEFT]:
             return None
-        leg, exits = Leg(*end.legs[0]), [event for event in noted if event[0] == events.EXIT]
-        if leg.how != values.RETURNED or len(exits) != 1 or any(event[0] not in _PLAIN_EVENTS for event in noted):
+        leg, exits = Leg(*end.legs[0]), [event for event in noted if event.kind == events.EXIT]
+        if leg.how != values.RETURNED or len(exits) != 1 or any(event.kind not in _PLAIN_EVENTS for event in noted):
             return None
-        return leg.outcome, [[*event[:3], None] if event[0] == events.EXIT else event for event in noted], exits[0][1]
+        plain_exit = events.EXIT(exits[0].code, exits[0].gate, None)
+        return leg.outcome, [plain_exit if event.kind == events.EXIT else event for event in noted], plain_exit.code
 
 
 def _may_be_output(path: str) -> bool:
