@@ -11,6 +11,7 @@ from unittest.mock import Mock
 import pytest
 
 from lookahead.core.nodes import LOST_SECONDS
+from lookahead.script import home
 from lookahead.script.files import recorder
 
 PRELUDE = """
@@ -385,10 +386,11 @@ def test_an_attempt_that_has_been_paused_asks_the_store_again_before_it_changes_
         answers.append(clock[0])
         clock[0] += LOST_SECONDS if pause == "in the wait for the store" and len(answers) == 1 else 0
 
-    monkeypatch.setattr(recorder, "monotonic", lambda: clock[0])
+    for module in recorder, home:
+        monkeypatch.setattr(module, "monotonic", lambda: clock[0])
     monkeypatch.setattr(recorder.Allowance, "__bool__", lambda _: False)
     runtime = Mock(heir=None, **{"journal.save": save, "sums.awaits_others": bool})
-    keeper = recorder.Recorder(runtime, Mock(attempts=[], window=None), True, False)
+    keeper = recorder.Recorder(runtime, Mock(attempts=[], window=None), home.ClusterHome())
     keeper.intend((), ())
     clock[0] += LOST_SECONDS if pause == "between two changes" else 0
     keeper.intend((), ())

@@ -16,10 +16,11 @@ from lookahead.core.callers import own_name
 from lookahead.core.identity import fences_of, is_lookup_key, may_be_early
 from lookahead.core.messages import UNSENT, Part
 from lookahead.dialects.reader import Reader
-from lookahead.record import events, legacy, notes, private, trail, values
+from lookahead.record import events, facts, legacy, notes, private, trail, values
 from lookahead.record.doubts import OpenDoubts
 from lookahead.record.legacy import CALL, EFFECT, LOOKUP, MODEL, Choice, Heading, Item
 from lookahead.record.notes import OPERATION, PATH, REMOVALS
+from lookahead.record.older import Lacks
 from lookahead.record.trail import End, Input, Leg, Step
 from lookahead.store.base import Row, Run
 from lookahead.store.endings import ACTIVE
@@ -50,8 +51,8 @@ def ids_before(run: str) -> list[str]:
 
 def heading_of(entries: Sequence[bytes]) -> Heading | None:
     """That of a retry, from its trail."""
-    entry = trail.decode(entries[1]) if len(entries) > 1 else None
-    return Heading(*entry.value) if type(entry) is Input and entry.kind == legacy.HEADING else None  # type: ignore[misc]
+    entry: Any = trail.decode(entries[1]) if len(entries) > 1 else None
+    return Heading(*entry.value) if facts.RETRY_HEADING.is_in(entry) else None
 
 
 def refuse_active(run: Run) -> None:
@@ -77,7 +78,7 @@ def make(run: Run, record: Record, request: str, may_repeat: bool, changed: Sequ
     the new value must not pass for an earlier one, so it compares their values.
     """
     earlier = _Earlier(run, record)
-    was_by_name = next(iter(earlier.inputs[private.BY_NAME]), earlier.start.version == trail.VERSION)
+    was_by_name = next(iter(earlier.inputs[facts.SECRETS_BY_NAME]), not Lacks(earlier.start.version).secrets_by_name)
     before, (written, edited, removed, filled) = earlier.heading, earlier.files()
     results = earlier.model_results()
     heading = Heading(
@@ -93,10 +94,10 @@ def make(run: Run, record: Record, request: str, may_repeat: bool, changed: Sequ
     )
     entries = [
         earlier.start._replace(version=trail.VERSION),
-        Input(0, -1, legacy.HEADING, tuple(heading)),
-        Input(0, -1, private.BY_NAME, was_by_name and all(map(private.is_named_as_secret, changed))),
-        *(Input(0, -1, private.GIVEN, names) for names in earlier.inputs[private.GIVEN]),
-        *(Input(0, -1, legacy.ITEM, tuple(item)) for item in earlier.items()),
+        facts.RETRY_HEADING.entry(tuple(heading)),
+        facts.SECRETS_BY_NAME.entry(was_by_name and all(map(private.is_named_as_secret, changed))),
+        *(facts.GIVEN_NAMES.entry(names) for names in earlier.inputs[facts.GIVEN_NAMES]),
+        *(facts.RETRY_ITEM.entry(tuple(item)) for item in earlier.items()),
     ]
     rows = [part_row(part._replace(key=key), False) for key, parts in results.items() for part in parts]
     return Bequest([trail.encode(entry) for entry in entries], rows)
@@ -122,8 +123,8 @@ class _Earlier:
             if not self._doubts.take(entry):
                 self._take(entry)
         self.heading = heading_of(record.trail) or Heading("", "", False, False, (), (), (), ())
-        self._inherited = [Item(*fields) for fields in self.inputs[legacy.ITEM]]
-        self._choices = {(one.step, one.role): one for one in (Choice(*it) for it in self.inputs[legacy.CHOICE])}
+        self._inherited = [Item(*fields) for fields in self.inputs[facts.RETRY_ITEM]]
+        self._choices = {(one.step, one.role): one for one in (Choice(*it) for it in self.inputs[facts.RETRY_CHOICE])}
         effects = [one for one in self._choices.values() if one.role == EFFECT]
         writes = [(self.steps[one.step].write, self._was_made(one)) for one in effects]
         # The calls of tools that parked it before they had done anything.
@@ -135,7 +136,7 @@ class _Earlier:
 
     def _take(self, entry: Any) -> None:
         if type(entry) is trail.Start:
-            if not 1 < entry.version <= trail.VERSION:
+            if entry.version > trail.VERSION or Lacks(entry.version).crossings:
                 raise Conflict(f"run {self._run.id} is in format {entry.version}, which cannot be retried: run it anew")
             self.start = entry
         elif type(entry) is Step:

@@ -10,6 +10,7 @@ from __future__ import annotations
 import os
 from time import monotonic
 
+from lookahead.core.messages import MAX_RESULT
 from lookahead.core.settings import run_folder
 from lookahead.core.tuples import NamedTuple
 
@@ -26,6 +27,7 @@ class Room(NamedTuple):
     copies: int  # Of the files that it has read.
     spare_copies: int  # Those of them that may never be needed.
     rows: int  # That it has read from SQLite.
+    output: int  # Of each command.
 
 
 class Home:
@@ -58,7 +60,7 @@ class LocalHome(Home):
     """It needs no lease, since a lock on the run's state keeps other attempts out."""
 
     is_fresh = False
-    room = Room(128 * _MIB, 1024 * _MIB, 64 * _MIB, 64 * _MIB)
+    room = Room(128 * _MIB, 1024 * _MIB, 64 * _MIB, 64 * _MIB, 4 * MAX_RESULT)
     saves = 2, 0.02
 
     def __init__(self, run_id: str, is_trial: bool = False) -> None:
@@ -69,7 +71,7 @@ class LocalHome(Home):
 
 class ClusterHome(Home):
     is_fresh = True
-    room = Room(32 * _MIB, 64 * _MIB, 4 * _MIB, 4 * _MIB)
+    room = Room(32 * _MIB, 64 * _MIB, 4 * _MIB, 4 * _MIB, MAX_RESULT)
     saves = 8, 0.01
 
     def __init__(self, is_trial: bool = False) -> None:

@@ -25,14 +25,14 @@ class Elsewhere:
 
     def watch(self, command: int, relays: tuple[tuple[int, int], ...] = ()) -> None:
         """Call before a command starts. A process that one has left running counts as a command too."""
-        if self._recorder.is_fresh:
+        if self._recorder.home.is_fresh:
             with self._recorder.lock:
                 self._running.add(command)
                 keeper_link.ask(keeper_link.WATCH, relays)
 
     def note(self, command: int) -> None:
         """Call once a command has ended, before its end is noted."""
-        if not self._recorder.is_fresh:
+        if not self._recorder.home.is_fresh:
             return
         with self._recorder.lock, self._recorder.quiet:
             self._running.discard(command)

@@ -104,7 +104,7 @@ class Environments:
     def _is_local(self, name: str) -> bool:
         """Whether a variable belongs to the place where the attempt runs. All do under `verify`."""
         recorder = self._runtime.files.recorder
-        is_runners = recorder.is_fresh and name not in self._runtime.settings.private
+        is_runners = recorder.home.is_fresh and name not in self._runtime.settings.private
         return is_runners or recorder.is_trial or name in self._ignored or bool(_OF_THE_SESSION.fullmatch(name))
 
     def _other_values(self, then: Digests, environment: dict[str, str]) -> list[str]:

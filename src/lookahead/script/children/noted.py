@@ -2,7 +2,6 @@
 
 from __future__ import annotations
 
-from lookahead.core.messages import MAX_RESULT
 from lookahead.record import events, notes, private
 from lookahead.script.children import sessions
 from lookahead.script.files import raw
@@ -27,7 +26,7 @@ class Events:
                 self._forget_end()
             else:
                 self.earlier.append(event)
-        self.room = MAX_RESULT if recorder.is_fresh else 4 * MAX_RESULT
+        self.room = recorder.home.room.output
 
     def add(self, *event: Any) -> None:
         self._recorder.add(notes.PROCESS, self.number, *event)

@@ -33,7 +33,9 @@ def changed_file(command: Command, pid: int) -> str | None:
     given = {recorder.short(one.path) for one in files.handles.writers.values() if one.number in command.wiring.shared}
     with recorder.lock, recorder.quiet:
         try:
-            changes = list(_saved(recorder, command.number) if files.fresh else _on_disk(recorder, began, pid))
+            changes = list(
+                _saved(recorder, command.number) if recorder.home.is_fresh else _on_disk(recorder, began, pid)
+            )
         except trees.TooMany:
             return f"one of the over {_MOST_FILES:,} files in its folder"
     scripts = recorder.earlier.changed | set(map(recorder.short, files.operations.touched))

@@ -61,7 +61,7 @@ class Accounts:
                 continue
             if (key[OPERATION] != "rename" and (is_temporary or is_replaced)) or (is_replaced and answer.errno is None):
                 continue
-            if not (recorder.is_fresh and self._zones.is_rebuilt(path, answer.attempt)):
+            if not (recorder.home.is_fresh and self._zones.is_rebuilt(path, answer.attempt)):
                 shown = recorder.full(key[PATH + (key[OPERATION] == "rename")])
                 recorder.refuse(f"go on without coming to a change that the run had made to {shown}")
                 earlier.void(key)

@@ -38,7 +38,7 @@ _LONGEST_WAIT = 1.0
 
 class Appenders:
     def __init__(self, recorder: Recorder) -> None:
-        self.home = ""  # The run's folder among the state.
+        self._state = "" if recorder.is_trial else recorder.home.state
         self._recorder = recorder
         self._listed: set[str] = set()
         self._others = list(recorder.earlier.of(notes.OTHERS))
@@ -55,7 +55,7 @@ class Appenders:
     def count(self, handle: Handle, size: int) -> None:
         """Call before the script appends that many bytes."""
         handle.total += size
-        if handle.scratch < 0 and not (handle.is_rebuilt and self._recorder.is_fresh):
+        if handle.scratch < 0 and not (handle.is_rebuilt and self._recorder.home.is_fresh):
             self.keep_count(handle)
 
     def keep_count(self, handle: Handle) -> None:
@@ -89,7 +89,7 @@ class Appenders:
         recorder, own = self._recorder, self._counts.get(handle.number, 0) - handle.total_at_mark
         if handle.is_log or handle.matched <= max(own, 0):
             return
-        may_lack_count = has_rebooted or recorder.runtime.steps.version < 4
+        may_lack_count = has_rebooted or recorder.runtime.lacks.append_counts
         if not (may_lack_count and handle.path.startswith(recorder.root)):
             recorder.refuse(
                 f"leave out lines that {handle.path} has near its end already, though another writer may have added "
@@ -104,7 +104,7 @@ class Appenders:
     def rest(self, writers: Iterable[Handle]) -> None:
         """Call after a mark that has the size of each."""
         for handle in [one for one in writers if one.is_counted]:
-            if self._recorder.is_fresh and _has_handlers():
+            if self._recorder.home.is_fresh and _has_handlers():
                 if handle.scratch < 0:
                     self.wake(handle)
             elif not (handle.quiet or handle.is_shared or handle.is_rebuilt) and handle.scratch < 0:
@@ -122,14 +122,16 @@ class Appenders:
     def note_others(self, was_end_seen: bool) -> None:
         """Call before replay appends anything."""
         with suppress(OSError):
-            counts = b"".join(raw.read_file(f"{self.home}/append-counts")) if self.home else b""
+            counts = b"".join(raw.read_file(f"{self._state}/append-counts")) if self._state else b""
             for handle, total in _COUNT.iter_unpack(counts[: len(counts) - len(counts) % _COUNT.size]):
                 if total > self._counts.get(handle, 0):
                     self._counts[handle] = total
                     self._recorder.add(notes.APPENDED, handle, total)
         with suppress(OSError):
             rows = (
-                b"".join(raw.read_file(f"{self.home}/lengths")).split(b"\0")[:-1] if self.home and was_end_seen else ()
+                b"".join(raw.read_file(f"{self._state}/lengths")).split(b"\0")[:-1]
+                if self._state and was_end_seen
+                else ()
             )
             for inode, size, name in (row.split(b" ", 2) for row in rows):
                 now = raw.stamp(raw.status(path := os.fsdecode(name)))
@@ -141,18 +143,18 @@ class Appenders:
     def begin(self) -> None:
         """The earlier list stays, since this attempt may end before it has opened those files again."""
         with suppress(OSError):
-            self._listed = set(map(os.fsdecode, b"".join(raw.read_file(f"{self.home}/appended-to")).split(b"\0")))
+            self._listed = set(map(os.fsdecode, b"".join(raw.read_file(f"{self._state}/appended-to")).split(b"\0")))
 
     def add(self, path: str) -> None:
-        if self.home and self._file < 0:
+        if self._state and self._file < 0:
             with suppress(OSError):
                 flags = os.O_WRONLY | os.O_CREAT | raw.OURS
-                self._file = descriptors.keep(posix.open(f"{self.home}/append-counts", flags, 0o600))
-        if self.home and path not in self._listed:
+                self._file = descriptors.keep(posix.open(f"{self._state}/append-counts", flags, 0o600))
+        if self._state and path not in self._listed:
             self._listed.add(path)
             with (
                 suppress(OSError),
-                raw.opened(f"{self.home}/appended-to", os.O_WRONLY | os.O_CREAT | os.O_APPEND) as fd,
+                raw.opened(f"{self._state}/appended-to", os.O_WRONLY | os.O_CREAT | os.O_APPEND) as fd,
             ):
                 raw.write(fd, os.fsencode(path) + b"\0")
 

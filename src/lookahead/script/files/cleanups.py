@@ -73,7 +73,7 @@ class CleanUp:
         """Call before each change."""
         self.note_signal()
         error = sys.exception() or getattr(sys, "last_value", None)  # The second, for exit handlers.
-        if not (error or self._why or self.signal) or self._recorder.is_fresh or not self._is_main():
+        if not (error or self._why or self.signal) or self._recorder.home.is_fresh or not self._is_main():
             return False
         why = self.signal or (INTERRUPTED if isinstance(error, KeyboardInterrupt) else FAILING if error else 0)
         if self._why == FAILING and not (why == FAILING and self._error in chain(error)):

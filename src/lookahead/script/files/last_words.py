@@ -9,7 +9,7 @@ import os
 from errno import ENOENT
 from zlib import crc32
 
-from lookahead.record import notes
+from lookahead.record import facts, notes
 from lookahead.record.notes import OPERATION, PATH, STRAND, TRANSACTION
 
 TYPE_CHECKING = False
@@ -45,8 +45,7 @@ class LastWords:
         recorder, earlier = self._recorder, self._earlier
         if not earlier.late or recorder.is_trial:
             return
-        root = recorder.runtime.root.earlier
-        for item in root.inputs.get((-1, LAST_ITEM), ()) if root else ():  # A real item will take its place.
+        for item in recorder.runtime.facts.all(facts.LAST_ITEM):  # A real item will take its place.
             self._forget(item, is_item=True)
         self._forget(recorder.runtime.strands.current().name)
 

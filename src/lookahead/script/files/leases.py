@@ -107,13 +107,13 @@ def _being_changed(operations: Operations, attempt: int) -> str | None:
 
 def before_write(recorder: Recorder, handle: Handle | None) -> None:
     """Returns only if the run is still this attempt's, or no other attempt can see the file."""
-    if recorder.is_fresh and handle and handle.scratch < 0 and not (handle.is_rebuilt or sys.is_finalizing()):
+    if recorder.home.is_fresh and handle and handle.scratch < 0 and not (handle.is_rebuilt or sys.is_finalizing()):
         recorder.make_sure()
 
 
 def guard(recorder: Recorder, handle: Handle, file: Any, is_on: Callable[[], bool]) -> None:
     """Put the check before each of a raw file's writes."""
-    if not recorder.is_fresh or handle.is_rebuilt or type(file) is not FileIO:
+    if not recorder.home.is_fresh or handle.is_rebuilt or type(file) is not FileIO:
         return
     alive: Callable[[], Any] = ref(file)  # One that is not in a cycle yet must not be kept alive.
     plain = file.write if "close" in vars(file) else lambda data: FileIO.write(alive(), data)

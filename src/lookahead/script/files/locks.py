@@ -66,7 +66,7 @@ class Locks:
 
     def _is_private(self, handle: Handle) -> bool:
         """Return whether the file is in a cluster run's own folder, where no other program can lock it."""
-        return self._recorder.is_fresh and (handle.path + "/").startswith(self._recorder.top)
+        return self._recorder.home.is_made_anew(handle.path)
 
     def _last_step(self) -> int:
         earlier = self._recorder.runtime.scope.get().earlier

@@ -88,7 +88,7 @@ def _source(operations: Operations, path: str, rewritten: set[str]) -> bytes | N
     recorder, contents = operations.recorder, operations.contents
     key = recorder.key("import", short := recorder.short(path))
     with recorder.lock, recorder.quiet:
-        if recorder.is_fresh and operations.zones.is_own(path):
+        if operations.zones.is_fresh(path):
             return None
         operations.imported.add(path)
         if not (answer := operations.earlier.take(key)):

@@ -79,5 +79,5 @@ def _is_replayed(recorder: Recorder, handle: Handle) -> bool:
 
 
 def _park(recorder: Recorder) -> NoReturn:
-    places = raw.scratch_folder() + " and in the run's folder" * recorder.is_fresh
+    places = raw.scratch_folder() + " and in the run's folder" * recorder.home.is_fresh
     recorder.runtime.ends.park(f"replay has no room for the files that the run wrote. Make room in {places}.", "")

@@ -46,12 +46,12 @@ class Vanished:
         """Call as replay goes live."""
         gone = sorted(path for path in self._gone - self._told if not os.path.lexists(path))
         self._told |= self._gone
-        if gone and not (self._recorder.is_fresh or self._recorder.is_trial):
+        if gone and not (self._recorder.home.is_fresh or self._recorder.is_trial):
             names = ", ".join(gone[:_MOST_NAMED]) + f" and {len(gone) - _MOST_NAMED} more" * (len(gone) > _MOST_NAMED)
             say(f"the run had written files that something has since removed, and they are not made again: {names}")
 
     def written(self, path: str) -> None:
-        if not (self._recorder.is_fresh and self._zones.is_own(path)):
+        if not self._zones.is_fresh(path):
             folder, name = os.path.split(path)
             self._written.setdefault(folder, set()).add(name)
 

@@ -95,7 +95,7 @@ class Version1:
             if kind == _PIECE and held:
                 posix.pwrite(held[-1].fds[0], data := self._data(name), number)
                 held[-1].file().seek(number + len(data))
-            elif not self._recorder.is_fresh or operations.zones.is_own(path):
+            elif not self._recorder.home.is_fresh or operations.zones.is_own(path):
                 operations.change("restore", path, partial(self._make, kind, path, number, name))
                 if kind == _WHOLE and not number:
                     handles.removed(path)

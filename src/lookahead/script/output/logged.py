@@ -13,7 +13,7 @@ from zlib import crc32
 
 from lookahead.core.messages import CaughtUp, Output, Withdrawn
 from lookahead.process import origin
-from lookahead.record import trail
+from lookahead.record import facts, trail
 from lookahead.script.files import raw
 
 TYPE_CHECKING = False
@@ -26,9 +26,6 @@ if TYPE_CHECKING:
 
     Key = tuple[int, int, int]  # The step of the tool call in progress or 0, the steps made in that, and a place.
 
-_KIND = "logged@"  # The writer's name follows.
-_WITHDRAWN = "withdrawn@"  # With that sign and no writer, no later settlement takes it back.
-
 
 class Logged:
     def __init__(self, runtime: Runtime, past: Past) -> None:
@@ -39,13 +36,15 @@ class Logged:
         self._counts: dict[int, dict[Key, int]] = {}  # By writer.
         self._due: dict[int, dict[Key, int]] = {}  # The same, of earlier attempts.
         self._writes: dict[int, dict[tuple[Key, int], tuple[int, int]]] = {}  # Theirs, by key and count.
-        for place in [place for place in past.root.inputs if place[1].startswith(_KIND)]:
-            writer, rows = int(place[1].removeprefix(_KIND)), past.root.inputs.pop(place)
+        for writer in map(int, runtime.facts.subjects(facts.LOGGED)):
+            rows = runtime.facts.take(facts.LOGGED.of(writer))
             self._due[writer] = {row[:3]: row[3] for row in rows}
             self._writes[writer] = {(row[:3], row[3]): row[4:] for row in rows if row[4:]}
-        void: list[list[Any]] = [[one.value for one in each if one.kind.startswith(_KIND)] for each in past.taken_back]
+        void: list[list[Any]] = [
+            [one.value for one in each if one.kind.startswith(facts.LOGGED)] for each in past.taken_back
+        ]
         first_tries = [tuple(row[4:] for row in rows if row[4:]) for rows in void]
-        for writes in filter(None, (*first_tries, *past.root.inputs.pop((-1, _WITHDRAWN), ()))):
+        for writes in filter(None, (*first_tries, *runtime.facts.take(facts.WITHDRAWN_LOGS))):
             runtime.link.send(Withdrawn(writes))
 
     def write(self, plain: Callable[[Any], Any], data: Any, is_repeat: bool) -> Any:
@@ -64,7 +63,7 @@ class Logged:
             return memoryview(data).nbytes
         size = self._write_new(plain, data)
         row = *key, count, size or 0, crc32(bytes(memoryview(data))[: size or 0])
-        runtime.journal.add(trail.Input(0, -1, f"{_KIND}{writer}", row))  # A crash before this loses nothing.
+        runtime.facts.note(facts.LOGGED.of(writer), row)  # A crash before this loses nothing.
         runtime.journal.flush()
         return size
 
@@ -81,11 +80,11 @@ class Logged:
             counts, dues = self._counts.get(writer, {}), self._due.pop(writer, {})
             earlier = self._writes.pop(writer, {}).items()
             if writes := tuple(one for (key, nth), one in earlier if counts.get(key, 0) < nth <= dues[key]):
-                self._runtime.journal.add(trail.Input(0, -1, _WITHDRAWN, writes))
+                self._runtime.facts.note(facts.WITHDRAWN_LOGS, writes)
                 self._runtime.link.send(Withdrawn(writes))
             for key, due in dues.items():
                 if due > (count := counts.get(key, 0)):
-                    self._runtime.journal.add(trail.Input(0, -1, f"{_KIND}{writer}", (*key, count)))
+                    self._runtime.facts.note(facts.LOGGED.of(writer), (*key, count))
 
     def catch_up(self) -> None:
         """Tell the runner if replay is over. It answers only once it has compared the output so far."""

@@ -19,7 +19,7 @@ from time import monotonic, process_time
 from lookahead.core.parking import OUTPUT
 from lookahead.process import origin
 from lookahead.process.threads import get_ident
-from lookahead.record import trail
+from lookahead.record import facts, trail
 from lookahead.record.notes import OPERATION, PATH
 from lookahead.script.calls.wrappers import sit_out
 from lookahead.script.files import pids
@@ -41,7 +41,6 @@ if TYPE_CHECKING:
 STDOUT = 0
 """The target that is no file. A file's is the number of its handle."""
 
-_SUMS, _START = "sums", "sums start"  # The kinds of input.
 _MOST_HELD, _LONGEST_HELD = 256, 1 << 12  # Writes, and bytes in one.
 _PATIENCE = 10.0  # Seconds for which the process may stand idle before a write that is due is given up.
 _LONGEST_WAIT = 600.0  # The same, while it computes or sleeps.
@@ -64,7 +63,7 @@ class Sums:
         self.stdout = Target(None, 0)
         self.is_mixed = False
         self._blocks = "blocks 0"  # The writer of the account that a file has until then.
-        self._start = next(iter(past.root.inputs.get((-1, _START), ())), None)
+        self._start = runtime.facts.first(facts.SUMS_START)
         self._has_started = False  # The main thread's accounts have begun.
         self._has_ended = False  # The script has.
         # An account of blocks holds only what has left the process, so its sum is worked out when it is saved.
@@ -75,7 +74,7 @@ class Sums:
         self._due: dict[Key, Account] = {}
         self._earlier: dict[int, dict[Key, Account]] = {}  # By target: all that earlier attempts have saved.
         runtime.strands.on_any_start = self._begin_thread
-        if notes := past.root.inputs.pop((-1, _SUMS), None):
+        if notes := runtime.facts.take(facts.SUMS):
             self._load(notes, past)
 
     @property
@@ -139,7 +138,7 @@ class Sums:
             return
         if runtime.strands.current().name == 0 and runtime.scope.get() is runtime.root and not runtime.detached:
             if self._start is None:
-                runtime.journal.add(trail.Input(0, -1, _START, name))
+                runtime.facts.note(facts.SUMS_START, name)
             self._has_started = True
             self.mix()
 
@@ -160,7 +159,7 @@ class Sums:
         self.pass_point(handle.number)
         recorder = self._runtime.files.recorder
         self._due |= self._earlier.get(handle.number, {})
-        if self._due and handle.is_rebuilt and recorder.is_fresh and not recorder.earlier.has_commands:
+        if self._due and handle.is_rebuilt and recorder.home.is_fresh and not recorder.earlier.has_commands:
             for key in self._earlier.pop(handle.number, ()):  # Nothing else has seen what the run wrote there.
                 self._strike(key)
         return Target(handle, self._step())
@@ -269,7 +268,7 @@ class Sums:
             if rows := [(*key, *_total(self._unsaved.pop(key))) for key in keys if key in self._unsaved]:
                 runtime.observe()
                 note = runtime.prefix.medium, rows, runtime.last_steps.may_be_stopping()
-                runtime.journal.add(trail.Input(0, -1, _SUMS, note))
+                runtime.facts.note(facts.SUMS, note)
 
     def _is_cut_short(self) -> bool:
         """Whether the script may be on its way out, by an exception or a signal."""

@@ -14,7 +14,7 @@ from _weakrefset import WeakSet
 from contextlib import contextmanager
 from time import monotonic
 
-from lookahead.record.trail import Input
+from lookahead.record import facts
 from lookahead.script.files.cleanups import digest_of_rows
 from lookahead.script.files.recorder import Allowance
 
@@ -29,11 +29,11 @@ if TYPE_CHECKING:
 class OtherWriters:
     def __init__(self, recorder: Recorder, name: str, state: Callable[[], tuple[int, ...]]) -> None:
         """`state` gives the inode, size and time of each of the database's files."""
-        self._recorder, self._kind, self._read_state = recorder, f"sql state {name}", state
-        self._digests_kind, self._time = f"sql rows {name}", Allowance(4, 0.02)
+        self._recorder, self._facts, self._read_state = recorder, recorder.runtime.facts, state
+        self._state_fact, self._rows_fact = facts.SQL_STATE.of(name), facts.SQL_ROWS.of(name)
+        self._time = Allowance(4, 0.02)
         self._is_followed = False  # The commit that is under way.
-        earlier = recorder.runtime.root.earlier
-        saved = (earlier and earlier.inputs.get((-1, self._kind))) or [(0, None)]
+        saved = self._facts.all(self._state_fact) or [(0, None)]
         self._last_spoilt: int = saved[-1][0]  # The queries up to this number have been overtaken.
         self._known: tuple[int, ...] | None = saved[-1][1] and tuple(saved[-1][1])
         self.cursors: WeakSet[Any] = WeakSet()  # Those that are part way through their rows.
@@ -70,13 +70,12 @@ class OtherWriters:
             with self._recorder.quiet:
                 digest = digest_of_rows(path)
             if digest and self._known == self._state():
-                self._recorder.runtime.journal.add(Input(0, -1, self._digests_kind, digest))
+                self._facts.note(self._rows_fact, digest)
             self._time.spend(began)
 
     def after_stop(self, path: str) -> None:
         """Call before a resume's first connection. Files that have changed count as known if their rows have not."""
-        earlier = self._recorder.runtime.root.earlier
-        digests = earlier and earlier.inputs.get((-1, self._digests_kind))
+        digests = self._facts.all(self._rows_fact)
         if digests and self._known != self._state() and digest_of_rows(path) in digests:
             self._save(self._last_spoilt, self._state())
 
@@ -91,4 +90,4 @@ class OtherWriters:
 
     def _save(self, last_spoilt: int, state: tuple[int, ...]) -> None:
         self._last_spoilt, self._known = max(last_spoilt, self._last_spoilt), state
-        self._recorder.runtime.journal.add(Input(0, -1, self._kind, (self._last_spoilt, state)))
+        self._facts.note(self._state_fact, (self._last_spoilt, state))
