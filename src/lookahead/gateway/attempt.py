@@ -14,7 +14,7 @@ from typing import Any, NamedTuple
 
 from lookahead.core.handover import Adopt, NoScript, Rejoined, Release, Restore, Sync, Synced, seal_of
 from lookahead.core.limits import PASSED
-from lookahead.core.messages import Made, Need, Park, Pull, Trail, hung_up
+from lookahead.core.messages import Made, Need, Park, Plan, Pull, Trail, hung_up
 from lookahead.core.nodes import SERVING_SECONDS, Assign, Cleared, Envelope, Queued, Resting, Revoke, Saved, Serving
 from lookahead.gateway.fleet import Fleet, Runner
 from lookahead.gateway.flight import Flight
@@ -47,6 +47,16 @@ HANDED_OVER = Cut("its gateway has handed it over", 0)
 _STREAM_CUT = Cut("its gateway was lost in the middle of a streamed answer", 0)
 _EVICTED = Cut("its runner is slow, or has been told to stop", 0)
 _EVICTING_SECONDS = 2.0  # For which a runner's wish holds. One that is slow repeats it late.
+
+
+def _outward_only(message: Any) -> Any:
+    """Keep the requests of a `Need`, `Plan` or `Guess` from what only the gateway's own machine should reach.
+
+    A runner has its script send such requests itself, but a name may resolve otherwise here than it did there.
+    """
+    if type(message) is Plan:
+        return message._replace(add=tuple(map(_outward_only, message.add)))
+    return message._replace(request=message.request._replace(is_outward_only=True)) if message.request else message
 
 
 class Attempt:
@@ -143,6 +153,8 @@ class Attempt:
 
     def _hear(self, message: Any) -> None:
         kind = type(message)
+        if self._claim.job.team and kind in (Need, Plan) and not (self._runner and self._runner.local):
+            message = _outward_only(message)
         if kind is Trail and not (self._leaving_since is not None and self._alone):
             self.witness.steps.add(message.entries)
         elif kind is Trail and (count := self.witness.steps.add_until_it_acts(message.entries)) is not None:

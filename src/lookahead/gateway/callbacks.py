@@ -6,6 +6,7 @@ import asyncio
 import json
 import logging
 import random
+import socket
 import time
 from collections.abc import Callable
 from http import HTTPStatus
@@ -13,6 +14,8 @@ from http import HTTPStatus
 import aiohttp
 
 from lookahead.core import callback
+from lookahead.core.addresses import is_machines_own
+from lookahead.core.callers import team_of
 from lookahead.store.callbacks import Callbacks, Report
 
 log = logging.getLogger(__name__)
@@ -23,15 +26,13 @@ _LOOK_SECONDS = 0.25
 _AT_ONCE = 500
 
 
-async def deliver(store: Callbacks, leads: Callable[[], bool]) -> None:
-    """Send the callbacks that are due, for ever."""
+async def deliver(store: Callbacks, leads: Callable[[], bool], is_local: bool) -> None:
+    """Send the callbacks that are due, for ever.
+
+    A team's callback may go to the gateway's own machine only if the gateway `is_local`, and so serves no other.
+    """
     sending: set[asyncio.Task[None]] = set()
-    session = aiohttp.ClientSession(
-        connector=aiohttp.TCPConnector(limit=0, force_close=True),
-        cookie_jar=aiohttp.DummyCookieJar(),
-        timeout=aiohttp.ClientTimeout(_TRY_SECONDS),
-    )
-    async with session, asyncio.TaskGroup() as group:
+    async with _session(False) as anywhere, _session(not is_local) as for_teams, asyncio.TaskGroup() as group:
         while True:
             await asyncio.sleep(_LOOK_SECONDS)
             if not leads():
@@ -39,10 +40,24 @@ async def deliver(store: Callbacks, leads: Callable[[], bool]) -> None:
             try:
                 await store.report_batches()
                 for report in await store.take(_AT_ONCE - len(sending), _HELD_SECONDS):
+                    session = for_teams if team_of(report.subject) else anywhere
                     sending.add(task := group.create_task(_try_once(session, store, report)))
                     task.add_done_callback(sending.discard)
             except Exception:  # Runs must go on.
                 log.exception("the callbacks could not be read")
+
+
+def _session(is_outward_only: bool) -> aiohttp.ClientSession:
+    def open_socket(target: aiohttp.AddrInfoType) -> socket.socket:
+        if is_outward_only and is_machines_own(target[4][0]):
+            raise PermissionError("a team's callback cannot reach the machine of a gateway")
+        return socket.socket(*target[:3])
+
+    return aiohttp.ClientSession(
+        connector=aiohttp.TCPConnector(limit=0, force_close=True, socket_factory=open_socket),
+        cookie_jar=aiohttp.DummyCookieJar(),
+        timeout=aiohttp.ClientTimeout(_TRY_SECONDS),
+    )
 
 
 async def _try_once(session: aiohttp.ClientSession, store: Callbacks, report: Report) -> None:

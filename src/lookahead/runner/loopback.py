@@ -7,7 +7,6 @@ that it cannot resolve in time is left to the gateway.
 from __future__ import annotations
 
 import asyncio
-import ipaddress
 import os
 import socket
 import threading
@@ -16,6 +15,8 @@ from collections.abc import Callable
 from contextlib import suppress
 from functools import lru_cache
 from pathlib import Path
+
+from lookahead.core.addresses import address_of, is_machines_own
 
 HOSTS_FILE = Path("/etc/hosts")
 DNS_SECONDS = 1.0
@@ -34,8 +35,8 @@ def is_this_machine(host: str) -> bool | None:
     with suppress(OSError):
         if name in _aliases(HOSTS_FILE, os.stat(HOSTS_FILE).st_ctime_ns):
             return True
-    if not name or _address(name):
-        return _is_own_address(name)
+    if not name or address_of(name):
+        return is_machines_own(name)
     if host not in _resolved:
         return None
     is_own, asked_at = _resolved[host]
@@ -62,7 +63,7 @@ def resolve(host: str, then: Callable[[], None]) -> None:
         def ask() -> None:
             is_own = False
             with suppress(OSError, UnicodeError):
-                is_own = any(_is_own_address(str(found[4][0])) for found in socket.getaddrinfo(host, None))
+                is_own = any(is_machines_own(str(found[4][0])) for found in socket.getaddrinfo(host, None))
             with suppress(RuntimeError):  # The loop has closed.
                 loop.call_soon_threadsafe(settle, is_own)
 
@@ -72,20 +73,7 @@ def resolve(host: str, then: Callable[[], None]) -> None:
     _asking[host].add_done_callback(lambda _: then())
 
 
-def _address(text: str) -> ipaddress.IPv4Address | ipaddress.IPv6Address | None:
-    try:
-        address = ipaddress.ip_address(text if ":" in text else socket.inet_aton(text))  # That takes "127.1" too.
-    except (OSError, ValueError):
-        return None
-    return getattr(address, "ipv4_mapped", None) or address
-
-
-def _is_own_address(text: str) -> bool:
-    address = _address(text)
-    return address is not None and (address.is_loopback or address.is_unspecified)
-
-
 @lru_cache(maxsize=1)
 def _aliases(path: Path, version: int) -> frozenset[str]:
     lines = (line.partition("#")[0].split() for line in path.read_text(errors="replace").lower().splitlines())
-    return frozenset(name for words in lines if words and _is_own_address(words[0]) for name in words[1:])
+    return frozenset(name for words in lines if words and is_machines_own(words[0]) for name in words[1:])

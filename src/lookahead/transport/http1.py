@@ -43,6 +43,7 @@ class Server(NamedTuple):
     port: int
     trust: Trust | None
     options: tuple[tuple[int, int, int], ...] = ()
+    is_outward_only: bool = False
 
 
 @lru_cache(maxsize=1024)
@@ -71,7 +72,7 @@ def prepare(request: Request) -> tuple[Server, bytes]:
     if len(request.body) != int(framing.header(headers, "content-length") or 0) or framing.is_chunked(headers):
         raise ValueError("its body does not match its Content-Length")
     trust = (request.trust or Trust()) if scheme == "https" else None
-    return Server(host, port, trust, request.socket_options), head + request.body
+    return Server(host, port, trust, request.socket_options, request.is_outward_only), head + request.body
 
 
 def unsendable(key: str, error: ValueError) -> Part:
