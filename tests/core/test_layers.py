@@ -42,6 +42,11 @@ def test_a_folder_imports_only_from_lower_layers():
     assert not upward
 
 
+def test_gateways_and_reports_read_a_record_without_the_runtime():
+    paths = [*ROOT.glob("gateway/**/*.py"), *ROOT.glob("report/**/*.py")]
+    assert [path.name for path in paths if "script" in imported_folders(path)] == []
+
+
 def test_the_modules_of_script_import_each_other_one_way():
     """Imports inside functions count, and so do those that only the type checker reads."""
     paths = {

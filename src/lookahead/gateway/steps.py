@@ -5,8 +5,7 @@ from __future__ import annotations
 from collections.abc import Iterable
 
 from lookahead.core import wire
-from lookahead.record import trail
-from lookahead.script.files import notes
+from lookahead.record import notes, trail
 
 # The script has changed files outside its folder, has left a process running, or has learnt more than can be saved.
 _ROOTS = notes.DISK, notes.OUTSIDE, notes.LEFT, notes.FULL

@@ -18,10 +18,6 @@ class Word(_native._SimpleCData):  # type: ignore[misc]
     _type_ = "Q"
 
 
-class Pointer(_native._Pointer):  # type: ignore[misc]
-    _type_ = Word
-
-
 class Object(_native._SimpleCData):  # type: ignore[misc]
     _type_ = "O"
 
@@ -53,15 +49,3 @@ def method_definition(name: str, address: int, flags: int, doc: str) -> Any:
     """A `PyMethodDef`. It is never freed, since a built-in may be called until the interpreter's very end."""
     fields: Any = _Text * 4  # type: ignore[operator]
     return _native.Py_INCREF(fields(name.encode(), address, flags, doc.encode()))
-
-
-class _Int(_native._SimpleCData):  # type: ignore[misc]
-    _type_ = "i"
-
-
-def recursion_counts() -> Any:
-    """On CPython 3.11: the levels that this thread has left, and its limit, as an array that can be written to."""
-    get_state = function("PyThreadState_Get")
-    get_state.restype = Word
-    pair: Any = _Int * 2  # type: ignore[operator]
-    return pair.from_address(get_state() + 32)

@@ -42,7 +42,6 @@ _CHANGES = frozenset(
     insert intersection_update ior isub ixor methodcaller pop popitem remove reverse setdefault setitem shuffle sort
     subtract symmetric_difference_update update""".split()
 )
-_FIRST_IN_PLACE, _LAST_IN_PLACE = 13, 25  # The arguments of BINARY_OP for `+=` and its kin.
 _ATOMS = frozenset({str, int, float, bool, bytes, type(None)})
 _LARGEST = 256 << 10
 
@@ -55,39 +54,23 @@ class _Code:
     """What a function's bytecode may touch. Any attribute is taken to be used on any module, which errs safely."""
 
     def __init__(self, code: CodeType) -> None:
-        from opcode import opname
+        from lookahead.purity.code import Names
 
-        self.code = code
-        self.globals: dict[str, None] = {}
-        self.attributes: dict[str, None] = {}
-        self.fingerprint: list[Any] = []
-        self.constants: list[Any] = []
-        operations: set[str] = set()
-        pending = [code]
-        while pending:
-            one = pending.pop()
-            high = 0
-            for op, low in zip(one.co_code[::2], one.co_code[1::2], strict=True):
-                operations.add(name := opname[op])
-                arg, high = high | low, (high | low) << 8 if name == "EXTENDED_ARG" else 0
-                if name in ("LOAD_GLOBAL", "LOAD_NAME"):
-                    self.globals[one.co_names[arg >> (name == "LOAD_GLOBAL")]] = None
-                elif name in ("LOAD_ATTR", "LOAD_METHOD"):
-                    self.attributes[one.co_names[arg >> (sys.version_info >= (3, 12))]] = None
-                elif name == "BINARY_OP" and _FIRST_IN_PLACE <= arg <= _LAST_IN_PLACE:
-                    operations.add("STORE_SUBSCR")
-            pending += [constant for constant in one.co_consts if type(constant) is CodeType]
-            self.constants += (constants := [constant for constant in one.co_consts if type(constant) is not CodeType])
-            self.fingerprint += [one.co_code, one.co_names, repr(constants)]
-            self.fingerprint += [one.co_varnames, one.co_argcount, one.co_posonlyargcount, one.co_kwonlyargcount]
-            self.fingerprint += [one.co_flags, one.co_exceptiontable]
-        self.digest = digest(repr(self.fingerprint).encode(errors="backslashreplace"))
+        names = Names(code)
+        self.code, self.globals, self.attributes, self.constants = (
+            code,
+            names.globals,
+            names.attributes,
+            names.constants,
+        )
+        operations = names.operations
+        fingerprint = [part for one in names.codes for part in _fingerprint(one)]
+        self.digest = digest(repr(fingerprint).encode(errors="backslashreplace"))
         self.catches = "CHECK_EXC_MATCH" in operations or (
             "PUSH_EXC_INFO" in operations and "WITH_EXCEPT_START" not in operations
         )
-        self.changes = not _CHANGES.isdisjoint(self.globals | self.attributes) or any(
-            name.startswith(("STORE_SUBSCR", "STORE_SLICE", "DELETE_SUBSCR")) for name in operations
-        )
+        stores = any(name.startswith(("STORE_SUBSCR", "STORE_SLICE", "DELETE_SUBSCR")) for name in operations)
+        self.changes = stores or names.works_in_place or not _CHANGES.isdisjoint(self.globals | self.attributes)
         self.compares_identity, self.raises = "IS_OP" in operations, "RAISE_VARARGS" in operations
         self.fault = ""
         if code.co_flags & (0x20 | 0x80 | 0x200):
@@ -98,6 +81,13 @@ class _Code:
             self.fault = "it changes a variable of the function around it"
         elif "IMPORT_NAME" in operations or any(name.startswith("__") for name in self.globals | self.attributes):
             self.fault = "it imports a module or uses a special attribute"
+
+
+def _fingerprint(code: CodeType) -> list[Any]:
+    """List what tells this code from any other. It goes into stored keys, so it must not change."""
+    constants = [constant for constant in code.co_consts if type(constant) is not CodeType]
+    signature = code.co_varnames, code.co_argcount, code.co_posonlyargcount, code.co_kwonlyargcount
+    return [code.co_code, code.co_names, repr(constants), *signature, code.co_flags, code.co_exceptiontable]
 
 
 _codes: dict[int, _Code] = {}  # By identity, since equal code has constants of its own.

@@ -3,13 +3,14 @@
 from __future__ import annotations
 
 import sys
+from _blake2 import blake2b  # `hashlib` would slow the first call of a closed function.
 from functools import lru_cache
-from hashlib import blake2b
 from opcode import opname
 from types import CodeType
 
 _GLOBALS = frozenset({"LOAD_GLOBAL", "LOAD_NAME", "STORE_GLOBAL", "DELETE_GLOBAL"})
 _ATTRIBUTES = frozenset({"LOAD_ATTR", "LOAD_METHOD", "LOAD_SUPER_ATTR", "STORE_ATTR", "DELETE_ATTR", "IMPORT_FROM"})
+_IN_PLACE = range(13, 26)  # The arguments of BINARY_OP for `+=` and its kin.
 _FLAG_BITS = {"LOAD_GLOBAL": 1, "LOAD_SUPER_ATTR": 2, "LOAD_ATTR": int(sys.version_info >= (3, 12))}
 
 
@@ -22,9 +23,12 @@ class Names:
         self.imports: dict[str, None] = {}
         self.operations: set[str] = set()
         self.constants: list[object] = []
+        self.codes: list[CodeType] = []
+        self.works_in_place = False  # It has an operator such as `+=`.
         digest, pending = blake2b(), [code]
         while pending:
             one, high = pending.pop(), 0
+            self.codes.append(one)
             for op, low in zip(one.co_code[::2], one.co_code[1::2], strict=True):
                 self.operations.add(name := opname[op])
                 argument, high = high | low, (high | low) << 8 if name == "EXTENDED_ARG" else 0
@@ -33,6 +37,8 @@ class Names:
                     names[one.co_names[argument >> _FLAG_BITS.get(name, 0)]] = None
                 elif name == "IMPORT_NAME":
                     self.imports[one.co_names[argument]] = None
+                elif name == "BINARY_OP" and argument in _IN_PLACE:
+                    self.works_in_place = True
             pending += [constant for constant in one.co_consts if type(constant) is CodeType]
             constants = [constant for constant in one.co_consts if type(constant) is not CodeType]
             self.constants += constants

@@ -80,9 +80,6 @@ def pickled(value: Any, limit: int = MAX_RESULT) -> bytes:
     return file.getvalue()
 
 
-unpickled = _pickle.loads
-
-
 def _pack(value: Any) -> bytes:
     packer = msgpack.Packer(default=_to_tag, strict_types=True, unicode_errors="surrogatepass", buf_size=1024)
     data: bytes = packer.pack(value)
