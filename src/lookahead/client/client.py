@@ -6,7 +6,7 @@ import os
 import sys
 import time
 from collections.abc import Callable, Collection, Iterable, Iterator, Mapping, Sequence
-from contextlib import nullcontext, suppress
+from contextlib import suppress
 from functools import cached_property
 from itertools import islice
 from typing import TYPE_CHECKING, Any, NamedTuple, TypedDict, Unpack
@@ -458,8 +458,12 @@ class Client:
     def drive_batch(self, name: str, on_progress: Callable[[BatchStatus], object] | None = None) -> BatchStatus:
         """Run a local batch and wait for it. If this process is interrupted or ends, the batch is interrupted."""
         while True:
-            with (driver := self._local_batches().start(name, is_tied=True)) or nullcontext():
+            driver = self._local_batches().start(name, is_tied=True)
+            try:
                 batch = self.wait_batch(name, on_progress)
+            finally:
+                if driver:  # After Ctrl-C, a `with` block would wait only 0.25 s for its end.
+                    driver.communicate()
             if driver or batch.state != "interrupted":  # Or the driver that it had was about to end.
                 return self.batch(name)
 
