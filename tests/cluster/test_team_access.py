@@ -56,6 +56,7 @@ READS = {  # The owner's answer has the mark.
 }
 OTHERS = {
     "hello": lambda name, facts: ("",),
+    "prices": lambda name, facts: ("",),
     "now": lambda name, facts: ("",),
     "upload": lambda name, facts: (facts.job.bundle, b""),
     "submit": lambda name, facts: (name, facts.job, {}),

@@ -1,5 +1,6 @@
 """What a team can do with an address and a token, and what outlasts faults, restores and rotations."""
 
+import asyncio
 import io
 import json
 import os
@@ -9,9 +10,11 @@ import threading
 import uuid
 from contextlib import closing
 from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
+from unittest.mock import AsyncMock, MagicMock
 
 import httpx
 import pytest
+from aiohttp.test_utils import TestServer
 from support.clusters import primary, running_cluster
 from support.replicas import Replicas
 from support.teams import Team
@@ -19,11 +22,15 @@ from support.waiting import wait_until
 
 from lookahead import Client
 from lookahead.bench import TOOLS
+from lookahead.client import gateways
 from lookahead.cluster import layout
 from lookahead.core import tls, wire
 from lookahead.core.api import Refused
-from lookahead.core.config import load
+from lookahead.core.callers import Caller
+from lookahead.core.config import Config, load
 from lookahead.core.errors import UsageError
+from lookahead.gateway import api
+from lookahead.web.api.places import Places
 
 SLEEPS = "import time\nprint('begun', flush=True)\ntime.sleep(3600)"
 REVERSES_KEY = "import os\nprint(os.environ.get('MODEL_KEY', 'enon')[::-1])"
@@ -49,7 +56,7 @@ def commands_of(team, scripts):
     return command
 
 
-def test_the_commands_on_runs_need_only_an_address_and_a_token(team, scripts, tmp_path):
+def test_the_commands_on_runs_need_only_an_address_and_a_token(cluster, team, scripts, tmp_path):
     command, env = commands_of(team, scripts), scripts.sim.env(tmp_path.name)
     scripts.write(TOOLS.read_text(), TOOLS.name)
     script = scripts.write("from agent_tools import ask\nprint([ask(str(n)) for n in range(4)])\nopen('made', 'w')")
@@ -59,6 +66,9 @@ def test_the_commands_on_runs_need_only_an_address_and_a_token(team, scripts, tm
     assert [run["id"] for run in json.loads(command("list", "--json"))] == ["first-retry1", "first"]
     assert "finished" in command("show", "first-retry1") and "made" in command("files", "first")
     assert "first" in command("explain", "first") and "is verified" in command("verify", "first", env=env)
+    [model] = {span.model for span in team.client.timeline("first")}
+    (cluster.dir / "prices.toml").write_text(f'currency = "CHF"\n[models."{model}"]\ninput = 1\noutput = 1')
+    assert "CHF" in command("show", "first")
     assert command("submit", "--run-id=long", scripts.write(SLEEPS)) == "long\n"
     for verb in "cancel", "resume":
         command(verb, "long")
@@ -243,6 +253,35 @@ def test_tokens_and_keys_outlast_a_gateway_a_rotation_and_a_restore_under_tls(sc
             )
             os.killpg(cluster.nodes("gateway")[0]["pid"], signal.SIGKILL)
             assert command("logs", "before") == command("submit", "--wait", script) == "kept\n"
+
+
+async def test_a_client_outwaits_a_store_that_cannot_check_its_token(monkeypatch):
+    monkeypatch.setattr(api, "_SIGN_IN_SECONDS", 0.01)
+    monkeypatch.setattr(gateways, "DOWN_SECONDS", 0)
+    tries = []
+
+    async def resolve(credential):
+        tries.append(credential)
+        return Caller("team", "a") if len(tries) > 3 else await asyncio.Event().wait()
+
+    desk = MagicMock(**{"tokens.resolve": resolve, "teams.key_names": AsyncMock(return_value={"KEY": 1.0})})
+    async with TestServer(api.make_app(desk, Config("", "secret", (), {})), host="127.0.0.1") as server:
+        assert await asyncio.to_thread(Client(str(server.make_url("")), "lat_a").keys) == {"KEY": 1.0}
+
+
+async def test_a_team_that_floods_the_http_api_leaves_a_place_for_another():
+    places, served = Places(4), []
+
+    async def hold(team):
+        async with places.taken_by(team):
+            served.append(team)
+            await asyncio.Event().wait()
+
+    holding = [asyncio.create_task(hold(team)) for team in "aaaaaaab"]
+    await asyncio.sleep(0)
+    assert served == [*"aaab"]
+    for task in holding:
+        task.cancel()
 
 
 def test_a_token_is_not_sent_to_a_server_that_cannot_prove_itself(tmp_path):

@@ -49,7 +49,7 @@ async def test_a_body_that_never_arrives_is_given_up(monkeypatch, tmp_path):
 
 
 async def test_only_the_retry_of_a_batch_may_take_any_time(monkeypatch, tmp_path):
-    async def ship(service, upload, token):
+    async def ship(service, upload, team, token):
         await asyncio.sleep(0.01)
         return {}
 

@@ -2,6 +2,7 @@
 
 from __future__ import annotations
 
+import os
 from collections.abc import Sequence
 from typing import TYPE_CHECKING, Any
 
@@ -10,6 +11,7 @@ import click
 from lookahead.cli.printing import print_table
 from lookahead.client import Client
 from lookahead.core.errors import say
+from lookahead.core.login import Login
 from lookahead.core.messages import Need
 from lookahead.report.bill import HEADINGS, Bill, bill_of, prices_path
 from lookahead.report.summary import printable
@@ -26,6 +28,8 @@ def bill_for(client: Client, run_id: str, spans: Sequence[Span]) -> Bill:
         from lookahead.report.answers import Calls
 
         spans = Calls(client.record(run_id, [Kind.TRAIL]).trail).with_usage(spans)
+    if isinstance(client.config, Login) and not os.environ.get("LOOKAHEAD_PRICES"):
+        return bill_of(spans, "the cluster's prices.toml", client.prices() if any(it.tokens for it in spans) else "")
     return bill_of(spans, prices_path(client.config))
 
 

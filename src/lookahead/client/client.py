@@ -219,6 +219,10 @@ class Client:
 
         return timeline_of(self.record(run_id, timeline_rows(self.show(run_id))))
 
+    def prices(self) -> str:
+        """Return the text of the prices.toml that a cluster's gateways have, if any."""
+        return self._backend.prices() if isinstance(self._backend, Remote) else ""
+
     def logs(self, run_id: str) -> tuple[bytes, bytes]:
         """Standard output and standard error so far. A finished run has only the last try of a step that was cut."""
         output = self.record(run_id, [Kind.OUTPUT]).output

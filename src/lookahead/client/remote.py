@@ -40,6 +40,9 @@ class Remote:
         quotas = cast(TokenGateways, self._gateways).welcome().quotas
         return {name: wire.fit(Quota, fields) for name, fields in quotas.items()}
 
+    def prices(self) -> str:
+        return cast(str, self._gateways.ask("prices", ""))
+
     def keys(self) -> dict[str, float]:
         return cast("dict[str, float]", self._gateways.ask("keys", ""))
 

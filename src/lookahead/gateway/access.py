@@ -27,7 +27,7 @@ NAMING_OPERATIONS = {
 
 FOR_TEAMS = {
     *NAMING_OPERATIONS,
-    *("hello", "now", "upload", "runs", "batches", "cancel_all", "prune", "keys", "set_key"),
+    *("hello", "now", "prices", "upload", "runs", "batches", "cancel_all", "prune", "keys", "set_key"),
     *("GET /", "GET /runs", "GET /run", "GET /calls", "GET /batches", "GET /batch", "GET /failures"),
     "GET /v1/openapi.json",
     "POST /v1/runs",

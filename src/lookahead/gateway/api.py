@@ -5,10 +5,12 @@ from __future__ import annotations
 import asyncio
 import inspect
 import logging
+import os
 import time
 import typing
 from collections.abc import AsyncGenerator, AsyncIterator, Callable
 from contextlib import aclosing, asynccontextmanager, suppress
+from pathlib import Path
 from types import GenericAlias
 from typing import Any, cast
 
@@ -80,6 +82,11 @@ class Operations:
         yield Answer(
             Welcome(team, config.folder_salt(team), (*map(config.api_url, config.of_role("gateway")),), quotas)
         )
+
+    async def prices(self, _: str) -> Values:
+        """The answer is the text of the cluster's prices.toml, for a client that has no copy."""
+        file = Path(os.environ.get("LOOKAHEAD_PRICES") or Path(self._config.folder, "prices.toml"))
+        yield Answer(file.read_text("utf-8-sig", "replace") if file.is_file() else "")
 
     async def add_token(self, team: str, role: typing.Literal["team", "runner"], hashed: bytes) -> Values:
         if team or role == "team":

@@ -90,11 +90,13 @@ def prices_path(cluster: Config | Login | None) -> str:
     return os.environ.get("LOOKAHEAD_PRICES") or os.path.join(folder, "prices.toml")
 
 
-def read_prices(path: str) -> Prices:
-    """Read a table of prices. One that does not exist is empty, and a faulty one raises `UsageError`."""
+def read_prices(path: str, text: str | None = None) -> Prices:
+    """Read a table of prices, or its `text`. One that does not exist is empty, and a faulty one raises `UsageError`."""
     try:
-        with open(path, encoding="utf-8-sig") as file:
-            table = tomllib.loads(file.read())
+        if text is None:
+            with open(path, encoding="utf-8-sig") as file:
+                text = file.read()
+        table = tomllib.loads(text)
     except FileNotFoundError:
         return Prices({})
     except (OSError, ValueError) as error:
@@ -115,14 +117,14 @@ def _is_price(value: Any) -> bool:
     return type(value) in (int, float) and 0 <= value < 1e15
 
 
-def bill_of(spans: Sequence[Span], path: str) -> Bill:
+def bill_of(spans: Sequence[Span], path: str, text: str | None = None) -> Bill:
     """Add up a run's tokens, and price them by the table at this path, which is read anew each time."""
     by_model = defaultdict(list)
     for span in spans:
         if span.tokens:
             by_model[span.model].append(span)
     try:
-        prices, fault = read_prices(path), ""
+        prices, fault = read_prices(path, text), ""
     except UsageError as error:
         prices, fault = Prices({}), str(error)
     charges = []

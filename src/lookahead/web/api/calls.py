@@ -23,6 +23,7 @@ from lookahead.core.login import Login
 from lookahead.gateway.api import Operations
 from lookahead.gateway.desk import Desk
 from lookahead.web.api.errors import Rejection
+from lookahead.web.api.places import Places
 from lookahead.web.api.shapes import BatchRetry
 from lookahead.web.api.submitter import Upload
 
@@ -37,8 +38,8 @@ class Service:
     def __init__(self, config: Config, gateway: Node, desk: Desk) -> None:
         self.desk, self.config, self._client = desk, config, Client(config)
         self._authority = tls.authority(config) if config.tls else ""
-        self._threads, self._processes = asyncio.Semaphore(_THREADS), asyncio.Semaphore(_PROCESSES)
-        self._batch_retries = asyncio.Semaphore(_PROCESSES)  # They can take long, and must not keep submits waiting.
+        self._threads, self._processes = asyncio.Semaphore(_THREADS), Places(_PROCESSES)
+        self._batch_retries = Places(_PROCESSES)  # They can take long, and must not keep submits waiting.
         self._uploads = os.path.join(gateway.data, "uploads")
         shutil.rmtree(self._uploads, ignore_errors=True)  # What a killed gateway has left there is not encrypted.
 
@@ -63,9 +64,10 @@ class Service:
         threading.Thread(target=run, daemon=True).start()
         return await asyncio.shield(ended)
 
-    async def ship(self, upload: Upload, token: str | None) -> Any:
+    async def ship(self, upload: Upload, team: str, token: str | None) -> Any:
         """Have a `submitter` process carry out a request that has code, and return its answer."""
-        async with self._batch_retries if upload.shape is BatchRetry else self._processes:
+        places = self._batch_retries if upload.shape is BatchRetry else self._processes
+        async with places.taken_by(team):
             os.makedirs(self._uploads, exist_ok=True)
             with tempfile.TemporaryDirectory(dir=self._uploads) as folder:
                 process = await asyncio.create_subprocess_exec(
@@ -108,4 +110,4 @@ class Call(NamedTuple):
         return await self.service.ask(work, self.credential if self.caller.token else None)
 
     async def ship(self) -> Any:
-        return await self.service.ship(self.body, self.credential if self.caller.token else None)
+        return await self.service.ship(self.body, self.caller.team, self.credential if self.caller.token else None)

@@ -18,6 +18,7 @@ from lookahead.gateway.tokens import Tokens
 from lookahead.web.api import bodies, openapi, shapes
 from lookahead.web.api.calls import Call, Service
 from lookahead.web.api.errors import Rejection, status_of
+from lookahead.web.api.places import Places
 from lookahead.web.api.routes import JSON, ROUTES, Chunks, Route
 from lookahead.web.render import VIEWER
 
@@ -69,7 +70,7 @@ def mount(app: web.Application, service: Service, tokens: Tokens) -> None:
         return web.json_response(document)
 
     api, document = web.Application(middlewares=[guard]), openapi.document(ROUTES)
-    uploads = asyncio.Semaphore(_UPLOADS_AT_ONCE)
+    uploads = Places(_UPLOADS_AT_ONCE)
     api.router.add_get("/openapi.json", describe, allow_head=False)
     for route in sorted(ROUTES, key=lambda route: route.path):
         path = route.path.removeprefix(PREFIX).format(**_PATTERNS)
@@ -77,16 +78,15 @@ def mount(app: web.Application, service: Service, tokens: Tokens) -> None:
     app.add_subapp(PREFIX, api)
 
 
-async def _serve(
-    service: Service, uploads: asyncio.Semaphore, route: Route, request: web.Request
-) -> web.StreamResponse:
+async def _serve(service: Service, uploads: Places, route: Route, request: web.Request) -> web.StreamResponse:
     subject = request.match_info.get("run") or request.match_info.get("batch", "")
     if not subject.isprintable():
         raise Rejection(404, "there is no such run or batch: a name has only printable characters")
     query: Any = bodies.query(request, route.query)
     if route.body:
         bodies.check_head(request, route.body)
-    async with uploads if route.body and bodies.may_be_large(request, route.body) else nullcontext():
+    is_large = route.body and bodies.may_be_large(request, route.body)
+    async with uploads.taken_by(VIEWER.get().team) if is_large else nullcontext():
         body = await bodies.body(request, route.body, subject) if route.body else None
         async with asyncio.timeout(_time_limit(route, query)):
             asker = VIEWER.get(), access.credential_of(request)
