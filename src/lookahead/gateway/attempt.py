@@ -228,9 +228,13 @@ class Attempt:
     # Letting go.
 
     def evict(self) -> None:
-        """Have the script start again on another runner: now if it only waits for a call, or else when it next does."""
+        """Have the script start again on another runner, as soon as that is harmless.
+
+        If its runner is only slow, that has to be while the script waits for a call or sleeps.
+        """
         self._evicting_until = time.monotonic() + _EVICTING_SECONDS
-        if self._last_need and self._needed_flights() and self._may_evict():
+        is_urgent = self._runner is not None and self._runner.draining
+        if (is_urgent or (self._last_need and self._needed_flights())) and self._may_evict():
             self.stop(_EVICTED)
 
     def _needed_flights(self) -> list[Flight]:

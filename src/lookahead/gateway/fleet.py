@@ -38,6 +38,8 @@ log = logging.getLogger(__name__)
 CHECK_SECONDS = 0.25
 _ALIVE_SECONDS = 2.0
 _PROBE_SECONDS = 0.75  # After this silence, a runner that has runs is sent something for its kernel to acknowledge.
+_OUTLIVED_SECONDS = 1.0  # A gateway that has heard one runner this much later than another is not cut off itself.
+_SHAKEN_SECONDS = 10.0  # After a runner has vanished, the others of its zone may be gone too, and not yet missed.
 _REST_SECONDS = 1.0
 _CHOICES = 8
 _SHOWING_SECONDS = 1.5  # About how long a new script takes to show in its machine's load.
@@ -120,7 +122,7 @@ class Runner:
         """Tell whether there is evidence that it is gone, and not merely slow. Call this with each check."""
         if self.silence < _PROBE_SECONDS or not self.guests:
             return False
-        if self.silence <= SILENT_SECONDS:
+        if not self.channel.backlog:
             self.channel.send(Alive(wants_beat=True))
         return self._standstill.look() or self.channel.acknowledgements.have_stopped
 
@@ -143,6 +145,7 @@ class Fleet:
         self.runners: list[Runner] = []
         self._machines: weakref.WeakValueDictionary[tuple[str, int], Machine] = weakref.WeakValueDictionary()
         self.vanished: dict[str, float] = {}  # When each runner was hung up on that may still be alive.
+        self._shaken_until: dict[str, float] = {}  # By zone.
         self._by_boot: dict[str, Runner] = {}
         self._by_name: dict[str, Runner] = {}
         self._departed: dict[str, float] = {}  # When the connection to each runner last ended.
@@ -177,7 +180,7 @@ class Fleet:
         if resumed and not suspicions and not any(runner.is_warm_for(resumed) and runner.room for runner in few):
             warm = [runner for runner in self.runners if runner.is_warm_for(resumed)]
             few += random.sample(warm, min(_CHOICES, len(warm)))
-        open_ = [runner for runner in few if runner.room and (suspicions or not runner.is_slow)]
+        open_ = [runner for runner in few if runner.room and (suspicions or not any(self._misgivings(runner)))]
         open_ = open_ or [runner for runner in self.runners if runner.room]
         if protocol and any(runner.channel.protocol < protocol for runner in open_):
             open_ = [runner for runner in self.runners if runner.room and runner.channel.protocol >= protocol]
@@ -186,11 +189,11 @@ class Fleet:
         loads = {runner.machine: 0.0 for runner in open_}
         loads = {each: each.load_with(cores) for each in loads}
 
-        def rank(runner: Runner) -> tuple[int, bool, bool, float, float]:
+        def rank(runner: Runner) -> tuple[int, tuple[bool, bool], bool, float, float]:
             cold = _COLD_COST if resumed and not runner.is_warm_for(resumed) else 0.0
             suspects = runner.expected_suspects if suspicions else 0
             load = loads[runner.machine] + cold
-            return suspects, runner.is_slow, runner.name == avoid, load, runner.running / runner.capacity
+            return suspects, self._misgivings(runner), runner.name == avoid, load, runner.running / runner.capacity
 
         if chosen := min(open_, key=rank, default=None):
             chosen.machine.add(cores)
@@ -278,10 +281,16 @@ class Fleet:
                 guest.mute(runner.silent)
         # If no runner is heard, the fault is more likely this gateway's, and there is nowhere to restart a run anyway.
         is_overdue = runner.absence >= runner.patience.seconds(runner.machine.load_with(0.0))
-        is_overdue |= runner.seems_absent() and runner.silent
+        if runner.seems_absent() and runner.silent:
+            is_overdue |= any(other.channel.heard > runner.heard + _OUTLIVED_SECONDS for other in self.runners)
         if is_overdue and (runner.absence >= LOST_SECONDS or self.hears_any()):
             self.vanished[runner.name] = asyncio.get_running_loop().time()
+            self._shaken_until[runner.zone] = time.monotonic() + _SHAKEN_SECONDS
             runner.channel.abort()
+
+    def _misgivings(self, runner: Runner) -> tuple[bool, bool]:
+        """Tell whether a runner is slow, and whether it may have gone with its zone."""
+        return runner.is_slow, bool(runner.zone) and time.monotonic() < self._shaken_until.get(runner.zone, 0.0)
 
     def _call_some(self) -> None:
         if (now := time.monotonic()) - self._called_at >= _CALL_SECONDS:

@@ -103,7 +103,9 @@ class Runner:
 
     def _is_worth_moving(self, attempt: Attempt) -> bool:
         """A script that moves computes everything again, so it bears a slow runner for as long as that would take."""
-        return self._evicting or not attempt.pid or proc.cpu_seconds(attempt.pid)[0] < self._lag.lasted
+        if not attempt.pid:
+            return not attempt.adoptable  # It has yet to start. One that has ended only has its files left to save.
+        return self._evicting or proc.cpu_seconds(attempt.pid)[0] < self._lag.lasted
 
     def _round_trip(self) -> float:
         return min((channel.acknowledgements.round_trip for channel in self._links.channels()), default=0.0)

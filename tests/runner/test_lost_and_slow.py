@@ -1,0 +1,80 @@
+"""When a gateway gives up on a runner or a gateway, and where it puts the runs."""
+
+import asyncio
+from unittest.mock import Mock
+
+import pytest
+
+from lookahead.core.job import Job
+from lookahead.core.nodes import LOST_SECONDS, Beat, Evict, Hello, Prepare
+from lookahead.core.presence import Acknowledgements
+from lookahead.gateway.fleet import CHECK_SECONDS, Fleet
+from lookahead.gateway.ownership import Depose, Watch
+from lookahead.store.members import Member, Report
+
+
+def fleet_in(*zones, load=0.0):
+    fleet = Fleet(lambda runner, message: None)
+    for number, zone in enumerate(zones):
+        link = Mock(heard=0.0, backlog=0, closed=asyncio.get_running_loop().create_future())
+        fleet._greet(link, Hello(f"runner{number}", "machine", 10, f"boot{number}", zone=zone))
+        fleet._hear(fleet.runners[-1], Beat(0, load=load))
+        fleet.runners[-1].guests["run"] = Mock()
+    return fleet
+
+
+@pytest.mark.parametrize(
+    ("kernel", "other_is_heard", "seconds"),
+    [
+        pytest.param(Acknowledgements(3, 1.5), True, 2, id="its machine is gone"),
+        pytest.param(Acknowledgements(0, 0.2), True, LOST_SECONDS, id="it may be starved"),
+        pytest.param(Acknowledgements(3, 1.5), False, LOST_SECONDS, id="the gateway is cut off"),
+    ],
+)
+async def test_on_crowded_machines_only_evidence_hastens_the_verdict(kernel, other_is_heard, seconds):
+    fleet, checks = fleet_in("", "", load=100), 0
+    silent, other = (runner.channel for runner in fleet.runners)
+    silent.acknowledgements = other.acknowledgements = kernel
+    while not silent.abort.called:
+        checks += 1
+        other.heard += CHECK_SECONDS * (other_is_heard or checks < 3)
+        for runner in fleet.runners:
+            fleet.check(runner)
+    assert checks * CHECK_SECONDS == seconds
+
+
+async def test_a_standby_is_in_another_zone_and_so_is_a_run_whose_runner_has_vanished():
+    fleet = fleet_in(*"a" * 30, "b")
+    lost, *_, far = fleet.runners
+    fleet.prepare_standby(lost, Job("bundle", "script.py"), {})
+    assert type(far.channel.send.call_args.args[0]) is Prepare
+    while not lost.channel.abort.called:
+        fleet.check(lost)
+    assert {fleet.choose(lost.name) for _ in range(50)} == {far}
+
+
+@pytest.mark.parametrize(
+    ("own", "other", "moves"),
+    [
+        pytest.param(Beat(1, is_slow=True), Beat(1), True, id="slow"),
+        pytest.param(Beat(1, is_slow=True), Beat(1, is_slow=True), False, id="both slow"),
+        pytest.param(Beat(1, is_slow=True), Beat(1, load=9), False, id="on the same crowded cores"),
+        pytest.param(Beat(1, draining=True), Beat(1, is_slow=True), True, id="stopping"),
+        pytest.param(Beat(1, draining=True), Beat(10), False, id="stopping with no room elsewhere"),
+    ],
+)
+async def test_a_script_is_evicted_only_to_a_better_place(own, other, moves):
+    fleet = fleet_in("", "")
+    for runner, beat in zip(fleet.runners, (own, other), strict=True):
+        fleet._hear(runner, beat)
+    fleet._hear(fleet.runners[0], Evict(("run", "one that has ended")))
+    assert fleet.runners[0].guests["run"].evict.called == moves
+    assert not moves or fleet.choose(None) is fleet.runners[1]
+
+
+@pytest.mark.parametrize(("gap", "beat", "is_deposed"), [(0.5, 1, True), (0.5, 2, False), (4, 2, True)])
+def test_an_absent_gateway_is_deposed_with_the_next_beat_unless_it_has_just_beaten(gap, beat, is_deposed):
+    watch, other = Watch({}, 30), Member("other", "live", 1, 0, {}, Report("other", None, {}))
+    watch.observe([other], (), 0)
+    orders = watch.observe([other._replace(beat=beat)], (), gap, absent={"other"})
+    assert orders == [Depose("other", beat, dead=False)] * is_deposed
