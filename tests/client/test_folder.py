@@ -138,11 +138,12 @@ def test_a_large_folder_is_refused_before_it_is_read(tmp_path):
     make(tmp_path, {"main.py": ""})
     with open(tmp_path / "model.bin", "wb") as file:
         file.truncate(1 << 36)
-    with pytest.raises(Refused, match=r"more than 64 MiB \(model.bin is 65536 MiB\).*lookaheadignore"):
+    with pytest.raises(Refused, match=r"more than 8192 MiB \(model.bin is 65536 MiB\).*lookaheadignore"):
         pack(tmp_path / "main.py")
 
 
-def test_too_many_files_are_refused(tmp_path):
+def test_too_many_files_are_refused(tmp_path, monkeypatch):
+    monkeypatch.setattr("lookahead.client.folder.MAX_SHIPPED_FILES", bundle.MAX_FILES)
     make(tmp_path, {"main.py": ""})
     for number in range(bundle.MAX_FILES):
         os.link(tmp_path / "main.py", tmp_path / str(number))
@@ -217,7 +218,7 @@ def test_a_path_that_leaves_the_folder_is_refused(path):
         (1, 2),
         (1, (1,)),
         (1, (("text", b"", False),)),
-        (3, ()),
+        (4, ()),
         (2, ((b"a", b"", "rw"),)),
         (2, ((b"a", b"", 0, 0, True),)),
     ],

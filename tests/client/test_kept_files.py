@@ -32,7 +32,7 @@ before = os.stat("notes.txt")
 open("notes.txt", "w").write("NEW")
 os.utime("notes.txt", ns=(before.st_atime_ns, before.st_mtime_ns))
 os.remove("old.txt")
-open("too-large", "wb").truncate(1 << 30)
+open("too-large", "wb").truncate(9 << 30)
 sys.exit(3)
 """
 
@@ -54,7 +54,7 @@ def test_what_a_run_made_or_changed_is_listed_and_fetched(cluster, tmp_path):
     done = lookahead(cluster, "submit", "--run-id", "writer", "--wait", script)
     assert done.returncode == 3 and "5 kept, 1 LEFT OUT" in done.stderr
     shown = lookahead(cluster, "show", "writer").stdout
-    assert "report.csv" in shown and "left out: a run keeps at most 256 MiB" in shown
+    assert "report.csv" in shown and "left out: a run keeps at most 8192 MiB" in shown
     listed = json.loads(lookahead(cluster, "files", "--json", "--into", tmp_path / "got", "writer").stdout)
     assert {file["path"]: file["fate"] for file in listed} == {
         **dict.fromkeys(["latest", "notes.txt", "out/empty/", "out/noise é.bin", "report.csv"], "kept"),

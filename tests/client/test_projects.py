@@ -180,6 +180,7 @@ def test_the_project_is_shipped_if_the_script_needs_more_than_its_folder(write, 
 def test_a_project_that_is_too_large_gives_way_to_the_scripts_folder(write, monkeypatch):
     write(planner())
     monkeypatch.setattr(folder, "MAX_FILES", 5)
+    monkeypatch.setattr(folder, "MAX_SHIPPED_FILES", 5)
     shipment = folder.pack("scripts/go.py")
     assert shipment.script == "go.py" and "more than 5 files" in shipment.remark
     with pytest.raises(UsageError, match="more than 5 files"):

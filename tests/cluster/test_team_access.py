@@ -61,6 +61,8 @@ OTHERS = {
     "upload": lambda name, facts: (facts.job.bundle, b""),
     "submit": lambda name, facts: (name, facts.job, {}),
     "pieces": lambda name, facts: (name, 1, 0, 1),
+    "pack": lambda name, facts: (name, "0" * 32),
+    "part": lambda name, facts: (name, facts.job.bundle),
     "place": lambda name, facts: (name,),
     "cancel": lambda name, facts: (name,),
     "cancel_all": lambda name, facts: (None, None, None),

@@ -9,7 +9,7 @@ import lookahead
 LAYERS = [
     "process",
     "core",
-    "dialects purity",
+    "dialects purity workspace",
     "transport quota store",
     "shadow record upstream",
     "script agent",

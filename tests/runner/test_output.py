@@ -11,6 +11,7 @@ from support.virtual import run_virtually
 from lookahead.core.nodes import SERVING_SECONDS, Saved
 from lookahead.core.sealing import Seal
 from lookahead.core.superseded import SUPERSEDED, last_try
+from lookahead.runner.courier import Courier
 from lookahead.runner.harvest import Harvester
 from lookahead.runner.output import Logged, Printed
 from lookahead.runner.stopwatch import Stopwatch
@@ -104,7 +105,9 @@ def test_time_counts_against_a_limit_only_while_the_gateway_is_serving():
 def test_a_piece_of_a_file_is_offered_soon_after_any_outage():
     async def scenario():
         channels = []
-        saving = asyncio.create_task(Harvester(Seal(b"k" * 32), lambda: channels)._save("run", 1, 0, b""))
+        saving = asyncio.create_task(
+            Harvester(Seal(b"k" * 32), Courier(lambda _: next(iter(channels), None)))._save("run", 1, 0, b"")
+        )
         await asyncio.sleep(520)
         channels.append(Mock(backlog=0))
         await asyncio.sleep(5)

@@ -13,6 +13,7 @@ from botocore.credentials import Credentials
 from obstore.store import S3Store
 
 from lookahead.core.config import ObjectStore
+from lookahead.store import holds
 from support.replicas import free_port
 from support.waiting import wait_until
 
@@ -75,7 +76,9 @@ def client_of(settings):
 
 
 def names_in(settings):
-    return sorted(each["path"] for each in client_of(settings).list().collect())
+    """The names of all objects but the stores' holds, which have nothing of any run."""
+    names = (each["path"] for each in client_of(settings).list().collect())
+    return sorted(name for name in names if not name.startswith(holds.FOLDER))
 
 
 def as_toml(settings):

@@ -35,6 +35,7 @@ SCRIPTS = {
     "checkpoints": (),
     "ledger": ("database",),
     "pool": (),
+    "builder": (),
 }
 """The scripts of the load, and the packages, programs or servers that each needs."""
 UNREACHABLE = Unreachable.exit_code

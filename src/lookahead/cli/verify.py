@@ -6,6 +6,7 @@ import json
 import os
 import sys
 import tempfile
+from functools import partial
 
 import click
 
@@ -46,4 +47,5 @@ def replayed(client: Client, run_id: str, watcher: replay.Watcher | None = None)
             os.environ["PYTHONPATH"] = os.pathsep.join(filter(None, [os.environ.get("PYTHONPATH"), *search_path]))
         pinned = folder if script.startswith(folder) else None
         stdout, _ = client.logs(run_id)
-        return replay.verify(script, args, settings, client.record(run_id), run.ending.code, stdout, pinned, watcher)
+        record, packs = client.record(run_id), partial(client.folder_pack, run_id)
+        return replay.verify(script, args, settings, record, run.ending.code, stdout, pinned, watcher, packs)

@@ -233,6 +233,11 @@ class Client:
         """The code of a run. A cluster's is unpacked into this empty folder, and a local run's stays where it is."""
         return self._backend.checkout(run_id, os.path.abspath(into))
 
+    def folder_pack(self, run_id: str, key: str) -> bytes:
+        """A part of what a cluster run's commands left in its folder, which a replay of the run asks for by key."""
+        assert isinstance(self._backend, Remote)
+        return self._backend.pack(run_id, key)
+
     def files(self, run_id: str, into: Path | None = None, force: bool = False) -> Sequence[File]:
         """The files that a finished cluster run made, changed or deleted. With `into`, those kept are written there.
 

@@ -2,18 +2,19 @@
 
 from __future__ import annotations
 
+import hashlib
 import itertools
 import os
 import re
 import stat
-from collections.abc import Collection, Iterator, Sequence
-from typing import NamedTuple
+from collections.abc import Callable, Collection, Iterator, Sequence
+from typing import Any, NamedTuple
 
-from lookahead.client import ignores, projects
+from lookahead.client import ignores, parts, projects
 from lookahead.client.stdin_use import reads_stdin
 from lookahead.core import bundle
 from lookahead.core.api import Refused
-from lookahead.core.bundle import MAX_CONTENT, MAX_FILES, Entry
+from lookahead.core.bundle import MAX_CONTENT, MAX_FILES, MAX_SHIPPED_BYTES, MAX_SHIPPED_FILES, Entry
 from lookahead.core.errors import UsageError
 from lookahead.core.job import MIB
 from lookahead.core.project import ADDED
@@ -38,12 +39,18 @@ class Shipment(NamedTuple):
     project: str = ""
     search_path: tuple[str, ...] = ()
     remark: str = ""  # What the user should know about what was chosen.
+    bulk: parts.Bulk = parts.Bulk()
 
     def __repr__(self) -> str:
         return f"<Shipment of {self.script}, {len(self.entries)} files>"
 
     def bundle(self) -> bytes:
-        return bundle.compress(bundle.serialise(self.entries, self.salt))
+        return bundle.compress(bundle.serialise(self.entries, self.salt, self.bulk.hashes))
+
+    def upload(self, ask: Callable[..., Any]) -> None:
+        """Send it to a gateway, which takes a bundle only once it has all of its parts."""
+        while lacking := ask("upload", self.hash, self.bundle()):
+            self.bulk.upload(ask, self.salt, set(lacking))
 
     def dotenv_files(self) -> list[str]:
         return [os.fsdecode(entry.path) for entry in self.entries if entry.data and _DOTENV.search(entry.path)]
@@ -92,25 +99,33 @@ def pack(
     remark = ""
     for layout in preferred:
         try:
-            return _pack(layout, private, salt, as_0_2_0)
+            return _pack(layout, private, salt, as_0_2_0, (MAX_FILES, MAX_CONTENT))
         except UsageError as error:
             remark = f"only the script's own folder is shipped, and not its project: {error}"
-    shipment = _pack(last, private, salt, as_0_2_0)
+    shipment = _pack(last, private, salt, as_0_2_0, (MAX_SHIPPED_FILES, MAX_SHIPPED_BYTES))
     return shipment._replace(remark=remark or shipment.remark)
 
 
-def _pack(layout: projects.Layout, private: Collection[str], salt: bytes, as_0_2_0: bool) -> Shipment:
+def _pack(
+    layout: projects.Layout, private: Collection[str], salt: bytes, as_0_2_0: bool, most: tuple[int, int]
+) -> Shipment:
+    """`most` is how many files and bytes it may have."""
     root, name = layout.root, layout.script
-    script = os.path.join(root, name)
+    script, own = os.path.join(root, name), os.fsencode(name)
     try:
         found, size = [], 0
         for path, status in _Walk(script, private).everything(root, as_0_2_0):
             found.append((path, status))
             size += status.st_size if stat.S_ISREG(status.st_mode) else 0
-            if len(found) > MAX_FILES or size > MAX_CONTENT:
-                raise _too_large(root, found)
-        twins = _hard_links(found)
-        entries = tuple(_entry(root, path, status)._replace(inode=twins.get(path, 0)) for path, status in found)
+            if len(found) > most[0] or size > most[1]:
+                raise _too_large(root, found, *most)
+        twins, by_inode = _hard_links(found), {_inode(it[1]): it for it in sorted(parts.choose(found, script).items())}
+        entries = tuple(
+            _entry(root, path, status, _inode(status) in by_inode)._replace(inode=twins.get(path, 0))
+            for path, status in found
+        )
+        bulk = parts.Bulk(root, tuple((path, status.st_size) for path, status in by_inode.values())).with_hashes(salt)
+        code = [_as_code(root, it) for it in entries + _added(layout) if it.path.endswith(b".py") or it.path == own]
     except OSError as error:
         raise UsageError(
             f"cannot ship {error.filename} ({error.strerror}): make it readable, or list it in {root}/.lookaheadignore"
@@ -119,12 +134,19 @@ def _pack(layout: projects.Layout, private: Collection[str], salt: bytes, as_0_2
     entries += _added(layout)
     if name != MODULE and "/" in name and os.fsencode(name) not in (entry.path for entry in entries):
         raise Refused(f"the project in {root} ignores the folder of {name}: bring it back in .lookaheadignore")
-    code = [entry for entry in entries if entry.path.endswith(b".py") or entry.path == os.fsencode(name)]
-    hashes = bundle.hash_of(bundle.serialise(entries, salt)), bundle.code_hash(code)
+    hashes = bundle.hash_of(bundle.serialise(entries, salt, bulk.hashes)), bundle.code_hash(code)
     here = os.getcwd()
     is_below = layout.project == "." and here.startswith(root + "/")
     remark = f"the run starts in {root}, the top of its project, and not in {here}" if is_below else ""
-    return Shipment(script, *hashes, entries, salt, name, layout.project, layout.search_path, remark)
+    return Shipment(script, *hashes, entries, salt, name, layout.project, layout.search_path, remark, bulk)
+
+
+def _as_code(root: str, entry: Entry) -> Entry:
+    """Give an entry whose content is in parts a digest in its place."""
+    if not entry.is_in_parts:
+        return entry
+    with open(os.path.join(os.fsencode(root), entry.path), "rb") as file:
+        return entry._replace(data=hashlib.file_digest(file, "sha256").digest())
 
 
 def _added(layout: projects.Layout) -> tuple[Entry, ...]:
@@ -261,12 +283,14 @@ def _place_above(root: str) -> _Place:
     return place
 
 
-def _entry(root: str, path: str, status: os.stat_result) -> Entry:
+def _entry(root: str, path: str, status: os.stat_result, is_in_parts: bool) -> Entry:
     entry = Entry(os.fsencode(path[len(root) :].lstrip("/")), None, status.st_mode & 0o777, status.st_mtime_ns)
     if stat.S_ISDIR(status.st_mode):
         return entry
     if stat.S_ISLNK(status.st_mode):
         return entry._replace(data=os.fsencode(_link(root, path)), is_link=True)
+    if is_in_parts:
+        return entry._replace(data=b"", is_in_parts=True)
     with open(path, "rb") as file:
         return entry._replace(data=file.read())
 
@@ -284,12 +308,12 @@ def _is_direct(root: str, link: str) -> bool:
     return not leaves and os.path.realpath(link) == os.path.normpath(os.path.join(root, inside))
 
 
-def _too_large(root: str, found: list[tuple[str, os.stat_result]]) -> Refused:
-    if len(found) > MAX_FILES:
-        excess = f"more than {MAX_FILES:,} files"
+def _too_large(root: str, found: list[tuple[str, os.stat_result]], most_files: int, most_bytes: int) -> Refused:
+    if len(found) > most_files:
+        excess = f"more than {most_files:,} files"
     else:
         path, status = max(found, key=lambda item: item[1].st_size)
-        excess = f"more than {MAX_CONTENT // MIB} MiB ({os.path.relpath(path, root)} is {status.st_size // MIB} MiB)"
+        excess = f"more than {most_bytes // MIB} MiB ({os.path.relpath(path, root)} is {status.st_size // MIB} MiB)"
     return Refused(
         f"the script's folder {root} holds {excess}: move the script to a folder of its own, "
         "or list what it does not need in .lookaheadignore"

@@ -58,7 +58,7 @@ class Remote:
         try:
             self._submit(run, job, env)
         except NoBundle:
-            self._gateways.ask("upload", shipment.hash, shipment.bundle())
+            shipment.upload(self._gateways.ask)
             self._submit(run, job, env)
 
     def _submit(self, run: str, job: Job, env: dict[str, str]) -> None:
@@ -84,7 +84,8 @@ class Remote:
         job, data = self._gateways.ask("checkout", run)
         if os.path.isdir(folder):
             os.rmdir(folder)
-        bundle.unpack(bundle.read(data, job.bundle), folder)
+        entries, parts = bundle.read_with_parts(data, job.bundle)
+        bundle.unpack(entries, folder, (bundle.read(self._gateways.ask("part", run, part), part) for part in parts))
         return Origin(os.path.join(folder, job.script), job.args, job.settings(run, self._quotas()))
 
     def follow(self, run: str, is_final: bool = False) -> Iterator[Output | Run]:
@@ -100,6 +101,9 @@ class Remote:
 
     def was_settled(self, run: str) -> bool:
         return len([*self._gateways.stream("rows", lambda: (run, (int(Kind.SETTLED),)))]) > 1  # The last is no row.
+
+    def pack(self, run: str, key: str) -> bytes:
+        return cast(bytes, self._gateways.ask("pack", run, key))
 
     def pieces(self, run: str, attempt: int, start: int, stop: int) -> Iterator[bytes]:
         """Of the files that a run kept. A second gateway goes on where the first broke off."""
@@ -143,7 +147,7 @@ class Remote:
         except NoBundle:
             if code is None:
                 raise
-            self._gateways.ask("upload", code.hash, code.bundle())
+            code.upload(self._gateways.ask)
             return self._gateways.ask(name, *first, job, *last)
 
     def _now(self) -> float:

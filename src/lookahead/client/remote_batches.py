@@ -33,7 +33,7 @@ class RemoteBatches:
         try:
             ticket, loaded = self._gateways.ask("open_batch", *opening)
         except NoBundle:
-            self._gateways.ask("upload", shipment.hash, shipment.bundle())
+            shipment.upload(self._gateways.ask)
             ticket, loaded = self._gateways.ask("open_batch", *opening)
         while loaded < len(rows):
             loaded = self._gateways.ask("add_rows", name, ticket, loaded, _page(rows[loaded : loaded + _PAGE]))

@@ -14,7 +14,7 @@ import os
 import re
 import subprocess
 import time
-from collections.abc import Generator, Iterator
+from collections.abc import Callable, Generator, Iterator
 from contextlib import closing, contextmanager, suppress
 from io import FileIO
 from pathlib import Path
@@ -50,6 +50,9 @@ DO $$ BEGIN
     END IF;
     IF to_regproc('lookahead.has_files') IS NOT NULL THEN
         PERFORM lookahead.has_files(id) FROM lookahead.runs;
+    END IF;
+    IF to_regproc('lookahead.has_packs') IS NOT NULL THEN
+        PERFORM lookahead.has_packs(run, NULL) FROM lookahead.sizes WHERE packs > 0;
     END IF;
     IF to_regproc('lookahead.has_rows') IS NOT NULL THEN
         PERFORM lookahead.has_rows(name) FROM lookahead.batches;
@@ -124,11 +127,17 @@ class Login(NamedTuple):
 
 
 def backup(config: Config, path: Path) -> None:
-    """The file has all that was confirmed before the call. It appears whole or not at all, for its owner alone."""
+    """The file has all that was confirmed before the call. It appears whole or not at all, for its owner alone.
+
+    If the bucket does not give everything, the rest is saved under another name, and `UsageError` says so. An earlier
+    backup at `path` is then left alone, since it may have the only copy of what is missing.
+    """
     if path.exists() and (not path.is_file() or path.samefile(config.path)):
         raise UsageError(f"{path} is no place for a backup, which would replace it: choose an ordinary file")
     try:
-        with _replacing(Path(os.path.realpath(path))) as file:
+        target, objects = Path(os.path.realpath(path)), backup_objects.Copier(config)
+        incomplete = Path(f"{target}.incomplete")
+        with _replacing(target, lambda: incomplete if objects.lacking else target) as file:
             with _nothing_discarded(_conninfo(config, **asyncio.run(_complete_servers(config))[-1])):
                 # Only a standby that has caught up since then has no table still to empty.
                 *spares, last = asyncio.run(_complete_servers(config))
@@ -139,12 +148,18 @@ def backup(config: Config, path: Path) -> None:
                 else:
                     dump(source := _login(config, **last), file)
                 with closing(_named_in_bucket(source.folder, _partial(path))) as runs:
-                    mark = _MARK_WITH_OBJECTS if asyncio.run(backup_objects.append(config, runs, file)) else _MARK
+                    mark = _MARK_WITH_OBJECTS if asyncio.run(objects.append(runs, file)) else _MARK
             trailer = _digest(file, file.seek(0, os.SEEK_END)) + config.data_keys("backup check")[-1] + mark
             while trailer:
                 trailer = trailer[file.write(trailer) :]
     except OSError as error:
         raise UsageError(f"cannot write {path} ({error.strerror}): choose another file") from None
+    if objects.lacking:
+        names = ", ".join(sorted(objects.lacking)[:10])
+        raise UsageError(
+            f"{objects.trouble}\nSo the backup lacks objects of {len(objects.lacking):,} runs or folders ({names}). "
+            f"It has everything else, and has been saved as {incomplete}, which can be restored like any other"
+        )
 
 
 @contextmanager
@@ -161,8 +176,8 @@ def _nothing_discarded(primary: str) -> Iterator[None]:
 
 
 def _named_in_bucket(folder: Path, dumped: Path) -> Generator[tuple[str, str], None, None]:
-    """Yield the id and prefix of each run and shipped folder of a dump that is in the bucket."""
-    options = "--data-only", "--table=runs", "--table=bundles"
+    """Yield what a dump has in the bucket: each run or shipped folder with its prefix, and each pack's run and name."""
+    options = "--data-only", "--table=runs", "--table=bundles", "--table=packs"
     with FileIO(dumped) as file, _read(folder, file, subprocess.PIPE, *options) as reader:
         assert reader.stdout
         columns: list[str] = []
@@ -240,6 +255,7 @@ def load(config: Config, file: FileIO, replace: bool, is_whole: bool, source: st
         SQL("INSERT INTO restores (source) VALUES ({})").format(source).as_string(),
         "SELECT barrier()",
     ]
+    asyncio.run(backup_objects.hold_volumes(config, _conninfo(config, "read-write")))
     _load(_login(config, "read-write"), file, _BEFORE.format(replace=replace), after)
 
 
@@ -273,7 +289,7 @@ def _partial(path: Path) -> Path:
 
 
 @contextmanager
-def _replacing(path: Path) -> Iterator[FileIO]:
+def _replacing(path: Path, final_path: Callable[[], Path]) -> Iterator[FileIO]:
     """Only one backup at a time may write a file, or the one that began first could replace a later one."""
     partial = _partial(path)
     with FileIO(os.open(partial, os.O_RDWR | os.O_CREAT | os.O_NOFOLLOW, 0o600), "r+") as file:
@@ -289,7 +305,7 @@ def _replacing(path: Path) -> Iterator[FileIO]:
             file.truncate(0)
             yield file
             os.fsync(file.fileno())
-            partial.replace(path)
+            partial.replace(final_path())
         except BaseException:
             partial.unlink(missing_ok=True)
             raise

@@ -9,54 +9,83 @@ from __future__ import annotations
 import asyncio
 import os
 from collections.abc import Iterator, Mapping
+from contextlib import suppress
+from functools import partial
 from io import FileIO
 from itertools import islice
+from typing import BinaryIO
 
 import msgpack
+import psycopg
 
 from lookahead.core.config import Config
 from lookahead.core.errors import UsageError
-from lookahead.store import sealed
+from lookahead.store import holds, sealed
 from lookahead.store.bucket import Bucket
 from lookahead.store.cipher import Cipher
-from lookahead.store.objects import put_and_check
+from lookahead.store.objects import Unavailable, put_and_check
 
 _OBJECTS_AT_ONCE = 32
 _READ_BYTES = 8 << 20
 _OFFSET_BYTES = 8
 
 
-async def append(config: Config, runs: Iterator[tuple[str, str]], file: FileIO) -> bool:
-    """Add to a dump the objects of these runs or folders, given by id and prefix. Returns whether there were any."""
-    start, cipher = file.seek(0, os.SEEK_END), Cipher(*config.data_keys("records"))
-    if not (page := list(islice(runs, _OBJECTS_AT_ONCE))):
-        return False
-    bucket = _bucket(config, "the store")
-    with open(file.fileno(), "wb", closefd=False) as buffered:
+class Copier:
+    """Adds objects to a dump, and goes on without those that the bucket does not give."""
 
-        async def copy(owners: Mapping[str, str]) -> list[sealed.Contents]:
-            """Copy objects, which are given by name with their runs, and return what each one holds."""
-            found, proved = await bucket.get(list(owners)), []
-            for name, run in owners.items():
-                if not (contents := await asyncio.to_thread(sealed.decode, cipher, run, name, found.get(name, b""))):
-                    raise UsageError(
-                        f"the bucket has lost or changed the object {name} of {run}: "
-                        "put it back or delete the runs that need it, and back up again"
-                    )
-                buffered.write(msgpack.packb((name, found[name])))
-                proved.append(contents)
-            return proved
+    def __init__(self, config: Config) -> None:
+        self._config, self._cipher = config, Cipher(*config.data_keys("records"))
+        self._is_down = False
+        self.lacking: set[str] = set()  # The runs and folders of which something has been left out.
+        self.trouble = ""  # The last reason for that.
 
-        while page:
-            heads = await copy({prefix + sealed.HEAD: run for run, prefix in page})
-            others = (
-                (name, run) for (run, prefix), head in zip(page, heads, strict=True) for name in head.others(prefix)
-            )
-            while some := dict(islice(others, _OBJECTS_AT_ONCE)):
-                await copy(some)
-            page = list(islice(runs, _OBJECTS_AT_ONCE))
-        buffered.write(start.to_bytes(_OFFSET_BYTES))
-    return True
+    async def append(self, named: Iterator[tuple[str, str]], file: FileIO) -> bool:
+        """Copy what is `named`: the id of a run or folder, and a prefix or one object. Return whether anything was."""
+        start = file.seek(0, os.SEEK_END)
+        if not (page := list(islice(named, _OBJECTS_AT_ONCE))):
+            return False
+        with open(file.fileno(), "wb", closefd=False) as buffered:
+            copy = partial(self._copy, _bucket(self._config, "the store"), buffered)
+            while page:
+                listed = iter(await copy({name + sealed.HEAD * name.endswith("/"): run for run, name in page}))
+                while some := dict(islice(listed, _OBJECTS_AT_ONCE)):
+                    await copy(some)
+                page = list(islice(named, _OBJECTS_AT_ONCE))
+            buffered.write(start.to_bytes(_OFFSET_BYTES))
+        return True
+
+    async def _copy(self, bucket: Bucket, file: BinaryIO, owners: Mapping[str, str]) -> list[tuple[str, str]]:
+        """Copy objects, which are given by name with their runs. Return the name and run of each that they list."""
+        found: dict[str, bytes] = {}
+        try:
+            found = {} if self._is_down else await bucket.get(list(owners))
+        except Unavailable as error:
+            self._is_down, self.trouble = True, str(error)
+        listed = []
+        for name, run in owners.items():
+            stored = found.get(name, b"")
+            if contents := await asyncio.to_thread(sealed.decode, self._cipher, run, name, stored):
+                listed += [(other, run) for other in contents.others(name.removesuffix(sealed.HEAD))]
+            if contents or self._cipher.open_object(run, name, stored):  # The latter is a pack.
+                file.write(msgpack.packb((name, stored)))
+                continue
+            self.lacking.add(run)
+            if not self._is_down:
+                self.trouble = f"the bucket has lost or changed the object {name}: put it back, or delete {run}"
+        return listed
+
+
+async def hold_volumes(config: Config, conninfo: str) -> None:
+    """Keep other stores from deleting anything that is in the bucket, since the restored one may name it."""
+    if config.object_store:
+        try:
+            with psycopg.connect(conninfo) as store:
+                [(identity,)] = store.execute(holds.IDENTITY)
+        except psycopg.OperationalError as error:
+            raise UsageError(f"the store failed during the restore, so try again: {error}") from None
+        with suppress(Unavailable):  # The gateways do the same, once the bucket is back.
+            bucket = Bucket(config.object_store)
+            await holds.declare(bucket, identity, await bucket.volumes(), config.keep_runs_seconds)
 
 
 async def put_back(config: Config, file: FileIO, end: int) -> None:
@@ -69,7 +98,7 @@ async def put_back(config: Config, file: FileIO, end: int) -> None:
 
 
 async def check_unused(config: Config) -> None:
-    """Raise `UsageError` if the bucket has sealed runs. Two copies of a store would delete each other's."""
+    """Raise `UsageError` if the bucket has sealed runs. A trial restore should have a prefix of its own."""
     if config.object_store and await Bucket(config.object_store).has_objects():
         raise UsageError(
             "the bucket has sealed runs, which the restored store would take over and in time delete. If their cluster "

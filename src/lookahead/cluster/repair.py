@@ -27,7 +27,8 @@ _NO_INDEXES = (
 _COUNTED = """
     SELECT run, sizes.xmin::text,
         greatest(rows - coalesce(present, 0), CASE WHEN object IS NOT NULL THEN 0 END),
-        pieces - coalesce(kept, 0) + slices - coalesce(sliced, 0), id IS NOT NULL, hash IS NOT NULL
+        pieces - coalesce(kept, 0) + slices - coalesce(sliced, 0) + packs - coalesce(whole_packs, 0),
+        id IS NOT NULL, hash IS NOT NULL
     FROM lookahead.sizes
     LEFT JOIN (SELECT run, count(*) AS present FROM lookahead.records GROUP BY run) records USING (run)
     LEFT JOIN (SELECT run, count(*) AS kept FROM lookahead.files GROUP BY run) files USING (run)
@@ -39,7 +40,18 @@ _SLICES = """
     ) objects ON prefix = object
 """
 _BEFORE_SEALING = "CROSS JOIN (SELECT NULL::text AS object, 0 AS slices, 0 AS sliced) objects"  # In an older archive.
-_DAMAGED = "rows > coalesce(present, 0) OR pieces > coalesce(kept, 0) OR slices > coalesce(sliced, 0) OR hash IS NULL"
+_PACKS = """
+    LEFT JOIN (
+        SELECT run, count(*) AS whole_packs FROM lookahead.packs
+        LEFT JOIN (SELECT name, count(*) AS sliced FROM lookahead.objects GROUP BY name) objects ON name = object
+        WHERE slices <= coalesce(sliced, 0) GROUP BY run
+    ) whole USING (run)
+"""
+_BEFORE_PACKS = "CROSS JOIN (SELECT 0 AS packs, 0 AS whole_packs) whole"
+_DAMAGED = """
+    rows > coalesce(present, 0) OR pieces > coalesce(kept, 0) OR slices > coalesce(sliced, 0)
+    OR packs > coalesce(whole_packs, 0) OR hash IS NULL
+"""
 _NAMED = "run = ANY (%s)"
 
 
@@ -139,5 +151,7 @@ def _count(store: psycopg.Connection[Any], condition: str, *values: object) -> d
     with store.transaction():
         store.execute(_NO_INDEXES)
         [(has_objects,)] = store.execute("SELECT to_regclass('lookahead.objects') IS NOT NULL")
-        query = f"{_COUNTED} {_SLICES if has_objects else _BEFORE_SEALING} WHERE {condition}"
+        [(has_packs,)] = store.execute("SELECT to_regclass('lookahead.packs') IS NOT NULL")
+        packs = _PACKS if has_packs else _BEFORE_PACKS
+        query = f"{_COUNTED} {_SLICES if has_objects else _BEFORE_SEALING} {packs} WHERE {condition}"
         return {run: _Count(*rest) for run, *rest in store.execute(query.encode(), values).fetchall()}

@@ -10,8 +10,9 @@ from psycopg import sql
 
 from lookahead.store import shelves
 
+_PARTS = "SELECT part FROM lookahead.bundle_parts JOIN lookahead.runs USING (bundle) WHERE id = ANY (%1$s)"
 # Each table with rows of a run, and its condition for those: tables that refer to `runs`, and those that it refers to.
-_TABLES = """
+_TABLES = f"""
     SELECT child.relname::text, format('%I = ANY (%%1$s)', own.attname)
     FROM pg_constraint JOIN pg_class child ON child.oid = conrelid
     JOIN pg_attribute own ON (own.attrelid, own.attnum) = (conrelid, conkey[1])
@@ -23,11 +24,20 @@ _TABLES = """
     JOIN pg_attribute own ON (own.attrelid, own.attnum) = (conrelid, conkey[1])
     JOIN pg_attribute theirs ON (theirs.attrelid, theirs.attnum) = (confrelid, confkey[1])
     WHERE contype = 'f' AND conrelid = 'lookahead.runs'::regclass
+    UNION ALL SELECT 'volumes', 'id IN (SELECT volume FROM lookahead.stashes WHERE run = ANY (%1$s))'
+    WHERE to_regclass('lookahead.stashes') IS NOT NULL
     UNION ALL VALUES ('runs', 'id = ANY (%1$s)'), ('records', 'run = ANY (%1$s)'), ('sizes', 'run = ANY (%1$s)')
     UNION ALL SELECT 'objects', $$name = ANY (ARRAY(
         SELECT name FROM lookahead.runs, lookahead.objects
         WHERE id = ANY (%1$s) AND name >= object AND name < object || '~'
     ))$$ WHERE to_regclass('lookahead.objects') IS NOT NULL
+    UNION ALL SELECT * FROM (VALUES
+        ('bundle_parts', 'bundle IN (SELECT bundle FROM lookahead.runs WHERE id = ANY (%1$s))'),
+        ('bundles', 'hash IN ({_PARTS})'),
+        ('volumes', 'id IN (SELECT volume FROM lookahead.bundles WHERE hash IN ({_PARTS}))')
+    ) of_parts WHERE to_regclass('lookahead.bundle_parts') IS NOT NULL
+    UNION ALL SELECT 'objects', 'name = ANY (ARRAY(SELECT object FROM lookahead.packs WHERE run = ANY (%1$s)))'
+    WHERE to_regclass('lookahead.packs') IS NOT NULL
     UNION ALL SELECT 'volumes', $$id IN (
         SELECT bundles.volume FROM lookahead.runs JOIN lookahead.bundles ON hash = bundle WHERE id = ANY (%1$s)
     )$$ WHERE to_regclass('lookahead.volumes') IS NOT NULL

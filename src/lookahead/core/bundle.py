@@ -2,6 +2,9 @@
 
 A bundle describes files, folders and links by relative paths. Nothing in it lies below a link, so unpacking one
 cannot write elsewhere. Format 1 had no links, modes or times, and is still read.
+
+A folder past `MAX_FILES` or `MAX_CONTENT` has format 3. Its larger files are empty in the bundle, which has the hashes
+of *parts*. A part is a small bundle whose one file has pieces to append to them.
 """
 
 from __future__ import annotations
@@ -9,16 +12,18 @@ from __future__ import annotations
 import hashlib
 import os
 import zlib
-from collections.abc import Iterable
+from collections.abc import Iterable, Sequence
 from typing import NamedTuple
 
 from lookahead.core import wire
 from lookahead.core.errors import UsageError
 from lookahead.core.job import MIB
 
-VERSION = 2
+VERSION, VERSION_WITH_PARTS = 2, 3
 MAX_FILES = 10_000
 MAX_CONTENT = 64 * MIB
+PART_BYTES = 4 * MIB
+MAX_SHIPPED_FILES, MAX_SHIPPED_BYTES = 100_000, 8192 * MIB  # With parts.
 MAX_BUNDLE = MAX_CONTENT + 8 * MIB  # With the names, and at worst no smaller for being compressed.
 
 
@@ -29,6 +34,7 @@ class Entry(NamedTuple):
     modified: int | None = None  # In nanoseconds.
     is_link: bool = False  # `data` is then what it points to.
     inode: int = 0  # Files with the same number, other than 0, are hard links to each other.
+    is_in_parts: bool = False
 
 
 class BadBundle(UsageError):
@@ -36,11 +42,18 @@ class BadBundle(UsageError):
         super().__init__(f"this is not a bundle that lookahead can unpack: {fault}")
 
 
-def serialise(entries: Iterable[Entry], salt: bytes = b"") -> bytes:
+def serialise(entries: Iterable[Entry], salt: bytes = b"", parts: Sequence[str] = ()) -> bytes:
     """A cluster's `salt` keeps the hash from telling anything about a secret in the folder."""
     entries = sorted(entries)
     inodes = {entry.path: entry.inode for entry in entries if entry.inode}  # Apart, where older readers pass over it.
+    if parts or len(entries) > MAX_FILES:
+        return wire.pack((VERSION_WITH_PARTS, tuple(map(tuple, entries)), salt, inodes, tuple(parts)))
     return wire.pack((VERSION, tuple(entry[:5] for entry in entries), salt, *[inodes] * bool(inodes)))
+
+
+def serialise_part(pieces: Sequence[tuple[bytes, bytes]], salt: bytes) -> bytes:
+    """Each piece is a path, and what comes next in that file."""
+    return serialise([Entry(b"part", wire.pack(tuple(pieces)))], salt)
 
 
 def code_hash(entries: Iterable[Entry]) -> str:
@@ -56,11 +69,18 @@ def hash_of(serialised: bytes) -> str:
 
 
 def compress(serialised: bytes) -> bytes:
-    return zlib.compress(serialised, 1)
+    """Images and archives are common, and trying to compress all of one would take most of the time."""
+    sample = b"".join(memoryview(serialised)[len(serialised) * at // 16 :][:4096] for at in range(1, 16, 2))
+    return zlib.compress(serialised, 1 if len(zlib.compress(sample, 1)) < 0.9 * len(sample) else 0)
 
 
 def read(bundle: bytes, expected_hash: str) -> list[Entry]:
     """The entries of a compressed bundle, each folder before its content. Raises `BadBundle`."""
+    return read_with_parts(bundle, expected_hash)[0]
+
+
+def read_with_parts(bundle: bytes, expected_hash: str) -> tuple[list[Entry], list[str]]:
+    """As `read`, and also return the hashes of its parts, in order."""
     inflater = zlib.decompressobj()
     try:
         serialised = inflater.decompress(bundle, MAX_BUNDLE)
@@ -72,17 +92,20 @@ def read(bundle: bytes, expected_hash: str) -> list[Entry]:
         raise BadBundle("its content does not match its hash")
     try:
         version, rows, *rest = wire.unpack(serialised)
-        if version not in (1, VERSION):
+        if version not in (1, VERSION, VERSION_WITH_PARTS):
             raise BadBundle(f"its format is {version!r}, not {VERSION}; use one version of lookahead everywhere")
-        if len(rows) > MAX_FILES:
-            raise BadBundle(f"it has more than {MAX_FILES:,} files")
+        if len(rows) > MAX_SHIPPED_FILES:
+            raise BadBundle(f"it has more than {MAX_SHIPPED_FILES:,} files")
         entries = [_from_format_1(*row) if version == 1 else Entry(*row) for row in rows]
+        parts = [bytes.fromhex(part).hex() for part in tuple(*rest[2:3])]
         inodes = dict(*rest[1:2])
         entries = [entry._replace(inode=int(inodes.get(entry.path, 0))) for entry in entries]
     except (ValueError, TypeError, LookupError):
         raise BadBundle("it is malformed") from None
     _check(entries)
-    return entries
+    if len(parts) > 2 * MAX_SHIPPED_BYTES // PART_BYTES + 1 or any(len(part) != 64 for part in parts):
+        raise BadBundle("it is malformed")
+    return entries, parts
 
 
 def _from_format_1(path: bytes, data: bytes | None, executable: bool) -> Entry:
@@ -91,7 +114,7 @@ def _from_format_1(path: bytes, data: bytes | None, executable: bool) -> Entry:
 
 def _check(entries: list[Entry]) -> None:
     folders, seen = {b""}, set()
-    for path, data, mode, modified, is_link, _ in entries:
+    for path, data, mode, modified, is_link, *_ in entries:
         if type(path) is not bytes or not isinstance(data, bytes | None):
             raise BadBundle("it is malformed")
         if not all(number is None or type(number) is int for number in (mode, modified)):
@@ -108,8 +131,8 @@ def _check(entries: list[Entry]) -> None:
             folders.add(path)
 
 
-def unpack(entries: list[Entry], folder: str) -> None:
-    """Make `folder`, private to this user, and write what `read` returned into it."""
+def unpack(entries: list[Entry], folder: str, parts: Iterable[list[Entry]] = ()) -> None:
+    """Make `folder`, private to this user, and write into it what `read` returned of a bundle and its parts."""
     os.mkdir(folder, 0o700)
     targets = [os.path.join(os.fsencode(folder), entry.path) for entry in entries]
     firsts: dict[int, bytes] = {}
@@ -123,8 +146,25 @@ def unpack(entries: list[Entry], folder: str) -> None:
         else:
             with open(target, "xb") as file:
                 file.write(entry.data)
+    files = {it.path: at for at, it in zip(targets, entries, strict=True) if it.data is not None and not it.is_link}
+    _append(files, parts)
     for target, entry in zip(reversed(targets), reversed(entries), strict=True):  # A folder after what is in it.
         if entry.modified is not None:
             os.utime(target, ns=(entry.modified, entry.modified), follow_symlinks=not entry.is_link)
         if entry.mode is not None and not entry.is_link:
             os.chmod(target, entry.mode & 0o777)
+
+
+def _append(files: dict[bytes, bytes], parts: Iterable[list[Entry]]) -> None:
+    """Add the pieces of these parts to files, whose places are given by their paths in the bundle."""
+    room = MAX_SHIPPED_BYTES
+    for part in parts:
+        try:
+            pieces = [(files[path], memoryview(data)) for path, data in wire.unpack(part[0].data or b"")]
+        except (ValueError, TypeError, LookupError):
+            raise BadBundle("a part of it is malformed") from None
+        for target, data in pieces:
+            if (room := room - len(data)) < 0:
+                raise BadBundle(f"it holds more than {MAX_SHIPPED_BYTES // MIB} MiB")
+            with open(target, "ab") as file:
+                file.write(data)

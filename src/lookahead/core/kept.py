@@ -15,8 +15,8 @@ from lookahead.core.errors import UsageError
 from lookahead.core.job import MIB
 
 VERSION = 1
-MAX_KEPT_BYTES = 256 * MIB
-MAX_KEPT_FILES = 10_000
+MAX_KEPT_BYTES = 8192 * MIB
+MAX_KEPT_FILES = 250_000
 PIECE = MIB
 KEPT, DELETED, LEFT_OUT = "kept", "deleted", "left out"
 # A database applies such a file to its namesake, whichever version of that it was written for.

@@ -21,6 +21,7 @@ PUBLIC = {"GET /healthz", "GET /readyz", "GET /authority", "GET /static/{name}",
 
 NAMING_OPERATIONS = {
     *("submit", "follow", "run", "rows", "checkout", "pieces", "place", "cancel", "delete", "resume", "retry"),
+    *("pack", "part"),
     *("open_batch", "add_rows", "batch", "results", "cancel_batch", "change_batch", "resume_batch", "delete_batch"),
 }
 """Their first argument names a run or a batch, and is turned into the store's name before they are called."""

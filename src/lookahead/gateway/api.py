@@ -15,6 +15,7 @@ from types import GenericAlias
 from typing import Any, cast
 
 import msgspec
+import zstandard
 from aiohttp import web
 
 from lookahead.core import bundle, callers, job, wire
@@ -25,6 +26,7 @@ from lookahead.core.errors import UsageError
 from lookahead.core.job import MIB, Job
 from lookahead.core.login import Welcome
 from lookahead.core.messages import Output
+from lookahead.core.packs import PACK_BYTES
 from lookahead.core.superseded import kept_pieces
 from lookahead.gateway import access
 from lookahead.gateway.desk import Desk
@@ -110,10 +112,11 @@ class Operations:
         yield Answer(None)
 
     async def upload(self, name: str, data: bytes) -> Values:
-        await self._desk.bundles.put(name, data)
-        if self._caller.team:
+        """The answer lists the parts that have to be uploaded first, if any."""
+        lacking = await self._desk.bundles.put(name, data, self._caller.team)
+        if self._caller.team and not lacking:
             await self._desk.teams.add_folder(self._caller.team, name)
-        yield Answer(None)
+        yield Answer(lacking or None)
 
     async def submit(self, run: str, asked: Job, env: dict[str, str], base: int | None = None) -> Values:
         """If the id has another `base`, that is the answer, and a client that is still there asks again with it."""
@@ -171,10 +174,25 @@ class Operations:
         pinned = await self._desk.job(run)
         yield Answer((pinned, await self._desk.bundles.get(pinned.bundle)))
 
+    async def part(self, run: str, name: str) -> Values:
+        """Give a part of the folder that `checkout` gives."""
+        bundles, pinned = self._desk.bundles, await self._desk.job(run)
+        if not (name.isalnum() and await bundles.parts.belongs(name, pinned.bundle)):
+            raise Refused(f"the folder of run {run} has no such part")
+        yield Answer(await bundles.get(name) or b"")
+
     async def pieces(self, run: str, attempt: int, start: int, stop: int) -> Values:
         async for piece in self._desk.bundles.pieces(run, attempt, range(start, stop)):
             yield piece
         yield Answer(None)
+
+    async def pack(self, run: str, key: str) -> Values:
+        """Give a part of what a run's commands left in its folder, for `verify`."""
+        await self._desk.run(run)
+        if not key.isalnum():
+            raise Refused("a pack's key has only letters and digits")
+        compressed = await self._desk.bundles.packs.get(run, key)
+        yield Answer(zstandard.ZstdDecompressor().stream_reader(compressed).read(PACK_BYTES))
 
     async def nodes(self, role: str) -> Values:
         yield Answer([node for node in self._desk.nodes() if node["role"] == role])

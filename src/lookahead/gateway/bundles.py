@@ -7,6 +7,7 @@ from __future__ import annotations
 
 import asyncio
 import logging
+import math
 from collections.abc import AsyncGenerator
 
 from lookahead.core import bundle, kept
@@ -14,30 +15,40 @@ from lookahead.core.api import Refused
 from lookahead.core.channel import Channel
 from lookahead.core.nodes import Bundle, FilePiece, FilePieceKept
 from lookahead.core.sealing import Seal
+from lookahead.gateway.packs import MOST_HELD
 from lookahead.store.files import Files
+from lookahead.store.packs import Packs
+from lookahead.store.parts import Parts
 from lookahead.store.postgres import PostgresStore
 
 log = logging.getLogger(__name__)
 
 _KEEP_SECONDS = 10.0  # Runners keep their own copies, so this only has to cover a rush for one folder.
+_MOST_RECENT = 16  # Past these, a large one is not kept.
 _LARGE = 1 << 20
 _LARGE_AT_ONCE = 4
 _UPLOADS_AT_ONCE = 4  # Each is unpacked in memory to be checked.
 
 
 class Bundles:
-    def __init__(self, store: PostgresStore, *keys: bytes) -> None:
-        self._store, self._files, self._seal = store, Files(store.primary, store.sealed), Seal(*keys)
+    def __init__(self, store: PostgresStore, *keys: bytes, keep_seconds: float = math.inf) -> None:
+        self.packs = Packs(store, keep_seconds)
+        self._store, self._files, self._seal = store, Files(store.primary, store.sealed, self.packs), Seal(*keys)
+        self.parts = Parts(store.primary)
         self._recent: dict[str, asyncio.Task[bytes | None]] = {}
         self._keeping: set[FilePieceKept] = set()
         self._large = asyncio.Semaphore(_LARGE_AT_ONCE)
         self._uploading = asyncio.Semaphore(_UPLOADS_AT_ONCE)
 
-    async def put(self, hash_: str, data: bytes) -> None:
+    async def put(self, hash_: str, data: bytes, team: str = "") -> list[str]:
+        """Save a bundle, or else return the parts of it that the team has yet to upload."""
         async with self._uploading:
-            await asyncio.to_thread(bundle.read, data, hash_)
+            _, parts = await asyncio.to_thread(bundle.read_with_parts, data, hash_)
+            if parts and (lacking := await self.parts.expect(hash_, parts, team)):
+                return lacking
             sealed = await asyncio.to_thread(self._seal.close, hash_, data)
         await self._store.put_bundle(hash_, sealed)
+        return []
 
     async def seal_old(self) -> None:
         for hash_ in await self._store.bundles_in_clear():
@@ -57,7 +68,7 @@ class Bundles:
         except Refused as error:  # A runner asks once, so with no answer it could never run this folder again.
             log.warning("a folder cannot be sent to a runner: %s", error)
             data = None
-        if data is None:
+        if data is None or (len(data) >= _LARGE and len(self._recent) > _MOST_RECENT):
             self._recent.pop(hash_, None)
         if data is None or len(data) < _LARGE:
             return channel.send(Bundle(hash_, data))
@@ -68,7 +79,7 @@ class Bundles:
 
     async def keep(self, channel: Channel, piece: FilePiece) -> None:
         """A runner sends a piece again and again while the store is down, and only one copy is held."""
-        if (receipt := FilePieceKept(*piece[:3])) in self._keeping:
+        if (receipt := FilePieceKept(*piece[:3])) in self._keeping or len(self._keeping) >= MOST_HELD:
             return
         self._keeping.add(receipt)
         try:

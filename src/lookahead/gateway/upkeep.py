@@ -28,10 +28,11 @@ async def keep_up(store: PostgresStore, config: Config, leads: Callable[[], bool
     sweeper = Sweeper(store, lane, config.keep_runs_seconds)
     seal = Seal(*config.data_keys("folders"))
     move_folders = partial(folders.move_idle, store, lane, seal, config.seal_after_seconds, config.keep_runs_seconds)
-    leaders_work = partial(shelves.tend, lane, config.seal_after_seconds), sweeper.sweep, move_folders
+    leaders_work = partial(shelves.tend, lane, config.seal_after_seconds), move_folders
     await asyncio.gather(
         _repeat(sealer.seal_due, lambda: True),
         _repeat(partial(shelves.renew_plans, lane), leads),
+        _repeat(sweeper.sweep, leads),
         *(_repeat(work, lambda: sealer.has_begun and leads()) for work in leaders_work),
     )
 

@@ -77,7 +77,8 @@ DECIDED = _kind(25, "key was_made")  # Of a commit that was cut short.
 
 # Commands.
 PROCESS = _kind(21, "number *event")  # See `events`. Number 0 has an environment in place of an event.
-SNAPSHOT = _kind(11, "running changes")  # The commands in progress, and the changes to a cluster run's folder.
+# The commands in progress, and the changes to a cluster run's folder, or else the keys of the packs that list those.
+SNAPSHOT = _kind(11, "running changes *manifest")
 BACKUP = _kind(19, "command is_whole changes")  # Of a local run's folder. With None for changes, it is too large.
 BACKED_UP = _kind(38, "command")  # It is about to start, and the last backup is for it.
 NEIGHBOURS = _kind(70, "processes")  # The other programs that were in the folder as it was backed up.

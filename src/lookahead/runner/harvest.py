@@ -5,22 +5,21 @@ from __future__ import annotations
 import asyncio
 import errno
 import os
-import random
 import stat
-import zlib
-from collections.abc import Callable, Iterator, Sequence
+from collections import deque
+from collections.abc import Iterator, Sequence
 from contextlib import suppress
 from pathlib import Path
 
-from lookahead.core import disk, kept
-from lookahead.core.channel import Channel
+from lookahead.core import bundle, disk, kept
 from lookahead.core.job import MIB
 from lookahead.core.kept import DELETED, KEPT, LEFT_OUT, MAX_KEPT_BYTES, MAX_KEPT_FILES, PIECE, File, Tally
 from lookahead.core.nodes import FilePiece, FilePieceKept
+from lookahead.core.packs import MOST_IN_FLIGHT
 from lookahead.core.sealing import Seal
+from lookahead.runner.courier import Courier
 from lookahead.runner.environments import MARKS, Environment
 
-_RETRY_SECONDS = 3.0
 _RUNNERS_FAULT = (errno.EMFILE, errno.ENFILE, errno.ENOMEM, errno.EIO)  # No reason to lose a file: the run is replayed.
 
 Inventory = dict[str, tuple[int, ...]]
@@ -159,25 +158,16 @@ def _contents(root: Path, files: list[File]) -> Iterator[bytes]:
                 buffer += data
                 left -= len(data)
                 if len(buffer) == PIECE:
-                    yield _compress(buffer)
+                    yield bundle.compress(bytes(buffer))
                     buffer.clear()
             files[place] = file._replace(size=file.size - left)
     if buffer:
-        yield _compress(buffer)
-
-
-def _compress(data: bytearray) -> bytes:
-    """Images and archives are common, and trying to compress all of one would take most of the time."""
-    sample = data[len(data) // 2 :][:4096]
-    return zlib.compress(data, 1 if len(zlib.compress(sample, 1)) < 0.9 * len(sample) else 0)
+        yield bundle.compress(bytes(buffer))
 
 
 class Harvester:
-    """A runner's side. Any gateway takes a piece, and takes it twice without harm."""
-
-    def __init__(self, seal: Seal, channels: Callable[[], Sequence[Channel]]) -> None:
-        self._seal, self._channels = seal, channels
-        self._awaited: dict[FilePieceKept, asyncio.Event] = {}
+    def __init__(self, seal: Seal, courier: Courier) -> None:
+        self._seal, self.courier = seal, courier
 
     async def keep(self, run: str, attempt: int, root: Path, before: Inventory) -> Tally | None:
         """Returns once a quorum of the store has the files, or with None if there are none.
@@ -186,13 +176,17 @@ class Harvester:
         """
         if not (files := await asyncio.to_thread(changes, root, before, above=True)):
             return None
-        pieces, count = _contents(root, files), 0
-        piece = await asyncio.to_thread(next, pieces, None)
-        while piece is not None:
-            count += 1
-            piece, _ = await asyncio.gather(
-                asyncio.to_thread(next, pieces, None), self._save(run, attempt, count, piece)
-            )
+        pieces, count, saving = _contents(root, files), 0, deque[asyncio.Task[None]]()
+        try:
+            while (piece := await asyncio.to_thread(next, pieces, None)) is not None:
+                count += 1
+                saving.append(asyncio.create_task(self._save(run, attempt, count, piece)))
+                if len(saving) == MOST_IN_FLIGHT:
+                    await saving.popleft()
+            await asyncio.gather(*saving)
+        finally:
+            for task in saving:
+                task.cancel()
         left_out = [file for file in files if file.fate == LEFT_OUT]
         named = [file for file in files if file.fate != LEFT_OUT] + left_out[:MAX_KEPT_FILES]
         await self._save(run, attempt, 0, await asyncio.to_thread(kept.write_index, named))
@@ -200,19 +194,6 @@ class Harvester:
         lost = sum(file.reason != kept.ENVIRONMENT for file in left_out)
         return Tally(attempt, count, len(files) - deleted - len(left_out), deleted, len(left_out), lost)
 
-    def hear(self, receipt: FilePieceKept) -> None:
-        if saved := self._awaited.get(receipt):
-            saved.set()
-
     async def _save(self, run: str, attempt: int, number: int, data: bytes) -> None:
         piece = FilePiece(run, attempt, number, self._seal.close(kept.piece_name(run, attempt, number), data))
-        receipt = FilePieceKept(run, attempt, number)
-        saved = self._awaited[receipt] = asyncio.Event()
-        try:
-            while not saved.is_set():
-                if channels := [channel for channel in self._channels() if channel.backlog < PIECE]:
-                    random.choice(channels).send(piece)
-                with suppress(TimeoutError):
-                    await asyncio.wait_for(saved.wait(), _RETRY_SECONDS)
-        finally:
-            del self._awaited[receipt]
+        await self.courier.ask(piece, FilePieceKept(run, attempt, number))

@@ -86,6 +86,10 @@ class Links:
     def channels(self) -> list[Channel]:
         return [link.channel for link in self.open]
 
+    def channel_of(self, run: str) -> Channel | None:
+        """Return the connection to the gateway that has this run."""
+        return next((link.channel for link in self.open if run in link.attempts), None)
+
     def unsettled(self) -> set[str]:
         """The runs of which this runner has something to save, and should not leave before it has."""
         news = {news.run for news, _ in self._news.values() if self.open or type(news) is not Gone}

@@ -32,8 +32,10 @@ from lookahead.core.nodes import (
     Inquire,
     Prepare,
 )
+from lookahead.core.packs import PackAnswer
 from lookahead.process import proc
 from lookahead.runner.attempt import Attempt
+from lookahead.runner.courier import Courier
 from lookahead.runner.harvest import Harvester
 from lookahead.runner.links import Link, Links
 from lookahead.runner.pulse import Pulse
@@ -54,7 +56,7 @@ class Runner:
         self._disk = machine.folder_name(node.data)
         self._pulse = Pulse(config, self._boot)
         self._links = Links()
-        self._harvester = Harvester(self._workshop.seal, self._links.channels)
+        self._harvester = Harvester(self._workshop.seal, Courier(self._links.channel_of))
         self._attempts: dict[Attempt, asyncio.Task[None]] = {}
         self._draining = self._evicting = self._leaving = False
         self._lag = Lag()
@@ -157,8 +159,8 @@ class Runner:
             link.channel.send(self._state())
         elif type(message) is Prepare:
             self._prepare(link, message)
-        elif type(message) is FilePieceKept:
-            self._harvester.hear(message)
+        elif type(message) in (FilePieceKept, PackAnswer):
+            self._harvester.courier.hear(message)
         elif type(message) is Inquire and message not in (attempt.assign[:2] for attempt in self._attempts):
             self._links.deliver(Gone(*message))
 

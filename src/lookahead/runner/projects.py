@@ -112,6 +112,9 @@ class Project:
         named = [project.local_path(line) for line in requirements]
         named += [os.path.normpath(found[1]) for line in requirements if (found := re.match(r"-\S+[\s=]+(\S+)", line))]
         tops = tuple(f"{path}/" for path in ("uv.toml", *named) if path)
+        for path in (os.fsdecode(entry.path) for entry in self._entries if entry.is_in_parts):
+            if f"{path}/".startswith(tops):
+                raise CannotInstall(f"{CANNOT_INSTALL}: {path} is too large to install from a folder of over 64 MiB")
         return repr((self._uv, self._provided)) + self._hash(lambda path: f"{path}/".startswith(tops))
 
     def _hash(self, is_wanted: Callable[[str], bool]) -> str:

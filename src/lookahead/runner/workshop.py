@@ -7,7 +7,7 @@ import os
 import socket
 import time
 import zlib
-from collections.abc import Awaitable, Callable
+from collections.abc import Awaitable, Callable, Iterable
 from contextlib import ExitStack, suppress
 from functools import partial
 from pathlib import Path
@@ -23,6 +23,7 @@ from lookahead.core.settings import MODULE
 from lookahead.runner import dependencies, harvest, hiding, imports
 from lookahead.runner.enclosed_kin import EnclosedKin
 from lookahead.runner.enclosures import Enclosures, hand_over
+from lookahead.runner.feeding import feed_thread
 from lookahead.runner.folders import Folder, Folders
 from lookahead.runner.launch import Descriptors, Launch, search_path
 from lookahead.runner.pressure import Pressure
@@ -32,6 +33,7 @@ from lookahead.runner.team_builds import installer_for
 from lookahead.runner.warm import CannotStart, Interpreters
 
 BUNDLE_CACHE_BYTES = 1024 * MIB
+_MOST_CACHED_PARTS = BUNDLE_CACHE_BYTES // 2 // bundle.PART_BYTES  # Of one folder.
 # Where the runner was started: these would lead a script's tools to the operator's checkout.
 _OF_THE_OPERATOR = (
     *("GIT_DIR", "GIT_WORK_TREE", "GIT_INDEX_FILE", "GIT_COMMON_DIR", "GIT_OBJECT_DIRECTORY", "GIT_PREFIX"),
@@ -39,6 +41,7 @@ _OF_THE_OPERATOR = (
 )
 
 Fetch = Callable[[str], Awaitable[bytes | None]]
+_Loaded = tuple[list[bundle.Entry], list[str]]  # A bundle's entries, and the hashes of its parts.
 
 
 class Process(NamedTuple):
@@ -175,27 +178,29 @@ class Workshop:
             dependencies.prune(packages)
 
     async def _unpack(self, job: Job, folder: Path, fetch: Fetch) -> tuple[harvest.Inventory, list[bundle.Entry]]:
-        name, cached = job.bundle, self._bundles / job.bundle
+        entries, parts = await self._load(job.bundle, fetch)
+        files = (entry.path for entry in entries if entry.data is not None)
+        if job.script != MODULE and os.fsencode(job.script) not in files:
+            raise CannotStart(f"{job.script} is not in the folder that was shipped")
+        loading = (self._load(part, fetch, may_cache=len(parts) <= _MOST_CACHED_PARTS) for part in parts)
+        return await feed_thread(loading, partial(_write, entries, folder, bool(job.team))), entries
+
+    async def _load(self, name: str, fetch: Fetch, may_cache: bool = True) -> _Loaded:
+        cached = self._bundles / name
         try:
-            entries = await asyncio.to_thread(lambda: self._read(cached.read_bytes(), name))
+            loaded = await asyncio.to_thread(lambda: self._read(cached.read_bytes(), name))
             os.utime(cached)
         except (OSError, bundle.BadBundle):  # Not there, or left half written by a crash.
             if (data := await fetch(name)) is None:
                 raise CannotStart("the store no longer has the script's folder: submit it under a new run id") from None
-            entries = await asyncio.to_thread(self._read, data, name)
-            with suppress(OSError):
-                await asyncio.to_thread(cached.write_bytes, data)
-        files = (entry.path for entry in entries if entry.data is not None)
-        if job.script != MODULE and os.fsencode(job.script) not in files:
-            raise CannotStart(f"{job.script} is not in the folder that was shipped")
-        writing = asyncio.ensure_future(asyncio.to_thread(_write, entries, folder, bool(job.team)))
-        try:
-            return await asyncio.shield(writing), entries
-        finally:
-            await asyncio.wait([writing])  # If this is cancelled, the folder is deleted next.
+            loaded = await asyncio.to_thread(self._read, data, name)
+            if may_cache:
+                with suppress(OSError):
+                    await asyncio.to_thread(cached.write_bytes, data)
+        return loaded
 
-    def _read(self, stored: bytes, name: str) -> list[bundle.Entry]:
-        return bundle.read(self.seal.open_bundle(name, stored), name)
+    def _read(self, stored: bytes, name: str) -> _Loaded:
+        return bundle.read_with_parts(self.seal.open_bundle(name, stored), name)
 
 
 def _searching(places: list[str], env: dict[str, str]) -> dict[str, str]:
@@ -203,8 +208,8 @@ def _searching(places: list[str], env: dict[str, str]) -> dict[str, str]:
     return {"PYTHONPATH": os.pathsep.join([*search_path(env), *places])} if places else {}
 
 
-def _write(entries: list[bundle.Entry], folder: Path, is_enclosed: bool) -> harvest.Inventory:
-    bundle.unpack(entries, str(folder))
+def _write(entries: list[bundle.Entry], folder: Path, is_enclosed: bool, parts: Iterable[_Loaded]) -> harvest.Inventory:
+    bundle.unpack(entries, str(folder), (part for part, _ in parts))
     if is_enclosed:
         hand_over(folder.parent)
     return harvest.inventory(folder)

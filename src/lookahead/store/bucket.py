@@ -55,18 +55,31 @@ class Bucket:
 
         await self._for_each(prefixes, delete_below)
 
-    async def has_objects(self) -> bool:
-        """Tell whether any volume has an object. Some servers go on listing a folder that has been emptied."""
-        found = False
+    async def names(self, prefix: str, most: int) -> list[str]:
+        """List the first objects below a prefix."""
+        found: list[str] = []
 
-        async def look(place: str) -> None:
-            nonlocal found
-            for folder in (await self._client.list_with_delimiter_async())["common_prefixes"]:
-                if folder.startswith(f"{place}_") and not found:
-                    found = bool(await anext(self._client.list(folder, chunk_size=1), None))
+        async def look(_: str) -> None:
+            async for page in self._client.list(prefix, chunk_size=most):
+                found.extend(each["path"] for each in page)
+                break
+
+        await self._for_each([prefix], look)
+        return found
+
+    async def volumes(self) -> list[str]:
+        """List the volumes. Some servers go on listing one that has been emptied."""
+        found: list[str] = []
+
+        async def look(_: str) -> None:
+            found.extend((await self._client.list_with_delimiter_async())["common_prefixes"])
 
         await self._for_each([self.place], look)
-        return found
+        return [folder.removesuffix("/") for folder in found if folder.startswith(f"{self.place}_")]
+
+    async def has_objects(self) -> bool:
+        """Tell whether any volume has an object."""
+        return any([await self.names(volume, 1) for volume in await self.volumes()])
 
     async def _for_each(self, names: Iterable[str], request: Callable[[str], Awaitable[object]]) -> None:
         """Make a request for each name, several at once. None is still under way when this returns or raises."""

@@ -1,4 +1,7 @@
-"""The pieces of the files that runs made or changed. `core.kept` describes them. They are sealed with their run."""
+"""The pieces of the files that runs made or changed. `core.kept` describes them.
+
+The first few are rows, which are sealed with their run. Any others are saved as packs, and so are written only once.
+"""
 
 from __future__ import annotations
 
@@ -7,18 +10,23 @@ from functools import partial
 
 import psycopg
 
+from lookahead.store.packs import NoPack, Packs
 from lookahead.store.primary import Lane, Primary
 from lookahead.store.sealed import SealedRuns
 
+_MOST_ROWS = 8
+
 
 class Files:
-    def __init__(self, primary: Primary, sealed: SealedRuns | None = None) -> None:
-        self._sealed = sealed
-        self._lane = Lane(primary, pool=primary.for_runs)  # Large pieces hold up no call's result.
+    def __init__(self, primary: Primary, sealed: SealedRuns | None = None, packs: Packs | None = None) -> None:
+        self._sealed, self._packs = sealed, packs
+        self._lane = packs.lane if packs else Lane(primary, pool=primary.for_runs)  # It holds up no call's result.
 
     async def put(self, run: str, attempt: int, number: int, data: bytes) -> None:
         """An attempt's index, which comes last, replaces whatever earlier attempts had begun to save."""
-        with contextlib.suppress(psycopg.errors.ForeignKeyViolation):  # The run has been deleted.
+        with contextlib.suppress(psycopg.errors.ForeignKeyViolation, NoPack):  # The run has been deleted.
+            if self._packs and number > _MOST_ROWS:
+                return await self._packs.put(run, attempt, f"file-{attempt}-{number}", data)
             await self._lane.run(
                 """
                 WITH own AS (SELECT id FROM runs WHERE id = %(run)s AND base < %(attempt)s FOR KEY SHARE),
@@ -32,6 +40,9 @@ class Files:
             )
 
     async def get(self, run: str, attempt: int, number: int) -> bytes | None:
+        if self._packs and number > _MOST_ROWS:
+            with contextlib.suppress(NoPack):  # Up to 0.3.0, all were rows.
+                return await self._packs.get(run, f"file-{attempt}-{number}")
         read = partial(
             self._lane.run,
             "SELECT data FROM files WHERE run = %s AND attempt = %s AND number = %s",

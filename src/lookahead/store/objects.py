@@ -16,6 +16,7 @@ from lookahead.store import arrays
 from lookahead.store.primary import Lane
 
 _SLICE_BYTES = 3950  # Two of these rows fill a page.
+_DELETES_AT_ONCE = 16
 
 
 class Unavailable(Refused):
@@ -70,8 +71,11 @@ class TableObjects:
         return {name: data for name, data in found if data is not None}
 
     async def delete(self, prefixes: Sequence[str]) -> None:
-        if within := [prefix for prefix in prefixes if prefix.count("/") > 1]:
-            await self._lane.run("SELECT delete_objects(prefix) FROM unnest(%b::text[]) prefix", [within])
+        unfinished = within = [prefix for prefix in prefixes if prefix.count("/") > 1]
+        while unfinished:
+            some, unfinished = unfinished[:_DELETES_AT_ONCE], unfinished[_DELETES_AT_ONCE:]
+            left = await self._lane.run("SELECT * FROM unnest(%b::text[]) prefix WHERE delete_objects(prefix)", [some])
+            unfinished += [prefix for (prefix,) in left]
         for volume in set(prefixes).difference(within):
             if await self._lane.run("SELECT drop_partition(%s)", [volume.removesuffix("/")]) != [(True,)]:
                 raise Unavailable("the table of objects is in use")

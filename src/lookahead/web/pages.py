@@ -158,8 +158,8 @@ class Pages:
         if (counted := tally_of(run)) and counted.attempt:
             with suppress(Refused):  # The run has just been deleted.
                 async for index in self._desk.bundles.pieces(run.id, counted.attempt, range(1)):
-                    files = read_index(index)
-        return sorted(files, key=lambda file: (file.fate != LEFT_OUT, file.path.count("/"), file.path))
+                    files = await asyncio.to_thread(read_index, index)
+        return await asyncio.to_thread(sorted, files, key=lambda it: (it.fate != LEFT_OUT, it.path.count("/"), it.path))
 
     async def calls(self, request: web.Request) -> web.Response:
         name, skip, store = _named(request, "id"), request.query.get("skip", "0"), self._desk.store
