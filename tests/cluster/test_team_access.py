@@ -76,6 +76,8 @@ OTHERS = {
     **{f"{verb}_batch": lambda name, facts: (name, facts.ticket, 0) for verb in ("cancel", "resume", "delete")},
     "set_key": lambda name, facts: (MARK, None, time.time()),
     "GET /calls": lambda name, facts: {"params": {"id": name}},
+    "usage": lambda name, facts: ("red", "", ("script",)),  # With model calls, see test_budgets.py.
+    **dict.fromkeys(["GET /usage", "GET /metrics", "GET /v1/usage"], lambda *_: {}),
     "GET /v1/openapi.json": lambda *_: {},
     "POST /v1/runs": lambda name, facts: {"json": {"id": name}},  # With code, see test_teams.py.
     "POST /v1/batches": lambda name, facts: {"json": {"name": name, "rows": [1]}},

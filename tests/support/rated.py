@@ -10,9 +10,10 @@ import time
 from collections import Counter
 
 from lookahead.core.messages import Head, Part, Request
-from lookahead.gateway.shares import Share, pools_of, want_of
+from lookahead.gateway.shares import Share, plan_quota, pools_of
+from lookahead.quota.fairness import ANYONE
 from lookahead.store.members import Member, Report
-from support.providers import WIRE, Fleet
+from support.providers import WIRE, Fleet, Script
 
 KINDS = "requests", "tokens", "input_tokens", "output_tokens"
 
@@ -74,9 +75,9 @@ class Metered:
 class SharingFleet(Fleet):
     """Gateways that divide a limit between them, by the store's rule."""
 
-    def __init__(self, provider, limit, gateways=1):
+    def __init__(self, provider, limit, gateways=1, teams=None):
         super().__init__(provider, gateways, limit)
-        self._limit, self._rows = limit, {}
+        self._limit, self._rows, self._teams = limit, {}, teams or {}
         self._sharing = [asyncio.create_task(self._share(str(boot), hub)) for boot, hub in enumerate(self.hubs)]
 
     async def _share(self, boot, hub):
@@ -84,11 +85,7 @@ class SharingFleet(Fleet):
         shares = [Share(name, pool, boot) for name, pool in pools_of({"model": self._limit}).items()]
 
         def plan():
-            part, demand = self._limit, gate.demand()
-            for share in shares:
-                share.plan(want_of(share.pool, demand), others, time.monotonic())
-                part = share.apply(part)
-            gate.resize(part, any(share.hold_guesses for share in shares))
+            plan_quota(gate, self._limit, shares, self._teams, others, time.monotonic())
 
         while True:
             others, held = [row for row in self._rows.values() if row.boot != boot], {}
@@ -103,14 +100,14 @@ class SharingFleet(Fleet):
             plan()
             await asyncio.sleep(0.15 if any(share.pressing for share in shares) else 0.5)
 
-    def agent(self, name, system=0, prompt=500, max_tokens=4000):
+    def agent(self, name, system=0, prompt=500, max_tokens=4000, at=None):
         """Return a script whose requests have so many tokens of a shared system prompt, and so many of their own."""
 
         def request(key):
             fields = {"system": "word" * system, "messages": key.ljust(4 * prompt, "."), "max_tokens": max_tokens}
             return Request("POST", "https://provider/v1/messages", (), json.dumps(fields).encode())
 
-        script = self.script(name)
+        script = self.script(name) if at is None else Script(self.hubs[at], name, prompt, ANYONE, None)
         script._request = request
         return script
 

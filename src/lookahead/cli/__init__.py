@@ -27,6 +27,7 @@ _COMMANDS = {
     "settle": "runs:settle",
     "delete": "runs:delete",
     "prune": "runs:prune",
+    "usage": "usage:usage",
     "key": "keys:key",
     "cluster": "cluster:cluster",
     "sim": "sim:sim",

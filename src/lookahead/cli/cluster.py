@@ -12,6 +12,7 @@ from typing import Any
 import click
 
 from lookahead.cli.options import cluster_folder as _folder
+from lookahead.cli.teams import team
 from lookahead.cli.tokens import token
 from lookahead.core.config import FILE_NAME, PORTS, Config, Quota, check_quotas, load
 from lookahead.core.errors import UsageError
@@ -55,6 +56,7 @@ def cluster() -> None:
 
 
 cluster.add_command(token)
+cluster.add_command(team)
 
 
 @cluster.command()

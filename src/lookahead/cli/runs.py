@@ -67,12 +67,16 @@ def list_runs(
     if as_json:
         print_json([describe(run) for run in runs])
     elif runs:
-        rows = [(run.id, run.state, _code(run), date(run.submitted), _took(run), _command(run)) for run in runs]
+        rows = [(run.id, _state(run), _code(run), date(run.submitted), _took(run), _command(run)) for run in runs]
         print_table(("RUN", "STATE", "EXIT", "SUBMITTED", "TIME", "COMMAND"), rows)
     else:
         click.echo(f"No {state + ' ' if state else ''}runs.")
     if state == "failed" and not as_json:
         say("a script that exits with an error is `finished`: `lookahead list --failed` has those too")
+
+
+def _state(run: Run) -> str:
+    return f"{run.state} (budget spent)" if run.waiting else run.state
 
 
 def _list_failures(found: Iterator[failures.Failure], limit: int, as_json: bool) -> None:
@@ -112,6 +116,7 @@ def show(client: Client, run_id: str, with_calls: bool, prompts: bool, as_json: 
         "Run": run.id,
         "Command": _command(run),
         "State": run.state,
+        "Waiting": run.waiting,
         "Place in queue": f"{place:,}" if place else "",
         "Submitter": run.submitter,
         "Priority": str(run.priority or ""),

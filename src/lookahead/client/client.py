@@ -2,6 +2,7 @@
 
 from __future__ import annotations
 
+import datetime
 import os
 import sys
 import time
@@ -17,6 +18,7 @@ from lookahead.client.folder import Shipment
 from lookahead.client.remote import Remote
 from lookahead.core import config, job, login
 from lookahead.core.api import Conflict, UnknownRun
+from lookahead.core.budgets import GROUPS
 from lookahead.core.errors import UsageError
 from lookahead.core.kept import File, Tally, read_index
 from lookahead.core.messages import Output
@@ -382,6 +384,14 @@ class Client:
         if name not in self.keys():
             raise UsageError("the team has no key of that name: `lookahead key list` shows them")
         self._key_store().set_key(name, None)
+
+    def usage(
+        self, team: str | None = None, since: datetime.date | None = None, by: Sequence[str] = GROUPS
+    ) -> dict[str, Any]:
+        """Return a cluster's tokens and their cost, and its teams' budgets, as `lookahead usage --json` does."""
+        if not isinstance(self._backend, Remote):
+            raise UsageError("usage is kept by a cluster: give --cluster. `lookahead show` has a local run's tokens")
+        return self._backend.usage(team or "", since.isoformat() if since else "", tuple(by))
 
     def _key_store(self) -> Remote:
         if not isinstance(self._backend, Remote):

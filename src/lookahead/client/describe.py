@@ -69,7 +69,7 @@ def describe(run: Run) -> dict[str, Any]:
         "priority": run.priority,
         "submitted": run.submitted,
         "ended": run.ended,
-        "reason": reason_of(run),
+        "reason": run.waiting or reason_of(run),
         "line": park and park.line,
         "unknown_call": park and park.key,
         "call_id": park and park.call_id,

@@ -4,7 +4,7 @@ from __future__ import annotations
 
 import os
 from collections.abc import Collection, Iterator, Sequence
-from typing import TYPE_CHECKING, cast
+from typing import TYPE_CHECKING, Any, cast
 
 from lookahead.client.backend import Origin
 from lookahead.client.folder import Shipment
@@ -45,6 +45,9 @@ class Remote:
 
     def keys(self) -> dict[str, float]:
         return cast("dict[str, float]", self._gateways.ask("keys", ""))
+
+    def usage(self, team: str, since: str, by: tuple[str, ...]) -> dict[str, Any]:
+        return cast("dict[str, Any]", self._gateways.ask("usage", team, since, by))
 
     def set_key(self, name: str, value: str | None) -> None:
         self._gateways.ask("set_key", name, value, self._now())

@@ -30,6 +30,7 @@ FOR_TEAMS = {
     *NAMING_OPERATIONS,
     *("hello", "now", "prices", "upload", "runs", "batches", "cancel_all", "prune", "keys", "set_key"),
     *("GET /", "GET /runs", "GET /run", "GET /calls", "GET /batches", "GET /batch", "GET /failures"),
+    *("usage", "GET /usage", "GET /metrics", "GET /v1/usage"),
     "GET /v1/openapi.json",
     "POST /v1/runs",
     "GET /v1/runs",

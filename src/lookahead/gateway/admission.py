@@ -2,20 +2,23 @@
 
 A quota is full when needed calls, in flight or waiting, are a little more than its slots, or when they wait long.
 Guesses do not count, since they give way. A full quota still lets in the runs of whoever has less than a fair part
-of it, so that a newcomer does not wait for another's long runs to end.
+of it, so that a newcomer does not wait for another's long runs to end. A team's fair part goes by its weight.
 """
 
 from __future__ import annotations
 
 import math
 import time
-from collections import Counter
-from collections.abc import Container, Sequence
+from collections import Counter, defaultdict
+from collections.abc import Container, Mapping, Sequence
 from typing import NamedTuple
 
 from lookahead.core.quotas import base_of
 from lookahead.gateway.peers import Peers
+from lookahead.gateway.places import Places
 from lookahead.gateway.programs import Program, Programs
+from lookahead.gateway.shares import Share
+from lookahead.quota.teams import fill
 from lookahead.store.turns import Line, Turns
 
 _OVERFILL = 1.1  # So that a call is ready for each slot that comes free.
@@ -27,41 +30,70 @@ _UNSEATED = 16  # Under a limit by the minute, so many runs may wait at a gatewa
 class Room(NamedTuple):
     runs: int  # That this gateway may add.
     slots: float  # Of the whole quota.
+    owed: Mapping[str, int] = {}  # The runs that it may add even so, of each team whose calls do not fill its share.
 
 
 class _Starting(NamedTuple):
     program: Program
+    team: str
     needed: Container[str | None] = ()  # The quotas that it has needed so far.
     until: float = math.inf
 
 
-class Crowd:
-    """The lines that may need one quota, while turns are dealt."""
+class _Team:
+    """The lines of one team that may need a quota, of which it is due so many slots."""
 
-    def __init__(self, room: Room, lines: Sequence[Line]) -> None:
-        self._room = room.runs
+    def __init__(self, size: int, lines: Sequence[Line]) -> None:
+        self._size = size
         self._going = Counter({line: line.running + line.returning for line in lines})
-        self._size = max(1, min(room.slots, self._going.total()))
-        self._owners: Counter[tuple[int, str]] = Counter()
+        self._owners: Counter[tuple[object, ...]] = Counter()
         self._programs = Counter(line.owner for line in lines)
-        self._submitters = Counter(priority for priority, _ in self._programs)
+        self._submitters = Counter(owner[0] for owner in self._programs)
         self._wanted: Counter[int] = Counter()
+        self._in_all = self._going.total()
         for line in lines:
             self._owners[line.owner] += self._going[line]
             self._wanted[line.priority] += line.running + line.queued
 
-    def admits(self, line: Line) -> bool:
-        if line not in self._going or self._room > 0:
-            return True
+    @property
+    def is_far_over(self) -> bool:
+        return self._in_all > 2 * self._size
+
+    def is_due(self, line: Line) -> bool:
         left = self._size - sum(wanted for priority, wanted in self._wanted.items() if priority > line.priority)
         part = left / self._submitters[line.priority]
         return self._owners[line.owner] < part or self._going[line] + 1 <= part / self._programs[line.owner]
 
     def add(self, line: Line) -> None:
-        if line in self._going:
+        self._in_all += 1
+        self._going[line] += 1
+        self._owners[line.owner] += 1
+
+
+class Crowd:
+    """The lines that may need one quota, while turns are dealt."""
+
+    def __init__(self, room: Room, lines: Sequence[Line], weights: Mapping[str, float] | None = None) -> None:
+        self._room, self._lines, self._owed = room.runs, set(lines), Counter(room.owed)
+        by_team = defaultdict(list)
+        for line in lines:
+            by_team[line.team].append(line)
+        size = min(room.slots, sum(line.running + line.returning for line in lines))
+        wanted = {team: sum(line.running + line.queued for line in its) for team, its in by_team.items()}
+        parts = fill(size, wanted, weights or {})
+        self._teams = {team: _Team(max(1, int(parts[team])), its) for team, its in by_team.items()}
+
+    def admits(self, line: Line) -> bool:
+        if line not in self._lines or self._room > 0 or self._owed[line.team] > 0:
+            return True
+        team = self._teams[line.team]
+        return team.is_due(line) and not (len(self._teams) > 1 and team.is_far_over)
+
+    def add(self, line: Line) -> None:
+        if line in self._lines:
             self._room -= 1
-            self._going[line] += 1
-            self._owners[line.owner] += 1
+            self._owed[line.team] -= 1
+            self._teams[line.team].add(line)
 
 
 class Admission:
@@ -70,12 +102,12 @@ class Admission:
         self.programs = Programs()
         self._starting: dict[object, _Starting] = {}  # Runs whose demand the quotas may not show yet.
 
-    def expect(self, run: object, program: Program) -> None:
-        self._starting[run] = _Starting(program)
+    def expect(self, run: object, program: Program, team: str = "") -> None:
+        self._starting[run] = _Starting(program, team)
 
     def started(self, run: object, needed: Container[str | None]) -> None:
         if starting := self._starting.get(run):
-            self._starting[run] = _Starting(starting.program, needed, time.monotonic() + _START_SECONDS)
+            self._starting[run] = starting._replace(needed=needed, until=time.monotonic() + _START_SECONDS)
 
     def forget(self, run: object) -> None:
         self._starting.pop(run, None)
@@ -87,11 +119,13 @@ class Admission:
             room.runs > arriving for quota, room in self._rooms(one_by_one=True).items() if known.may_need(quota)
         )
 
-    def deal(self, lines: Sequence[Line], most: int) -> Counter[Line]:
-        crowds = [
-            Crowd(room, [line for line in lines if self.programs[line.program].may_need(quota)])
+    def deal(self, lines: Sequence[Line], most: int, places: Places | None = None) -> Counter[Line]:
+        weights = self._peers.weights
+        crowds: list[Crowd | Places] = [
+            Crowd(room, [line for line in lines if self.programs[line.program].may_need(quota)], weights)
             for quota, room in self._rooms().items()
         ]
+        crowds += [places] if places else []
 
         def admit(line: Line) -> bool:
             if not all(crowd.admits(line) for crowd in crowds):
@@ -100,7 +134,7 @@ class Admission:
                 crowd.add(line)
             return True
 
-        return self._turns.deal(lines, most, admit)
+        return self._turns.deal(lines, most, admit, weights, places.take if places else lambda _: True)
 
     def _rooms(self, one_by_one: bool = False) -> dict[str, Room]:
         """Each gateway takes only its part of what is free, unless it adds runs slowly enough for others to hear."""
@@ -127,6 +161,26 @@ class Admission:
                     runs = max(runs, share.pool.total - scripts)
             else:
                 runs = _UNSEATED - demand.runs_waiting
-            room = Room(runs, share.pool.total if share.pool.kind == "slots" else math.inf)
-            rooms[quota] = Room(*map(min, room, rooms.get(quota, room)))  # type: ignore[arg-type]
+            if share.pool.kind == "slots":  # It comes before the quota's rates.
+                rooms[quota] = Room(runs, share.pool.total, {} if one_by_one else self._owed(share, gateways))
+            else:
+                room = rooms.get(quota, Room(runs, math.inf))
+                rooms[quota] = room._replace(runs=min(runs, room.runs))
         return rooms
+
+    def _owed(self, share: Share, gateways: int) -> dict[str, int]:
+        """Return how many runs this gateway may add for each team whose needed calls fall short of its due slots.
+
+        Counting runs would not do, since some scripts make many calls at once and others spend most time on other work.
+        """
+        quota, weights, needed = share.pool.quota, self._peers.weights, share.needed_by_team
+        if needed.total() <= share.busy_in_all or self._peers.hub.gates[quota].quota.teams.is_short_of_rate:
+            return {}
+        level = max(part / weights.get(team, 1.0) for team, part in fill(share.busy_in_all, needed, weights).items())
+        starting = Counter(each.team for each in self._starting.values() if base_of(quota) not in each.needed)
+        dues = {team: min(share.busy_in_all, level * weights.get(team, 1.0)) for team in needed}
+        return {
+            team: math.ceil((_OVERFILL * due + math.sqrt(due) - needed[team]) / gateways) - starting[team]
+            for team, due in dues.items()
+            if len(dues) > 1
+        }

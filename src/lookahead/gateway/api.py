@@ -3,6 +3,7 @@
 from __future__ import annotations
 
 import asyncio
+import datetime
 import inspect
 import logging
 import os
@@ -20,6 +21,7 @@ from aiohttp import web
 
 from lookahead.core import bundle, callers, job, wire
 from lookahead.core.api import ERRORS, NO_STORE, PULSE_SECONDS, Answer, Fault, NoBundle, Refused, UnknownRun
+from lookahead.core.budgets import GROUPS, PERIODS, Budget, check_terms
 from lookahead.core.callers import Caller
 from lookahead.core.config import Config
 from lookahead.core.errors import UsageError
@@ -103,6 +105,30 @@ class Operations:
         await self._desk.teams.revoke(token_id)
         yield Answer(None)
 
+    async def set_team(
+        self, team: str, weight: float | None, max_priority: int | None, budget: Budget | None, drops_budget: bool
+    ) -> Values:
+        check_terms(weight, max_priority)
+        if budget and not (budget.period in PERIODS and 0 <= budget.amount < 1e25):
+            raise Refused(f"a budget has an amount of 0 or more, and one of the periods {', '.join(PERIODS)}")
+        given = {"weight": weight, "max_priority": max_priority, "budget": budget and budget._asdict()}
+        changes = {name: value for name, value in given.items() if value is not None}
+        await self._desk.teams.add(team)
+        balance = await self._desk.accounts.change(team, {**changes, "budget": None} if drops_budget else changes)
+        yield Answer(balance.as_json())
+
+    async def usage(self, team: str, since: str, by: tuple[str, ...]) -> Values:
+        """An empty `team` means all that the caller may see, and an empty `since` the first of this month."""
+        if self._caller.team and team not in ("", self._caller.team):
+            raise Refused("a team sees only its own usage")
+        try:
+            day = datetime.date.fromisoformat(since) if since else None
+        except ValueError:
+            raise Refused("write the first day as YYYY-MM-DD") from None
+        if not by or not set(by) <= set(GROUPS):
+            raise Refused(f"usage is summed by one or more of {', '.join(GROUPS)}")
+        yield Answer(await self._desk.accounts.usage(self._caller.team or team or None, day, by))
+
     async def keys(self, _: str) -> Values:
         yield Answer(await self._desk.teams.key_names(self._team()))
 
@@ -159,7 +185,8 @@ class Operations:
     async def runs(self, limit: int, state: str | None) -> Values:
         if not 0 < limit <= MOST_LISTED:
             raise Refused(f"a list has 1 to {MOST_LISTED:,} runs: ask for fewer, or for those in one state")
-        yield Answer(await self._desk.store.runs(limit, state, self._caller.only_team))
+        found = await self._desk.store.runs(limit, state, self._caller.only_team)
+        yield Answer([*map(self._desk.accounts.with_wait, found)])
 
     async def run(self, run: str) -> Values:
         yield Answer(await self._desk.run(run))

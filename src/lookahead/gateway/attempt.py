@@ -44,6 +44,7 @@ class Cut(NamedTuple):
 
 
 HANDED_OVER = Cut("its gateway has handed it over", 0)
+OUT_OF_BUDGET = Cut("its team has spent its budget", 0)
 _STREAM_CUT = Cut("its gateway was lost in the middle of a streamed answer", 0)
 _EVICTED = Cut("its runner is slow, or has been told to stop", 0)
 _EVICTING_SECONDS = 2.0  # For which a runner's wish holds. One that is slow repeats it late.
@@ -71,7 +72,7 @@ class Attempt:
         self._alone = self._must_leave = False
         self._stopped_at = self._evicting_until = 0.0
         self._pulled_at = -FINISH_SECONDS
-        owner = Owner(claim.job.submitter, claim.job.program, claim.job.priority)
+        owner = Owner(claim.job.submitter, claim.job.program, claim.job.priority, claim.job.team)
         self._hub = hub
         self.env = claim.env or {}  # The host adds its team's keys, which are never stored with the run.
         self.session = Session(hub, claim.run, claim.epoch, self._send, claim.job.max_waste, orphan, owner, claim.base)
@@ -258,6 +259,13 @@ class Attempt:
         self.session.proposals.muted = True  # The guesses in flight go on.
         if not self.is_placed or self._may_leave():
             self.stop(HANDED_OVER)
+
+    def stand_down(self) -> None:
+        """End a script that waits for its team's budget, if it is at a safe point and has no call in flight."""
+        need = self._last_need
+        is_safe = need and need.request and need.request.portable and not self.witness.steps.is_acting
+        if is_safe and self.is_placed and not self.has_calls:
+            self.stop(OUT_OF_BUDGET)
 
     def _may_leave(self) -> bool:
         """A script that moves is never harmed, but a guess in flight is lost. One that nobody takes may be killed.

@@ -54,7 +54,7 @@ class Desk:
         self._queue, self._peers, self._fleet, self._host, self._followers = queue, peers, fleet, host, followers
         self.store, self.hub, self.counters = store, peers.hub, host.counters
         self.bundles, self._outcomes = bundles, outcomes
-        self.boot = peers.boot
+        self.boot, self.accounts = peers.boot, host.tenancy.accounts
         self.cleanup = Cleanup(store, self._stopping)
         self.batches = Batches(store, queue, peers, host, outcomes, self.cleanup)
         self._reruns = Reruns(store, queue, host)
@@ -93,7 +93,7 @@ class Desk:
 
     async def run(self, run: str) -> Run:
         if found := await self.store.run(run):
-            return found
+            return self.accounts.with_wait(found)
         raise unknown(run)
 
     def watch_exits(self, watcher: Callable[[Run], None]) -> None:

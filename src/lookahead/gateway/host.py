@@ -14,11 +14,13 @@ from typing import Any
 from lookahead.core.job import Job, with_keys
 from lookahead.core.nodes import BEAT_SECONDS
 from lookahead.gateway.admission import Admission
-from lookahead.gateway.attempt import HANDED_OVER, LAST_SECONDS, TAKEOVER_SECONDS, Attempt, Cut
+from lookahead.gateway.attempt import HANDED_OVER, LAST_SECONDS, OUT_OF_BUDGET, TAKEOVER_SECONDS, Attempt, Cut
 from lookahead.gateway.fleet import WARM_SECONDS, Fleet, Runner
 from lookahead.gateway.hub import Hub
 from lookahead.gateway.outcomes import Outcomes
+from lookahead.gateway.purse import Purse
 from lookahead.gateway.strain import Strain
+from lookahead.gateway.tenancy import Tenancy
 from lookahead.gateway.witness import Witness
 from lookahead.store.queue import Claim, Queue
 from lookahead.store.record import Place
@@ -56,6 +58,7 @@ class Host:
         hub: Hub,
         fleet: Fleet,
         admission: Admission,
+        tenancy: Tenancy,
         quotas: dict[str, tuple[Any, ...]],
         outcomes: Outcomes,
         spawn: Callable[[Coroutine[Any, Any, None]], asyncio.Task[None]],
@@ -64,7 +67,7 @@ class Host:
         hub.saver.on_unsavable = self._give_up_saving
         self._queue, self._hub, self._fleet, self._quotas = queue, hub, fleet, quotas
         self._outcomes, self._spawn = outcomes, spawn
-        self._admission = admission
+        self._admission, self.tenancy = admission, tenancy
         self._claim_at = 0.0
         self.owned: dict[str, _Owned] = {}
         self._finishing: Counter[str] = Counter()  # Stopped attempts that may still save an outcome.
@@ -111,6 +114,7 @@ class Host:
     async def submit(self, run: str, job: Job, env: Mapping[str, str], base: int | None = None) -> bool:
         job = self.with_imports(job)
         take = not self._queued and self._room(1) > 0 and self._admission.has_room(job.program, len(self._arriving))
+        take = take and not self.tenancy.must_queue(job.team, self._unplaced + len(self._arriving))
         self._arriving[run] += 1
         try:
             new, claim = await self._queue.submit(run, job, env, take, base)
@@ -133,7 +137,7 @@ class Host:
                 self._reconcile_at = loop.time() + RECONCILE_SECONDS
                 await self._queue.sweep()
                 await self.reconcile()
-            if self._queued and loop.time() >= self._claim_at and (room := self._room(_CLAIM_PAGE)) > 0:
+            if self._queued and loop.time() >= self._claim_at and (room := self._room_to_claim()) > 0:
                 await self._claim(min(room, -(-self._queued // self._gateways)))
 
     async def _claim(self, most: int) -> None:
@@ -142,7 +146,9 @@ class Host:
 
         def deal(lines: Sequence[Line], most: int) -> Counter[Line]:
             nonlocal looked, waiting
-            dealt = self._admission.deal(lines, most)
+            open_lines = self.tenancy.open_lines(lines)
+            places = self.tenancy.places(open_lines, self.spare, self._gateways)
+            dealt = self._admission.deal(open_lines, most, places)
             looked, waiting = loop.time() - began, sum(line.queued for line in lines)
             return dealt
 
@@ -195,6 +201,16 @@ class Host:
         enough = self.strain.room(len(self.owned) + len(self._arriving), enough)
         return 0 if self.draining else self._fleet.room(promised + enough) - promised
 
+    def _room_to_claim(self) -> int:
+        """Return how many runs to claim. A gateway that is too busy still takes one of a team that has few going."""
+        room = self._room(_CLAIM_PAGE)
+        if room <= 0 and self.tenancy.is_shared and not self.draining:
+            return self._fleet.room(self._unplaced + 1) - self._unplaced
+        return room
+
+    def attempts(self) -> list[Attempt]:
+        return [owned.attempt for owned in self.owned.values() if owned.attempt]
+
     def _adopt(self, claim: Claim) -> None:
         if stale := self.owned.get(claim.run):
             if stale.claim.epoch >= claim.epoch:
@@ -203,7 +219,7 @@ class Host:
         self.running_seconds()
         self.counters["runs_taken"] += 1
         owned = self.owned[claim.run] = _Owned(claim)
-        self._admission.expect(owned, self._admission.programs[claim.job.program])
+        self._admission.expect(owned, self._admission.programs[claim.job.program], claim.job.team)
         owned.task = self._spawn(self._keep(owned))
         owned.task.add_done_callback(lambda _: self._disown(owned))
 
@@ -237,7 +253,8 @@ class Host:
         run, epoch = owned.claim[:2]
         witness = Witness(self._admission.programs[owned.claim.job.program], owned.claim.crashes)
         attempt = owned.attempt = Attempt(self._hub, owned.claim, partial(self._outcomes.wait, run), witness)
-        session = attempt.session
+        session, job = attempt.session, owned.claim.job
+        session.purse = Purse(self.tenancy.accounts.till(job.team), session, job.script)
         session.await_alone = partial(self._outcomes.await_alone, run)
         stops: list[asyncio.Future[Any]] = [session.ended, attempt.cut]
         starting = asyncio.create_task(self._start(owned, attempt))
@@ -271,7 +288,7 @@ class Host:
         if cut.final:
             await self._queue.fail(run, epoch, cut.reason)
             return False
-        if cut is _NO_ROOM or cut is HANDED_OVER or self.draining:
+        if cut in (_NO_ROOM, HANDED_OVER, OUT_OF_BUDGET) or self.draining:
             await attempt.answered()
             await self._queue.release([(run, epoch)])
             return False
@@ -319,7 +336,9 @@ class Host:
             if crashes.strikes > 1:
                 # Runs that died together come back apart, so one that kills its runner takes the others only once.
                 await asyncio.sleep(random.uniform(0.25, 0.5) * 2 ** (crashes.strikes - 1))
-            runner = await self._find_runner(owned)
+            # The runs of a lost runner would otherwise take all the places that are kept free for other teams.
+            must_queue = owned.runner is not None and self.tenancy.must_queue(claim.job.team)
+            runner = None if must_queue else await self._find_runner(owned)
         finally:
             self._unplaced -= 1
         if runner is None:

@@ -7,14 +7,17 @@ gateway works out the same fair division from the demand that all of them report
 
 from __future__ import annotations
 
+from collections import Counter
 from collections.abc import Collection, Mapping, Sequence
 from typing import Any, NamedTuple
 
+from lookahead.gateway.gate import Gate
 from lookahead.quota.limit import RATES, Limit, reserve_of
 from lookahead.quota.machine import Demand, least_of
 from lookahead.quota.meter import MINUTE
 from lookahead.quota.peak import Peak
 from lookahead.quota.rates import Appetite
+from lookahead.quota.teams import Ask, dues, split_weights
 from lookahead.store.members import Bid, Member, Want
 
 RECENT_SECONDS = 5.0
@@ -92,11 +95,17 @@ def part_of(reserve: int, gateways: int) -> int:
     return -(-reserve // gateways) if reserve >= gateways else 0
 
 
-def divide(total: int, wants: Mapping[str, Want], reserve: int = 0) -> tuple[dict[str, int], dict[str, int]]:
+def _asks(wants: Mapping[str, Want]) -> dict[str, list[Ask]]:
+    return {name: [Ask(*fields) for fields in want.teams] for name, want in wants.items()}
+
+
+def divide(
+    total: int, wants: Mapping[str, Want], reserve: int = 0, teams: Mapping[str, float] | None = None
+) -> tuple[dict[str, int], dict[str, int]]:
     """Each gateway's part for its needed calls and seats, and its whole part.
 
     Each kind of demand is met at every gateway before the next kind is met at any. What nobody wants is left
-    free, where it is quickest to get, and where no gateway's death can lock it up.
+    free, where it is quickest to get, and where no gateway's death can lock it up. `teams` has their weights.
     """
     # Those that wait go first, in turn, so a quota smaller than the number of gateways goes round them.
     names = sorted(wants, key=lambda name: (not wants[name].waited, wants[name].turn, name))
@@ -112,9 +121,17 @@ def divide(total: int, wants: Mapping[str, Want], reserve: int = 0) -> tuple[dic
     scripts = [want.scripts for want in order]
     # Two large calls could each wait for ever on half of the tokens, so the first gets its whole lump.
     parts[0] = min(total, order[0].lump)
-    for least in sorted({priority for want in order for priority, _ in want.priorities}, reverse=True)[:-1]:
-        urgent = [sum(count for priority, count in want.priorities if priority >= least) for want in order]
-        meet(urgent, urgent)
+    asks = _asks(wants)
+    has_rivals = len({ask.team for each in asks.values() for ask in each}) > 1
+    if not has_rivals:  # Otherwise a priority orders a team's calls at each gateway, and moves no share.
+        for least in sorted({priority for want in order for priority, _ in want.priorities}, reverse=True)[:-1]:
+            urgent = [sum(count for priority, count in want.priorities if priority >= least) for want in order]
+            meet(urgent, urgent)
+    elif total >= 2 * len(names):  # A smaller one has to go round.
+        due = dues(total, asks, teams or {}, with_guesses=False)
+        meet([min(want.needed, 1) for want in order], scripts)
+        levels = [min(wants[name].needed, due[name]) for name in names]
+        meet(levels, levels)
     meet([want.needed for want in order], [want.needed for want in order])
     firm = meet([want.seats for want in order], scripts)
     # A few empty seats let a new run start without waiting for another gateway's guesses to end.
@@ -126,6 +143,10 @@ def divide(total: int, wants: Mapping[str, Want], reserve: int = 0) -> tuple[dic
     meet([want.seats + max(spare, kept) for want in order], scripts)
     # A gateway that stalls keeps its share, so a seat that may soon be wanted back never goes to another's guesses.
     meet([want.seats + want.lent + kept for want in order], scripts)
+    if has_rivals:
+        due = dues(max(0, total - kept * len(names)), asks, teams or {}, with_guesses=True)
+        levels = [min(wants[name].guesses, due[name]) + kept for name in names]
+        meet(levels, levels)
     meet([want.guesses + kept for want in order], scripts)
     return firm, meet([want.recent + want.recent // 4 + 2 + kept for want in order], scripts)
 
@@ -144,6 +165,10 @@ class Share:
         self._may_grow = False
         self._reserve = 0
         self.want = Want()
+        self.teams: Mapping[str, float] = {}  # Set this to their weights. With none, the next three stay empty.
+        self.weights_here: dict[str, float] = {}  # Of the teams that have calls at this gateway.
+        self.needed_by_team: Counter[str] = Counter()  # The needed calls at all gateways.
+        self.busy_in_all = 0
         self._waits: list[float] = []  # Of the other gateways.
         self._said_waiting = False
         self._recent = Peak(RECENT_SECONDS)
@@ -167,7 +192,9 @@ class Share:
         wants = {**live, self._boot: want}
         if self.pool.kind != "slots":  # A rate is spent over a minute, so a moment's count of scripts must not move it.
             wants = {boot: each._replace(scripts=1) for boot, each in wants.items()}
-        firm, whole = divide(total, wants, reserve)
+        firm, whole = divide(total, wants, reserve, self.teams)
+        if self.teams:
+            self._note_teams(wants)
         self._reserve = part_of(reserve, len(live) + 1)
         self.target = size = whole[self._boot]
         if self.pool.kind == "slots":
@@ -185,6 +212,14 @@ class Share:
         self.others_guess = any(other.guessing for other in live.values())
         self._waits = [other.waited for other in live.values()]
         self.hold_guesses = any(self._waits) or self.size > self.target
+
+    def _note_teams(self, wants: Mapping[str, Want]) -> None:
+        asks = _asks(wants)
+        split = split_weights(asks, self.teams, with_guesses=not any(want.waited for want in wants.values()))
+        self.weights_here = {team: weight for (boot, team), weight in split.items() if boot == self._boot}
+        self.needed_by_team, self.busy_in_all = Counter(), sum(want.busy for want in wants.values())
+        for ask in (ask for each in asks.values() for ask in each):
+            self.needed_by_team[ask.team] += ask.needed_calls
 
     def _reserve_for_moves(self, others: Sequence[Member], failing: Collection[str]) -> int:
         """Return how much to add to the reserve, so that the runs of failing gateways find free slots at the rest."""
@@ -246,3 +281,27 @@ class Share:
         # The others hold their guesses until they hear that a wait is over, and most waits are over at once.
         held_back = 0 < max(self._waits) < 1.0 and want.guesses > want.seats + want.guessing
         return self._said_waiting or held_back
+
+
+def plan_quota(
+    gate: Gate,
+    limit: Limit,
+    shares: Sequence[Share],
+    teams: dict[str, float],
+    others: Sequence[Member],
+    now: float,
+    failing: Collection[str] = (),
+) -> None:
+    """Plan this gateway's shares of one quota, and give its gate its part of the limit. `teams` has their weights."""
+    demand, part = gate.demand(), limit
+    for share in shares:
+        want, share.teams = want_of(share.pool, demand), teams
+        if teams:
+            want = want._replace(teams=tuple(map(tuple, gate.quota.asks(share.pool.kind, gate.now()))))
+        share.plan(want, others, now, failing)
+        part = share.apply(part)
+        gate.quota.teams.weights = teams | share.weights_here
+    gate.others_guess = any(share.others_guess for share in shares)
+    hold = any(share.hold_guesses for share in shares)
+    if (part, hold) != (gate.quota.limit, gate.quota.hold_guesses):
+        gate.resize(part, hold)

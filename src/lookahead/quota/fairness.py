@@ -3,7 +3,7 @@
 from __future__ import annotations
 
 from collections import Counter
-from collections.abc import Hashable, Iterator
+from collections.abc import Callable, Hashable, Iterator
 from typing import Generic, NamedTuple, TypeVar
 
 from lookahead.quota.ranking import Ranking
@@ -19,22 +19,32 @@ class Owner(NamedTuple):
     submitter: str = ""
     program: str = ""
     priority: int = 0
+    team: str = ""
+
+    @property
+    def member(self) -> tuple[str, str]:
+        """Two teams may have submitters of one name."""
+        return self.team, self.submitter
 
 
 ANYONE = Owner()
+FIRST = 1 << 62
+"""A priority above any run's, and the only one that counts across teams."""
 
 
 class FairQueue(Generic[T]):
-    """The highest priority goes first, then the submitter with the fewest slots, then its program with the fewest.
+    """The team with the lowest `load` goes first. Within it comes the highest priority, then the submitter with the
+    fewest slots, then that submitter's program with the fewest.
 
     Ties go to whoever was served longest ago, so that a quota with fewer slots than owners goes round them.
     """
 
-    def __init__(self) -> None:
+    def __init__(self, load: Callable[[str], float] = lambda team: 0.0) -> None:
+        self._load = load
         self._queues: dict[Owner, Ranking[T]] = {}
         self._owners: dict[T, Owner] = {}
-        self._held: Counter[Owner | str] = Counter()  # By program, and by submitter.
-        self._served: dict[Owner | str, int] = {}  # Only for those that wait.
+        self._held: Counter[tuple[object, ...]] = Counter()  # By program, and by submitter.
+        self._served: dict[tuple[object, ...] | str, int] = {}  # Only for those that wait.
         self._turns = 0
 
     def __len__(self) -> int:
@@ -58,20 +68,34 @@ class FairQueue(Generic[T]):
                 self._served.clear()
 
     def best(self) -> T:
-        owner = next(iter(self._queues)) if len(self._queues) == 1 else min(self._queues, key=self._place)
-        return self._queues[owner].best()
+        if len(self._queues) == 1:
+            return next(iter(self._queues.values())).best()
+        urgent = [owner for owner in self._queues if owner.priority == FIRST]
+        teams = dict.fromkeys(owner.team for owner in urgent or self._queues)
+        team = min(teams, key=lambda team: (self._load(team), self._served.get(team, 0)))
+        return self._queues[min((owner for owner in self._queues if owner.team == team), key=self._place)].best()
+
+    def by_team(self) -> tuple[Counter[str], Counter[str]]:
+        """Return how many slots each team holds, and how many of its items wait."""
+        held, waiting = Counter[str](), Counter[str]()
+        for name, count in self._held.items():
+            if isinstance(name, Owner):
+                held[name.team] += count
+        for owner, queue in self._queues.items():
+            waiting[owner.team] += len(queue)
+        return held, waiting
 
     def took(self, owner: Owner) -> None:
         """This owner has one more slot."""
         self._turns += 1
-        self._held.update((owner, owner.submitter))
+        self._held.update((owner, owner.member))
         if self._queues:
-            self._served[owner.submitter] = self._turns
+            self._served[owner.member] = self._served[owner.team] = self._turns
         if owner in self._queues:
             self._served[owner] = self._turns
 
     def gave_back(self, owner: Owner) -> None:
-        for name in owner, owner.submitter:
+        for name in owner, owner.member:
             self._held[name] -= 1
             if not self._held[name]:
                 del self._held[name]
@@ -79,5 +103,5 @@ class FairQueue(Generic[T]):
     def _place(self, owner: Owner) -> tuple[float, ...]:
         odds, held, served = self._queues[owner].best_odds(), self._held, self._served
         band = sum(odds < least for least in _BANDS)
-        submitter = held[owner.submitter], served.get(owner.submitter, 0)
+        submitter = held[owner.member], served.get(owner.member, 0)
         return -owner.priority, *submitter, band, held[owner], served.get(owner, 0)

@@ -26,6 +26,7 @@ from lookahead.quota.limit import SLOWEST_SECONDS, Limit
 from lookahead.quota.peak import Peak
 from lookahead.quota.rates import WINDOW, Appetite, Charge, Rates
 from lookahead.quota.seats import Seats
+from lookahead.quota.teams import Ask, TeamUse
 
 H = TypeVar("H", bound=Hashable)
 
@@ -132,9 +133,10 @@ class Quota(Generic[H]):
         self.hold_guesses = False  # Set while a needed call or a new run waits for another share of this quota.
         self._claims: dict[H, _Claim] = {}
         self.congestion = Congestion()  # Tell it what the server says. It hears of starts and ends from here.
-        self._asking: FairQueue[H] = FairQueue()
+        self.teams = TeamUse()  # Tell it the teams' weights at this gateway.
+        self._asking: FairQueue[H] = FairQueue(self.teams.load)
         self._unblocked: list[_Claim] = []  # Those in `_asking` that came since the last step.
-        self._hoping: FairQueue[H] = FairQueue()
+        self._hoping: FairQueue[H] = FairQueue(self.teams.load)
         self._hoping_keys: Counter[int] = Counter()  # The same, by the keys of their scopes.
         self.backlog = Backlog()  # Tell it how long the queue of runs is.
         self._shelved: dict[H, _Claim] = {}  # Guesses that wait outside `_hoping`, since the backlog forbids them.
@@ -293,6 +295,7 @@ class Quota(Generic[H]):
             self.abandon(holder)
             self._leaving -= claim.leaving
             (self._hoping if claim.guess else self._asking).gave_back(claim.owner)
+            self.teams.hold(claim.owner.team, -1, now)
             self.congestion.ended(holder, now, answered=tokens is not None)
             took = now - self._flying.pop(holder)
             if hung_up and self.limit.slots is not None:
@@ -303,10 +306,12 @@ class Quota(Generic[H]):
                 self._free(claim.guess)
                 self.longest.note(took, now)
             stated = None if tokens is None else Tokens(tokens - output, output)
+            self._count_for_team(claim, -1, now)
             if claim.charge and unused:
                 self._rates_at(now).refund(claim.charge)
             elif claim.charge:
                 self._rates_at(now).settle(claim.charge, stated)
+            self._count_for_team(claim, 1, now)
             if stated is not None:
                 self._estimates.learn(claim.weight, stated)
                 self._typical = took if self._typical is None else 0.9 * self._typical + 0.1 * took
@@ -319,13 +324,15 @@ class Quota(Generic[H]):
         while self._cooling and self._cooling[0][0] <= now:
             self._free(heapq.heappop(self._cooling)[1])
         self._advance_seats(now)
+        self.teams.now = now
         has_rates = self._has_rates()
         self._rates_at(now)
         slots = math.inf if self.limit.slots is None else self.limit.slots
         todo: list[Start[H] | Preempt[H] | Seated] = []
         while self._asking and self._busy < slots:
             claim = self._claims[holder := self._asking.best()]
-            if not self._rates.admits_needed(claim.weight):
+            if lacking := self._rates.lacking(claim.weight):
+                self.teams.note_short_of(lacking)
                 break
             self._asking.discard(holder)
             todo.append(Start(holder, now - claim.since if claim.blocked else 0.0, claim.behind_guess))
@@ -439,13 +446,19 @@ class Quota(Generic[H]):
         claim.since = self._flying[holder] = now
         self._busy += 1
         (self._hoping if claim.guess else self._asking).took(claim.owner)
+        self.teams.hold(claim.owner.team, 1, now)
         tokens, output = self._tokens(claim.weight)
         self.congestion.sent(holder, claim.run, now, claim.guess, tokens, claim.scope, output)
         self._first_start = min(self._first_start, now)
         if self._has_rates():
             claim.charge = self._rates.charge(claim.weight, claim.guess)
+            self._count_for_team(claim, 1, now)
             if not claim.leaves_later:
                 self._rates.date(claim.charge)
+
+    def _count_for_team(self, claim: _Claim, sign: int, now: float) -> None:
+        if claim.charge and self.teams.weights:
+            self.teams.spend(claim.owner.team, claim.charge.amounts(sign), now)
 
     def _rates_at(self, now: float) -> Rates:
         self._rates.advance(now, self.limit, self.seats.total)
@@ -476,7 +489,7 @@ class Quota(Generic[H]):
         victims = heapq.nsmallest(
             int(excess),
             (item for item in guesses if not item[1].leaving),
-            key=lambda item: (item[1].state is State.GUESSING, item[1].owner.priority, item[1].odds, -item[1].since),
+            key=lambda it: (it[1].state is State.GUESSING, self._standing(it[1].owner), it[1].odds, -it[1].since),
         )
         for holder, claim in victims:
             self.abandon(holder)
@@ -508,7 +521,11 @@ class Quota(Generic[H]):
                 return run
         if not (self._joining and self._has_seat(slots, now)):
             return None
-        return max(self._joining, key=lambda run: self._joining[run].priority)
+        return max(self._joining, key=lambda run: self._standing(self._joining[run]))
+
+    def _standing(self, owner: Owner) -> tuple[float, int]:
+        """Return what is highest for the owner with the best right to a slot. A priority counts within its team."""
+        return -self.teams.load(owner.team), owner.priority
 
     def _has_seat(self, slots: float, now: float) -> bool:
         if (self._speculative or self.limit.may_grow) and self._committed() >= slots:
@@ -572,6 +589,20 @@ class Quota(Generic[H]):
 
     def holders(self) -> dict[H, State]:
         return {holder: claim.state for holder, claim in self._claims.items()}
+
+    def asks(self, kind: str, now: float) -> tuple[Ask, ...]:
+        """Return what each team that has any call asks of one limit, which is named by its field of `Limit`."""
+        self.teams.now = now
+        (needed, asking), (guessing, hoping) = self._asking.by_team(), self._hoping.by_team()
+        asks, size = [], self._rates.typical(kind)
+        for team, calls in (needed + asking + guessing + hoping).items():
+            firm = needed[team] + asking[team]
+            if kind == "slots":
+                asks.append(Ask(team, firm, calls, firm, calls))
+            else:
+                waiting = asking[team], asking[team] + hoping[team]
+                asks.append(Ask(team, firm, calls, *(self.teams.appetite(team, kind, it * size) for it in waiting)))
+        return tuple(asks)
 
     def demand(self, now: float) -> Demand:
         self._advance_seats(now)

@@ -32,6 +32,9 @@ class Charge(NamedTuple):
     weight: Weight
     entries: dict[str, Entry]  # By the kind of limit.
 
+    def amounts(self, sign: int = 1) -> dict[str, int]:
+        return {kind: sign * entry.amount for kind, entry in self.entries.items()}
+
 
 class Appetite(NamedTuple):
     """The shares of one limit that a gateway could use. Each of the first four includes the one before."""
@@ -158,13 +161,19 @@ class Rates:
     # Decisions. `pace` is how many calls one script can make in a minute, one after another.
 
     def admits_needed(self, weight: Weight, without_guesses: bool = False) -> bool:
-        if not self._meters:
-            return True
-        cost = self._cost(weight)
-        return all(
-            max(0, meter.used - meter.guessed * without_guesses) <= self._level_for(meter, cost[kind])
-            for kind, meter in self._meters.items()
-        )
+        return self.lacking(weight, without_guesses) is None
+
+    def lacking(self, weight: Weight, without_guesses: bool = False) -> str | None:
+        """Return the kind of a limit that has no room for a needed call, if there is one."""
+        cost = self._cost(weight) if self._meters else {}
+        for kind, meter in self._meters.items():
+            if max(0, meter.used - meter.guessed * without_guesses) > self._level_for(meter, cost[kind]):
+                return kind
+        return None
+
+    def typical(self, kind: str) -> float:
+        """Return what a call has lately counted for under one limit."""
+        return self._typical.get(kind, 1.0)
 
     def admits_guess(self, weight: Weight, pace: float) -> bool:
         if self._estimates.overrun is None and self._is_unbounded(weight):

@@ -3,13 +3,12 @@
 from __future__ import annotations
 
 import math
-import os
-import tomllib
 from collections import defaultdict
-from collections.abc import Mapping, Sequence
+from collections.abc import Sequence
 from typing import TYPE_CHECKING, Any, NamedTuple
 
 from lookahead.core.errors import UsageError
+from lookahead.core.prices import KINDS, Prices, prices_in, read_prices
 from lookahead.core.settings import state_folder
 from lookahead.report.summary import used
 
@@ -18,14 +17,7 @@ if TYPE_CHECKING:
     from lookahead.core.login import Login
     from lookahead.store.record import Span
 
-KINDS = ("input", "cached_input", "cache_write", "output")  # In the order of a span's `usage`.
 HEADINGS = ("Model", "Calls", "Input", "Cached input", "Cache write", "Output", "Estimated", "Cost")
-_PER = 1_000_000
-
-
-class Prices(NamedTuple):
-    models: Mapping[str, Mapping[str, float]]  # For a million tokens of each kind.
-    currency: str = "USD"
 
 
 class Charge(NamedTuple):
@@ -87,34 +79,7 @@ class Bill(NamedTuple):
 def prices_path(cluster: Config | Login | None) -> str:
     """Return `$LOOKAHEAD_PRICES`, or else the path of prices.toml beside cluster.toml or in the state folder."""
     folder = getattr(cluster, "folder", None) or state_folder()
-    return os.environ.get("LOOKAHEAD_PRICES") or os.path.join(folder, "prices.toml")
-
-
-def read_prices(path: str, text: str | None = None) -> Prices:
-    """Read a table of prices, or its `text`. One that does not exist is empty, and a faulty one raises `UsageError`."""
-    try:
-        if text is None:
-            with open(path, encoding="utf-8-sig") as file:
-                text = file.read()
-        table = tomllib.loads(text)
-    except FileNotFoundError:
-        return Prices({})
-    except (OSError, ValueError) as error:
-        raise UsageError(f"The prices in {path} cannot be read: {error}.") from None
-    models, currency = table.pop("models", {}), table.pop("currency", "USD")
-    if table or not isinstance(models, dict) or not isinstance(currency, str):
-        raise UsageError(f'{path} may hold only currency = "NAME", and tables such as [models."NAME"].')
-    for model, prices in models.items():
-        if not isinstance(prices, dict) or not all(kind in KINDS and _is_price(prices[kind]) for kind in prices):
-            raise UsageError(
-                f'In {path}, [models."{model}"] may hold only {", ".join(KINDS)}, each a number of 0 or more. '
-                "A name with a dot needs its quotes."
-            )
-    return Prices(models, currency)
-
-
-def _is_price(value: Any) -> bool:
-    return type(value) in (int, float) and 0 <= value < 1e15
+    return prices_in(folder)
 
 
 def bill_of(spans: Sequence[Span], path: str, text: str | None = None) -> Bill:
@@ -129,9 +94,9 @@ def bill_of(spans: Sequence[Span], path: str, text: str | None = None) -> Bill:
         prices, fault = Prices({}), str(error)
     charges = []
     for model, calls in sorted(by_model.items()):
-        tokens, table = _tokens(calls), prices.models.get(model, {})
-        cost = _cost(tokens, table) if any(tokens.values()) else None
-        unused_cost = None if cost is None else _cost(_tokens([span for span in calls if not used(span)]), table)
+        tokens, unused = _tokens(calls), _tokens([span for span in calls if not used(span)])
+        cost = prices.cost(model, [*tokens.values()]) if any(tokens.values()) else None
+        unused_cost = None if cost is None else prices.cost(model, [*unused.values()])
         estimated = sum(span.tokens for span in calls if not span.usage)
         charges.append(Charge(model, len(calls), tokens, estimated, cost, unused_cost))
     return Bill(charges, prices.currency, path, fault)
@@ -139,9 +104,3 @@ def bill_of(spans: Sequence[Span], path: str, text: str | None = None) -> Bill:
 
 def _tokens(spans: Sequence[Span]) -> dict[str, int]:
     return {kind: sum(span.usage[place] for span in spans if span.usage) for place, kind in enumerate(KINDS)}
-
-
-def _cost(tokens: Mapping[str, int], prices: Mapping[str, float]) -> float | None:
-    if any(count and kind not in prices for kind, count in tokens.items()):
-        return None
-    return sum(count * prices[kind] for kind, count in tokens.items() if count) / _PER

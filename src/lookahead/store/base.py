@@ -97,6 +97,7 @@ class Run(NamedTuple):
     restored: float | None = None  # When the store was last restored, if that was after the submit. Lists lack it.
     restored_from: str = ""
     has_lost_record: bool = False  # It may have done more than its record says. Lists lack this too.
+    waiting: str = ""  # Why it cannot start, or make its next model call, if that is its team's budget.
 
     @property
     def attempts(self) -> int:

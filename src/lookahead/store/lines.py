@@ -44,9 +44,10 @@ _LINES = f"""
             coalesce(running, 0) AS running, coalesce(extract(epoch FROM oldest)::float8, 0) AS oldest
         FROM waiting FULL JOIN going USING ({_KEY})
     )
-    SELECT {_KEY}, queued, returned, running, oldest FROM (
-        SELECT *, rank() OVER (PARTITION BY submitter, running + returned > 0 ORDER BY priority DESC, oldest) AS nth
-        FROM counted
+    SELECT {_KEY}, queued, returned, running, oldest, team FROM (
+        SELECT *,
+            rank() OVER (PARTITION BY team, submitter, running + returned > 0 ORDER BY priority DESC, oldest) AS nth
+        FROM counted, coalesce(substring(program FROM '^team:([^/]*)/'), '') team
     ) ranked WHERE running + returned > 0 OR nth <= {_IDLE_LINES}
 """
 

@@ -1,4 +1,4 @@
-"""Prometheus metrics. Labels name only nodes, quotas and fates, so nothing of a script's can leak or multiply them."""
+"""Prometheus metrics. A team gets only its own of `web.usage`. The labels here name only nodes, quotas and fates."""
 
 from __future__ import annotations
 
@@ -19,6 +19,8 @@ from lookahead.store.record import Span
 from lookahead.web.activity import TOTALS, Activity, Figures, figures_of
 from lookahead.web.fleet import Fleet, NodeState
 from lookahead.web.overview import starts_of, totals_of
+from lookahead.web.render import VIEWER
+from lookahead.web.usage import UsageMetrics
 
 _BUCKETS = (0.001, 0.0025, 0.005, 0.01, 0.025, 0.05, 0.1, 0.25, 0.5, 1, 2.5, 5, 10, 30, 60, 300)
 _STORE_SECONDS = 2.0
@@ -52,8 +54,21 @@ class Metrics(Collector):
             self._saves.observe(span.saving)
 
     async def serve(self, request: web.Request) -> web.Response:
-        self._states, self._stored = await asyncio.gather(self._fleet.nodes(), self._read_store())
-        return web.Response(body=generate_latest(self._registry), headers={"Content-Type": CONTENT_TYPE_LATEST})
+        if (team := VIEWER.get().only_team) is not None:
+            body = await self._usage(team)
+        else:
+            reads = self._fleet.nodes(), self._read_store(), self._usage(None)
+            self._states, self._stored, usage = await asyncio.gather(*reads)
+            body = generate_latest(self._registry) + usage
+        return web.Response(body=body, headers={"Content-Type": CONTENT_TYPE_LATEST})
+
+    async def _usage(self, team: str | None) -> bytes:
+        """With no teams this is left out, since its labels name scripts and models."""
+        registry = CollectorRegistry()
+        with suppress(TimeoutError):
+            if team or self._desk.accounts.balances:
+                registry.register(UsageMetrics(await asyncio.wait_for(self._desk.accounts.usage(team), _STORE_SECONDS)))
+        return generate_latest(registry)
 
     async def _read_store(self) -> tuple[Backlog, Figures] | None:
         """While the store is down its figures are left out, and the others are still served."""

@@ -18,6 +18,7 @@ from lookahead.client.batch_command import tally
 from lookahead.client.describe import STATES, flags_for, trouble
 from lookahead.client.failures import group
 from lookahead.core.api import Refused, UnknownRun
+from lookahead.core.budgets import team_cells, usage_cells
 from lookahead.core.config import Config, Node
 from lookahead.core.job import Job
 from lookahead.core.kept import LEFT_OUT, File, read_index
@@ -77,6 +78,7 @@ class Pages:
             "/run": self.run,
             "/calls": self.calls,
             "/nodes": self.nodes,
+            "/usage": self.usage,
         }
         handlers |= {"/batches": self.batches, "/batch": self.batch, "/failures": self.failures, "/quotas": self.quotas}
         return {path: _or_notice(handler) for path, handler in handlers.items()}
@@ -200,6 +202,11 @@ class Pages:
     def _flags(self) -> str:
         return "" if VIEWER.get().team else flags_for(self._config)
 
+    async def usage(self, request: web.Request) -> web.Response:
+        found = await self._read(self._desk.accounts.usage(VIEWER.get().only_team))
+        rows = [usage_cells(row, found["currency"]) for row in found["usage"]]
+        return page("usage", since=found["since"], rows=rows, most=500, teams=[*map(team_cells, found["teams"])])
+
     async def batches(self, request: web.Request) -> web.Response:
         return page(
             "batches",
@@ -281,6 +288,7 @@ class Pages:
             "run",
             run=run,
             place=place,
+            waiting=self._desk.accounts.with_wait(life.run).waiting,
             trouble=trouble(as_shown(VIEWER.get(), run), self._flags()) or error_of(run, tails[1][1]),
             gateway=self._gateway.name,
             summary=str(summary) if ended else "",

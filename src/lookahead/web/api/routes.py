@@ -204,7 +204,13 @@ async def delete_batch(call: Call) -> None:
     await call.ask(lambda client: client.delete_batch(call.subject, call.query.force))
 
 
+async def get_usage(call: Call) -> Any:
+    """Give tokens and their cost by team, script and model, and the teams' budgets. A team gets only its own."""
+    return await call.ask(lambda client: client.usage(call.query.team or None, call.query.since or None))
+
+
 ROUTES = (
+    Route("GET", "/v1/usage", get_usage, shapes.Usage, shapes.UsageQuery),
     Route("POST", "/v1/runs", submit_run, shapes.Run, body=shapes.NewRun),
     Route("GET", "/v1/runs", list_runs, list[shapes.Run], shapes.RunListing),
     Route("GET", "/v1/runs/{run}", get_run, shapes.Run, shapes.Waiting),

@@ -2,6 +2,7 @@
 
 from __future__ import annotations
 
+import datetime
 from typing import Annotated, Any, Literal
 
 from msgspec import UNSET, Meta, Struct, UnsetType
@@ -166,6 +167,51 @@ class RowResult(Struct):
     stdout: str
     error: str | None
     tokens: int
+
+
+class UsageQuery(Request, kw_only=True):
+    team: str | UnsetType = UNSET
+    since: Annotated[datetime.date, Meta(description="In UTC. By default, the first of the month.")] | UnsetType = UNSET
+
+
+class Used(Struct):
+    """`early_tokens` were in calls that were sent as guesses. `cost` leaves out `unpriced_tokens`."""
+
+    team: str
+    script: str
+    model: str
+    calls: int
+    tokens: int
+    output_tokens: int
+    early_tokens: int
+    unpriced_tokens: int
+    cost: float
+
+
+class Budget(Struct):
+    """`lost` was set aside by gateways that have been lost, and counts as spent."""
+
+    amount: float
+    unit: str
+    period: str
+    spent: float
+    lost: float
+    is_spent: bool
+    ends: Time
+
+
+class Team(Struct):
+    team: str
+    weight: float
+    max_priority: int
+    budget: Budget | None
+
+
+class Usage(Struct):
+    since: datetime.date
+    currency: str
+    usage: list[Used]
+    teams: list[Team]
 
 
 class File(Struct):

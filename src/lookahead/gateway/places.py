@@ -1,0 +1,47 @@
+"""Keeps some of the runners' places free for teams that have few runs going. It does no I/O.
+
+A running script is never stopped for another team's, since a resume costs time and may park. So a team's run could wait
+for as long as runs last, if others had filled the runners. Instead, the more runs a team has for its weight, the more
+places it has to leave free. Teams that always have runs queued settle at their weights, with a tenth to spare.
+"""
+
+from __future__ import annotations
+
+from collections import Counter
+from collections.abc import Mapping, Sequence
+
+from lookahead.store.turns import Line
+
+SPARE = 0.1
+"""The places that stay free, for each run that busy teams have going."""
+
+
+class Places:
+    """The free places, while turns are dealt."""
+
+    def __init__(self, lines: Sequence[Line], weights: Mapping[str, float], free: int, gateways: int) -> None:
+        """The other `gateways` may be dealing at the same time."""
+        self._free, self._gateways = free, gateways
+        self._going: Counter[str] = Counter()
+        for line in lines:
+            self._going[line.team] += line.running
+        waiting = {line.team: weights.get(line.team, 1.0) for line in lines if line.queued}
+        total = sum(waiting.values())
+        self._parts = {team: weight / total for team, weight in waiting.items()}
+        self._in_all = self._going.total()
+
+    def admits(self, line: Line) -> bool:
+        # So many runs would be going if each team that waits had as many as this one, for its weight.
+        scale = min(self._going[line.team] / self._parts[line.team], 2 * self._in_all)
+        return scale <= self._in_all / 2 or SPARE * scale <= self._free - 1
+
+    def add(self, line: Line) -> None:
+        self._going[line.team] += 1
+        self._in_all += 1
+        self._free -= self._gateways
+
+    def take(self, line: Line) -> bool:
+        """Give a line one more place if it may have one, and tell whether it got it."""
+        if is_admitted := self.admits(line):
+            self.add(line)
+        return is_admitted

@@ -1,0 +1,171 @@
+"""One attempt's use of its team's budget: its calls wait here for money, and are charged here as they end."""
+
+from __future__ import annotations
+
+import asyncio
+import time
+from collections import Counter, defaultdict
+from typing import TYPE_CHECKING, NamedTuple
+
+from lookahead.core.messages import STAND_IN
+from lookahead.core.prices import Prices
+from lookahead.quota.account import Account, Amount
+
+if TYPE_CHECKING:
+    from lookahead.gateway.flight import Flight
+    from lookahead.gateway.occurrence import Occurrence
+    from lookahead.gateway.session import Session
+
+_NOTICED_SECONDS = 0.25  # A shorter wait is only for the store's next grant.
+_LEAST = Amount(1, 1e-9)  # A call whose size is not known needs a grant too.
+
+
+class _Opened(NamedTuple):
+    most: Amount
+    is_guess: bool
+    prompt: int
+
+
+class Till:
+    """One team's account at this gateway, with the calls that are open or waiting, and the usage to report."""
+
+    def __init__(self, report_soon: asyncio.Event, prices: Prices) -> None:
+        self.account, self.prices = Account(), prices
+        self.used: defaultdict[tuple[str, str], Counter[str]] = defaultdict(Counter)  # By script and model.
+        self.opened: dict[Flight, _Opened] = {}
+        self._needed: dict[asyncio.Future[None], Amount] = {}  # The most that each waiting call can cost.
+        self._guesses: dict[asyncio.Future[None], Amount] = {}
+        self._report_soon = report_soon
+
+    @property
+    def is_spent(self) -> bool:
+        return self.account.balance is not None and self.account.balance.is_spent
+
+    def waiting(self) -> tuple[float, float]:
+        """Return the most that the waiting needed calls can cost, and the same of the waiting guesses."""
+        needed, guesses = (sum(self.account.measure(it) for it in line.values()) for line in self._lines())
+        return needed, guesses
+
+    def turn(self, most: Amount, is_guess: bool) -> asyncio.Future[None] | None:
+        """Return None if a call may start now, and otherwise a future that is done when it should ask again."""
+        room = self.account.room(time.monotonic())
+        if not is_guess and room > 0:
+            return None
+        if is_guess and not self._needed and self.account.measure(most) <= min(room, self.account.room_for_guesses()):
+            return None
+        line, turn = self._lines()[is_guess], asyncio.get_running_loop().create_future()
+        line[turn] = most
+        turn.add_done_callback(line.pop)
+        if not self.is_spent and (not is_guess or self.account.measure(most) <= self.account.room_for_guesses()):
+            self._report_soon.set()
+        return turn
+
+    def wake(self) -> None:
+        """Let the waiting calls ask again as far as there is room, the needed ones first."""
+        if not (self._needed or self._guesses):
+            return
+        room = self.account.room(time.monotonic())
+        for turn, most in self._needed.items():
+            if room <= 0:
+                return
+            room -= self.account.measure(most)
+            if not turn.done():
+                turn.set_result(None)
+        room = min(room, self.account.room_for_guesses())
+        for turn, most in self._guesses.items():
+            room -= self.account.measure(most)
+            if room < 0:
+                return
+            if not turn.done():
+                turn.set_result(None)
+
+    def _lines(self) -> tuple[dict[asyncio.Future[None], Amount], ...]:
+        return self._needed, self._guesses
+
+
+class Purse:
+    def __init__(self, till: Till, session: Session, script: str) -> None:
+        self._till, self._session, self._script = till, session, script
+        self._waits: dict[asyncio.Future[None], float] = {}  # When each needed call began to wait.
+        self._has_seats = True
+
+    @property
+    def seconds_waited(self) -> float:
+        """For how long the oldest of its needed calls has waited for the budget."""
+        return time.monotonic() - next(iter(self._waits.values())) if self._waits else 0.0
+
+    @property
+    def is_waiting(self) -> bool:
+        """While a needed call waits for the budget, the script's own timeouts and its time limit stand still."""
+        return bool(self._waits)
+
+    @property
+    def is_empty(self) -> bool:
+        """Whether the run can go on only in the next period, or with a larger budget."""
+        return bool(self._waits) and self._till.is_spent
+
+    def turn_for(self, call: Occurrence) -> asyncio.Future[None] | None:
+        """Return None if a call may be tried now, and otherwise a future that is done when it should ask again.
+
+        Only a call that is seen to ask no model is free. One that is at its server already cannot be held.
+        """
+        if (call.request and not call.order) or call.sent or call.key.startswith(STAND_IN):
+            return None
+        balance, is_guess = self._till.account.balance, call.needed_at is None
+        turn = None if balance and not balance.budget else self._till.turn(self._most(call), is_guess)
+        if turn and not is_guess:
+            self._waits[turn] = time.monotonic()
+            turn.add_done_callback(self._end_wait)
+        return turn
+
+    def open(self, call: Occurrence, flight: Flight) -> None:
+        """Set aside the most that a try can cost."""
+        if call.order:
+            opened = self._till.opened[flight] = _Opened(self._most(call), flight.guess, call.size.prompt)
+            self._till.account.open(opened.most, opened.is_guess)
+
+    def close(self, flight: Flight) -> None:
+        """Charge a try that has ended. Tokens of which the server has not stated the kind are a prompt, then output."""
+        till, span, cost = self._till, flight.span(""), Amount()
+        opened = till.opened.pop(flight, None)
+        if span.tokens:
+            prompt = min(span.tokens, opened.prompt if opened else 0)
+            usage = span.usage or (prompt, 0, 0, span.tokens - prompt)
+            price = till.prices.cost(span.model, usage)
+            cost = Amount(span.tokens, till.prices.most(span.model, usage) if price is None else price)
+            used: dict[str, float] = till.used[self._script, span.model]  # type: ignore[assignment]
+            used["calls"] += 1
+            used["tokens"] += span.tokens
+            used["output_tokens"] += usage[-1]
+            used["early_tokens"] += span.tokens if flight.began_early else 0
+            used["unpriced_tokens"] += span.tokens if price is None else 0
+            used["cost"] += price or 0.0
+            used["charged"] += cost.money
+            till.account.spend(cost)
+        if opened:
+            till.account.close(opened.most, opened.is_guess)
+            till.wake()
+
+    def give_up_seats(self) -> None:
+        """Let other teams' guesses have this run's seats while it waits. It then comes back as a new run does."""
+        if self._has_seats:
+            self._has_seats = False
+            for gate in self._session.hub.gates.values():
+                gate.leave(self._session.run)
+
+    def _end_wait(self, turn: asyncio.Future[None]) -> None:
+        session, now = self._session, time.monotonic()
+        if now - self._waits.pop(turn) > _NOTICED_SECONDS:
+            session.held_up_at = now
+        if not (self._has_seats or session.detached):
+            self._has_seats = True
+            for gate in session.hub.gates.values():
+                gate.join(session.run, session.owner)
+
+    def _most(self, call: Occurrence) -> Amount:
+        if not call.order:
+            return _LEAST
+        size = call.size
+        prompt = size.most - size._replace(may_reason=False).longest_answer
+        money = self._till.prices.most(size.model, (prompt, 0, 0, size.longest_answer))
+        return Amount(prompt + size.longest_answer, max(_LEAST.money, money))

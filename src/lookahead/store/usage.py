@@ -1,0 +1,66 @@
+"""The teams' weights, budgets and usage in a cluster's store."""
+
+from __future__ import annotations
+
+import datetime
+from collections.abc import Mapping, Sequence
+from typing import Any
+
+from psycopg.types.json import Jsonb
+
+from lookahead.core.budgets import GROUPS, Balance, Budget
+from lookahead.store.primary import Lane, Primary
+
+FIGURES = "calls", "tokens", "output_tokens", "early_tokens", "unpriced_tokens", "cost"
+_SUMS = ", ".join(f"sum({name})::{'float8' if name == 'cost' else 'bigint'}" for name in FIGURES)
+
+
+class Usage:
+    def __init__(self, primary: Primary, boot: str) -> None:
+        self._reports, self._queries = Lane(primary, pool=primary.for_runs), Lane(primary)
+        self._boot, self._reported = boot, 0
+
+    async def report(self, used: Sequence[Mapping[str, Any]], bids: Sequence[Mapping[str, Any]]) -> None:
+        """Add to the usage, and replace this gateway's grants. It counts once, however often the statement is sent."""
+        self._reported += 1
+        values = [self._boot, self._reported, Jsonb(used), Jsonb(bids)]
+        await self._reports.run("SELECT report_usage(%s, %s::bigint, %s, %s)", values, barrier=False)
+
+    async def balances(self) -> list[tuple[Balance, float]]:
+        """Return each team's balance, and this gateway's grant of its budget."""
+        found = await self._reports.run(
+            """
+            SELECT team, weight, max_priority, budget, spent, granted, lost, ends, (
+                SELECT amount FROM grants WHERE team = balances.team AND boot = %s AND unit = budget ->> 'unit'
+            ) FROM balances ORDER BY team
+            """,
+            [self._boot],
+            barrier=False,
+        )
+        return [
+            (Balance(team, weight, priority, budget and Budget(**budget), *state), grant or 0.0)
+            for team, weight, priority, budget, *state, grant in found
+        ]
+
+    async def change_team(self, team: str, changes: Mapping[str, Any]) -> None:
+        """Set those of a team's `weight`, `max_priority` and `budget` that are given, and tell the gateways."""
+        await self._queries.run(
+            """
+            UPDATE teams SET (weight, max_priority, budget) = (
+                SELECT weight, max_priority, budget FROM jsonb_populate_record(teams, %s)
+            ) WHERE name = %s RETURNING pg_notify('lookahead', 'teams')
+            """,
+            [Jsonb(changes), team],
+        )
+
+    async def totals(self, team: str | None, since: datetime.date, by: Sequence[str]) -> list[dict[str, Any]]:
+        """Return the usage of one team or of all, from a day on, grouped by some of `GROUPS`. The largest is first."""
+        groups = [name for name in GROUPS if name in by]
+        columns = ", ".join(groups)
+        found = await self._queries.run(
+            f"SELECT {columns}, {_SUMS} FROM usage WHERE team = coalesce(%s, team) AND day >= %s "
+            f"GROUP BY {columns} ORDER BY sum(tokens) DESC, {columns}",
+            [team, since],
+            barrier=False,
+        )
+        return [dict(zip((*groups, *FIGURES), row, strict=True)) for row in found]
