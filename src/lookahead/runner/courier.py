@@ -16,6 +16,7 @@ from lookahead.core.channel import Channel
 from lookahead.core.messages import Part
 from lookahead.core.nodes import FilePiece, FilePieceKept
 from lookahead.core.packs import MOST_IN_FLIGHT, PACK_BYTES, FetchPack, PackAnswer, PackRequest, SavePack, reply
+from lookahead.runner.stopwatch import Stopwatch
 
 _TURN_SECONDS = 1.0  # A request that takes longer lets another go ahead,
 _RETRY_SECONDS = 2.0  # and is repeated this much later.
@@ -54,7 +55,10 @@ class Courier:
 class PackRelay:
     """Serves one script's requests for packs."""
 
-    def __init__(self, courier: Courier, run: str, attempt: int, to_script: Callable[[Part], None]) -> None:
+    def __init__(
+        self, courier: Courier, run: str, attempt: int, to_script: Callable[[Part], None], stopwatch: Stopwatch
+    ) -> None:
+        self._stopwatch = stopwatch
         self._courier, self._run, self._attempt, self._to_script = courier, run, attempt, to_script
         self._tasks: set[asyncio.Task[None]] = set()
 
@@ -66,11 +70,16 @@ class PackRelay:
         if len(self._tasks) > 4 * MOST_IN_FLIGHT:
             raise ValueError("a script has sent too many packs at once")
         self._tasks.add(task := asyncio.create_task(self._relay(request.key, data)))
-        task.add_done_callback(self._tasks.discard)
+        task.add_done_callback(self._forget)
+        self._stopwatch.moving_files(True)
 
     def close(self) -> None:
         for task in self._tasks:
             task.cancel()
+
+    def _forget(self, task: asyncio.Task[None]) -> None:
+        self._tasks.discard(task)
+        self._stopwatch.moving_files(bool(self._tasks))
 
     async def _relay(self, key: str, data: bytes | None) -> None:
         if data is not None:

@@ -1,4 +1,4 @@
-"""A script's time limit. Waiting for quota, for a core, or for a node that is slow or away, does not count."""
+"""A script's time limit. Waiting for quota, a core, a large folder, or a node that is slow or away, does not count."""
 
 from __future__ import annotations
 
@@ -17,7 +17,7 @@ class Stopwatch:
         self._left, self._expire = limit, expire
         self._loop = asyncio.get_running_loop()
         self._script: int | None = None
-        self._is_queued = self.has_expired = False
+        self._is_queued = self._is_moving_files = self.has_expired = False
         self._since = self._credited = 0.0
         self._served_until = math.inf  # Until the gateway first says so.
         self._timer: asyncio.TimerHandle | None = None
@@ -28,6 +28,11 @@ class Stopwatch:
 
     def queued(self, waiting: bool) -> None:
         self._is_queued = waiting
+        self._update()
+
+    def moving_files(self, waiting: bool) -> None:
+        """The script has begun or ceased to wait for a part of its folder to be saved or fetched."""
+        self._is_moving_files = waiting
         self._update()
 
     def served(self) -> None:
@@ -50,7 +55,7 @@ class Stopwatch:
         if self._left is None or self.has_expired:
             return
         self._count()
-        if self._script is None or self._is_queued or self._loop.time() >= self._served_until:
+        if self._script is None or self._is_queued or self._is_moving_files or self._loop.time() >= self._served_until:
             return
         if self._left <= 0:
             waited = max(self._credited, proc.cpu_seconds(self._script)[1])

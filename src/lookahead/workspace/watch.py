@@ -34,7 +34,7 @@ class Watch:
         self._libc.fanotify_mark.argtypes = ctypes.c_int, ctypes.c_uint, ctypes.c_uint64, ctypes.c_int, ctypes.c_char_p
         if (group := self._libc.fanotify_init(_CLOSE_ON_EXEC | _NON_BLOCKING | _REPORT_HANDLES, os.O_RDONLY)) < 0:
             raise OSError("files cannot be watched")
-        self._group = descriptors.keep(group)
+        self._group, self._process = descriptors.keep(group), posix.getpid()
         self._handle = ctypes.create_string_buffer(_HANDLE.size + _LONGEST_HANDLE)
         self._paths: dict[bytes, tuple[str, ...]] = {}  # By handle: each name that the inode has been added under.
 
@@ -52,7 +52,9 @@ class Watch:
             self._paths[handle] = *paths, path
 
     def touched(self) -> set[str] | None:
-        """Return the paths that have been reported since the last call, or None if there were too many."""
+        """Return the paths that have been reported since the last call, or None if they are not known."""
+        if posix.getpid() != self._process:  # A fork would take its parent's reports.
+            return None
         paths, masks = set[str](), 0
         with suppress(BlockingIOError):
             while events := posix.read(self._group, 1 << 16):
