@@ -47,7 +47,7 @@ def test_gateways_and_reports_read_a_record_without_the_runtime():
     assert [path.name for path in paths if "script" in imported_folders(path)] == []
 
 
-def test_the_modules_of_script_import_each_other_one_way():
+def imports_in_script():
     """Imports inside functions count, and so do those that only the type checker reads."""
     paths = {
         ".".join(path.relative_to(ROOT.parent).with_suffix("").parts).removesuffix(".__init__"): path
@@ -59,5 +59,39 @@ def test_the_modules_of_script_import_each_other_one_way():
             for alias in node.names if isinstance(node, ast.ImportFrom | ast.Import) else ():
                 source = getattr(node, "module", alias.name)
                 imports[module].add(inner if (inner := f"{source}.{alias.name}") in paths else source)
-    assert "lookahead.script.interfaces" in imports["lookahead.script.ends"]
+    return imports
+
+
+def test_the_modules_of_script_import_each_other_one_way():
+    imports = imports_in_script()
+    assert "lookahead.script.liaison" in imports["lookahead.script.ends"]
     graphlib.TopologicalSorter(imports).prepare()  # It raises with the modules of a cycle.
+
+
+def test_no_adapter_is_given_the_runtime():
+    importers = {module for module, names in imports_in_script().items() if "lookahead.script.runtime" in names}
+    assert importers == {"lookahead.script.boot"}
+    # An argument of type `Any` needs no import.
+    takers = {
+        str(path.relative_to(ROOT))
+        for path in ROOT.glob("script/**/*.py")
+        for node in ast.walk(ast.parse(path.read_text()))
+        if isinstance(node, ast.arg) and node.arg == "runtime"
+    }
+    assert takers == {"script/boot.py"}
+
+
+def test_the_step_engine_imports_no_adapter_and_nothing_that_does_io():
+    given = {f"lookahead.script.{name}" for name in ("journal", "threads.order", "threads.strands")}  # Types only.
+    harmless = {"__future__", "collections.abc", "contextlib", "contextvars", "time", "typing", "lookahead.transport"}
+    harmless |= {
+        "lookahead.core",
+        "lookahead.record",
+        "lookahead.process",
+        "lookahead.process.threads",
+        "lookahead.purity",
+    }
+    folders = "lookahead.script.replay.", "lookahead.core.", "lookahead.record."
+    for module, names in imports_in_script().items():
+        if module.startswith("lookahead.script.replay"):
+            assert not {name for name in names - given - harmless if not name.startswith(folders)}, module

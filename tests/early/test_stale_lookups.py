@@ -27,6 +27,7 @@ os.mkdir("store")
 """
 # Each has what comes before the first call, and what comes after it.
 CASES = {
+    "an event with a timeout": ("", "done.wait(60); print(status())"),
     "an unmarked request to another URL": ("", "http('/act', 1); print(status())"),
     "a lookup with the words of a model call": (
         "",

@@ -127,7 +127,7 @@ def test_a_snapshot_that_is_stuck_on_another_threads_lock_is_replaced(world, scr
         import held
         from lookahead.core import marks
         runtime = marks.runtime
-        is_over = lambda: runtime is None or (runtime.shadowed and not runtime.audit._overlooked)
+        is_over = lambda: runtime is None or (runtime.liaison.shadowed and not runtime.steps.quiet.threads)
         threading.Thread(target=held.hold, args=[is_over]).start()
         while runtime and not held.lock.locked():
             pass

@@ -6,7 +6,7 @@ from lookahead.record.doubts import OpenDoubts
 DOUBTS = """
     from lookahead.core import marks
 
-    doubts = marks.runtime.doubts
+    doubts = marks.runtime.steps.doubts
     is_first = "CRASH" in os.environ
 """
 

@@ -26,7 +26,7 @@ class Machine:
         slow_disk = SimpleNamespace(write=lambda _: None, sync=lambda: (self.block(0.3), self.queue(0.1)))
         link = SimpleNamespace(wait=None)
         self.journal = writer.Journal(link, slow_disk, 0, Ledger(), pytest.fail)
-        self.watch = waits.Watch("self", SimpleNamespace(link=link, journal=self.journal))
+        self.watch = waits.Watch("self", link, self.journal)
 
     def _cpu_seconds(self, task):
         self.queue(self.queued_in_reading)

@@ -1366,7 +1366,7 @@ snapshots, is_resumed = marks.runtime.files.operations.snapshots, posix.access(A
 
 def job():
     os.mkdir("work"), add("work/kept", 1), add("work/junk", 2)
-    with marks.runtime.audit:
+    with marks.runtime.steps.quiet:
         is_resumed and snapshots.apply(snapshots.count)  # As another thread does that replays sooner.
     os.rename("work", "done"), time.sleep(0.1), os.system("rm done/junk")
 

@@ -565,8 +565,8 @@ def test_no_shadow_is_forked_at_a_pool_whose_calls_are_yet_to_be_replayed(attemp
         PRELUDE
         + """
 from lookahead.core import marks
-offers, serve = [], marks.runtime.serve_snapshot
-marks.runtime.serve_snapshot = lambda *args: (offers.append(args), serve(*args))
+offers, serve = [], marks.runtime.liaison.serve_snapshot
+marks.runtime.liaison.serve_snapshot = lambda *args: (offers.append(args), serve(*args))
 job = ThreadPoolExecutor().submit(lambda: (gates[0].wait(), tool(abs)(1)))
 print(bool(offers), file=sys.stderr), gates[0].set(), job.result(), crash()
 """
@@ -582,8 +582,8 @@ def test_no_shadow_is_forked_before_tasks_whose_calls_are_yet_to_be_replayed(att
 from lookahead.core import marks
 if "CRASH" not in os.environ:
     marks.runtime.link.snapshot = "/nowhere 0"
-    marks.runtime.serve_snapshot(None)
-    print(marks.runtime.shadowed, file=sys.stderr)
+    marks.runtime.liaison.serve_snapshot(None)
+    print(marks.runtime.liaison.shadowed, file=sys.stderr)
     marks.runtime.link.snapshot = None
 ThreadPoolExecutor().submit(tool(abs), 1).result(), crash()
 """

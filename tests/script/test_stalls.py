@@ -11,7 +11,7 @@ from lookahead.script.boundary import stalls
 
 
 @pytest.fixture(params=[0, 7], ids=["calm", "after a stall"])
-def runtime(request, monkeypatch):
+def gateway(request, monkeypatch):
     def wait(*_):
         for key, inbox in link.inboxes.items():
             inbox.append(Part(key, 0, b"%f" % request.param, True) if request.param else Granted(key))
@@ -20,48 +20,48 @@ def runtime(request, monkeypatch):
     monkeypatch.setattr(stalls, "_calm", (float("-inf"), 0))
     monkeypatch.setattr(stalls, "_unanswered_at", float("-inf"))
     monkeypatch.setattr(stalls, "_signal", Mock())
-    return SimpleNamespace(link=link, local=False, detached=False, owed=request.param, overdue=Mock())
+    return SimpleNamespace(link=link, is_local=False, steps=Mock(detached=False), owed=request.param, on_timer=Mock())
 
 
-def test_an_alarm_rings_or_is_set_again_before_the_script_goes_on(runtime):
+def test_an_alarm_rings_or_is_set_again_before_the_script_goes_on(gateway):
     (alarm := stalls.Alarm()).set(10, left=-1)
-    assert alarm.rings(runtime, None) == (not runtime.owed)
-    assert [call.args[1] for call in stalls._signal.setitimer.call_args_list] == [7] * bool(runtime.owed)
+    assert alarm.rings(gateway, None) == (not gateway.owed)
+    assert [call.args[1] for call in stalls._signal.setitimer.call_args_list] == [7] * bool(gateway.owed)
 
 
-def test_a_timeout_goes_off_or_is_set_again_before_its_loop_goes_on(runtime):
-    stalls.go_off(runtime, loop := Mock(), 10, bool, act := Mock())
-    assert act.called == (not runtime.owed)
-    assert [call.args[0] for call in loop.call_later.call_args_list] == [7] * bool(runtime.owed)
+def test_a_timeout_goes_off_or_is_set_again_before_its_loop_goes_on(gateway):
+    stalls.go_off(gateway, loop := Mock(), 10, bool, act := Mock())
+    assert act.called == (not gateway.owed)
+    assert [call.args[0] for call in loop.call_later.call_args_list] == [7] * bool(gateway.owed)
 
 
-def test_a_loop_goes_on_while_the_gateway_is_silent(runtime):
-    answer, runtime.link.wait = runtime.link.wait, Mock()
-    stalls.go_off(runtime, loop := Mock(), 10, bool, act := Mock())
-    assert len(runtime.link.wait.call_args.args) == 2 and not act.called, "its wait has a deadline"
+def test_a_loop_goes_on_while_the_gateway_is_silent(gateway):
+    answer, gateway.link.wait = gateway.link.wait, Mock()
+    stalls.go_off(gateway, loop := Mock(), 10, bool, act := Mock())
+    assert len(gateway.link.wait.call_args.args) == 2 and not act.called, "its wait has a deadline"
     answer(), loop.call_later.call_args.args[1]()
-    assert act.called == (not runtime.owed)
+    assert act.called == (not gateway.owed)
 
 
-def test_a_spent_deadline_does_not_wait_for_an_earlier_timeout(runtime):
+def test_a_spent_deadline_does_not_wait_for_an_earlier_timeout(gateway):
     class Condition:
         def wait(self, timeout):
             waits.append(timeout)
             return timeout > 0
 
     waits = []
-    stalls.hold_threads(runtime, Mock(Condition=Condition, Timer=threading.Timer))
+    stalls.hold_threads(gateway, Mock(Condition=Condition, Timer=threading.Timer))
     assert [Condition().wait(seconds) for seconds in (600, -1)] == [True, False]
-    assert waits == [600, -1] and not runtime.link.send.called
+    assert waits == [600, -1] and not gateway.link.send.called
 
 
-def test_a_timers_thread_is_not_held(runtime):
+def test_a_timers_thread_is_not_held(gateway):
     condition = type("Condition", (threading.Condition,), {})
-    stalls.hold_threads(runtime, SimpleNamespace(**vars(threading) | {"Condition": condition, "Thread": Mock()}))
+    stalls.hold_threads(gateway, SimpleNamespace(**vars(threading) | {"Condition": condition, "Thread": Mock()}))
     timer = threading.Timer(0.01, act := Mock())
     timer.daemon, timer.finished._cond = True, condition()
     timer.start(), timer.join(60)
-    assert act.called and runtime.overdue.timer_rang.called and not runtime.link.send.called
+    assert act.called and gateway.on_timer.called and not gateway.link.send.called
 
 
 def test_any_wait_beside_a_call_is_drawn_out_by_the_time_that_it_is_owed():
@@ -70,4 +70,6 @@ def test_any_wait_beside_a_call_is_drawn_out_by_the_time_that_it_is_owed():
             inbox.append(Part(key, 0, b"7", True))
 
     link = Mock(inboxes={}, waiting=[0], wait=wait)  # Another thread has a call in flight.
-    assert stalls.outwait(SimpleNamespace(link=link, local=False, detached=False), 1e5, lambda more: more == 7)
+    assert stalls.outwait(
+        SimpleNamespace(link=link, is_local=False, steps=Mock(detached=False)), 1e5, lambda more: more == 7
+    )

@@ -74,7 +74,7 @@ print(search(2_000_000))
 def test_work_that_is_taken_may_still_have_been_a_wait_for_a_job(spared):
     runtime = Mock(detached=False, main_thread=threading.get_ident(), link=Mock(has_polled=False))
     runtime.scope.get.return_value = Mock(is_unrecorded=False, replaying=False)
-    waits = Waits(runtime)
+    waits = Waits(steps=runtime, liaison=runtime)
     for _ in range(spared):
         waits.count_as_work(0.015)
     waits.measure(), waits.measure()

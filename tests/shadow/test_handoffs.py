@@ -43,7 +43,7 @@ FIRST_PAIR = """
 from lookahead.core import marks
 runtime, topic = marks.runtime, "first"
 {}
-if not runtime.shadowed:
+if not runtime.liaison.shadowed:
     runtime.link.wait(lambda: runtime.link.snapshot)
 """
 

@@ -34,7 +34,7 @@ if marks.runtime:  # The first call waits for the snapshot, however quick it is.
 
 if late := int(os.environ.get("SNAPSHOT_AFTER", 0)):
     runtime = marks.runtime
-    runtime._replaying = lambda: sum(runtime.journal.ledger.counts.values()) <= late
+    runtime.liaison.must_not_fork = lambda: sum(runtime.journal.ledger.counts.values()) <= late
 """
 # Trials, and guesses at a branch that stays undecided, depend on how far apart a wave's answers happen to arrive.
 # Whether a tool on a socket is overlapped from its first call depends on how soon the sidecar starts.

@@ -251,7 +251,7 @@ class Spent(NamedTuple):
 
 
 class Doubt(NamedTuple):
-    """From here on, a resume cannot be trusted until this is withdrawn or settled. See `script.doubts`."""
+    """From here on, a resume cannot be trusted until this is withdrawn or settled. See `replay.doubts`."""
 
     kind: str
     reason: str

@@ -15,9 +15,9 @@ from lookahead.core.identity import digest, era_of, fences_of, is_lookup_key
 from lookahead.core.messages import Failure, Head, Part
 from lookahead.dialects import has_prompt
 from lookahead.process import origin
-from lookahead.record import legacy, trail, values
+from lookahead.record import facts, legacy, trail, values
 from lookahead.record.legacy import CALL, EFFECT, HELD, LOOKUP, MODEL, NEW, TAKEN, Choice, Heading, Item
-from lookahead.record.trail import End, Input, Leg, Step
+from lookahead.record.trail import End, Leg, Step
 from lookahead.script.files import raw
 from lookahead.script.files.earlier import is_within
 from lookahead.script.replay.steps import Visit
@@ -27,9 +27,8 @@ if TYPE_CHECKING:
     from typing import Any, TypeVar
 
     from lookahead.core.messages import Request
-    from lookahead.record.past import Past
-    from lookahead.script.interfaces import Runtime
     from lookahead.script.replay.position import Scope
+    from lookahead.script.replay.steps import Steps
 
     T = TypeVar("T", Item, Step)
 
@@ -37,13 +36,12 @@ _ALL = "To let it make such side effects without asking, use `lookahead retry --
 
 
 class Heir:
-    def __init__(self, runtime: Runtime, past: Past) -> None:
-        inputs = past.root.inputs
-        self._runtime, self._heading = runtime, Heading(*inputs[-1, legacy.HEADING][0])
+    def __init__(self, steps: Steps) -> None:
+        self._steps, self._heading = steps, Heading(*steps.facts.first(facts.RETRY_HEADING))
         self.keys = frozenset(self._heading.keys)
         self._written, self._edited, self._removed, self._filled = map(frozenset, self._heading[5:9])
         self._renewed: set[str] = set()  # The files that no longer hold what the earlier run wrote.
-        self._items = [_addressed(Item(*fields)) for fields in inputs.get((-1, legacy.ITEM), ())]
+        self._items = [_addressed(Item(*fields)) for fields in steps.facts.all(facts.RETRY_ITEM)]
         self._left: dict[tuple[str, str, str], list[int]] = {}  # The items that are not used up, by identity.
         for number, item in enumerate(self._items):
             self._left.setdefault(item[:3], []).append(number)
@@ -57,7 +55,7 @@ class Heir:
         self._has_eras = any(era_of(key)[0] for key in self.keys)
         self._has_acted = False  # It has made a side effect anew, which a lookup may have to see.
         self._passed = -1  # The last side effect that it has taken.
-        for fields in inputs.get((-1, legacy.CHOICE), ()):
+        for fields in steps.facts.all(facts.RETRY_CHOICE):
             self._apply(Choice(*fields))
 
     @property
@@ -115,18 +113,18 @@ class Heir:
 
     def before_effect(self, visit: Visit, can_replay: bool = False) -> Any:
         """Return the outcome that a recorded side effect inherits, or None if it is to be made. It may park the run."""
-        runtime, step, scope = self._runtime, visit.step, visit.innermost
-        with runtime.journal.lock:
+        steps, step, scope = self._steps, visit.step, visit.innermost
+        with steps.journal.lock:
             choice = self._choices.get((step.number, EFFECT)) or self._choose(self._judge(step, scope, can_replay))
         if choice.what == HELD and (step.number, legacy.FREED) not in self._choices:
-            if not (settled := runtime.settled.get(trail.name_of(step))):
+            if not (settled := steps.settled.get(trail.name_of(step))):
                 Visit(visit.steps, scope, step._replace(time=0)).park(self._why_held(choice))
             self._choose(Choice(step.number, legacy.FREED, NEW, -1, -1 if settled.done else choice.excuses))
         return self._items[choice.item].outcome if choice.what == TAKEN else None
 
     def before_writing(self, path: str, short: str, flags: int) -> bool:
         """Park before a file gets again what it has. Returns False if the user wants these appends left out."""
-        if short not in self._written or flags & os.O_EXCL or path in self._runtime.files.operations.made:
+        if short not in self._written or flags & os.O_EXCL:
             return True
         found = raw.status(path)
         if found and stat.S_ISFIFO(found.st_mode):
@@ -138,9 +136,8 @@ class Heir:
             return True
         return self._ask(short, "write to", can_skip=flags & (os.O_APPEND | os.O_ACCMODE) == os.O_APPEND | os.O_WRONLY)
 
-    def before_change(self, short: str, verb: str) -> None:
+    def before_change(self, recorder: Any, short: str, verb: str) -> None:
         """Park before a change to a file that would not leave it as the earlier run did."""
-        recorder = self._runtime.files.recorder
         if verb == "commit to":
             is_repeat = short in self._written
         elif short in recorder.earlier.left:  # An earlier attempt of this retry has written it.
@@ -159,18 +156,18 @@ class Heir:
     def _ask(self, short: str, verb: str, can_skip: bool) -> bool:
         """One settlement holds for all that the run does to a file. Returns whether to go ahead."""
         key = f"{'effect' if can_skip else 'retry'}.file.{digest(os.fsencode(short))[:16]}"
-        settled = self._runtime.settled.get(key)
+        settled = self._steps.settled.get(key)
         if settled and (can_skip or not settled.done):
             return not settled.done
         if not self._heading.may_repeat:
             reason = f"this retry is about to {verb} {short}, which run {self._heading.earlier} has changed already. "
             reason += "Settled as done, all its appends to that file are left out. " * can_skip
-            self._runtime.ends.park(f"{reason}{_ALL}.", origin.line(), key)
+            self._steps.park(f"{reason}{_ALL}.", origin.line(), key)
         return True
 
     def _asks_model(self, step: Step, request: Request) -> bool:
         """Whether a request on a model's route is a model call. If the earlier run made it, its answer has told."""
-        with self._runtime.journal.lock:
+        with self._steps.journal.lock:
             if (step.number, EFFECT) in self._choices:
                 return False
             if (step.number, MODEL) in self._choices or self._first(MODEL, step.name, step.asked) >= 0:
@@ -180,7 +177,7 @@ class Heir:
 
     def _take(self, step: Step, role: str, asked: str) -> Any:
         """The outcome of the next equal item, for a step that never parks."""
-        with self._runtime.journal.lock:
+        with self._steps.journal.lock:
             if (choice := self._choices.get((step.number, role))) is None:
                 number = self._first(role, step.name, asked) if self._agrees or role == MODEL else -1
                 number = self._lookup(step.name, asked) if role == LOOKUP else number
@@ -227,7 +224,7 @@ class Heir:
         return next(iter(self._left.get((role, name, asked), ())), -1)
 
     def _choose(self, choice: Choice) -> Choice:
-        self._runtime.journal.add(Input(0, -1, legacy.CHOICE, tuple(choice)))
+        self._steps.facts.note(facts.RETRY_CHOICE, tuple(choice))
         self._apply(choice)
         return choice
 

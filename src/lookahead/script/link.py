@@ -64,6 +64,7 @@ class Link:
         self._reading: Any = RLock()
         self._waiters: list[Any] = []
         self.inboxes: dict[str, deque[Any]] = {}  # For each key asked for: its `Part`, `Granted` and `Kept` messages.
+        self.in_flight: dict[str, str | None] = {}  # The call id of each request that the agent has yet to finish.
         self.offered: set[str] = set()
         self.awaited: set[str] = set()
         self.snapshot: str | None = None  # The address at which the agent wants one.

@@ -63,7 +63,7 @@ def hook_tls(ssl: Any) -> None:
 def _may_be_web(address: Any, routes: Routes) -> bool:
     """Other protocols are not even looked at. This decides only what may be faster."""
     runtime: Any = marks.runtime
-    if not (stack.in_shadow() or (hasattr(runtime, "recorded") and not runtime.audit.overlooks())):
+    if not (stack.in_shadow() or (hasattr(runtime, "steps") and not runtime.steps.quiet.overlooks())):
         return False
     if type(address) is not tuple or list(map(type, address)) != [str, int] or not stack.is_untouched():
         return False

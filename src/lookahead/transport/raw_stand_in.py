@@ -158,17 +158,17 @@ class StandIn:
 
         def produce() -> tuple[Any, ...] | None:
             try:
-                with runtime.audit:
+                with runtime.steps.quiet:
                     self._real = step(self._real or (self._remake(self._steps[:-1]) if self._trust else None))
             except OSError as error:
                 errors.append(error)
                 return tuple(failures.of_socket(error, False, **{"phase": "handshake"} if self._trust else {}))
             return None
 
-        if not stack.in_shadow() and (failure := runtime.recorded("connection", produce)):
+        if not stack.in_shadow() and (failure := runtime.steps.readings.recorded("connection", produce)):
             if errors:
                 raise errors.pop()
-            with runtime.audit, failures.connecting_fails(Failure(*failure)):
+            with runtime.steps.quiet, failures.connecting_fails(Failure(*failure)):
                 self._remake(self._steps)
 
     def _remake(self, steps: list[Callable[..., Any]]) -> Any:

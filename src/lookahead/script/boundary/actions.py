@@ -14,33 +14,41 @@ TYPE_CHECKING = False
 if TYPE_CHECKING:
     from typing import Any
 
-    from lookahead.script.interfaces import Runtime
+    from lookahead.script.boundary.fence.fence import Fence
+    from lookahead.script.boundary.refusals import Refusals
+    from lookahead.script.calls.tools import Tools
+    from lookahead.script.link import Link
+    from lookahead.script.ordering.writes import Writes
+    from lookahead.script.replay.steps import Steps
 
 
 class Actions:
-    def __init__(self, runtime: Runtime) -> None:
-        self._runtime = runtime
+    def __init__(
+        self, steps: Steps, link: Link, tools: Tools, writes: Writes, refusals: Refusals, fence: Fence
+    ) -> None:
+        self._steps, self._link, self._tools, self._writes = steps, link, tools, writes
+        self._refusals, self._fence = refusals, fence
         for name in programs.LOKY:
             when_imported(name, programs.follow_loky)
 
     def notice(self, kind: str, paths: list[str], subject: Any) -> None:
-        runtime = self._runtime
-        runtime.refusals.before_change()
-        scope = runtime.scope.get()
+        steps = self._steps
+        self._refusals.before_change()
+        scope = steps.scope.get()
         for path in paths:
-            runtime.writes.changing(path, is_counted=not scope.body or any(body.write for body in scope.bodies()))
+            self._writes.changing(path, is_counted=not scope.body or any(body.write for body in scope.bodies()))
         if kind == audit.DATABASE and not scope.body and isinstance(subject, (str, bytes, os.PathLike)):
-            runtime.writes.connecting(absolute(os.fsdecode(subject).removeprefix("file:").partition("?")[0]))
-        if kind == audit.PROCESS and runtime.tools.limited:
-            programs.expect(runtime.link)
+            self._writes.connecting(absolute(os.fsdecode(subject).removeprefix("file:").partition("?")[0]))
+        if kind == audit.PROCESS and self._tools.limited:
+            programs.expect(self._link)
         if kind == audit.SOCKET:
-            runtime.fence.connecting(subject)
+            self._fence.connecting(subject)
         if kind in (audit.PROCESS, audit.SOCKET):
-            runtime.strays.stray(f"a {kind}")
+            self._fence.strays.stray(f"a {kind}")
             if not scope.body:
-                runtime.writes.outside(has_children if kind == audit.PROCESS else is_open(subject))
+                self._writes.outside(has_children if kind == audit.PROCESS else is_open(subject))
         else:
             for path in paths:  # A tool may leave a file open, or return it.
-                runtime.writes.opening(path)
+                self._writes.opening(path)
             if not (scope.body or scope.replaying):
-                runtime.writes.outside()
+                self._writes.outside()

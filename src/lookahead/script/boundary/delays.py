@@ -7,43 +7,42 @@ from itertools import count
 from typing import TYPE_CHECKING, Any
 
 from lookahead.core.messages import CALM, Call, Leave, Need, Part
-from lookahead.record.trail import Input
+from lookahead.record import facts
 
 if TYPE_CHECKING:
-    from lookahead.script.interfaces import Runtime
+    from lookahead.script.link import Link
+    from lookahead.script.replay.steps import Steps
 
-_KIND = "longest delay"
 _MARGIN = 1.25
 _numbers = count()
 _noted = 0.0
 
 
-def of(runtime: Runtime, keys: list[str], pooled: float, ahead: list[str]) -> float:
+def of(steps: Steps, link: Link, keys: list[str], pooled: float, ahead: list[str]) -> float:
     """For a request that has made these exchanges, and waited `pooled` seconds for a connection behind those."""
     global _noted
-    if runtime.detached:
+    if steps.detached:
         return 0.0
-    seconds = _ask(runtime, "|".join([" ".join(keys), f"{pooled:f}", " ".join(ahead)]))
+    seconds = _ask(steps, link, "|".join([" ".join(keys), f"{pooled:f}", " ".join(ahead)]))
     if seconds > _noted:
         _noted = seconds * _MARGIN
-        runtime.journal.add(Input(0, -1, _KIND, _noted))
-    saved = runtime.root.earlier.inputs if runtime.root.earlier and runtime.is_resuming else {}
-    if not (keys and saved.get((-1, f"hung up {keys[-1]}"))):
+        steps.facts.note(facts.LONGEST_DELAY, _noted)
+    if steps.is_resuming and not (keys and steps.facts.all(facts.HUNG_UP.of(keys[-1]))):
         # A replayed answer may have to wait its turn behind another request's timeout, as it waited for that slot.
-        seconds = max([seconds, *saved.get((-1, _KIND), ())])
+        seconds = max([seconds, *steps.facts.all(facts.LONGEST_DELAY)])
     return seconds
 
 
-def _ask(runtime: Runtime, question: str) -> float:
+def _ask(steps: Steps, link: Link, question: str) -> float:
     """A gateway of an earlier release takes it for a question about stalls, and grants it."""
-    link, key, inbox = runtime.link, f"{CALM}0.delay{next(_numbers)}", deque[Any]()
+    key, inbox = f"{CALM}0.delay{next(_numbers)}", deque[Any]()
     link.inboxes[key] = inbox
     try:
         link.send(Need(key, Call(question, None, ""), None))
-        link.wait(lambda: inbox or runtime.detached)
+        link.wait(lambda: inbox or steps.detached)
     finally:
         del link.inboxes[key]
         link.awaited.discard(key)
-        if not runtime.detached:
+        if not steps.detached:
             link.send(Leave(key))
     return float(inbox[0].data) if inbox and type(inbox[0]) is Part else 0.0

@@ -13,17 +13,19 @@ from types import FunctionType, ModuleType
 
 from lookahead.core.copies import identity
 from lookahead.process.origin import is_users
-from lookahead.record.trail import Input
+from lookahead.record import facts
 from lookahead.script.boundary.fence.fence import EVENTS
 from lookahead.script.boundary.fence.verbs import PROCESS, SOCKET
 
 TYPE_CHECKING = False
 if TYPE_CHECKING:
+    from collections.abc import Callable
     from typing import Any
 
-    from lookahead.script.interfaces import Runtime
+    from lookahead.script.files.tracker import Files
+    from lookahead.script.home import Home
+    from lookahead.script.replay.steps import Steps
 
-_EXITED = "exited"
 _IS_TRACKED = 1 << 14  # Py_TPFLAGS_HAVE_GC. The collector cannot find the instances of other classes.
 _CLOSING_NAMES = "close", "closed", "getattr", "hasattr", "AttributeError", "Exception"
 # The instructions that such code consists of, by how their names begin. None of them runs an operator or a loop.
@@ -59,7 +61,7 @@ def _has_users_destructor(kind: type) -> bool:
     return type(destructor) is FunctionType and is_users(destructor.__code__.co_filename)
 
 
-def doubt_those_left(runtime: Runtime) -> None:
+def doubt_those_left(steps: Steps) -> None:
     """Call as the record ends. Adds a doubt if an object with such a destructor is still alive."""
     if not (kinds := {identity(kind): kind for kind in _classes()}):
         return
@@ -67,7 +69,7 @@ def doubt_those_left(runtime: Runtime) -> None:
     alive = [type(one) for one in instances if not _only_closes(one)]
     alive += [kind for kind in kinds.values() if not kind.__flags__ & _IS_TRACKED]
     if alive:
-        runtime.doubts.add(
+        steps.doubts.add(
             "destructor",
             f"the __del__ of a {alive[0].__name__} ran as the script exited, where nothing is recorded, and may run "
             "again. To avoid this, clean up in a `with` block or an `atexit` handler.",
@@ -105,11 +107,11 @@ def empty_caches() -> None:
         empty()
 
 
-def run(runtime: Runtime) -> None:
+def run(files: Files, let_go: Callable[[], None]) -> None:
     """One may wait for a child. Python would run it only after freezing the threads that serve its pipes."""
-    runtime.let_go()
+    let_go()
     # A collection may close a file's descriptor before its buffer. So these outlive it, and then close in order.
-    kept = [handle.file() for handle in list(runtime.files.handles.writers.values())]
+    kept = [handle.file() for handle in list(files.handles.writers.values())]
     for name in "last_exc", "last_traceback", "last_type", "last_value":  # The error may hold the script's globals.
         setattr(sys, name, None)
     gc.collect()  # As Python does. It puts each wrapper, such as gzip's, before what it wraps.
@@ -119,19 +121,19 @@ def run(runtime: Runtime) -> None:
     del kept
 
 
-def guard(runtime: Runtime, code: int) -> None:
+def guard(steps: Steps, home: Home, code: int) -> None:
     """Call as the record ends. If an earlier attempt ended just here, this one exits at a destructor's first send.
 
     So it does as one opens a file for appending, but not after a failure or on a cluster, where files may be made anew.
     """
-    earlier, place = runtime.root.earlier, (code, runtime.steps.count)
-    has_exited = earlier and place in map(tuple, earlier.inputs.get((-1, _EXITED), ()))
-    if not (has_exited or runtime.files.recorder.is_trial):
-        return runtime.journal.add(Input(0, -1, _EXITED, place))
+    place = code, steps.count
+    has_exited = place in map(tuple, steps.facts.all(facts.EXITED))
+    if not (has_exited or steps.is_trial):
+        return steps.facts.note(facts.EXITED, place)
     # Modules are being cleared by then, so the hook has all that it needs in its closure.
     sends = {event for event, kind in EVENTS.items() if kind in (SOCKET, PROCESS)}
     streams, write, leave, notice = (sys.stdout, sys.stderr), posix.write, posix._exit, _NOTICE
-    appending = posix.O_APPEND if runtime.local and not (code or runtime.files.recorder.is_trial) else 0
+    appending = posix.O_APPEND if home.is_local and not (code or steps.is_trial) else 0
 
     def hear(event: str, args: Any) -> None:
         if event in sends or (event == "open" and args[2] & appending):

@@ -18,7 +18,9 @@ TYPE_CHECKING = False
 if TYPE_CHECKING:
     from collections.abc import Callable
 
-    from lookahead.script.interfaces import Runtime
+    from lookahead.script.calls.tools import Tools
+    from lookahead.script.heir import Heir
+    from lookahead.script.liaison import Liaison
     from lookahead.transport.sender import Sender, Wait
 
 _WORTH_A_SNAPSHOT = 0.004  # Starting a call early takes about this much CPU.
@@ -26,10 +28,10 @@ _ENDS_A_REST = 0.1
 
 
 class Alone:
-    def __init__(self, runtime: Runtime, is_allowed: bool, fetched: dict[str, Part]) -> None:
-        self.is_allowed = is_allowed
+    def __init__(self, liaison: Liaison, tools: Tools, heir: Heir | None, fetched: dict[str, Part]) -> None:
+        self.is_allowed = liaison.home.is_local and not liaison.steps.is_resumed
         self.fetched = fetched  # By earlier attempts.
-        self._runtime = runtime
+        self._liaison, self._tools, self._heir = liaison, tools, heir
         self._sender: Sender | None = None
         self._has_told = self.has_rested = False
         self._rests_until = 0.0
@@ -46,30 +48,30 @@ class Alone:
             self._sender.close()
 
     def close_idle(self) -> None:
-        if self._sender and get_ident() == self._runtime.main_thread:
+        if self._sender and get_ident() == self._liaison.steps.main_thread:
             self._sender.close()
 
     def start(self, need: Need) -> Fetch | None:
-        runtime = self._runtime
+        liaison = self._liaison
         if need.request is None:
             self.close_idle()
         if need.request is None or not self.is_allowed or _may_be_bound(need.request):
             return None
-        is_inherited = runtime.heir and need.key in runtime.heir.keys
+        is_inherited = self._heir and need.key in self._heir.keys
         if (
             need.effect
             or is_inherited
-            or need.call.quota in runtime.tools.limited
-            or get_ident() != runtime.main_thread
+            or need.call.quota in self._tools.limited
+            or get_ident() != liaison.steps.main_thread
         ):
             self.end()
             return None
         if self._sender is None:
-            with runtime.audit:
+            with liaison.steps.quiet:
                 from lookahead.transport.sender import Sender
 
             self._sender = Sender()
-        return Fetch(runtime, need, self._sender)
+        return Fetch(liaison, self, need, self._sender)
 
     def patience(self) -> float:
         """For how long a call is waited for before it makes way for a snapshot."""
@@ -78,7 +80,7 @@ class Alone:
     def ask_for_shadow(self, need: Need) -> None:
         if not self._has_told:
             self._has_told = True
-            self._runtime.tell(Began(need.call, False))
+            self._liaison.tell(Began(need.call, False))
 
 
 def _may_be_bound(request: Request) -> bool:
@@ -88,9 +90,9 @@ def _may_be_bound(request: Request) -> bool:
 
 
 class Fetch:
-    def __init__(self, runtime: Runtime, need: Need, sender: Sender) -> None:
+    def __init__(self, liaison: Liaison, alone: Alone, need: Need, sender: Sender) -> None:
         assert need.request
-        self._runtime, self._need, self._sender = runtime, need, sender
+        self._liaison, self._alone, self._need, self._sender = liaison, alone, need, sender
         self.timeout = timeout = [need.request.read_timeout]  # The script may change it.
         self._steps = sender.send(need.key, need.request, lambda: timeout[0])
         self._step: Part | Wait | None = None
@@ -99,50 +101,50 @@ class Fetch:
 
     def whole(self) -> Part | None:
         """The saved result. None if the call has to be handed over, for a snapshot or because it is a stream."""
-        runtime, link = self._runtime, self._runtime.link
-        slow_at = monotonic() + runtime.alone.patience()
+        liaison, link = self._liaison, self._liaison.link
+        slow_at = monotonic() + self._alone.patience()
         while not isinstance(step := self._advance(), Part):
             fd, events, deadline = step
             if monotonic() < slow_at:
                 deadline = min(deadline, slow_at)
-            elif link.snapshot and not runtime.settings.sequential:
+            elif link.snapshot and not liaison.settings.sequential:
                 return None
             else:
-                runtime.alone.ask_for_shadow(self._need)
+                self._alone.ask_for_shadow(self._need)
             link.wait_beside(fd, events, deadline)
             self._step = None
         if not step.last or framing.is_cut_for_size(step):
             return None
-        if runtime.alone.has_rested and step.head and step.head.status >= 408:
+        if self._alone.has_rested and step.head and step.head.status >= 408:
             return None  # Earlier guesses may have caused this refusal, and then the gateway hides it.
         ended = time()
         self._steps.close()
         inputs.flush()
-        runtime.journal.add(Fetched(*step[:9]))
-        runtime.journal.flush()
-        runtime.tell(Made(step.key, self._need.call, self.started, ended, error=error_of(step)), late=True)
+        liaison.steps.journal.add(Fetched(*step[:9]))
+        liaison.steps.journal.flush()
+        liaison.tell(Made(step.key, self._need.call, self.started, ended, error=error_of(step)), late=True)
         return step
 
     def pass_on(self, ready: Callable[[], object]) -> None:
         """Keep the gateway told of a call that was handed over, until `ready` or the response's end."""
-        runtime = self._runtime
+        liaison = self._liaison
         while not (ready() or self._is_over or self._has_passed_all):
-            if get_ident() == runtime.main_thread:
-                runtime.serve_snapshot(self._need.key)
+            if get_ident() == liaison.steps.main_thread:
+                liaison.serve_snapshot(self._need.key)
             if isinstance(step := self._advance(), Part):
-                runtime.link.send(Heard(step))
+                liaison.link.send(Heard(step))
                 self._step = None
                 self._has_passed_all = step.last
                 if step.last and not framing.is_cut_for_size(step):
                     self.close()
                 return
-            runtime.link.wait_beside(*step)
+            liaison.link.wait_beside(*step)
             self._step = None
 
     def next_part(self) -> Part:
         """Of a response that has grown too large to save."""
         while not isinstance(step := self._advance(), Part):
-            self._runtime.link.wait_beside(*step)
+            self._liaison.link.wait_beside(*step)
             self._step = None
         self._step = None
         return step
@@ -151,11 +153,11 @@ class Fetch:
         if not self._is_over:
             self._is_over = True
             self._steps.close()
-            if not self._runtime.alone.is_allowed:
+            if not self._alone.is_allowed:
                 self._sender.close()
 
     def _advance(self) -> Part | Wait:
         if self._step is None:
-            with self._runtime.audit:
+            with self._liaison.steps.quiet:
                 self._step = next(self._steps)
         return self._step

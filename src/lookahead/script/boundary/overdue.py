@@ -24,7 +24,6 @@ if TYPE_CHECKING:
     from collections.abc import Callable
     from typing import Any
 
-    from lookahead.script.interfaces import Runtime
     from lookahead.script.threads.strands import Strand
 
 _KIND = "stalled-deadline"
@@ -80,9 +79,10 @@ def note_sent() -> None:
 
 
 class Overdue:
-    def __init__(self, runtime: Runtime, watch_clocks: Callable[[], None]) -> None:
+    def __init__(self, gateway: stalls.Gateway, watch_clocks: Callable[[], None]) -> None:
         """`watch_clocks` makes the clocks call `read_clock` again, if a busy loop has had them stop."""
-        self._runtime, self._watch_clocks, self._lock = runtime, watch_clocks, RLock()
+        self._gateway, self._watch_clocks, self._lock = gateway, watch_clocks, RLock()
+        gateway.on_timer = self.timer_rang
         self._answered_at = -_NEVER
         # These are by the name of the strand whose side effects are in doubt. The main one stands for all.
         self._questions: dict[int, list[tuple[stalls.Question, _Effect]]] = {}
@@ -115,7 +115,7 @@ class Overdue:
 
     def read_clock(self) -> None:
         """The script's own code has read a clock. A worker that times its own call does not keep looking."""
-        strand, now = self._runtime.strands.current(), monotonic()
+        strand, now = self._gateway.steps.strands.current(), monotonic()
         for effect in self._unanswered():
             if strand.name in effect.supervisors:
                 return self._ask(_MAIN, effect)
@@ -125,7 +125,7 @@ class Overdue:
 
     def timer_rang(self) -> None:
         """This thread is a `threading.Timer`'s, and is about to call its function."""
-        timer = self._runtime.strands.current()
+        timer = self._gateway.steps.strands.current()
         for effect in self._unanswered():
             is_for_supervisor = not (effect.supervisors - {effect.strand.name}).isdisjoint(timer.lineage[-1:])
             self._ask(_MAIN if is_for_supervisor else timer.name, effect)
@@ -138,14 +138,14 @@ class Overdue:
 
     def reach(self, step: trail.Step, is_new: bool) -> None:
         """Call at each step. Park before a side effect that a stall may have led to, or leave that to `blames`."""
-        runtime = self._runtime
-        if runtime.local:
+        gateway = self._gateway
+        if gateway.is_local:
             return
         if not (step.write and is_new):
             _current.set(None)
             return
-        tool = next((body.tool.name for body in runtime.bodies() if not body.tool.prefetch), "")
-        strand = runtime.strands.current()
+        tool = next((body.tool.name for body in gateway.steps.bodies() if not body.tool.prefetch), "")
+        strand = gateway.steps.strands.current()
         with self._lock:
             _current.set(_Effect(step, tool, strand, self._equals_of(step.asked)))
         if not (waiting or self._questions or self._stalled):
@@ -163,7 +163,7 @@ class Overdue:
             will_be_request = stalled.step.kind == trail.HTTP and step.kind == trail.TOOL and step.name == stalled.tool
             if not (step.kind == trail.HTTP or will_be_request):
                 self._let_it_end(stalled)
-                runtime.doubts.hold_effects(_KIND, _REASON)
+                gateway.steps.doubts.hold_effects(_KIND, _REASON)
 
     def _equals_of(self, asked: str) -> _Equals:
         """The count is forgotten with the last of its side effects."""
@@ -173,18 +173,18 @@ class Overdue:
 
     def blames(self) -> bool:
         """Tell whether a stall may have led to the request that this strand is at. If so, the caller parks."""
-        if not (self._stalled and (stalled := self._stalled_for(self._runtime.strands.current()))):
+        if not (self._stalled and (stalled := self._stalled_for(self._gateway.steps.strands.current()))):
             return False
         self._let_it_end(stalled)
         # Another thread may still be saving the doubt, which would then park the run a second time.
-        self._runtime.link.wait(lambda: self._doubt or not self._has_doubted, monotonic() + _PATIENCE)
-        self._runtime.doubts.withdraw(self._doubt)
+        self._gateway.link.wait(lambda: self._doubt or not self._has_doubted, monotonic() + _PATIENCE)
+        self._gateway.steps.doubts.withdraw(self._doubt)
         return True
 
     # Asking the gateway.
 
     def _unanswered(self) -> list[_Effect]:
-        if self._runtime.detached:  # A fork has none of the threads that wait.
+        if self._gateway.steps.detached:  # A fork has none of the threads that wait.
             return []
         now = monotonic()
         return [effect for effect in waiting.copy() if now - self._quiet_since(effect) >= _QUIET]
@@ -201,7 +201,7 @@ class Overdue:
             asked = self._questions.setdefault(name, [])
             last = asked[-1][0] if asked else None
             if last is None or (last.is_answered() and monotonic() - last.asked_at >= _ASK_EVERY):
-                asked.append((stalls.Question(self._runtime, monotonic() - self._quiet_since(effect)), effect))
+                asked.append((stalls.Question(self._gateway, monotonic() - self._quiet_since(effect)), effect))
 
     def _take_answers(self) -> None:
         with self._lock:
@@ -215,18 +215,18 @@ class Overdue:
             is_new_doubt = _MAIN in self._stalled and not self._has_doubted
             self._has_doubted |= is_new_doubt
         if is_new_doubt:  # A resume would replay the script's way to its next side effect, with no stall to see.
-            self._doubt = self._runtime.doubts.add(_KIND, _REASON)
+            self._doubt = self._gateway.steps.doubts.add(_KIND, _REASON)
 
     def _stalled_for(self, strand: Strand) -> _Effect | None:
         """Return the side effect whose stall this strand may be acting on, once the gateway has answered."""
         names = _MAIN, strand.name, *strand.lineage
         with self._lock:
             questions = [question for name in names for question, _ in self._questions.get(name, ())]
-        self._runtime.link.wait(lambda: all(question.is_answered() for question in questions))
+        self._gateway.link.wait(lambda: all(question.is_answered() for question in questions))
         self._take_answers()
         return next((self._stalled[name] for name in names if name in self._stalled), None)
 
     def _let_it_end(self, stalled: _Effect) -> None:
         """If it has not left yet, it would go on the resume, after an operator has looked for its effect."""
         until = monotonic() + _PATIENCE
-        self._runtime.link.wait(lambda: stalled not in waiting, until)
+        self._gateway.link.wait(lambda: stalled not in waiting, until)

@@ -15,7 +15,7 @@ if TYPE_CHECKING:
     from collections.abc import Callable
 
     from lookahead.core.marks import Exchange
-    from lookahead.script.interfaces import Runtime
+    from lookahead.script.replay.steps import Steps
 
 _GLANCE = 0.005  # Between looks at what the other thread has read.
 
@@ -24,10 +24,11 @@ class OwnResponse:
     """It is read as the script asks. Its slot is free only at its end, so once that is wanted, a thread reads on."""
 
     def __init__(
-        self, runtime: Runtime, exchange: Exchange, key: str, quota: str | None, put: Callable[[Part], None]
+        self, steps: Steps, exchange: Exchange, key: str, quota: str | None, put: Callable[[Part], None]
     ) -> None:
-        self._runtime, self._exchange, self._key, self._put = runtime, exchange, key, put
-        self._quota = quota if quota in runtime.tools.slotted and not are_green() else None
+        """`quota` is the one of which the response holds a slot, if any."""
+        self._steps, self._exchange, self._key, self._put = steps, exchange, key, put
+        self._quota = None if are_green() else quota
         self._count = 0
         self._is_over = self._is_closed = self._reads_ahead = False
         self._ahead: deque[Part | BaseException] = deque()
@@ -72,7 +73,7 @@ class OwnResponse:
             if self._is_closed or self._is_over:
                 return
             self._reads_ahead = True
-        with self._runtime.audit:
+        with self._steps.quiet:
             origin.start_relay(self._context.run, self._read_ahead)
 
     def _read_ahead(self) -> None:

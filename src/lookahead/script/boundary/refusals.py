@@ -12,23 +12,25 @@ from lookahead.core.messages import REFUSED_FOR_GUESSES
 
 TYPE_CHECKING = False
 if TYPE_CHECKING:
-    from lookahead.script.interfaces import Runtime
-    from lookahead.script.replay.steps import Visit
+    from collections.abc import Callable
+
+    from lookahead.script.ordering.writes import Writes
+    from lookahead.script.replay.steps import Steps, Visit
 
 
 class Refusals:
-    def __init__(self, runtime: Runtime) -> None:
-        self._runtime = runtime
+    def __init__(self, steps: Steps, writes: Writes, flush_output: Callable[[], None]) -> None:
+        self._steps, self._writes, self._flush_output = steps, writes, flush_output
         self.open: list[Visit] = []  # The refused requests that have not been sent again yet.
 
     def can_watch(self) -> bool:
         """Tell whether the runtime would notice all that the script might do about a refusal."""
-        return not self._runtime.writes.may_go_unseen()
+        return not self._writes.may_go_unseen()
 
     def note(self, visit: Visit) -> None:
         """The script is about to get such a refusal."""
         if not self.open:
-            self._runtime.streams.flush()  # What it prints from now on stays in the buffer, and is lost at a park.
+            self._flush_output()  # What it prints from now on stays in the buffer, and is lost at a park.
         self.open.append(visit)
         if not self.can_watch():
             self.before_change()
@@ -37,7 +39,7 @@ class Refusals:
         """Close the refusal that this step retries. If it retries none and is new, park the run."""
         if not self.open:
             return
-        with self._runtime.journal.lock:
+        with self._steps.journal.lock:
             retried = next((each for each in self.open if each.step.asked == visit.step.asked), None)
             if retried:
                 self.open.remove(retried)
@@ -46,8 +48,8 @@ class Refusals:
 
     def before_change(self) -> None:
         """The script is about to do something that is no retry. Park if a refusal is open."""
-        runtime = self._runtime
-        for visit in () if runtime.detached or runtime.root.replaying else self.open[:1]:
+        steps = self._steps
+        for visit in () if steps.detached or steps.root.replaying else self.open[:1]:
             self.open = []  # Parking writes to files too.
             reason = f"{REFUSED_FOR_GUESSES}: {visit.describe()}"
-            runtime.steps.park(reason, visit.step.line, visit.name, visit.call_id(), flushes=False)
+            steps.park(reason, visit.step.line, visit.name, visit.call_id(), flushes=False)

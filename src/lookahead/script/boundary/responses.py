@@ -29,9 +29,10 @@ from lookahead.core.messages import (
     Request,
     Wrote,
 )
+from lookahead.core.tuples import NamedTuple
 from lookahead.process import origin
 from lookahead.process.threads import RLock, get_ident
-from lookahead.record.trail import Input
+from lookahead.record import facts
 from lookahead.script.boundary import overdue
 from lookahead.script.boundary.own_responses import OwnResponse
 from lookahead.script.calls import idle_slots
@@ -50,9 +51,21 @@ if TYPE_CHECKING:
     from typing import Any
 
     from lookahead.core.marks import Exchange
-    from lookahead.script.boundary.direct_reads import Fetch
-    from lookahead.script.interfaces import Runtime
+    from lookahead.record.arguments import Describer
+    from lookahead.script.boundary.direct_reads import Alone, Fetch
+    from lookahead.script.boundary.refusals import Refusals
+    from lookahead.script.calls.interrupts import Interrupts
+    from lookahead.script.calls.tools import Tools
+    from lookahead.script.files.tracker import Files
+    from lookahead.script.heir import Heir
+    from lookahead.script.home import Home
+    from lookahead.script.liaison import Liaison
+    from lookahead.script.link import Link
+    from lookahead.script.ordering.waits import Waits
+    from lookahead.script.ordering.writes import Writes
     from lookahead.script.replay.position import Scope
+    from lookahead.script.replay.steps import Steps
+    from lookahead.transport.routes import Routes
 
 _POLLS = ("GET", "HEAD", "OPTIONS")  # A tool may give up on one of these, and ask again.
 _UNKNOWN = ("disconnected", "read_timeout")
@@ -71,13 +84,29 @@ _OPTIONAL_CODINGS = {"br": "brotli", "zstd": "zstandard"}  # And the package tha
 _in_doubt: dict[tuple[int, str], tuple[Any, str]] = {}
 
 
+class Requests(NamedTuple):
+    """The parts of the runtime that an HTTP request uses."""
+
+    steps: Steps
+    home: Home
+    link: Link
+    liaison: Liaison
+    alone: Alone
+    describer: Describer
+    files: Files
+    heir: Heir | None
+    interrupts: Interrupts
+    overdue: overdue.Overdue
+    refusals: Refusals
+    routes: Routes
+    tools: Tools
+    waits: Waits
+    writes: Writes
+
+
 def is_loopback(request: Request) -> bool:
     host = request.url.partition("://")[2].partition("/")[0].rpartition("@")[2]
     return host.startswith(_LOOPBACK) or host.partition(":")[0].endswith(".localhost")
-
-
-def is_idempotent(runtime: Runtime, request: Request) -> bool:
-    return runtime.routes.is_idempotent(request) or any(body.tool.idempotent for body in runtime.bodies())
 
 
 def only_listens(request: Request) -> bool:
@@ -98,16 +127,16 @@ def _is_our_fault(message: Any) -> bool:
     return type(message) is Part and message.failure is not None and message.failure.kind == "ours"
 
 
-def refuse_resend(runtime: Runtime, scope: Scope, asked: str) -> None:
+def refuse_resend(steps: Steps, scope: Scope, asked: str) -> None:
     """Park, if this request may already have had its effect in this very call of a tool."""
-    if _in_doubt and (doubt := _in_doubt.get((_effect_around(runtime), asked))):
+    if _in_doubt and (doubt := _in_doubt.get((_effect_around(steps), asked))):
         reason = f"got no whole answer ({doubt[1]}), so its outcome is unknown, and its tool was about to send it again"
-        Visit(runtime.steps, scope, doubt[0]).park(reason)
+        Visit(steps, scope, doubt[0]).park(reason)
 
 
-def _effect_around(runtime: Runtime) -> int:
+def _effect_around(steps: Steps) -> int:
     """The number of the innermost call of a side-effect tool that is in progress, or 0."""
-    return next((body.scope.number for body in runtime.bodies() if not body.tool.prefetch), 0)
+    return next((body.scope.number for body in steps.bodies() if not body.tool.prefetch), 0)
 
 
 class _GivenUp(Exception):
@@ -118,13 +147,15 @@ class Response:
     """An `Exchange`. Creating it waits until the request has a sender, or its first part."""
 
     def __init__(
-        self, runtime: Runtime, visit: Visit, call: Call, request: Request, direct: Callable[[], Exchange]
+        self, parts: Requests, visit: Visit, call: Call, request: Request, direct: Callable[[], Exchange]
     ) -> None:
-        step, earlier = visit.step, visit.earlier
-        self._runtime, self._visit, self._scope, self._step, self._request = runtime, visit, visit.scope, step, request
+        self._steps, step, earlier = visit.steps, visit.step, visit.earlier
+        self._parts, self._visit, self._scope, self._step, self._request = parts, visit, visit.scope, step, request
         self._is_replayed = bool(earlier)
-        self._is_consumed = bool(earlier and (earlier.has_consequences or runtime.files.handles.have_unnoted_appends()))
-        self._may_repeat = bool(step.write) and is_idempotent(runtime, request)
+        self._is_consumed = bool(earlier and (earlier.has_consequences or parts.files.handles.have_unnoted_appends()))
+        self._may_repeat = bool(step.write) and (
+            parts.routes.is_idempotent(request) or self._steps.is_in_idempotent_tool()
+        )
         self._is_first = True
         self._direct: Exchange | None = None
         self._fetch: Fetch | None = None
@@ -136,7 +167,7 @@ class Response:
         elif follow_ups.is_responses_route(request):
             self._start = []
         self._is_needed = self._is_passing = False  # The gateway has been asked; the rest is too large to save.
-        self._effect = _effect_around(runtime) if step.write and not self._may_repeat else 0
+        self._effect = _effect_around(self._steps) if step.write and not self._may_repeat else 0
         self._timeout, self._began = request.read_timeout, monotonic()
         self._taken = 0  # Parts.
         self._lock, self._is_given_up, self._is_over = RLock(), False, False
@@ -152,14 +183,14 @@ class Response:
             self._close()
         finally:
             self._reader = None
-        runtime.waits.left_call()
+        parts.waits.left_call()
 
     def _begin(self, call: Call, direct: Callable[[], Exchange]) -> None:
-        runtime, step = self._runtime, self._step
-        part = runtime.heir and runtime.heir.response_to(self._visit, self._request)
+        parts, step = self._parts, self._step
+        part = parts.heir and parts.heir.response_to(self._visit, self._request)
         if part and step.write:
             self._end_unsent()
-        part = part or runtime.alone.fetched.pop(step.key, None) or self._settled()
+        part = part or parts.alone.fetched.pop(step.key, None) or self._settled()
         self._hold_as_recorded()
         if part:
             self._inbox.append(part)
@@ -172,34 +203,34 @@ class Response:
                 self._repeat(call, direct)
 
     def _refuse_retry(self) -> None:
-        runtime, kind = self._runtime, f"retry {self._step.key}"
+        parts, kind = self._parts, facts.BLAMED_RETRY.of(self._step.key)
         if self._is_replayed:
-            is_retry = bool(runtime.root.earlier and runtime.root.earlier.inputs.get((-1, kind)))
+            is_retry = bool(self._steps.facts.all(kind))
         else:
             try:
-                is_retry = runtime.overdue.blames()
+                is_retry = parts.overdue.blames()
             except BaseException:
                 self._end_unsent()
                 raise
             if self._is_given_up:
                 raise _GivenUp
             if is_retry:
-                runtime.journal.add(Input(0, -1, kind, True))
+                self._steps.facts.note(kind, True)
         if is_retry:
             self._visit.park(_RETRY)
 
     def _end_unsent(self) -> None:
         if not (self._scope.body and self._scope.body.write):
-            self._runtime.writes.end(self._step.write)
+            self._parts.writes.end(self._step.write)
 
     def __next__(self) -> Part:
-        runtime = self._runtime
-        scope = runtime.scope.get()
+        parts = self._parts
+        scope = self._steps.scope.get()
         self._reader = get_ident()
         if not self._is_first:
-            runtime.waits.goes_on()
+            parts.waits.goes_on()
         try:
-            part = runtime.interrupts.wait(scope, PART, self._next_part)
+            part = parts.interrupts.wait(scope, PART, self._next_part)
         except _GivenUp:
             self._close()
             return Part(self._step.key, self._taken, b"", True, None, CLOSED)
@@ -208,10 +239,10 @@ class Response:
             raise
         finally:
             self._reader = None
-            runtime.waits.left_call()  # The time spent on this was no wait of the script's own.
+            parts.waits.left_call()  # The time spent on this was no wait of the script's own.
         self._taken += 1
         if part.data and not _is_ping(self._request, part.data):
-            runtime.unread.discard(self._step.number)
+            parts.liaison.unread.discard(self._step.number)
         self._check(part)
         if part.last:
             self._is_over = not framing.is_cut_for_size(part)
@@ -220,13 +251,13 @@ class Response:
         if self._is_first:
             self._keep_the_time()
         self._size += len(part.data)
-        if runtime.order.has_others or origin.other_threads():
+        if self._steps.order.has_others or origin.other_threads():
             is_between = not (self._is_first or part.last)
             wait = (self._step.number, "part", self._size) if is_between else (self._step.number, part.last)
-            tasks.wake(runtime, wait, scope.replaying, is_between)
+            tasks.wake(self._steps, wait, scope.replaying, is_between)
         self._is_first = False
         if part.last:
-            runtime.files.mark()
+            parts.files.mark()
         return part
 
     def _keep_the_time(self) -> None:
@@ -234,14 +265,17 @@ class Response:
 
         That is saved first, unless the answer was there before the script asked, and so owes nothing to the reading.
         """
-        runtime, key = self._runtime, self._step.key
-        was_awaited = key in runtime.link.awaited or bool(self._direct)
-        runtime.link.awaited.discard(key)
-        if not (runtime.local or self._is_replayed or was_awaited) and is_lookup_key(key):
-            runtime.observe()
-            runtime.journal.save()  # A resume would take a lookup that has no step for unused, and ask it afresh.
-        elif not runtime.root.replaying and runtime.observe():
-            runtime.journal.save(sync=False) if was_awaited else runtime.journal.flush()
+        parts, key = self._parts, self._step.key
+        was_awaited = key in parts.link.awaited or bool(self._direct)
+        parts.link.awaited.discard(key)
+        if not (parts.home.is_local or self._is_replayed or was_awaited) and is_lookup_key(key):
+            self._steps.readings.observe()
+            self._steps.journal.save()  # A resume would take a lookup that has no step for unused, and ask it afresh.
+        elif not self._steps.root.replaying and self._steps.readings.observe():
+            if was_awaited:
+                self._steps.journal.save(sync=False)
+            else:
+                self._steps.journal.flush()
 
     def close(self) -> None:
         if self._reader not in (None, get_ident()):
@@ -264,40 +298,38 @@ class Response:
         self._leave()
 
     def _leave(self) -> None:
-        runtime, key = self._runtime, self._step.key
-        if runtime.detached:
+        parts, key = self._parts, self._step.key
+        if self._steps.detached:
             return
         with self._lock:
             if self._is_needed:
-                runtime.link.send(Leave(key))
+                parts.link.send(Leave(key))
                 self._end()
             elif self._is_passing and not (self._direct or self._fetch):
-                runtime.link.send(Pull(key, wanted=False))
+                parts.link.send(Pull(key, wanted=False))
             self._is_passing = False
 
     def _give_up(self) -> None:
         """Another thread or task has hung up, at a moment of its own, so a replay has to wait here for it to."""
-        runtime = self._runtime
+        parts = self._parts
         with self._lock:
-            if self._is_given_up or self._is_over or runtime.detached:
+            if self._is_given_up or self._is_over or self._steps.detached:
                 return
-            runtime.overdue.gave_up(self._step)
+            parts.overdue.gave_up(self._step)
             self._is_given_up = True
             is_awaited = not self._taken or (self._reader and not (self._line and self._line.is_read_ahead))
             if self._effect and is_awaited and self._request.method not in _POLLS:
                 _in_doubt[self._effect, self._step.asked] = self._step, "the script gave up on it"
             if not self._hang_up_on_record() or self._was_stopped():
-                seconds = patience(runtime, self._began)
-                runtime.journal.add(Input(0, -1, f"hung up {self._step.key}", (self._taken, seconds)))
+                seconds = patience(self._steps, self._began)
+                self._steps.facts.note(facts.HUNG_UP.of(self._step.key), (self._taken, seconds))
             if not self._is_needed:
                 self._end_unsent()
             self._leave()
 
     def _hang_up_on_record(self) -> Any:
-        """After how many parts, and how many seconds."""
-        earlier = self._runtime.root.earlier if self._is_replayed else None
-        saved = earlier and earlier.inputs.get((-1, f"hung up {self._step.key}"))
-        return saved[-1] if saved else None
+        """Return after how many parts and seconds the script hung up in an earlier attempt, or None."""
+        return self._steps.facts.last(facts.HUNG_UP.of(self._step.key)) if self._is_replayed else None
 
     def _was_stopped(self) -> bool:
         """Whether the hang-up on record came after a signal."""
@@ -306,18 +338,16 @@ class Response:
     def _hold_as_recorded(self) -> None:
         if (saved := self._hang_up_on_record()) and saved[0] == self._taken:
             self._await_hang_up(saved[1])
-            kind, earlier = f"hung up {self._step.key}", self._runtime.root.earlier  # It will not come again.
-            assert earlier
-            earlier.inputs[-1, kind].append(rest := None if saved[1] else (-1, 0.0))
-            self._runtime.journal.add(Input(0, -1, kind, rest))
+            rest = None if saved[1] else (-1, 0.0)  # The script has not hung up this time, and will not on replay.
+            self._steps.facts.correct(facts.HUNG_UP.of(self._step.key), rest)
         if self._is_given_up:
             raise _GivenUp
 
     def _await_hang_up(self, seconds: float) -> None:
         """Returns only if the script does not. The timer that makes it may be among the waits yet to be replayed."""
-        runtime, deadline = self._runtime, held_until(monotonic(), seconds, self._line.deadline if self._line else 0)
-        while not self._is_given_up and (monotonic() < deadline or runtime.order.awaits_timer()):
-            runtime.link.wait(lambda: self._is_given_up, monotonic() + _LOOK_SECONDS)
+        parts, deadline = self._parts, held_until(monotonic(), seconds, self._line.deadline if self._line else 0)
+        while not self._is_given_up and (monotonic() < deadline or self._steps.order.awaits_timer()):
+            parts.link.wait(lambda: self._is_given_up, monotonic() + _LOOK_SECONDS)
         if self._line and not self._is_given_up:
             self._line.await_loop()
         if self._is_given_up:
@@ -329,7 +359,7 @@ class Response:
         return first.upload if type(first) is Part else None
 
     def park(self, what: str) -> None:
-        self._runtime.ends.park(f"{self._step.shown} {what}.", self._step.line)
+        self._steps.park(f"{self._step.shown} {what}.", self._step.line)
 
     def _settled(self) -> Part | None:
         """Return the response that an operator gave in place of a lost one, or take the key under which to ask."""
@@ -343,13 +373,13 @@ class Response:
 
     def _repeat(self, call: Call, direct: Callable[[], Exchange]) -> None:
         """Send an idempotent request again under a new key, after a fault of ours has lost its outcome."""
-        runtime, key = self._runtime, self._step.key
+        parts, key = self._parts, self._step.key
         self._inbox.clear()
         idle_slots.responses.pop(key, None)
-        del runtime.link.inboxes[key], runtime.in_flight[key]
+        del parts.link.inboxes[key], parts.link.in_flight[key]
         self._is_needed, self._repeats = False, self._repeats + 1
         self._may_repeat = self._repeats < _MOST_REPEATS
-        runtime.steps.settled.allow(key)
+        self._steps.settled.allow(key)
         self._settled()
         self._ask(call, direct)
 
@@ -360,25 +390,29 @@ class Response:
         return lines[quota].going_first(lambda: key in idle_slots.responses and not (self._inbox or self._taken))
 
     def _ask(self, call: Call, direct: Callable[[], Exchange]) -> None:
-        runtime, request, key = self._runtime, self._request, self._step.key
-        relayed = request.portable and not (runtime.settings.loopback_is_remote and is_loopback(request))
+        parts, request, key = self._parts, self._request, self._step.key
+        relayed = request.portable and not (parts.liaison.settings.loopback_is_remote and is_loopback(request))
         need = Need(
-            key, call, request._replace(is_paced=True) if relayed else None, bool(self._step.write), runtime.call_id()
+            key,
+            call,
+            request._replace(is_paced=True) if relayed else None,
+            bool(self._step.write),
+            self._visit.call_id(),
         )
-        if call.quota in runtime.tools.limited:
+        if call.quota in parts.tools.limited:
             need = need._replace(own=None if relayed else request, reading=idle_slots.reading(call.quota))
             idle_slots.responses[key] = call.quota, lambda: self._taken > 0 and self._reader is None
         if need.effect or self._is_replayed:
-            shown = self._step.shown + (runtime.describer.fields(request) if need.effect and self._is_replayed else "")
+            shown = self._step.shown + (parts.describer.fields(request) if need.effect and self._is_replayed else "")
             about = parks.describe(self._step._replace(shown=shown), self._scope, None, "", is_unknown=need.effect)
             need = need._replace(may_repeat=self._may_repeat, is_consumed=self._is_consumed, about=about)
         if need.effect:
-            need = need._replace(may_retry=runtime.refusals.can_watch(), url="" if relayed else request.url)
+            need = need._replace(may_retry=parts.refusals.can_watch(), url="" if relayed else request.url)
         try:
-            if fetch := runtime.alone.start(need):
+            if fetch := parts.alone.start(need):
                 self._fetch = fetch
                 if request.client:
-                    clients.on_close.setdefault(request.client, runtime.alone.close_idle)
+                    clients.on_close.setdefault(request.client, parts.alone.close_idle)
                 if part := fetch.whole():
                     return self._inbox.append(part)
                 need = need._replace(sent=fetch.started)
@@ -386,11 +420,15 @@ class Response:
                 self._note_owner()
             with self._lock:
                 if not self._is_given_up:
-                    self._is_needed, runtime.link.inboxes[key], runtime.in_flight[key] = True, self._inbox, need.call_id
+                    self._is_needed, parts.link.inboxes[key], parts.link.in_flight[key] = (
+                        True,
+                        self._inbox,
+                        need.call_id,
+                    )
                     if not need.effect:
-                        runtime.unread.add(self._step.number)
+                        parts.liaison.unread.add(self._step.number)
                     with self._going_first(call.quota):
-                        runtime.link_after_trail(need)
+                        parts.liaison.ask(need)
             with idle_slots.wanted(call.quota):
                 self._wait()
         except BaseException:
@@ -398,12 +436,13 @@ class Response:
             raise
         if type(self._inbox[0]) is Granted:
             self._inbox.popleft()
-            self._direct, self._is_replayed = OwnResponse(runtime, direct(), key, call.quota, self._put), False
+            slotted = call.quota if call.quota in parts.tools.slotted else None
+            self._direct, self._is_replayed = OwnResponse(self._steps, direct(), key, slotted, self._put), False
 
     def _put(self, part: Part) -> None:
         with self._lock:
             if self._is_needed and not self._is_given_up:
-                self._runtime.link.send(Put(part))
+                self._parts.link.send(Put(part))
 
     def _next_part(self) -> Part:
         self._hold_as_recorded()
@@ -426,23 +465,23 @@ class Response:
         if not (self._inbox or self._is_needed or self._is_given_up):
             raise StopIteration
         self._wait()
-        if self._is_consumed and not self._runtime.is_resuming and _is_our_fault(self._inbox[-1]):
+        if self._is_consumed and not self._steps.is_resuming and _is_our_fault(self._inbox[-1]):
             return self._inbox.pop()  # type: ignore[no-any-return]  # No more is done with an answer that has no end.
         return self._inbox.popleft()  # type: ignore[no-any-return]
 
     def _pass_on(self) -> Part:
         """The next part of a response that is too large to save."""
-        runtime, key = self._runtime, self._step.key
+        parts, key = self._parts, self._step.key
         if self._direct:
             return next(self._direct)
         if self._fetch:
             return self._fetch.next_part()
-        runtime.link.inboxes[key] = self._inbox
+        parts.link.inboxes[key] = self._inbox
         try:
-            runtime.link.send(Pull(key))
-            runtime.link.wait(self._is_ready)
+            parts.link.send(Pull(key))
+            parts.link.wait(self._is_ready)
         finally:
-            del runtime.link.inboxes[key]
+            del parts.link.inboxes[key]
         if self._is_given_up:
             raise _GivenUp
         return self._inbox.popleft()  # type: ignore[no-any-return]
@@ -452,7 +491,7 @@ class Response:
 
     def _wait(self) -> Any:
         """The next message, which stays in the inbox."""
-        runtime, key = self._runtime, self._step.key
+        parts, key = self._parts, self._step.key
         if self._is_first:
             overdue.note_sent()
         if not self._is_ready():
@@ -460,21 +499,21 @@ class Response:
                 self._fetch.pass_on(self._is_ready)
             elif self._taken and self._timeout is not None and not self._direct:
                 is_shortened = self._timeout < (self._request.read_timeout or float("inf"))
-                runtime.wait(self._is_ready, key, monotonic() + self._timeout + _LONGEST_BATCH * is_shortened)
+                parts.liaison.wait(self._is_ready, key, monotonic() + self._timeout + _LONGEST_BATCH * is_shortened)
                 if not self._is_ready():
-                    runtime.link.send(Overdue(key, self._taken, is_shortened))
-            runtime.wait(self._is_ready, key)
+                    parts.link.send(Overdue(key, self._taken, is_shortened))
+            parts.liaison.wait(self._is_ready, key)
         if self._is_given_up:
             raise _GivenUp
         return self._inbox[0]
 
     def _check(self, part: Part) -> None:
         """Keep from the script what it would not have met under plain Python."""
-        runtime, failure, head = self._runtime, part.failure, part.head
+        parts, failure, head = self._parts, part.failure, part.head
         if failure and failure.kind == "ours":
             self._visit.park(f"has no answer to give the script: {failure.message}")
         if part.blames_guesses:
-            runtime.refusals.note(self._visit)
+            parts.refusals.note(self._visit)
         if failure and failure.kind in _UNKNOWN and self._effect:
             _in_doubt[self._effect, self._step.asked] = self._step, failure.message
         if self._start is not None:
@@ -489,10 +528,10 @@ class Response:
         """A client that no longer asks for it has lost the package. One that never did gets what it got before."""
         if coding in framing.header(self._request.headers, "accept-encoding"):
             return
-        kind, earlier = f"unasked coding {self._step.key}", self._runtime.root.earlier
+        kind = facts.UNASKED_CODING.of(self._step.key)
         if not self._is_replayed:
-            self._runtime.journal.add(Input(0, -1, kind, True))
-        elif not (earlier and earlier.inputs.get((-1, kind))):
+            self._steps.facts.note(kind, True)
+        elif not self._steps.facts.all(kind):
             self.park(
                 f"was answered in {coding}, which cannot be read here. Install {_OPTIONAL_CODINGS[coding]}, then resume"
             )
@@ -500,25 +539,25 @@ class Response:
     def _note_owner(self) -> None:
         """The gateway may now keep a connection for this client alone."""
         if name := self._request.client:
-            clients.on_close[name] = partial(_tell_closed, self._runtime, name)
+            clients.on_close[name] = partial(_tell_closed, self._parts, name)
 
     def _end(self) -> None:
-        runtime, body, key = self._runtime, self._scope.body, self._step.key
+        parts, body, key = self._parts, self._scope.body, self._step.key
         with self._lock:
             is_needed, self._is_needed = self._is_needed, False
         idle_slots.responses.pop(key, None)
-        runtime.unread.discard(self._step.number)
+        parts.liaison.unread.discard(self._step.number)
         if is_needed:
-            del runtime.link.inboxes[key], runtime.in_flight[key]
+            del parts.link.inboxes[key], parts.link.in_flight[key]
             if self._step.write and not (body and body.write):
-                runtime.wrote(Wrote(self._step.write))
+                parts.liaison.wrote(Wrote(self._step.write))
 
 
 class Export:
     """An `Exchange` for telemetry or a part of a crossing, which the script's own transport sends, off the record."""
 
-    def __init__(self, runtime: Runtime, direct: Callable[[], Exchange]) -> None:
-        self.own_io, self._direct = runtime.audit, direct()
+    def __init__(self, steps: Steps, direct: Callable[[], Exchange]) -> None:
+        self.own_io, self._direct = steps.quiet, direct()
         self.close = self._direct.close
 
     def __next__(self) -> Part:
@@ -526,10 +565,10 @@ class Export:
             return next(self._direct)
 
 
-def _tell_closed(runtime: Runtime, client: str) -> None:
-    if not runtime.detached:
-        runtime.link.send(Closed(client))
-        runtime.alone.close_idle()
+def _tell_closed(parts: Requests, client: str) -> None:
+    if not parts.steps.detached:
+        parts.link.send(Closed(client))
+        parts.alone.close_idle()
 
 
 def _as_settled(key: str, settled: Any) -> Part:

@@ -5,28 +5,28 @@ from __future__ import annotations
 from contextlib import suppress
 
 from lookahead.core.identity import digest
-from lookahead.record import private
-from lookahead.record.trail import Input
+from lookahead.record import facts, private
 from lookahead.transport.digests import may_be_data, with_data_kept
 
 TYPE_CHECKING = False
 if TYPE_CHECKING:
     from lookahead.core.messages import Request
     from lookahead.record.trail import Step
-    from lookahead.script.interfaces import Runtime
+    from lookahead.script.files.tracker import Files
+    from lookahead.script.replay.steps import Steps
 
 _SURELY_A_KEY = rb"AIza[-\w]{35}|eyJ[-\w]+\.[-\w]+\.[-\w]+"  # Google's, or a signed JSON web token.
 _decided: list[bool] = []
 
 
-def is_by_name(runtime: Runtime) -> bool:
+def is_by_name(steps: Steps) -> bool:
     """Call it for a step that holds a secret. Earlier releases compared the values, so their runs go on doing that."""
-    with runtime.journal.lock:
+    with steps.journal.lock:
         if not _decided:
-            saved = runtime.root.earlier and runtime.root.earlier.inputs.get((-1, private.BY_NAME))
-            _decided.append(saved[0] if saved else not runtime.is_resuming)
+            saved = steps.facts.all(facts.SECRETS_BY_NAME)
+            _decided.append(saved[0] if saved else not steps.is_resuming)
             if not saved:
-                runtime.journal.add(Input(0, -1, private.BY_NAME, _decided[0]))
+                steps.facts.note(facts.SECRETS_BY_NAME, _decided[0])
     return _decided[0]
 
 
@@ -38,36 +38,39 @@ def named(data: bytes) -> bytes:
     return data
 
 
-def comparable(runtime: Runtime, request: Request) -> Request:
+def comparable(steps: Steps, request: Request) -> Request:
     url, body = named(plain := request.url.encode(errors="surrogatepass")), named(request.body)
-    if (url != plain or body != request.body) and is_by_name(runtime):
+    if (url != plain or body != request.body) and is_by_name(steps):
         request = request._replace(url=url.decode(errors="surrogatepass"), body=body)
     elif url != plain:
         return request
     # Runs that began in an earlier format left every `key` and `token` out of their records.
-    if "?" in request.url and runtime.steps.version >= 3 and (kept := with_data_kept(request.url)) != request.url:
+    if "?" in request.url and not steps.lacks.data_in_urls and (kept := with_data_kept(request.url)) != request.url:
         return request._replace(url=kept)
     return request
 
 
-def check_keys(runtime: Runtime, request: Request, step: Step, is_replayed: bool) -> None:
+def check_keys(steps: Steps, files: Files, request: Request, step: Step, is_replayed: bool) -> None:
     """Compare each value that may be a credential or data. Its source may tell which. Otherwise the operator must."""
     if not (found := may_be_data(request)):
         return
-    kind, now = f"keys {step.number}", [digest(value.encode(errors="surrogatepass")) for _, value in found]
+    kind, now = facts.URL_KEYS.of(step.number), [digest(value.encode(errors="surrogatepass")) for _, value in found]
     if not is_replayed:
-        return runtime.journal.add(Input(0, -1, kind, now))
-    saved = runtime.root.earlier.inputs.get((-1, kind)) if runtime.root.earlier else None
-    for (name, value), new, old in zip(found, now, saved[0] if saved else (), strict=False):
-        if new != old and not _is_credential(runtime, value) and (key := f"key.{name.lower()}") not in runtime.settled:
+        return steps.facts.note(kind, now)
+    for (name, value), new, old in zip(found, now, steps.facts.first(kind) or (), strict=False):
+        if (
+            new != old
+            and not _is_credential(steps, files, value)
+            and (key := f"key.{name.lower()}") not in steps.settled
+        ):
             reason = (
                 f"{step.shown} now has another `{name}` than it had in the run. If that is a credential which has "
                 "been replaced, settle this as not done. If it is data, restore the script and its inputs, and resume."
             )
-            runtime.ends.park(reason, step.line, key)
+            steps.park(reason, step.line, key)
 
 
-def _is_credential(runtime: Runtime, value: str) -> bool:
+def _is_credential(steps: Steps, files: Files, value: str) -> bool:
     import re
     from urllib.parse import unquote
 
@@ -76,8 +79,8 @@ def _is_credential(runtime: Runtime, value: str) -> bool:
     word = unquote(value).rpartition(" ")[2].encode(errors="replace")
     if private.is_in(word) or private.is_in(value.encode(errors="replace")) or re.fullmatch(_SURELY_A_KEY, word):
         return True
-    for path in filter(credentials.is_credential, dict(runtime.files.handles.read_again) if word else ()):
-        with suppress(OSError), runtime.audit:
+    for path in filter(credentials.is_credential, dict(files.handles.read_again) if word else ()):
+        with suppress(OSError), steps.quiet:
             if len(word) >= private.SHORTEST and word in b"".join(raw.read_file(path)):
                 return True
     return False

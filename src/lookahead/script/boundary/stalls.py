@@ -25,6 +25,10 @@ if TYPE_CHECKING:
     from types import FrameType
     from typing import Any
 
+    from lookahead.script.home import Home
+    from lookahead.script.link import Link
+    from lookahead.script.replay.steps import Steps
+
 
 _TIMEOUTS = frozenset({"Timeout._on_timeout", "_release_waiter", "TimeoutHandle.__call__", "CancelScope._timeout"})
 """What asyncio, aiohttp and anyio call when one runs out."""
@@ -44,35 +48,43 @@ def is_timeout(callback: object) -> bool:
     return getattr(callback, "__qualname__", "") in _TIMEOUTS
 
 
-def is_in_doubt(runtime: Any, seconds: float) -> bool:
+class Gateway:
+    """The run's gateway, as a timer needs it in order to ask about stalls."""
+
+    def __init__(self, steps: Steps, home: Home, link: Link) -> None:
+        self.steps, self.link, self.is_local = steps, link, home.is_local
+        self.on_timer: Callable[[], None] = lambda: None  # Called as a `threading.Timer` goes off.
+
+
+def is_in_doubt(gateway: Gateway, seconds: float) -> bool:
     """Whether a timer of this length, which has just run out, may have been counting a fault of the cluster's."""
-    if runtime.local or runtime.detached or seconds <= 0:
+    if gateway.is_local or gateway.steps.detached or seconds <= 0:
         return False
-    link, now = runtime.link, monotonic()
+    link, now = gateway.link, monotonic()
     if now - _calm[0] < _TRUSTED_SECONDS and seconds <= max(_calm[1], _TRUSTED_SECONDS):
         return False
-    return bool(link.waiting or runtime.in_flight) or link.waited_long_at > now - seconds
+    return bool(link.waiting or gateway.link.in_flight) or link.waited_long_at > now - seconds
 
 
 class Question:
     """Asks the gateway whether the run has been served without a break for the last so many seconds."""
 
-    def __init__(self, runtime: Any, seconds: float) -> None:
-        self._runtime, self.asked_at = runtime, monotonic()
+    def __init__(self, gateway: Gateway, seconds: float) -> None:
+        self._gateway, self.asked_at = gateway, monotonic()
         self._key = f"{CALM}{round(min(seconds, 1e6) * 1000)}.{next(_numbers)}"
         self._inbox: deque[Any] = deque()
-        runtime.link.inboxes[self._key] = self._inbox
-        runtime.link.send(Need(self._key, Call("", None, ""), None))
+        gateway.link.inboxes[self._key] = self._inbox
+        gateway.link.send(Need(self._key, Call("", None, ""), None))
 
     def is_answered(self) -> bool:
-        return bool(self._inbox or self._runtime.detached)
+        return bool(self._inbox or self._gateway.steps.detached)
 
     def close(self) -> float:
         """Return the time that is owed, which is 0 unless there was a stall."""
-        link = self._runtime.link
+        link = self._gateway.link
         del link.inboxes[self._key]
         link.awaited.discard(self._key)
-        if not self._runtime.detached:
+        if not self._gateway.steps.detached:
             link.send(Leave(self._key))
         return float(self._inbox[0].data) if self._inbox and type(self._inbox[0]) is Part else 0.0
 
@@ -87,13 +99,13 @@ def _close(question: Question, seconds: float) -> float:
     return owed
 
 
-def time_owed(runtime: Any, seconds: float) -> float:
+def time_owed(gateway: Gateway, seconds: float) -> float:
     """For how much longer a timer of this length has to run, now that it has run out. It waits out any stall."""
-    if not is_in_doubt(runtime, seconds):
+    if not is_in_doubt(gateway, seconds):
         return 0.0
-    question = Question(runtime, seconds)
+    question = Question(gateway, seconds)
     try:
-        runtime.link.wait(question.is_answered)
+        gateway.link.wait(question.is_answered)
     finally:
         owed = _close(question, seconds)
     return owed
@@ -104,41 +116,41 @@ def last_timeout() -> float:
     return _timed_out_at
 
 
-def go_off(runtime: Any, loop: Any, seconds: float, is_off: Callable[[], bool], act: Callable[[], object]) -> None:
+def go_off(gateway: Gateway, loop: Any, seconds: float, is_off: Callable[[], bool], act: Callable[[], object]) -> None:
     """For a timeout in an event loop. If the answer is slow, there is a stall, and the loop's other tasks go on."""
     if is_off():
         return
-    if not is_in_doubt(runtime, seconds):
+    if not is_in_doubt(gateway, seconds):
         act()
         return
-    question = Question(runtime, seconds)
+    question = Question(gateway, seconds)
 
     def look() -> None:
         global _unanswered_at
         if not (is_off() or question.is_answered()):
             _unanswered_at = monotonic()
-            runtime.link.poll()
+            gateway.link.poll()
             loop.call_later(_POLL_SECONDS, look)
         elif owed := _close(question, seconds):
-            loop.call_later(owed, go_off, runtime, loop, seconds, is_off, act)
+            loop.call_later(owed, go_off, gateway, loop, seconds, is_off, act)
         elif not is_off():
             act()
 
     if monotonic() > _unanswered_at + _LOOPS_PATIENCE:
-        runtime.link.wait(question.is_answered, monotonic() + _LOOPS_PATIENCE)
+        gateway.link.wait(question.is_answered, monotonic() + _LOOPS_PATIENCE)
     look()
 
 
-def outwait(runtime: Any, seconds: float, wait: Callable[[float], object]) -> bool:
+def outwait(gateway: Gateway, seconds: float, wait: Callable[[float], object]) -> bool:
     """A thread's wait has run out. It goes on for the time that it is owed, and gives True if `wait` succeeds."""
-    while not are_green() and (owed := time_owed(runtime, seconds)):
+    while not are_green() and (owed := time_owed(gateway, seconds)):
         _held_until.set(monotonic() + owed)
         if wait(owed):
             return True
     return False
 
 
-def hold_threads(runtime: Any, threading: Any) -> None:
+def hold_threads(gateway: Gateway, threading: Any) -> None:
     """Futures, queues, events, semaphores and barriers all wait on a condition."""
 
     @wrap(threading.Condition, "wait")
@@ -150,15 +162,15 @@ def hold_threads(runtime: Any, threading: Any) -> None:
         if (is_notified := wait(condition, timeout)) or not timeout:
             return is_notified
         if isinstance(threading._active.get(get_ident()), threading.Timer):
-            runtime.overdue.timer_rang()
+            gateway.on_timer()
             return False  # It is mostly the watchdog of a command, which no stall holds up.
-        if are_green() or not is_in_doubt(runtime, timeout):
+        if are_green() or not is_in_doubt(gateway, timeout):
             return False
         (waiter := allocate_lock()).acquire()  # Between two calls of `wait`, a notice could be lost.
         condition._waiters.append(waiter)
         state = condition._release_save()
         try:
-            return outwait(runtime, timeout, lambda more: waiter.acquire(True, more)) or waiter.acquire(False)
+            return outwait(gateway, timeout, lambda more: waiter.acquire(True, more)) or waiter.acquire(False)
         finally:
             condition._acquire_restore(state)
             with suppress(ValueError):
@@ -170,7 +182,7 @@ def hold_threads(runtime: Any, threading: Any) -> None:
     def _(join: Any, thread: Any, timeout: float | None = None) -> None:
         join(thread, timeout)
         if timeout and is_alive(thread):
-            outwait(runtime, timeout, lambda more: join(thread, more) or not is_alive(thread))
+            outwait(gateway, timeout, lambda more: join(thread, more) or not is_alive(thread))
 
 
 class Alarm:
@@ -183,16 +195,16 @@ class Alarm:
         """Call before the timer is set or moved. With no `seconds`, it will not be held."""
         self.seconds, self._due = seconds, monotonic() + (left or seconds) if seconds > 0 else _NEVER
 
-    def rings(self, runtime: Any, frame: FrameType | None) -> bool:
+    def rings(self, gateway: Gateway, frame: FrameType | None) -> bool:
         """A SIGALRM has come. Whether the script's handler is to hear of it."""
         if monotonic() < self._due:
             return True
         self._due = _NEVER
-        if not is_in_doubt(runtime, self.seconds):
+        if not is_in_doubt(gateway, self.seconds):
             return True
         if frame and "pause" in frame.f_code.co_names and is_users(frame.f_code.co_filename):
             return True  # `signal.pause` is over, whether or not a handler runs.
-        if owed := _MOMENT if _is_amid_message(frame) else time_owed(runtime, self.seconds):
+        if owed := _MOMENT if _is_amid_message(frame) else time_owed(gateway, self.seconds):
             self.set(self.seconds, owed)
             _signal.setitimer(_signal.ITIMER_REAL, owed)
         return not owed
@@ -214,19 +226,19 @@ def _is_amid_message(frame: FrameType | None) -> bool:
 class _Handler:
     """The script is never shown one of these."""
 
-    def __init__(self, runtime: Any, own: Any) -> None:
-        self._runtime, self.own = runtime, own
+    def __init__(self, gateway: Gateway, own: Any) -> None:
+        self._gateway, self.own = gateway, own
 
     def __call__(self, number: int, frame: FrameType | None) -> None:
         try:
-            if alarm.rings(self._runtime, frame):
+            if alarm.rings(self._gateway, frame):
                 self.own(number, frame)
         except BaseException as error:
             hide_runtime_frames(error)
             raise
 
 
-def hold_alarms(runtime: Any) -> None:
+def hold_alarms(gateway: Gateway) -> None:
     def own(handler: Any) -> Any:
         return handler.own if type(handler) is _Handler else handler
 
@@ -236,7 +248,7 @@ def hold_alarms(runtime: Any) -> None:
             return plain(number, handler)
         # An event loop hears of a signal through a pipe, whatever its handler does.
         if callable(handler) and not str(getattr(handler, "__module__", "")).startswith(("asyncio.", "uvloop", "trio")):
-            return own(plain(number, _Handler(runtime, handler)))
+            return own(plain(number, _Handler(gateway, handler)))
         alarm.set(0)
         return own(plain(number, handler))
 

@@ -10,13 +10,13 @@ from __future__ import annotations
 from lookahead.core.identity import digest
 from lookahead.process import origin
 from lookahead.process.threads import get_ident
-from lookahead.record.trail import Input
+from lookahead.record import facts
 
 TYPE_CHECKING = False
 if TYPE_CHECKING:
     from typing import Any
 
-    from lookahead.script.interfaces import Runtime
+    from lookahead.script.replay.steps import Steps
 
 _KEY = "targets"
 _usual: dict[str, tuple[int, str]] = {}  # By group: its first step, and that one's target, which others need not note.
@@ -25,46 +25,46 @@ _used: set[tuple[str, str]] = set()  # By replayed steps.
 _replaced: dict[tuple[str, str], str] = {}  # Recorded targets that replay has not kept to, and the step of each.
 
 
-def before_step(runtime: Runtime, group: str, target: str, asked: str) -> None:
+def before_step(steps: Steps, group: str, target: str, asked: str) -> None:
     """Call it once other threads have replayed theirs. A park here leaves no step that would count as cut short."""
     if _replaced:
-        _refuse_if_replaced(runtime, _name(group, target), asked)
+        _refuse_if_replaced(steps, _name(group, target), asked)
 
 
-def at_step(runtime: Runtime, group: str, target: str, step: Any, is_replayed: bool) -> None:
-    is_main = step.ordered and get_ident() == runtime.main_thread
-    now, earlier, asked = _name(group, target), runtime.root.earlier, "" if is_main else step.asked
-    saved, group = earlier.inputs if earlier else {}, group if is_main else f"{group}, for threads"
-    with runtime.journal.lock:
-        if group not in _usual and (first := saved.get((-1, f"targets of {group}"))):
-            _usual[group] = tuple(first[0])
+def at_step(steps: Steps, group: str, target: str, step: Any, is_replayed: bool) -> None:
+    is_main = step.ordered and get_ident() == steps.main_thread
+    now, asked = _name(group, target), "" if is_main else step.asked
+    group = group if is_main else f"{group}, for threads"
+    with steps.journal.lock:
+        if group not in _usual and (first := steps.facts.first(facts.USUAL_TARGET.of(group))):
+            _usual[group] = tuple(first)
         if not is_replayed:
-            return _note(runtime, group, now, step.number)
+            return _note(steps, group, now, step.number)
         _used.update([(now, asked), (now, step.asked)])
         since, usual = _usual.get(group, (step.number + 1, ""))  # Earlier releases noted none.
-        old = (saved.get((-1, f"target {step.number}")) or [usual if step.number >= since else now])[-1]
+        old = steps.facts.last(facts.TARGET.of(step.number)) or (usual if step.number >= since else now)
         if old != now:
             _replaced.setdefault((old, asked), step.shown)
     if (old, asked) in _used:
-        _refuse_if_replaced(runtime, old, asked)
-    _refuse_if_replaced(runtime, now, step.asked)
+        _refuse_if_replaced(steps, old, asked)
+    _refuse_if_replaced(steps, now, step.asked)
 
 
-def _note(runtime: Runtime, group: str, name: str, number: int) -> None:
+def _note(steps: Steps, group: str, name: str, number: int) -> None:
     if group not in _usual:
         _usual[group] = number, name
-        runtime.journal.add(Input(0, -1, f"targets of {group}", _usual[group]))
+        steps.facts.note(facts.USUAL_TARGET.of(group), _usual[group])
     elif name != _usual[group][1] or number < _usual[group][0]:
-        runtime.journal.add(Input(0, -1, f"target {number}", name))
+        steps.facts.note(facts.TARGET.of(number), name)
 
 
 def _name(group: str, target: str) -> str:
     return digest(f"{group} {target}".encode(errors="replace"))[:16]
 
 
-def _refuse_if_replaced(runtime: Runtime, name: str, asked: str) -> None:
-    if (shown := _replaced.get((name, "")) or _replaced.get((name, asked))) and _KEY not in runtime.settled:
-        runtime.ends.park(
+def _refuse_if_replaced(steps: Steps, name: str, asked: str) -> None:
+    if (shown := _replaced.get((name, "")) or _replaced.get((name, asked))) and _KEY not in steps.settled:
+        steps.park(
             f"replay has made {shown} on another server or account than the run did, though the script "
             "still uses that one. Make it go through them in the same order, and resume. If any of them will do, "
             "settle this as not done.",

@@ -17,6 +17,8 @@ TYPE_CHECKING = False
 if TYPE_CHECKING:
     from typing import Any
 
+    from lookahead.script.replay.steps import Steps
+
 _KEY = "alarm"
 
 
@@ -47,54 +49,57 @@ def handlers() -> list[CodeType]:
 def keep_up(has_rung: bool, has_raised: bool) -> None:
     """After a step during which the timer was set. `has_rung` says whether it had run out by now when recorded."""
     if has_rung and is_set():
-        clear() if has_raised else ring_within(0.01)
+        if has_raised:
+            clear()
+        else:
+            ring_within(0.01)
 
 
-def follow(runtime: Any, place: object) -> None:
+def follow(steps: Steps, place: object) -> None:
     """After a wait of the main thread's. Replay gets the signals that had come, and the time that the timer had left.
 
     `place` tells the waits of one stretch apart.
     """
-    scope = runtime.scope.get()
-    if not (signals.heard or scope.earlier or is_set()) or get_ident() != runtime.main_thread:
+    scope = steps.scope.get()
+    if not (signals.heard or scope.earlier or is_set()) or get_ident() != steps.main_thread:
         return
-    if type(recorded := runtime.recall(kind := f"signals.{place}")) is tuple:
+    if type(recorded := steps.readings.recall(kind := f"signals.{place}")) is tuple:
         for number, count in recorded:
             for _ in range(count - signals.heard.get(number, 0)):
                 if number == SIGALRM and not getitimer(ITIMER_REAL)[1]:
                     clear()
                 raise_signal(number)
     elif signals.heard != scope.heard:
-        runtime.note(kind, tuple(signals.heard.items()))
+        steps.readings.note(kind, tuple(signals.heard.items()))
     scope.heard = dict(signals.heard)
     if now := getitimer(ITIMER_REAL)[0]:
-        left = runtime.recorded(f"alarm left.{place}", lambda: now)
+        left = steps.readings.recorded(f"alarm left.{place}", lambda: now)
         if left != now:
             stalls.alarm.set(stalls.alarm.seconds, left)
             _move(left)
 
 
-def install(runtime: Any, signal: Any) -> None:
+def install(steps: Steps, gateway: stalls.Gateway, signal: Any) -> None:
     """When the script clears or sets its timer, that has to have run out if and only if it had in the recorded run."""
     is_armed = False
 
     def check(had_left: float, seconds: float) -> None:
         nonlocal is_armed
         was_armed, is_armed = is_armed, bool(seconds)
-        is_same = not was_armed or runtime.recorded("ran out", lambda: not had_left) == (not had_left)
-        if not (is_same or _KEY in runtime.settled):
+        is_same = not was_armed or steps.readings.recorded("ran out", lambda: not had_left) == (not had_left)
+        if not (is_same or _KEY in steps.settled):
             reason = (
                 "the script's own time limit ran out either in the run or on replay, but not in both. Resume again, "
                 "or settle this as not done to go on with what replay has found."
             )
-            runtime.ends.park(reason, origin.line(), _KEY)
+            steps.park(reason, origin.line(), _KEY)
 
     plain_alarm = signal.alarm
 
     def alarm(seconds: int, /) -> int:
         stalls.alarm.set(seconds)
         check(left := plain_alarm(seconds), seconds)
-        return int(runtime.recorded("alarm had", lambda: left))
+        return int(steps.readings.recorded("alarm had", lambda: left))
 
     def set_timer(which: int, seconds: float, interval: float = 0.0, /) -> tuple[float, float]:
         if which == ITIMER_REAL:
@@ -102,11 +107,11 @@ def install(runtime: Any, signal: Any) -> None:
         was: tuple[float, float] = setitimer(which, seconds, interval)
         if which == ITIMER_REAL:
             check(was[0], seconds)
-            was = tuple(runtime.recorded("timer had", lambda: was))
+            was = steps.readings.recorded("timer had", lambda: was)
         return was
 
-    if not runtime.local:
-        stalls.hold_alarms(runtime)
+    if not gateway.is_local:
+        stalls.hold_alarms(gateway)
     replace(signal, "alarm", alarm)
     replace(signal, "setitimer", set_timer)
 

@@ -18,7 +18,7 @@ TYPE_CHECKING = False
 if TYPE_CHECKING:
     from typing import Any
 
-    from lookahead.script.interfaces import Runtime
+    from lookahead.script.replay.steps import Steps
 
 _BUDGET = 6_000  # A look takes up to about 1 ms.
 # The standard modules through which code can neither act on the world nor leave anything behind.
@@ -54,15 +54,15 @@ def _is_in_users_module(kind: type) -> bool:
 class Watch:
     """Make one just before the step, and `check` it before the step's outcome is saved."""
 
-    def __init__(self, runtime: Runtime, code: list[Any], library: str) -> None:
-        self._runtime, self._code, self._library = runtime, code, library
-        self._steps = runtime.strands.current().steps
+    def __init__(self, steps: Steps, code: list[Any], library: str) -> None:
+        self._steps, self._code, self._library = steps, code, library
+        self._steps_made = steps.strands.current().steps
         self._before = Look(code, _BUDGET)
 
     def check(self) -> None:
         """Add a doubt unless the code is known to have changed nothing."""
         if self._may_have_acted():
-            self._runtime.doubts.add(
+            self._steps.doubts.add(
                 "code-in-statement",
                 f"the script gave {self._library} code of its own, such as a converter or a callback, that may have "
                 "changed the script's data or printed. Replay leaves the statements out, and does not run that code "
@@ -71,7 +71,10 @@ class Watch:
 
     def _may_have_acted(self) -> bool:
         after = Look(self._code, _BUDGET)
-        if not (after.is_whole and after.equals(self._before)) or self._runtime.strands.current().steps != self._steps:
+        if (
+            not (after.is_whole and after.equals(self._before))
+            or self._steps.strands.current().steps != self._steps_made
+        ):
             return True
         if id(builtins.print) in after.numbers or not _ACTING_NAMES.isdisjoint(after.names):
             return True

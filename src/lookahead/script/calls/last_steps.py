@@ -12,21 +12,20 @@ from __future__ import annotations
 import sys
 
 from lookahead.process.threads import get_ident
-from lookahead.record import trail
-from lookahead.record.past import DIED, UNWINDS
+from lookahead.record import facts, trail
 from lookahead.script.files.cleanups import chain
-from lookahead.script.files.last_words import LAST_ITEM
 
 TYPE_CHECKING = False
 if TYPE_CHECKING:
     from typing import Any
 
-    from lookahead.script.interfaces import Runtime
+    from lookahead.script.files.tracker import Files
+    from lookahead.script.replay.steps import Steps
 
 
 class LastSteps:
-    def __init__(self, runtime: Runtime) -> None:
-        self._runtime = runtime
+    def __init__(self, steps: Steps, files: Files) -> None:
+        self._steps, self._files, self.clean_up = steps, files, files.operations.endings.clean_up
         self._marks: set[tuple[int, bool]] = set()  # The strands that Ctrl-C has diverted: at a step, or only a wait.
         self._has_told = False  # It has set an event.
         self._items: list[object] = []  # It has put these.
@@ -35,13 +34,13 @@ class LastSteps:
 
     def before(self, step: Any) -> None:
         """A thread or task has come to a step."""
-        runtime = self._runtime
+        steps = self._steps
         if not self._has_heard():
             return
-        strand, is_main = runtime.strands.current(), get_ident() == runtime.main_thread
-        name = runtime.scope.get().strand if step.ordered else strand.name
+        strand, is_main = steps.strands.current(), get_ident() == steps.main_thread
+        name = steps.scope.get().strand if step.ordered else strand.name
         if not (is_main or strand.is_task):
-            if (name, False) in self._marks or (name == runtime.strands.thread_name() and not self._went_on):
+            if (name, False) in self._marks or (name == steps.strands.thread_name() and not self._went_on):
                 self._mark(name, step.shown, is_other=True)
         elif not (self._is_unwinding() if is_main else strand.name in self._tasks):
             self._went_on = True
@@ -50,21 +49,21 @@ class LastSteps:
 
     def tells_others(self, *items: object) -> None:
         """The script sets an event or puts an item. If Ctrl-C has made it, what others do may follow from that."""
-        if get_ident() == self._runtime.main_thread and self._has_heard() and self._is_unwinding():
+        if get_ident() == self._steps.main_thread and self._has_heard() and self._is_unwinding():
             self._has_told |= not items
             self._items += items
 
     def took(self, item: object) -> None:
         if any(item is one for one in self._items):
             self.wait_ended(is_starved=True)
-            self._runtime.journal.add(trail.Input(0, -1, LAST_ITEM, self._runtime.strands.current().name))
+            self._steps.facts.note(facts.LAST_ITEM, self._steps.strands.current().name)
 
     def wait_ended(self, is_starved: bool) -> None:
         """Call before a timed wait's outcome is recorded. It `is_starved` if no real job came."""
-        runtime = self._runtime
-        is_workers = get_ident() != runtime.main_thread and runtime.scope.get() is runtime.root
+        steps = self._steps
+        is_workers = get_ident() != steps.main_thread and steps.scope.get() is steps.root
         if is_workers and self._has_heard() and (is_starved or self._has_told) and not self._went_on:
-            self._mark(runtime.strands.current().name, "")
+            self._mark(steps.strands.current().name, "")
 
     def may_be_stopping(self) -> bool:
         """Whether a signal has come, and the script has not gone on with its work since."""
@@ -72,37 +71,40 @@ class LastSteps:
 
     def is_diverted(self) -> bool:
         """Whether what this thread does now may follow from the signal, as when it has taken a clean-up's item."""
-        return (self._runtime.strands.current().name, False) in self._marks
+        return (self._steps.strands.current().name, False) in self._marks
 
     def is_stopping(self) -> bool:
         """Whether this is the main thread, and a signal is unwinding it."""
-        return get_ident() == self._runtime.main_thread and self.may_be_stopping() and self._is_unwinding()
+        return get_ident() == self._steps.main_thread and self.may_be_stopping() and self._is_unwinding()
 
     def _has_heard(self) -> bool:
-        signals = self._runtime.files.operations.endings.clean_up.signals
+        signals = self.clean_up.signals
         if signals != self._signals:
             if self._went_on:
                 self._marks, self._has_told, self._items = set(), False, []
             self._signals, self._went_on = signals, False
-        return bool(signals) and not self._runtime.detached
+        return bool(signals) and not self._steps.detached
 
     def _mark(self, strand: int, shown: str, is_other: bool = False) -> None:
         if (strand, bool(shown)) not in self._marks:
             is_first = not self._marks
             self._marks.add((strand, bool(shown)))
-            self._runtime.files.recorder.save()
-            self._runtime.journal.add(trail.Input(0, -1, UNWINDS, (strand, shown, is_first, is_other)))
+            self._files.recorder.save()
+            self._steps.facts.note(facts.UNWINDS, (strand, shown, is_first, is_other))
 
     def note_request(self) -> None:
         """A task is about to hand a request to its thread."""
-        if self._runtime.files.operations.endings.clean_up.signals:
-            task = self._runtime.strands.current().name
-            self._tasks.add(task) if self._is_unwinding() else self._tasks.discard(task)
+        if self.clean_up.signals:
+            task = self._steps.strands.current().name
+            if self._is_unwinding():
+                self._tasks.add(task)
+            else:
+                self._tasks.discard(task)
 
     def _is_unwinding(self) -> bool:
         """`asyncio.run` turns Ctrl-C into a cancellation. A generator that is closed sees nothing of it."""
         error = sys.exception() or getattr(sys, "last_value", None)  # The second, for exit handlers.
-        if error and self._runtime.files.operations.endings.clean_up.is_interrupted:
+        if error and self.clean_up.is_interrupted:
             return True
         kinds = {kind for _, kind in filter(None, chain(error))}
         return bool(kinds & {"KeyboardInterrupt", "CancelledError"})
@@ -110,11 +112,11 @@ class LastSteps:
     def finish(self) -> None:
         """The script has died of Ctrl-C."""
         if self._has_heard() and self._marks:
-            self._runtime.journal.add(trail.Input(0, -1, DIED, None))
+            self._steps.facts.note(facts.DIED)
 
 
-def park(runtime: Runtime, key: str, first: str) -> None:
-    runtime.ends.park(
+def park(steps: Steps, key: str, first: str) -> None:
+    steps.park(
         f"the script made calls as Ctrl-C stopped it, beginning with {first}, and they cannot be taken back. Its last "
         "changes to files may stay too. If it can go on in spite of that, settle it as not done. It will make those "
         "calls again when it comes to them.",

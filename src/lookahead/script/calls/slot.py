@@ -20,7 +20,7 @@ if TYPE_CHECKING:
     from collections.abc import Callable
 
     from lookahead.script.calls.tools import Habits
-    from lookahead.script.interfaces import Runtime
+    from lookahead.script.liaison import Liaison
 
 # Seconds for which a generator may be left alone: in all while a call waits, and otherwise at a stretch.
 _PATIENCE, _LONGEST_REST = 2.0, 10.0
@@ -28,8 +28,8 @@ _LOOK = 0.05
 
 
 class Slot:
-    def __init__(self, runtime: Runtime, call: Call, habits: Habits, is_async: bool) -> None:
-        self._runtime, self._call, self._habits, self._is_async = runtime, call, habits, is_async
+    def __init__(self, liaison: Liaison, call: Call, habits: Habits, is_async: bool) -> None:
+        self._liaison, self._call, self._habits, self._is_async = liaison, call, habits, is_async
         self.key: str | None = None  # Under which it is held or asked for.
         self.request = ""  # The key of the tool's latest HTTP request, which has a slot of its own.
         self.has_sent = False  # The tool has reached a server in another way.
@@ -45,8 +45,8 @@ class Slot:
 
     def ask(self, key: str) -> None:
         self.key = key
-        self._runtime.link.inboxes[key] = deque()
-        self._runtime.link.send(Need(key, self._call, None, reading=idle_slots.reading(self._call.quota)))
+        self._liaison.link.inboxes[key] = deque()
+        self._liaison.link.send(Need(key, self._call, None, reading=idle_slots.reading(self._call.quota)))
 
     def line_up(self, name: str, rank: float) -> None:
         self._name, self.rank = name, inf if self.has_sent else rank
@@ -60,7 +60,7 @@ class Slot:
     def step_back(self) -> None:
         """It does so only once with a slot that is granted, or a loop of requests could keep it from beginning."""
         assert self.key
-        if self._runtime.link.inboxes[self.key]:
+        if self._liaison.link.inboxes[self.key]:
             if self._has_lost or self.has_sent:
                 return self.begin()
             self._has_lost = True
@@ -89,15 +89,15 @@ class Slot:
 
     def is_granted(self) -> bool:
         if not self._name:
-            return not self.key or bool(self._runtime.link.inboxes[self.key])
+            return not self.key or bool(self._liaison.link.inboxes[self.key])
         with (line := lines[self._call.quota]).lock:
-            if line.has(self) and self.key and self._runtime.link.inboxes[self.key]:
+            if line.has(self) and self.key and self._liaison.link.inboxes[self.key]:
                 self.begin()
             return not line.has(self)
 
     def take_answer(self) -> bytes | None:
         """A closed function's pickled value, if that has come instead of a grant."""
-        inboxes = self._runtime.link.inboxes
+        inboxes = self._liaison.link.inboxes
         if self._name or not self.key or type(answer := inboxes[self.key][0]) is not Part:
             return None
         del inboxes[self.key]
@@ -106,7 +106,7 @@ class Slot:
 
     def wait(self, closed_key: str | None) -> None:
         with idle_slots.wanted(self._call.quota):
-            self._runtime.wait(self.is_granted, closed_key)
+            self._liaison.wait(self.is_granted, closed_key)
 
     def release(self, error: str = "", for_request: bool = False) -> None:
         """A tool's requests count against a rate, and its slot only if it has sent something before them."""
@@ -121,8 +121,8 @@ class Slot:
 
     def _hand_back(self, error: str = "", unused: bool = False) -> None:
         key, self.key = self.key, None
-        if key and self._runtime.link.inboxes.pop(key, None) is not None:
-            self._runtime.link.send(Leave(key, error, unused))
+        if key and self._liaison.link.inboxes.pop(key, None) is not None:
+            self._liaison.link.send(Leave(key, error, unused))
 
     def rest(self) -> None:
         """Its generator has yielded. What that has started goes on, so it keeps the slot."""
@@ -140,7 +140,7 @@ class Slot:
             self.start_thread(self._watch)
 
     def start_thread(self, work: Callable[[], None]) -> None:
-        with self._runtime.audit:
+        with self._liaison.steps.quiet:
             origin.start_relay(work)
 
     def _watch(self) -> None:
@@ -158,14 +158,14 @@ class Slot:
 
     def put(self, key: str, value: object, quick: bool) -> None:
         """Hand in a closed function's value, which frees the slot too."""
-        runtime = self._runtime
+        liaison = self._liaison
         try:
             part = Part(key, 0, values.pickled(value), True)
         except Unsaveable:
             return
         held, self.key = self.key, None
-        runtime.link.inboxes.pop(key, None)
-        if held or runtime.shadowed:
-            runtime.tell(Put(part), late=quick and not held)
+        liaison.link.inboxes.pop(key, None)
+        if held or liaison.shadowed:
+            liaison.tell(Put(part), late=quick and not held)
         else:
-            runtime.link.queue(Put(part))  # Nothing waits for it.
+            liaison.link.queue(Put(part))  # Nothing waits for it.

@@ -2,22 +2,19 @@
 
 from __future__ import annotations
 
-import sys
 from time import monotonic
 from types import CoroutineType, GeneratorType
 
 from lookahead.core.marks import hide_runtime_frames, set_fields
-from lookahead.process.threads import pause
 from lookahead.record.values import RAISED, RETURNED, YIELDED
 from lookahead.script.calls.body import Body
 from lookahead.script.calls.states import NEW, RESUMING, SKIPPING
+from lookahead.script.threads.waiting import await_out, sit_out
 
 TYPE_CHECKING = False
 if TYPE_CHECKING:
-    from collections.abc import Callable, Iterator
+    from collections.abc import Callable
     from typing import Any
-
-_TICK = 0.001
 
 
 class _Guard:
@@ -29,28 +26,6 @@ class _Guard:
     def __exit__(self, kind: object, error: BaseException | None, traceback: object) -> None:
         if error is not None:
             hide_runtime_frames(error)
-
-
-def sit_out(ticks: Iterator[Any]) -> None:
-    """A waiter yields a `Bell`, or None to be asked again in a moment."""
-    for bell in ticks:
-        bell.sit() if bell else pause(_TICK)
-
-
-async def await_out(ticks: Iterator[Any]) -> None:
-    try:
-        for bell in ticks:
-            import asyncio
-
-            if not (loop := asyncio._get_running_loop()):
-                await sys.modules["trio"].sleep(_TICK)
-            elif bell:
-                bell.call_back(loop, (rung := asyncio.Event()).set)
-                await rung.wait()
-            else:
-                await asyncio.sleep(_TICK)
-    finally:
-        ticks.close()  # type: ignore[attr-defined]
 
 
 def _run(body: Body, function: Callable[[], Any], success: int) -> tuple[int, Any]:

@@ -28,7 +28,7 @@ if TYPE_CHECKING:
 
     from lookahead.core.marks import Exchange, Tool
     from lookahead.core.messages import Part, Request
-    from lookahead.script.interfaces import Runtime
+    from lookahead.script.replay.position import Scope
 
 
 def offer(link: Link) -> _socket.socket | None:
@@ -44,9 +44,9 @@ def offer(link: Link) -> _socket.socket | None:
     return listener
 
 
-def held_in(runtime: Runtime) -> frozenset[str]:
+def held_in(scope: Scope) -> frozenset[str]:
     """The quotas of which the tool calls in progress on this thread of the script have a slot."""
-    return frozenset(body.call.quota or "" for body in runtime.scope.get().bodies() if body.holds_slot)
+    return frozenset(body.call.quota or "" for body in scope.bodies() if body.holds_slot)
 
 
 def _orphaned(*_: object) -> NoReturn:

@@ -13,7 +13,7 @@ from lookahead.script.files import raw
 
 TYPE_CHECKING = False
 if TYPE_CHECKING:
-    from lookahead.script.interfaces import Files
+    from lookahead.script.files.tracker import Files
 
 
 class Elsewhere:

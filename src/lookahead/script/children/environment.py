@@ -19,7 +19,7 @@ if TYPE_CHECKING:
     from collections.abc import Mapping
     from typing import Any
 
-    from lookahead.script.interfaces import Runtime
+    from lookahead.script.children.parts import Commands
 
     Digests = dict[str, str]
 
@@ -58,24 +58,24 @@ def words_of(line: str, given: Mapping[Any, Any] | None) -> list[str]:
 
 
 class Environments:
-    def __init__(self, runtime: Runtime, seed: bytes, at_start: dict[str, str], noted: dict[int, list[Any]]) -> None:
+    def __init__(self, parts: Commands, seed: bytes, at_start: dict[str, str], noted: dict[int, list[Any]]) -> None:
         """`at_start` is the environment that this attempt began with. `noted` has earlier events, by process."""
-        self._runtime, self._seed, self._at_start = runtime, seed, at_start
+        self._parts, self._seed, self._at_start = parts, seed, at_start
         self._ignored = at_start.get("LOOKAHEAD_IGNORE_VARIABLES", "").replace(",", " ").split()
         self._tables: dict[str, tuple[Digests, str]] = {name: tuple(table) for name, *table in noted.pop(_TABLES, ())}
         self._last: tuple[object, str] = None, ""  # The last command's variables, and the name of their table.
 
     def changed(self, line: str, given: Mapping[Any, Any] | None) -> list[str]:
         """Note the environment of a command that is about to start. On replay, return the variables that differ."""
-        runtime = self._runtime
+        parts = self._parts
         pairs = (os.environ if given is None else given).items()
         environment = {_text(name): _text(value) for name, value in pairs}
         named = set(_NAMED.findall(line)) - {"PWD"}
         counted = {name: value for name, value in environment.items() if self._counts(name, value, named)}
         table = self._table(counted)
-        if type(old := runtime.recall(_OLD_KEY)) is dict:  # Format 3 noted only some of the variables.
+        if type(old := parts.steps.readings.recall(_OLD_KEY)) is dict:  # Format 3 noted only some of the variables.
             return self._other_values(old, environment)
-        if (recorded := runtime.recorded(_KEY, lambda: table)) == table:
+        if (recorded := parts.steps.readings.recorded(_KEY, lambda: table)) == table:
             return []
         (now, path), (then, old_path) = self._tables[table], self._tables[recorded]
         in_only_one = (now.keys() - then.keys()) | (then.keys() - environment.keys())
@@ -88,13 +88,13 @@ class Environments:
 
     def leave_out(self, line: str, changed: list[str]) -> None:
         """Call as replay leaves a command out. It parks the run if any variable has `changed`."""
-        runtime = self._runtime
-        if changed and _PARK not in runtime.settled:
+        parts = self._parts
+        if changed and _PARK not in parts.steps.settled:
             reason = (
                 f"`{line[:100]}` had another value of {', '.join(changed)} than replay gives it. Restore that and "
                 "resume. If the difference is harmless, settle this as not done."
             )
-            runtime.ends.park(reason, origin.line(), _PARK)
+            parts.steps.park(reason, origin.line(), _PARK)
 
     def _counts(self, name: str, value: str, named: set[str]) -> bool:
         if value == str(os.getpid()):
@@ -103,8 +103,8 @@ class Environments:
 
     def _is_local(self, name: str) -> bool:
         """Whether a variable belongs to the place where the attempt runs. All do under `verify`."""
-        recorder = self._runtime.files.recorder
-        is_runners = recorder.home.is_fresh and name not in self._runtime.settings.private
+        recorder = self._parts.files.recorder
+        is_runners = recorder.home.is_fresh and name not in self._parts.settings.private
         return is_runners or recorder.is_trial or name in self._ignored or bool(_OF_THE_SESSION.fullmatch(name))
 
     def _other_values(self, then: Digests, environment: dict[str, str]) -> list[str]:
@@ -117,17 +117,17 @@ class Environments:
             path = variables.get("PATH", "")
             digests = {name: self._digest(value) for name, value in sorted(variables.items()) if name != "PATH"}
             name = digest(repr((digests, path)).encode())[:12]
-            with self._runtime.files.recorder.lock:
+            with self._parts.files.recorder.lock:
                 if name not in self._tables:
-                    self._runtime.files.recorder.add(notes.PROCESS, _TABLES, name, digests, path)
-                    self._runtime.files.recorder.hand_over()
+                    self._parts.files.recorder.add(notes.PROCESS, _TABLES, name, digests, path)
+                    self._parts.files.recorder.hand_over()
                     self._tables[name] = digests, path
             self._last = variables, name
         return name
 
     def _digest(self, value: str) -> str:
         """A secret counts by its variable's name, so that it may be rotated."""
-        return digest(self._seed + self._runtime.describer.crossing(value, "")[0].encode())[:8]
+        return digest(self._seed + self._parts.describer.crossing(value, "")[0].encode())[:8]
 
 
 def _text(word: object) -> str:

@@ -22,7 +22,7 @@ if TYPE_CHECKING:
     from collections.abc import Container
 
     from lookahead.script.children.elsewhere import Elsewhere
-    from lookahead.script.interfaces import Runtime
+    from lookahead.script.children.parts import Commands
 
 _RLIMIT_LOCKS, _SIGKILL = 10, 9
 _PAUSE = 0.02
@@ -47,9 +47,9 @@ def is_marked(pid: int, run: bytes) -> bool:
 
 
 class Leftovers:
-    def __init__(self, runtime: Runtime, run: bytes, elsewhere: Elsewhere) -> None:
+    def __init__(self, parts: Commands, run: bytes, elsewhere: Elsewhere) -> None:
         self._elsewhere = elsewhere
-        self._runtime, self._files, recorder = runtime, runtime.files, runtime.files.recorder
+        self._parts, self._files, recorder = parts, parts.files, parts.files.recorder
         self._recorder, self._mark, self._is_marked = recorder, _mark_of(run), False
         self._running: dict[int, tuple[int, str]] = {}  # By process id: its birth, and the command that left it.
         self._earlier: dict[int, tuple[int, str]] = {}
@@ -94,10 +94,10 @@ class Leftovers:
         self._files.operations.commands.add(-pid)
         self._elsewhere.watch(-pid)
         if len(self._running) == 1:
-            pipes.start(self._runtime, self._await_ends)
+            pipes.start(self._parts, self._await_ends)
 
     def _await_ends(self) -> None:
-        while self._running and not self._runtime.detached:
+        while self._running and not self._parts.steps.detached:
             select.select([], [], [], _PAUSE)
             if self._files.stand_ins.is_on:
                 self.note_ends()

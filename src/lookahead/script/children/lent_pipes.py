@@ -19,8 +19,8 @@ TYPE_CHECKING = False
 if TYPE_CHECKING:
     from typing import Any
 
+    from lookahead.script.children.parts import Commands
     from lookahead.script.children.process import Process
-    from lookahead.script.interfaces import Runtime
 
 _REASON = (
     "A pipe was read, by the script or by another child, while a child that had it as its input was still running. "
@@ -29,8 +29,8 @@ _REASON = (
 
 
 class LentPipes:
-    def __init__(self, runtime: Runtime) -> None:
-        self._runtime = runtime
+    def __init__(self, parts: Commands) -> None:
+        self._parts = parts
         self._readers: dict[int, Process] = {}  # By the script's descriptor.
         self._shared: set[int] = set()  # Inodes.
         self._is_hooked = False
@@ -40,7 +40,7 @@ class LentPipes:
         self._readers[fd] = process
         if not self._is_hooked:
             self._is_hooked = True
-            with self._runtime.audit:
+            with self._parts.steps.quiet:
                 for name in "read", "readv":
                     wrap(os, name)(self._read_descriptor)
                 for name in "read", "readall", "readinto":
@@ -49,10 +49,10 @@ class LentPipes:
     def claim(self, fd: int) -> bool:
         """Get a descriptor ready for another reader. Returns whether a running child has been reading it too."""
         process = self._readers.pop(fd, None)
-        if process and process.pipes.reads(fd) and self._runtime.files.stand_ins.is_on and not process.is_reaped:
-            if self._runtime.files.operations.ask("has left its input", None, process.is_ending)[1]:
+        if process and process.pipes.reads(fd) and self._parts.files.stand_ins.is_on and not process.is_reaped:
+            if self._parts.files.operations.ask("has left its input", None, process.is_ending)[1]:
                 process.leave_input()
-            elif process.pipes.share_input(partial(self._runtime.doubts.add, "shared-pipe", _REASON)):
+            elif process.pipes.share_input(partial(self._parts.steps.doubts.add, "shared-pipe", _REASON)):
                 self._shared.update(raw.stamp(raw.status(fd))[:1])
         return bool(self._shared) and not self._shared.isdisjoint(raw.stamp(raw.status(fd))[:1])
 

@@ -12,14 +12,14 @@ TYPE_CHECKING = False
 if TYPE_CHECKING:
     from collections.abc import Callable, Iterable
 
+    from lookahead.script.children.parts import Commands
     from lookahead.script.children.relay import Relay
-    from lookahead.script.interfaces import Runtime
     from lookahead.script.replay.tool_call import ToolCall
 
 
 class Printing:
-    def __init__(self, runtime: Runtime) -> None:
-        self._runtime, self._lock = runtime, RLock()
+    def __init__(self, parts: Commands) -> None:
+        self._parts, self._lock = parts, RLock()
         self._relays: list[Relay] = []
         self._due: deque[tuple[int, int, int, bytes]] = deque()  # Where, after how much, whose, and what.
         self._tools: dict[int, dict[int, Relay]] = {}  # By step: those for its children that are not recorded.
@@ -28,13 +28,13 @@ class Printing:
         """A relay in place of each of these standard streams. `keep` hears what is about to be printed."""
         from lookahead.script.children.relay import Relay
 
-        runtime, made = self._runtime, dict[int, Relay]()
+        parts, made = self._parts, dict[int, Relay]()
         for fd in sorted(set(fds)):
-            runtime.prefix.ask()
+            parts.prefix.ask()
             try:
-                with runtime.audit:
+                with parts.steps.quiet:
                     is_joined = 1 in made and os.path.sameopenfile(1, fd)
-                    made[fd] = made[1] if is_joined else Relay(fd, partial(self._emit, keep, runtime.bodies()))
+                    made[fd] = made[1] if is_joined else Relay(fd, partial(self._emit, keep, parts.steps.bodies()))
             except (OSError, RuntimeError):  # There is no such stream, or no room for another descriptor or thread.
                 continue
         with self._lock:
@@ -43,10 +43,10 @@ class Printing:
 
     def for_tool(self) -> dict[int, int]:
         """The descriptors that an unrecorded child is to get in place of 1 and 2."""
-        runtime = self._runtime
-        step = runtime.bodies()[0].scope.number
+        parts = self._parts
+        step = parts.steps.bodies()[0].scope.number
         if step not in self._tools:
-            self._tools[step] = self.relays({1, 2} - runtime.files.handles.by_fd.keys(), None)
+            self._tools[step] = self.relays({1, 2} - parts.files.handles.by_fd.keys(), None)
         return {fd: relay.fd for fd, relay in self._tools[step].items()}
 
     def tool_left(self, step: int) -> None:
@@ -54,7 +54,7 @@ class Printing:
 
     def release(self, relays: Iterable[Relay]) -> None:
         """Whoever still holds these has to keep its output, even after a crash."""
-        with self._runtime.audit:
+        with self._parts.steps.quiet:
             for relay in set(relays):
                 relay.release()
 
@@ -73,7 +73,7 @@ class Printing:
             relay.drain()
         if self._due:
             with self._lock:
-                streams = self._runtime.streams
+                streams = self._parts.streams
                 due, self._due = self._due, deque()
                 for piece in due:
                     fd, size, whose, data = piece
@@ -99,4 +99,4 @@ class Printing:
         for body in bodies:  # In case replay has to skip it.
             if not body.has_ended:
                 body.printed(-fd, data)
-        self._runtime.streams.pass_on(fd, data)
+        self._parts.streams.pass_on(fd, data)

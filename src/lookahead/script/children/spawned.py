@@ -63,7 +63,9 @@ class _Held:
 
     def __reduce__(self) -> tuple[Any, ...]:
         runtime: Any = marks.runtime
-        return _inherit, (runtime.held() if isinstance(runtime, child.ChildRuntime) else child.held_in(runtime),)
+        return _inherit, (
+            runtime.held() if isinstance(runtime, child.ChildRuntime) else child.held_in(runtime.scope.get()),
+        )
 
 
 def _inherit(held: frozenset[str]) -> None:

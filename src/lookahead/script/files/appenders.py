@@ -73,9 +73,9 @@ class Appenders:
                 if is_held:
                     self._lock.release()
         elif self._time:
-            began, runtime = monotonic(), self._recorder.runtime
-            runtime.journal.add(trail.Files([(notes.APPENDED, handle.number, handle.total)]))
-            runtime.release()
+            began, steps = monotonic(), self._recorder.steps
+            steps.journal.add(trail.Files([(notes.APPENDED, handle.number, handle.total)]))
+            self._recorder.parts.release()
             self._time.spend(began)
 
     def release(self, handle: Handle) -> None:
@@ -89,7 +89,7 @@ class Appenders:
         recorder, own = self._recorder, self._counts.get(handle.number, 0) - handle.total_at_mark
         if handle.is_log or handle.matched <= max(own, 0):
             return
-        may_lack_count = has_rebooted or recorder.runtime.lacks.append_counts
+        may_lack_count = has_rebooted or recorder.steps.lacks.append_counts
         if not (may_lack_count and handle.path.startswith(recorder.root)):
             recorder.refuse(
                 f"leave out lines that {handle.path} has near its end already, though another writer may have added "
@@ -114,7 +114,7 @@ class Appenders:
     def wake(self, handle: Handle) -> None:
         """Call before its real file may grow. The caller may hold that file's lock, so this takes no recorder's."""
         if number := handle.quiet:
-            journal = self._recorder.runtime.journal
+            journal = self._recorder.steps.journal
             journal.add(trail.Files([(notes.WAKES, number)]))
             journal.save(sync=False)
             handle.quiet = 0

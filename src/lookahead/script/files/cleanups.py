@@ -55,6 +55,7 @@ class CleanUp:
     def hear(self, has_raised: bool) -> None:
         """Called from a signal's handler, which may have interrupted anything. So it notes nothing itself."""
         self.signals, self.heard_at = self.signals + 1, monotonic()
+        self._recorder.steps.has_had_signal = True
         self.opened_before = self._recorder.count
         self.signal = max(self.signal, INTERRUPTED if has_raised else SIGNALLED)
 
@@ -168,7 +169,7 @@ class CleanUp:
         self._recorder.add(notes.UNDO, COPIED, path, 0, 0, None)
 
     def _is_main(self) -> bool:
-        return get_ident() == self._recorder.runtime.main_thread
+        return get_ident() == self._recorder.steps.main_thread
 
     def _note(self, why: int) -> None:
         if not why:

@@ -45,9 +45,9 @@ class LastWords:
         recorder, earlier = self._recorder, self._earlier
         if not earlier.late or recorder.is_trial:
             return
-        for item in recorder.runtime.facts.all(facts.LAST_ITEM):  # A real item will take its place.
+        for item in recorder.steps.facts.all(facts.LAST_ITEM):  # A real item will take its place.
             self._forget(item, is_item=True)
-        self._forget(recorder.runtime.strands.current().name)
+        self._forget(recorder.steps.strands.current().name)
 
     def before_looking(self, path: str) -> None:
         """Park if a new look at this file or folder would show a late change that replay has not come to."""

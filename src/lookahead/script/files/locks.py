@@ -47,17 +47,17 @@ class Locks:
 
     def check(self) -> None:
         """Park if the script still holds a lock from before the crash, under which it had read more than files."""
-        runtime = self._recorder.runtime
-        if not self._replayed or runtime.steps.is_replaying() or self._recorder.is_trial:
+        steps = self._recorder.steps
+        if not self._replayed or steps.is_replaying() or self._recorder.is_trial:
             return
-        reads = filter(None, (runtime.steps.history.last_lookup, self._last_command))
+        reads = filter(None, (steps.history.last_lookup, self._last_command))
         step = max(reads, key=lambda step: step.number, default=None)
         for handle, before in self._replayed.copy().items():
             if handle.fds and self._will_release(handle):
                 continue
             self._replayed.pop(handle, None)
-            if handle.fds and step and step.number > before and (key := f"lock.{step.number}") not in runtime.settled:
-                runtime.ends.park(
+            if handle.fds and step and step.number > before and (key := f"lock.{step.number}") not in steps.settled:
+                steps.park(
                     f"the lock on {handle.path} was lost with the crash, and {step.shown} was made under it. If nobody "
                     "else has changed what that read, settle it as not done.",
                     step.line,
@@ -69,12 +69,10 @@ class Locks:
         return self._recorder.home.is_made_anew(handle.path)
 
     def _last_step(self) -> int:
-        earlier = self._recorder.runtime.scope.get().earlier
+        earlier = self._recorder.steps.scope.get().earlier
         if self._recorder.key()[1] < 0:  # Another thread's steps have no order.
             return 0
-        return int(
-            earlier.ordered[0].step.number - 1 if earlier and earlier.ordered else self._recorder.runtime.steps.count
-        )
+        return int(earlier.ordered[0].step.number - 1 if earlier and earlier.ordered else self._recorder.steps.count)
 
     def _will_release(self, handle: Handle) -> bool:
         """Return whether the run had let go of this lock before the crash, though replay has not come to that yet."""

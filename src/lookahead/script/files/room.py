@@ -75,9 +75,9 @@ def _is_replayed(recorder: Recorder, handle: Handle) -> bool:
         return handle.writes
     earlier = recorder.earlier
     is_earlier = handle.number >> 32 <= len(earlier.attempts)
-    return handle.is_rebuilt and is_earlier and (handle.number in earlier.closed or recorder.runtime.is_resuming)
+    return handle.is_rebuilt and is_earlier and (handle.number in earlier.closed or recorder.steps.is_resuming)
 
 
 def _park(recorder: Recorder) -> NoReturn:
     places = raw.scratch_folder() + " and in the run's folder" * recorder.home.is_fresh
-    recorder.runtime.ends.park(f"replay has no room for the files that the run wrote. Make room in {places}.", "")
+    recorder.steps.park(f"replay has no room for the files that the run wrote. Make room in {places}.", "")

@@ -82,7 +82,7 @@ def _is_busy(frame: FrameType | None) -> bool:
                 return False
             is_busy = True
         is_busy |= module == "lookahead.script.journal"  # It would lose the entries that it has in hand.
-        is_busy |= module == "lookahead.script.boundary.audit" and function in _UNSAFE_ENDS
+        is_busy |= module == "lookahead.script.replay.quiet" and function in _UNSAFE_ENDS
         frame = frame.f_back
     return is_busy
 

@@ -42,7 +42,7 @@ class Snapshots:
     def __init__(self, recorder: Recorder, contents: Contents, zones: Zones) -> None:
         self._recorder, self._zones = recorder, zones
         self._notes = recorder.earlier.of(notes.SNAPSHOT)
-        self._chunks = Chunks(recorder.runtime.link, contents)
+        self._chunks = Chunks(recorder.parts.link, contents)
         self._has_links = any(key[OPERATION] == "link" for key, _ in recorder.earlier.changes)
         self.count = len(self._notes)
         self.databases: set[str] = set()  # Those to which the script has connected.
@@ -182,7 +182,7 @@ class Snapshots:
         self._mixed.clear()
 
     def _off_the_clock(self) -> AbstractContextManager[None]:
-        return timer_stopped() if get_ident() == self._recorder.runtime.main_thread else nullcontext()
+        return timer_stopped() if get_ident() == self._recorder.steps.main_thread else nullcontext()
 
     def _list(self, is_at_rest: bool) -> dict[str, Stamp | None]:
         """Return the paths that have changed since the last listing, with how they were."""

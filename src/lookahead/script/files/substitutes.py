@@ -95,7 +95,7 @@ class Substitutes:
 
     def take_back(self) -> None:
         """Remove the substitutes, since replay is parking. The record then no longer has them."""
-        if self._recorder.runtime.is_resuming and not self._recorder.is_trial:
+        if self._recorder.steps.is_resuming and not self._recorder.is_trial:
             for key in self._keys:
                 self._recorder.add(notes.VOID, key)
             for path in self._paths:

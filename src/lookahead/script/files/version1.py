@@ -104,7 +104,7 @@ class Version1:
                         None if handle.reads else handle.file().seek(0, os.SEEK_END)
 
     def _make(self, kind: int, path: str, mode: int, name: str) -> None:
-        with self._recorder.quiet, self._recorder.runtime.fence.permit:
+        with self._recorder.quiet, self._recorder.parts.fence.permit:
             self._operations.contents.before_change(path)
             if kind == _APPENDED:
                 os.makedirs(os.path.dirname(path), exist_ok=True)

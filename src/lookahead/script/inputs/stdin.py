@@ -25,6 +25,8 @@ if TYPE_CHECKING:
     from collections.abc import Callable
     from typing import Any
 
+    from lookahead.script.replay.steps import Steps
+
     Loan = tuple[int, bool, bytes]  # What was ready on the input, whether that was all of it, and how it began.
 
 is_withheld = False
@@ -54,9 +56,9 @@ _OTHER = (
 class Stdin:
     """Creating it replaces `sys.stdin` and `os.read` with ones that read through the record."""
 
-    def __init__(self, runtime: Any) -> None:
+    def __init__(self, steps: Steps) -> None:
         self.detached = False
-        self._runtime = runtime
+        self._steps = steps
         # For each input that the run was given in turn, what replay has passed: the bytes that were read, the counts
         # that commands took, and in a tuple each position that was sought.
         self._passed: list[list[bytes | int | tuple[int]]] = []
@@ -67,7 +69,7 @@ class Stdin:
         self._compared: int | None = 0 if is_given_anew else None  # How much of the real input, while that can be.
         self._differs = False
         # Earlier records have no reads of the descriptor, which must not use up those of `sys.stdin`.
-        self._identity = _identity(0) if runtime.steps.version >= 4 else None
+        self._identity = None if steps.lacks.descriptor_reads else _identity(0)
         wrap(os, "read")(self._read_descriptor)
         old = self._old = sys.stdin
         if not isinstance(old, io.TextIOWrapper) or old.closed:
@@ -187,7 +189,7 @@ class Stdin:
             if _kind() != stat.S_IFREG:
                 raise Blocked
             return produce()
-        return self._runtime.recorded(kind, produce)
+        return self._steps.readings.recorded(kind, produce)
 
     def _read_on(self, size: int) -> bytes:
         note_means_to_wait()
@@ -202,7 +204,7 @@ class Stdin:
             return self._park(_WITHHELD, None)
         if passed and not any(self._skips(passed[first:]) for first in range(len(passed))):
             key = f"stdin.{sum(map(len, passed))}"
-            if not (self._is_sequel(has_ended) or key in self._runtime.settled):
+            if not (self._is_sequel(has_ended) or key in self._steps.settled):
                 return self._park(_OTHER, key) if is_needed else None
             self._follows_on = True
         self._passed, self._lacks = [], False
@@ -261,7 +263,7 @@ class Stdin:
     def _park(self, reason: str, key: str | None) -> None:
         if self.detached:
             raise Blocked
-        self._runtime.ends.park(reason, origin.line(), key)
+        self._steps.park(reason, origin.line(), key)
 
     def _input_at_terminal(self, prompt: object = "", /) -> str:
         """At a terminal, `input` reads past `sys.stdin`."""

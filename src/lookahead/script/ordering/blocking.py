@@ -20,11 +20,13 @@ if TYPE_CHECKING:
     from types import FrameType
     from typing import Any
 
-    from lookahead.script.interfaces import Runtime
+    from lookahead.script.ordering.waits import Waits
+    from lookahead.script.ordering.writes import Writes
+    from lookahead.script.replay.steps import Steps
 
 _STAND_INS = {"lookahead.core.locks"} | {
     f"lookahead.script.{name}"
-    for name in ("inputs.readiness", "ordering.blocking", "patches", "runtime", "threads.locks", "threads.races")
+    for name in "inputs.readiness ordering.blocking patches replay.readings runtime threads.locks threads.races".split()
 }
 """The modules whose frames may lie between the script's call and the function that waits."""
 _WAIT_FOR_CALLS = frozenset(
@@ -34,9 +36,10 @@ _WAIT_FOR_CALLS = frozenset(
 """What these wait for is a call, a connection or a thread of their own, and never the world."""
 
 
-def install(runtime: Runtime) -> None:
+def install(waits: Waits, writes: Writes) -> None:
+    when_imported("cffi.api", partial(_cffi, waits.steps, writes))
     for name, hook in _HOOKS.items():
-        when_imported(name, partial(hook, runtime))
+        when_imported(name, partial(hook, waits))
 
 
 def _is_scripts(may_be_task: bool = False) -> bool:
@@ -58,59 +61,59 @@ def _is_scripts(may_be_task: bool = False) -> bool:
     return frame is not None
 
 
-def _count(runtime: Runtime, owner: Any, name: str, is_wait: Callable[[Any], object] = lambda _: True) -> None:
+def _count(waits: Waits, owner: Any, name: str, is_wait: Callable[[Any], object] = lambda _: True) -> None:
     @wrap(owner, name)
     def _(method: Any, subject: Any, /, *args: Any, **kwargs: Any) -> Any:
         if _is_scripts() and is_wait(subject):
-            runtime.waits.happens()
+            waits.happens()
         return method(subject, *args, **kwargs)
 
 
-def _tell_on_handing_over(runtime: Runtime, owner: Any, name: str) -> None:
+def _tell_on_handing_over(waits: Waits, owner: Any, name: str) -> None:
     @wrap(owner, name)
     def _(method: Any, /, *args: Any, **kwargs: Any) -> Any:
         if _is_scripts():
-            runtime.waits.hands_over()
+            waits.hands_over()
         return method(*args, **kwargs)
 
 
-def _has_only_waited(runtime: Runtime, job: Any) -> bool:
+def _has_only_waited(waits: Waits, job: Any) -> bool:
     """To wait for a job that ends on a call is to wait for that call, which takes no time in itself."""
-    strand = runtime.strands.of(job)
+    strand = waits.steps.strands.of(job)
     return not (strand and strand.steps) or bool(strand and strand.watch and strand.watch.has_waited)
 
 
-def _threads(runtime: Runtime, threading: Any) -> None:
+def _threads(waits: Waits, threading: Any) -> None:
     for kind in threading.Event, threading.Condition, threading.Barrier:
-        _count(runtime, kind, "wait")
-    runtime.strands.on_start = runtime.waits.hands_over
-    _count(runtime, threading.Condition, "wait_for")
-    _count(runtime, threading.Thread, "join", partial(_has_only_waited, runtime))
-    _locks(runtime, threading)
+        _count(waits, kind, "wait")
+    waits.steps.strands.on_start = waits.hands_over
+    _count(waits, threading.Condition, "wait_for")
+    _count(waits, threading.Thread, "join", partial(_has_only_waited, waits))
+    _locks(waits, threading)
 
     @wrap(threading.Thread, "_delete")
     def _(delete: Any, thread: Any) -> None:
         """The script may learn in any way that its thread is through, so the waits are passed on as that ends."""
         delete(thread)
-        strand = runtime.strands.of(thread)
-        if strand and strand.employers is not None and _has_only_waited(runtime, thread):
-            runtime.waits.happens(for_main=True)
+        strand = waits.steps.strands.of(thread)
+        if strand and strand.employers is not None and _has_only_waited(waits, thread):
+            waits.happens(for_main=True)
 
-    runtime.strands.keep_originals(threading.Event, "is_set")
+    waits.steps.strands.keep_originals(threading.Event, "is_set")
 
     @wrap(threading.Event, "is_set")
     def _(is_set: Any, event: Any) -> Any:
-        if (found := is_set(event)) and runtime.strands.are_the_scripts and _is_scripts():
-            runtime.waits.happens()
+        if (found := is_set(event)) and waits.steps.strands.are_the_scripts and _is_scripts():
+            waits.happens()
         return found
 
 
-def _locks(runtime: Runtime, threading: Any) -> None:
+def _locks(waits: Waits, threading: Any) -> None:
     """Workers pass a lock round all the time, only to guard what they share. So it counts for the main thread alone."""
 
     def on_passing() -> None:
-        if get_ident() == runtime.main_thread and _is_scripts():
-            runtime.waits.happens()
+        if get_ident() == waits.steps.main_thread and _is_scripts():
+            waits.happens()
 
     def give_permit(release: Any, semaphore: Any, /, *args: Any, **kwargs: Any) -> None:
         locks.note_holder(semaphore)
@@ -118,22 +121,22 @@ def _locks(runtime: Runtime, threading: Any) -> None:
 
     locks.on_passing = on_passing
     for kind in threading.Semaphore, threading.BoundedSemaphore:
-        runtime.strands.keep_originals(kind, "release")
+        waits.steps.strands.keep_originals(kind, "release")
         wrap(kind, "release")(give_permit)
 
 
-def _queues(runtime: Runtime, queue: Any) -> None:
+def _queues(waits: Waits, queue: Any) -> None:
     """With no other thread, a queue is a list. A worker that takes an item is told of waits by whoever put it."""
 
     def is_wait(_: object) -> bool:
-        return (runtime.strands.are_the_scripts or not origin.is_called_by_script()) and runtime.waits.is_main
+        return (waits.steps.strands.are_the_scripts or not origin.is_called_by_script()) and waits.is_main
 
-    _count(runtime, queue.Queue, "get", is_wait)
-    _count(runtime, queue.Queue, "join")
-    _tell_on_handing_over(runtime, queue.Queue, "put")
+    _count(waits, queue.Queue, "get", is_wait)
+    _count(waits, queue.Queue, "join")
+    _tell_on_handing_over(waits, queue.Queue, "put")
 
 
-def _futures(runtime: Runtime, futures: Any) -> None:
+def _futures(waits: Waits, futures: Any) -> None:
     """A job's end may be awaited in many ways, so its waits are passed on as it ends."""
     from weakref import WeakValueDictionary
 
@@ -143,14 +146,14 @@ def _futures(runtime: Runtime, futures: Any) -> None:
     def _(begin: Any, future: Any) -> Any:
         is_running = begin(future)
         if is_running and identity(future) in jobs:
-            runtime.waits.restart()
+            waits.restart()
         return is_running
 
     def end(method: Any, future: Any, /, *args: Any, **kwargs: Any) -> Any:
         if identity(future) in jobs:
-            runtime.waits.goes_on()
-            if _has_only_waited(runtime, future):
-                runtime.waits.happens(for_main=True)
+            waits.goes_on()
+            if _has_only_waited(waits, future):
+                waits.happens(for_main=True)
         return method(future, *args, **kwargs)
 
     wrap(futures.Future, "set_result")(end)
@@ -163,12 +166,12 @@ def _futures(runtime: Runtime, futures: Any) -> None:
             jobs[identity(future)] = future
 
 
-def _select(runtime: Runtime, select: Any) -> None:
+def _select(waits: Waits, select: Any) -> None:
     plain = select.select
 
     def wait(*args: Any) -> Any:
         if _is_scripts():
-            runtime.waits.happens()
+            waits.happens()
         try:
             return plain(*args)
         except BaseException as error:
@@ -177,18 +180,18 @@ def _select(runtime: Runtime, select: Any) -> None:
 
     replace(select, "select", wait)
     make = select.poll
-    replace(select, "poll", lambda: _Poll(make(), runtime) if _is_scripts() else make())
+    replace(select, "poll", lambda: _Poll(make(), waits) if _is_scripts() else make())
     if hasattr(select, "epoll"):
-        select.epoll = _epoll_maker(runtime, select.epoll)
+        select.epoll = _epoll_maker(waits, select.epoll)
 
 
-def _epoll_maker(runtime: Runtime, plain: Any) -> type:
+def _epoll_maker(waits: Waits, plain: Any) -> type:
     """Event loops make theirs in a library, and get the built-in."""
 
     class Maker(type):
         def __call__(cls, *args: Any, **kwargs: Any) -> Any:
             made = plain(*args, **kwargs)
-            return _Epoll(made, runtime) if origin.is_users(sys._getframe(1).f_code.co_filename) else made
+            return _Epoll(made, waits) if origin.is_users(sys._getframe(1).f_code.co_filename) else made
 
         def __instancecheck__(cls, instance: object) -> bool:
             return isinstance(instance, plain | _Epoll)
@@ -202,13 +205,13 @@ def _epoll_maker(runtime: Runtime, plain: Any) -> type:
 class _Poll:
     """It passes for a `select.poll` object."""
 
-    def __init__(self, plain: Any, runtime: Runtime) -> None:
-        self._plain, self._runtime = plain, runtime
+    def __init__(self, plain: Any, waits: Waits) -> None:
+        self._plain, self._waits = plain, waits
         self.register, self.modify, self.unregister = plain.register, plain.modify, plain.unregister
 
     def poll(self, *args: Any, **kwargs: Any) -> Any:
         if _is_scripts():
-            self._runtime.waits.happens()
+            self._waits.happens()
         return self._plain.poll(*args, **kwargs)
 
     def __repr__(self) -> str:
@@ -229,26 +232,26 @@ class _Epoll(_Poll):
         self._plain.close()
 
 
-def _signals(runtime: Runtime, signal: Any) -> None:
+def _signals(waits: Waits, signal: Any) -> None:
     def wait(plain: Any, /, *args: Any, **kwargs: Any) -> Any:
         if _is_scripts():
-            runtime.waits.happens()
+            waits.happens()
         return plain(*args, **kwargs)
 
     for name in vars(signal).keys() & {"sigtimedwait", "sigwait", "sigwaitinfo"}:
         wrap(signal, name)(wait)
 
 
-def _cffi(runtime: Runtime, api: Any) -> None:
+def _cffi(steps: Steps, writes: Writes, api: Any) -> None:
     """This is no wait, but holds lookups back too. Unlike ctypes, cffi raises no event as it finds a function."""
 
     def lose_sight() -> None:
-        if not (runtime.detached or runtime.audit.overlooks()):
-            runtime.writes.lose_sight()
+        if not (steps.detached or steps.quiet.overlooks()):
+            writes.lose_sight()
 
     @wrap(api.FFI, "dlopen")
     def _(dlopen: Any, ffi: Any, /, *args: Any, **kwargs: Any) -> Any:
-        runtime.writes.modules_seen = 0
+        writes.modules_seen = 0
         if origin.is_called_by_script():
             lose_sight()
         return dlopen(ffi, *args, **kwargs)
@@ -262,7 +265,7 @@ def _cffi(runtime: Runtime, api: Any) -> None:
         return declare(ffi, csource, *args, **kwargs)
 
 
-def _asyncio(runtime: Runtime, asyncio: Any) -> None:
+def _asyncio(waits: Waits, asyncio: Any) -> None:
     """Other tasks make calls meanwhile, so these count as they end."""
 
     def counted(plain: Any) -> Any:
@@ -276,7 +279,7 @@ def _asyncio(runtime: Runtime, asyncio: Any) -> None:
                 raise
             finally:
                 if is_wait:
-                    runtime.waits.happens()
+                    waits.happens()
 
         return wait
 
@@ -290,8 +293,7 @@ _HOOKS = {
     "concurrent.futures._base": _futures,
     "select": _select,
     "signal": _signals,
-    "cffi.api": _cffi,
-    "selectors": lambda runtime, selectors: _count(runtime, selectors.DefaultSelector, "select"),
+    "selectors": lambda waits, selectors: _count(waits, selectors.DefaultSelector, "select"),
     "asyncio": _asyncio,
-    "multiprocessing.synchronize": lambda runtime, module: _count(runtime, module.Event, "wait"),
+    "multiprocessing.synchronize": lambda waits, module: _count(waits, module.Event, "wait"),
 }

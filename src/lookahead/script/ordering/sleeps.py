@@ -8,11 +8,13 @@ from lookahead.core import marks
 from lookahead.core.messages import Asleep
 from lookahead.process import origin
 from lookahead.process.threads import get_ident
+from lookahead.script import inputs
 from lookahead.script.calls import alarms
 
 TYPE_CHECKING = False
 if TYPE_CHECKING:
-    from lookahead.script.interfaces import Runtime
+    from lookahead.script.liaison import Liaison
+    from lookahead.script.ordering.waits import Waits
     from lookahead.script.replay.position import Scope
 
 SHORT = 0.01
@@ -21,53 +23,55 @@ _NUMBERS = int, float
 _LONG = 1.0  # From this many seconds, a gateway is told when the script will wake.
 
 
-def take(runtime: Runtime, seconds: float) -> None:
+def take(liaison: Liaison, waits: Waits, seconds: float) -> None:
     if not (isinstance(seconds, _NUMBERS) and 0 < seconds < 1e9):
         return sleep(seconds)
-    if runtime.steps.quick_tools.thread == get_ident() and seconds < SHORT:
-        return None if runtime.root.replaying else sleep(seconds)
-    scope = runtime.scope.get()
+    if liaison.steps.quick_tools.thread == get_ident() and seconds < SHORT:
+        return None if liaison.steps.root.replaying else sleep(seconds)
+    scope = liaison.steps.scope.get()
     body, ordered = scope.body, scope.thread == get_ident()
-    if ordered and scope.replaying and not runtime.has_threads:
-        if alarms.is_set() and runtime.recall("alarm") is True:  # Format 1 recorded it so.
+    if ordered and scope.replaying and not liaison.steps.history.has_threads:
+        if alarms.is_set() and liaison.steps.readings.recall("alarm") is True:  # Format 1 recorded it so.
             alarms.ring_within(seconds)
-        return runtime.turn(scope)
+        return inputs.turn(liaison.steps, scope)
     # A closed function may run early as a whole, so its sleeps are part of the call.
-    counts = not (body and body.key) and runtime.waits.is_watched
+    counts = not (body and body.key) and waits.is_watched
     if counts:
-        runtime.waits.sleeps(seconds)
+        waits.sleeps(seconds)
     if body and not body.exchanged:
         body.waits(sends=False)
-    (_among_threads if runtime.root.earlier else _live)(runtime, scope, seconds)
+    (_among_threads if liaison.steps.is_resumed else _live)(liaison, scope, seconds)
     if counts:
-        runtime.waits.left_call()
+        waits.left_call()
 
 
-def _among_threads(runtime: Runtime, scope: Scope, seconds: float) -> None:
+def _among_threads(liaison: Liaison, scope: Scope, seconds: float) -> None:
     """Those who wait for this strand to replay its calls must know that it is on its way."""
-    asleep, name = runtime.strands.asleep, runtime.strands.current().name
+    asleep, name = liaison.steps.strands.asleep, liaison.steps.strands.current().name
     asleep.add(name)
     try:
-        _live(runtime, scope, seconds)
+        _live(liaison, scope, seconds)
     finally:
         asleep.discard(name)
 
 
-def _live(runtime: Runtime, scope: Scope, seconds: float) -> None:
+def _live(liaison: Liaison, scope: Scope, seconds: float) -> None:
     body = scope.body
-    if get_ident() != runtime.main_thread:
+    if get_ident() != liaison.steps.main_thread:
         return sleep(seconds)
     is_prelude = body and body.tool.prefetch and not body.exchanged
     if seconds >= SHORT:
         deadline = monotonic() + seconds
-        runtime.release()
-        if seconds >= _LONG and not (runtime.local or runtime.detached or origin.other_threads() or alarms.is_set()):
-            runtime.tell(Asleep(float(deadline - monotonic())))
+        liaison.release()
+        if seconds >= _LONG and not (
+            liaison.home.is_local or liaison.steps.detached or origin.other_threads() or alarms.is_set()
+        ):
+            liaison.tell(Asleep(float(deadline - monotonic())))
         if body and not body.exchanged:
-            runtime.wait(bool, body.key, deadline - 0.002)  # A poll's timeout is too coarse for the last bit.
+            liaison.wait(bool, body.key, deadline - 0.002)  # A poll's timeout is too coarse for the last bit.
         seconds = max(0.0, deadline - monotonic())
     sleep(seconds)
-    return None if is_prelude else runtime.turn(scope)
+    return None if is_prelude else inputs.turn(liaison.steps, scope)
 
 
 class Sleep:

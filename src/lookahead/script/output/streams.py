@@ -25,9 +25,12 @@ if TYPE_CHECKING:
     from typing import Any
 
     from lookahead.record.trail import Print
-    from lookahead.script.interfaces import Runtime
+    from lookahead.script.files.tracker import Files
     from lookahead.script.output.logged import Logged
     from lookahead.script.output.printed import Prefix
+    from lookahead.script.output.sums import Sums
+    from lookahead.script.output.taps import Taps
+    from lookahead.script.replay.steps import Steps
 
 _LOGGED = 64 << 20
 _LOG_IS_FULL = b"lookahead: this log has only the first 64 MiB of standard %s: redirect it to a file to keep all\n"
@@ -38,9 +41,20 @@ def _streams() -> tuple[Any, ...]:
 
 
 class Streams:
-    def __init__(self, runtime: Runtime, logs: str | None, prefix: Prefix) -> None:
+    def __init__(
+        self,
+        steps: Steps,
+        files: Files,
+        sums: Sums,
+        taps: Taps,
+        prefix: Prefix,
+        release: Callable[[], None],
+        logs: str | None,
+    ) -> None:
         """`logs` is a folder that gets a copy of each stream."""
-        self._runtime, self._prefix = runtime, prefix
+        self._steps, self._files, self._sums, self._taps = steps, files, sums, taps
+        self._prefix, self._release = prefix, release
+        sums.hear_prints = self.hear_writes
         self._hooked: list[Any] = []
         self._watched: list[Any] = []
         self._watchers = 0
@@ -120,7 +134,7 @@ class Streams:
 
     def pass_on(self, fd: int, data: bytes) -> None:
         """Write what a child has printed."""
-        self._runtime.release()
+        self._release()
         self.sizes[fd] += len(data)
         if self._logs:
             self._log(fd, data)
@@ -139,25 +153,25 @@ class Streams:
         for stream in self._hooked + self._watched:
             _unhook(stream)
         self._hooked = []
-        self._runtime.taps.unhook()
+        self._taps.unhook()
 
     def _record(self, index: int, data: str | bytes | None) -> None:
         """Keep it for the tool calls in progress, in case replay has to skip one."""
         if self.before_write:
             self.before_write()
         fd = -index if index < 0 else index % 2 + 1
-        if self._watchers > self._is_mixed and fd not in self._runtime.files.handles.by_fd:
-            for body in self._runtime.bodies():
+        if self._watchers > self._is_mixed and fd not in self._files.handles.by_fd:
+            for body in self._steps.bodies():
                 body.printed(index, data)
 
     def _add_to_sum(self, data: bytes) -> None:
         """A progress bar is drawn over again as often as there is time for, so it does not count."""
-        runtime = self._runtime
-        runtime.sums.notice_writer()
+        steps = self._steps
+        self._sums.notice_writer()
         is_redrawn = data.find(b"\r") >= 0 and data.count(b"\r") > data.count(b"\r\n")
         is_repeat = get_ident() in self._repeating  # The accounts of a skipped tool are not due.
-        if data and not (is_redrawn or is_repeat or runtime.detached or 1 in runtime.files.handles.by_fd):
-            runtime.sums.add(runtime.sums.stdout, data)
+        if data and not (is_redrawn or is_repeat or steps.detached or 1 in self._files.handles.by_fd):
+            self._sums.add(self._sums.stdout, data)
 
     def _write_text(self, plain: Callable[..., Any], index: int, /, *text: Any) -> Any:
         if self._is_mixed and text and not index % 2:
@@ -186,18 +200,18 @@ class Streams:
 
     def _write_raw(self, plain: Callable[[Any], Any], fd: int, data: Any, /, is_direct: bool = False) -> Any:
         if fd == 1:
-            self._runtime.files.recorder.show()
-        self._runtime.release()
-        if handle := self._runtime.files.handles.by_fd.get(fd):  # The script has put a file of its own there.
-            if handle.appends and not (is_direct or self._runtime.detached):
-                self._runtime.files.handles.appenders.count(handle, memoryview(data).nbytes)
+            self._files.recorder.show()
+        self._release()
+        if handle := self._files.handles.by_fd.get(fd):  # The script has put a file of its own there.
+            if handle.appends and not (is_direct or self._steps.detached):
+                self._files.handles.appenders.count(handle, memoryview(data).nbytes)
             return plain(data)
         if self.before_write:
             self.before_write()
         if fd == 1 and self._is_mixed:
             if get_ident() not in self._in_text and (is_direct or self._is_unbuffered(fd)):
                 self._add_to_sum(as_bytes(data, is_text=False))
-            self._runtime.sums.leave(self._runtime.sums.stdout)
+            self._sums.leave(self._sums.stdout)
         count = (
             self.logged.write(plain, data, get_ident() in self._repeating) if fd == 2 and self.logged else plain(data)
         )
@@ -212,10 +226,10 @@ class Streams:
         return not hasattr(buffer_of(_streams()[fd - 1]), "raw")
 
     def _write_descriptor(self, fd: int, data: Any, /) -> int:
-        files = self._runtime.files
+        files = self._files
         if self._hooked and (handle := files.handles.by_fd.get(fd)) and files.stand_ins.is_recording():
             leases.before_write(files.recorder, handle)
-            self._runtime.taps.before_unbuffered(handle, data)
+            self._taps.before_unbuffered(handle, data)
         if fd not in (1, 2) or not self._hooked:
             return plain_write(fd, data)
         count: int = self._write_raw(partial(plain_write, fd), fd, data, is_direct=True)

@@ -21,20 +21,23 @@ from lookahead.process import origin
 from lookahead.process.threads import get_ident
 from lookahead.record import facts, trail
 from lookahead.record.notes import OPERATION, PATH
-from lookahead.script.calls.wrappers import sit_out
 from lookahead.script.files import pids
 from lookahead.script.files.recorder import Allowance
 from lookahead.script.output.accounts import NOTHING, Account
+from lookahead.script.threads.waiting import sit_out
 
 TYPE_CHECKING = False
 if TYPE_CHECKING:
-    from collections.abc import Iterator
+    from collections.abc import Callable, Iterator
     from typing import Any
 
     from lookahead.record.past import Past
+    from lookahead.script.calls.last_steps import LastSteps
     from lookahead.script.files.handle import Handle
-    from lookahead.script.interfaces import Runtime
+    from lookahead.script.files.tracker import Files
     from lookahead.script.output.accounts import Sum
+    from lookahead.script.output.printed import Prefix
+    from lookahead.script.replay.steps import Steps
 
     Key = tuple[int, int, int | str]  # A target, the step of the tool call in progress or 0, and a writer.
 
@@ -57,13 +60,19 @@ class Target:
 
 
 class Sums:
-    def __init__(self, runtime: Runtime, past: Past) -> None:
+    hear_prints: Callable[[], None]  # Has `streams` tell of each write from now on.
+    hear_files: Callable[[], None]  # The same for `taps`.
+
+    def __init__(
+        self, steps: Steps, files: Files, last_steps: LastSteps, prefix: Prefix, release: Callable[[], None], past: Past
+    ) -> None:
         """Make it before replay takes any step from `past`."""
-        self._runtime = runtime
+        self._steps, self._files, self._last_steps = steps, files, last_steps
+        self._prefix, self._release = prefix, release
         self.stdout = Target(None, 0)
         self.is_mixed = False
         self._blocks = "blocks 0"  # The writer of the account that a file has until then.
-        self._start = runtime.facts.first(facts.SUMS_START)
+        self._start = steps.facts.first(facts.SUMS_START)
         self._has_started = False  # The main thread's accounts have begun.
         self._has_ended = False  # The script has.
         # An account of blocks holds only what has left the process, so its sum is worked out when it is saved.
@@ -73,8 +82,8 @@ class Sums:
         self._is_unspent = self.is_settled
         self._due: dict[Key, Account] = {}
         self._earlier: dict[int, dict[Key, Account]] = {}  # By target: all that earlier attempts have saved.
-        runtime.strands.on_any_start = self._begin_thread
-        if notes := runtime.facts.take(facts.SUMS):
+        steps.strands.on_any_start = self._begin_thread
+        if notes := steps.facts.take(facts.SUMS):
             self._load(notes, past)
 
     @property
@@ -83,7 +92,7 @@ class Sums:
 
     def _load(self, notes: Any, past: Past) -> None:
         """Work out what is due. The rest is struck from the record, since it may come otherwise from now on."""
-        recorder, never_run = self._runtime.files.recorder, past.never_run()
+        recorder, never_run = self._files.recorder, past.never_run()
         earlier = recorder.earlier
         opened = {  # By handle: whether replay is sure to open it. If not, its accounts are due only once it does.
             answer.opened.handle: not (answer.is_late or pids.is_in(os.fsencode(key[PATH]), earlier.pids))
@@ -92,7 +101,7 @@ class Sums:
         }
         # What a thread wrote after a signal may have waited for a clean-up, which replay comes to much later.
         opened |= {row[0]: False for _, rows, *is_late in notes if any(is_late) for row in rows if row[0] in opened}
-        is_printed_alike = self._runtime.prefix.is_like(notes[-1][0]) and not self.is_settled
+        is_printed_alike = self._prefix.is_like(notes[-1][0]) and not self.is_settled
         steps, waiting = {0}, past.root.left()
         while waiting:
             one = waiting.pop()
@@ -117,47 +126,47 @@ class Sums:
     def mix(self) -> None:
         """A second thread or task is about to start."""
         self.is_mixed = True
-        self._runtime.prefix.mix()
-        self._runtime.streams.hear_writes()
-        self._runtime.taps.hear_writes()
+        self._prefix.mix()
+        self.hear_prints()
+        self.hear_files()
 
     def _begin_thread(self) -> None:
         """Someone is about to start a thread. A library's leaves the output in one order until it writes."""
-        if not (self._runtime.detached or self._runtime.audit.overlooks()):
-            self._runtime.streams.hear_writes()
+        if not (self._steps.detached or self._steps.quiet.overlooks()):
+            self.hear_prints()
 
     def notice_writer(self) -> None:
         """This thread is about to write."""
-        if not (self.is_mixed or self._runtime.detached) and get_ident() != self._runtime.main_thread:
+        if not (self.is_mixed or self._steps.detached) and get_ident() != self._steps.main_thread:
             self.mix()
 
     def pass_point(self, name: int) -> None:
         """The script has come to a point that has this name in every attempt."""
-        runtime = self._runtime
+        steps = self._steps
         if self._has_started or not (name == self._start or (self.is_mixed and self._start is None)):
             return
-        if runtime.strands.current().name == 0 and runtime.scope.get() is runtime.root and not runtime.detached:
+        if steps.strands.current().name == 0 and steps.scope.get() is steps.root and not steps.detached:
             if self._start is None:
-                runtime.facts.note(facts.SUMS_START, name)
+                steps.facts.note(facts.SUMS_START, name)
             self._has_started = True
             self.mix()
 
     def begin_strand(self, name: int) -> None:
         """A thread, a pool's job or a task has been made. Those that a library makes may not come again."""
-        if not self._has_started and not self._runtime.detached:
+        if not self._has_started and not self._steps.detached:
             self.mix()
             if origin.modules() <= sys.stdlib_module_names:
                 self.pass_point(name)
 
     def pass_skipped_tool(self, step: int) -> None:
         """Replay leaves out what this call wrote, so the accounts of blocks start afresh. Flush all files first."""
-        with self._runtime.journal.lock:
+        with self._steps.journal.lock:
             self._unsaved = {key: total for key, total in self._unsaved.items() if key[2] != self._blocks}
         self._blocks = f"blocks {step}"
 
     def open(self, handle: Handle) -> Target:
         self.pass_point(handle.number)
-        recorder = self._runtime.files.recorder
+        recorder = self._files.recorder
         self._due |= self._earlier.get(handle.number, {})
         if self._due and handle.is_rebuilt and recorder.home.is_fresh and not recorder.earlier.has_commands:
             for key in self._earlier.pop(handle.number, ()):  # Nothing else has seen what the run wrote there.
@@ -168,7 +177,7 @@ class Sums:
 
     def add(self, target: Target, data: bytes) -> None:
         """The script is about to write this, once its output has mixed."""
-        strands = self._runtime.strands
+        strands = self._steps.strands
         writer = strands.writer()
         # A library's own thread goes by clocks and waits that are not recorded, so it cannot write the same again.
         if writer is not None and (strands.current().works_for_script() if writer else self._has_started):
@@ -179,7 +188,7 @@ class Sums:
         self.notice_writer()
         handle, key = target.handle, (target.number, target.owner, self._blocks)
         if appends := handle and handle.appends:
-            self._runtime.files.handles.appenders.count(handle, len(data))
+            self._files.handles.appenders.count(handle, len(data))
         if not self.is_mixed or key in self._due:
             self._add(target, key, bytes(data))
         is_real = handle and handle.scratch < 0 and not handle.is_rebuilt
@@ -191,18 +200,18 @@ class Sums:
     def _save_at_once(self, target: Target, blocks: Key) -> None:
         """An append cannot be taken back. Without this, a replay that appends something else would leave both."""
         began = monotonic()
-        with self._runtime.journal.lock:
+        with self._steps.journal.lock:
             keys = [key for key in self.leave(target) if type(key[2]) is int]
             self._save(keys if self.is_mixed or target.owner != self._step() else [blocks])
-        self._runtime.release()
+        self._release()
         self._time.spend(began)
 
     def leave(self, target: Target) -> list[Key]:
         """What has been written to `target` is about to leave the process. Return the accounts that this bears on."""
-        runtime, handle = self._runtime, target.handle
-        if not target.changed or (handle and (handle.scratch >= 0 or (handle.is_rebuilt and runtime.is_resuming))):
+        steps, handle = self._steps, target.handle
+        if not target.changed or (handle and (handle.scratch >= 0 or (handle.is_rebuilt and steps.is_resuming))):
             return []
-        with runtime.journal.lock:
+        with steps.journal.lock:
             changed, target.changed = target.changed, {}
             keys = list(changed)
             for key in keys:
@@ -214,14 +223,14 @@ class Sums:
         if not self._is_cut_short():
             for key in filter(self._due.__contains__, self._earlier.pop(target.number, ())):
                 self._differ(target, key)
-        runtime, handle = self._runtime, target.handle
+        steps, handle = self._steps, target.handle
         if handle and handle.appends and target.owner == self._step():
             # A resume takes back what the main thread does as it stops, and the last words in files that were open.
-            is_kept = not (self._has_ended or handle.is_stopped or runtime.strands.current().name == 0)
+            is_kept = not (self._has_ended or handle.is_stopped or steps.strands.current().name == 0)
             if is_kept or not self._is_cut_short():
                 self._save(list(target.accounts))
         elif handle and handle.flags & (os.O_TRUNC | os.O_EXCL):  # The note of its close has a checksum.
-            with runtime.journal.lock:
+            with steps.journal.lock:
                 for key in list(target.accounts):
                     self._unsaved.pop(key, None)
 
@@ -231,7 +240,7 @@ class Sums:
         if account.due is None:
             account.held.append(data)
             if len(account.held) > _MOST_HELD or len(data) > _LONGEST_HELD:
-                with self._runtime.journal.lock:
+                with self._steps.journal.lock:
                     account.total()
         elif not account.compare(data):
             self._differ(target, key)
@@ -243,10 +252,10 @@ class Sums:
 
     def _step(self) -> int:
         """That of the innermost tool call for which this thread is working, or 0."""
-        runtime = self._runtime
-        if (scope := runtime.scope.get()) is not runtime.root:
+        steps = self._steps
+        if (scope := steps.scope.get()) is not steps.root:
             return scope.number
-        bodies = None if runtime.strands.current().employers == () else runtime.employers(scope)
+        bodies = None if steps.strands.current().employers == () else steps.employers(scope)
         return bodies[-1].scope.number if bodies else 0
 
     # Saving.
@@ -255,26 +264,25 @@ class Sums:
         """Call as a new step is added to the trail."""
         if self._is_unspent:
             self._is_unspent = False
-            self._runtime.journal.add(trail.Spent(OUTPUT))
-        if self._unsaved and not self._runtime.last_steps.may_be_stopping():
+            self._steps.journal.add(trail.Spent(OUTPUT))
+        if self._unsaved and not self._last_steps.may_be_stopping():
             # Inside a tool call, a block may hold what that call has written, and replay may come to skip it.
             owner = None if step.employers else step.parent
             self._save([key for key in self._unsaved if type(key[2]) is int or key[1] == owner])
 
     def _save(self, keys: list[Key]) -> None:
         """Add to the trail those of these sums that are unsaved."""
-        runtime = self._runtime
-        with runtime.journal.lock:
+        steps = self._steps
+        with steps.journal.lock:
             if rows := [(*key, *_total(self._unsaved.pop(key))) for key in keys if key in self._unsaved]:
-                runtime.observe()
-                note = runtime.prefix.medium, rows, runtime.last_steps.may_be_stopping()
-                runtime.facts.note(facts.SUMS, note)
+                steps.readings.observe()
+                note = self._prefix.medium, rows, self._last_steps.may_be_stopping()
+                steps.facts.note(facts.SUMS, note)
 
     def _is_cut_short(self) -> bool:
         """Whether the script may be on its way out, by an exception or a signal."""
-        runtime = self._runtime
         return bool(
-            sys.exception() or hasattr(sys, "last_value") or self._has_ended or runtime.last_steps.may_be_stopping()
+            sys.exception() or hasattr(sys, "last_value") or self._has_ended or self._last_steps.may_be_stopping()
         )
 
     # Differences.
@@ -283,31 +291,31 @@ class Sums:
         """Whether this thread has replayed all its own waits and writes, and another has not. A task cannot wait."""
         if not (self._due and self.is_mixed):
             return False
-        strands = self._runtime.strands
+        strands = self._steps.strands
         strand, writer = strands.current(), strands.writer()
         is_own_due = any(key[2] == writer or type(key[2]) is str for key in list(self._due))
-        return not (is_own_due or strand.is_task or self._runtime.order.first_of(strand.name))
+        return not (is_own_due or strand.is_task or self._steps.order.first_of(strand.name))
 
     def await_all(self) -> Iterator[None]:
         """Yield until nothing is due, and park if that cannot come about. Call before a new side effect."""
-        runtime, left, cpu = self._runtime, None, 0.0
+        steps, left, cpu = self._steps, None, 0.0
         began = idle_since = monotonic()
         while due := list(self._due):
-            now, writer = monotonic(), runtime.strands.writer()
+            now, writer = monotonic(), steps.strands.writer()
             own = [key for key in due if key[2] == writer or type(key[2]) is str]
-            if own or runtime.files.recorder.is_alone() or now > min(idle_since + _PATIENCE, began + _LONGEST_WAIT):
+            if own or self._files.recorder.is_alone() or now > min(idle_since + _PATIENCE, began + _LONGEST_WAIT):
                 self._differ(None, (own or due)[0])
                 continue
-            is_busy = runtime.strands.asleep or runtime.order.is_on_its_way() or process_time() > cpu + _PATIENCE / 4
+            is_busy = steps.strands.asleep or steps.order.is_on_its_way() or process_time() > cpu + _PATIENCE / 4
             if len(due) != left or is_busy:
                 left, idle_since, cpu = len(due), now, process_time()
-            runtime.order.baton.rest_unless_in_loop()
+            steps.order.baton.rest_unless_in_loop()
             yield
 
     def finish(self) -> None:
         """The script has ended, but for its daemon threads. Unless a signal has stopped it, nothing may be due."""
         self._has_ended = True
-        if not self._runtime.last_steps.may_be_stopping():
+        if not self._last_steps.may_be_stopping():
             sit_out(self.await_all())
 
     def printed_otherwise(self, line: str) -> None:
@@ -316,18 +324,18 @@ class Sums:
             reason = (
                 "replay printed something else before this line than the run did. Restore the script and its inputs,"
             )
-            self._runtime.ends.park(f"{reason} then resume; or start afresh under a new run id.", line, OUTPUT)
+            self._steps.park(f"{reason} then resume; or start afresh under a new run id.", line, OUTPUT)
 
     def forgive_strand(self) -> None:
         """This thread or task is about to make again a step that was cut short, and may write something else."""
-        writer = self._runtime.strands.writer()
+        writer = self._steps.strands.writer()
         keys = [key for key in list(self._due) if key[2] == writer]
         for key in keys:
             self._strike(key)
         self._save(keys)
 
     def _differ(self, target: Target | None, key: Key) -> None:
-        files = self._runtime.files
+        files = self._files
         if key[0] == STDOUT:
             self.printed_otherwise(origin.line())
         else:
@@ -337,7 +345,7 @@ class Sums:
         self._strike(key)
 
     def _strike(self, key: Key) -> None:
-        with self._runtime.journal.lock:
+        with self._steps.journal.lock:
             if account := self._due.pop(key, None):
                 account.due, self._unsaved[key] = None, NOTHING
 

@@ -20,9 +20,11 @@ if TYPE_CHECKING:
     from collections.abc import Callable
     from typing import Any
 
+    from lookahead.script.boundary.refusals import Refusals
     from lookahead.script.files.handle import Handle
-    from lookahead.script.interfaces import Runtime
-    from lookahead.script.output.sums import Target
+    from lookahead.script.files.tracker import Files
+    from lookahead.script.output.sums import Sums, Target
+    from lookahead.script.replay.steps import Steps
 
 _PLAIN: dict[type, Any] = {
     kind: vars(kind)["write"] for kind in (TextIOWrapper, BufferedWriter, BufferedRandom, FileIO)
@@ -30,10 +32,11 @@ _PLAIN: dict[type, Any] = {
 
 
 class Taps:
-    def __init__(self, runtime: Runtime) -> None:
-        self._runtime, self._sums = runtime, runtime.sums
+    def __init__(self, steps: Steps, files: Files, sums: Sums, refusals: Refusals) -> None:
+        self._steps, self._files, self._sums, self._refusals = steps, files, sums, refusals
+        sums.hear_files = self.hear_writes
         self._targets: dict[int, Target] = {}  # By the number of their handle.
-        self._files: dict[int, tuple[Target, object]] = {}  # By the id of what `open` gave, with a reference to that.
+        self._opened: dict[int, tuple[Target, object]] = {}  # By the id of what `open` gave, with a reference to that.
         self._hooked: set[type] = set()
 
     def install(self) -> None:
@@ -47,7 +50,7 @@ class Taps:
     def follow(self, handle: Handle, file: Any, raw: Any) -> None:
         """The script has made a file object, with this raw file inside if it has a buffer."""
         if target := self._targets.get(handle.number):
-            files, identity = self._files, id(file)
+            files, identity = self._opened, id(file)
             files[identity] = target, ref(file, lambda _: files.pop(identity, None))
             if raw is None:
                 self._hook(FileIO)
@@ -67,11 +70,11 @@ class Taps:
 
     def hear_writes(self) -> None:
         """Pass on each write from now on."""
-        for _, reference in list(self._files.values()):
+        for _, reference in list(self._opened.values()):
             self._hook(type(reference()))  # type: ignore[operator]
 
     def unhook(self) -> None:
-        self._files.clear()
+        self._opened.clear()
         self._targets.clear()
         while self._hooked:
             set_method(kind := self._hooked.pop(), "write", _PLAIN[kind])
@@ -82,20 +85,20 @@ class Taps:
 
         def writer(*args: Any, **kwargs: Any) -> Any:
             try:
-                if args and id(args[0]) in self._files:
+                if args and id(args[0]) in self._opened:
                     self._hook(type(args[0]))
                 return plain(*args, **kwargs)
             except BaseException as error:
                 hide_runtime_frames(error)
                 raise
 
-        self._runtime.strands.keep_originals(csv, "writer")
+        self._steps.strands.keep_originals(csv, "writer")
         replace(csv, "writer", writer)
 
     def _hook(self, kind: type) -> None:
-        if kind in self._hooked or kind not in _PLAIN or self._runtime.detached:
+        if kind in self._hooked or kind not in _PLAIN or self._steps.detached:
             return
-        plain, files, add, is_block = _PLAIN[kind], self._files, self._add, kind is FileIO
+        plain, files, add, is_block = _PLAIN[kind], self._opened, self._add, kind is FileIO
 
         def write(file: Any, /, *data: Any) -> Any:
             try:
@@ -110,12 +113,12 @@ class Taps:
 
         write.__qualname__, write.__doc__ = plain.__qualname__, plain.__doc__
         self._hooked.add(kind)
-        with self._runtime.audit:
+        with self._steps.quiet:
             set_method(kind, "write", write)
 
     def _write_unbuffered(self, handle: Handle, file: FileIO, data: Any) -> Any:
         """Make the checks that a buffered file has on its raw one."""
-        files = self._runtime.files
+        files = self._files
         if files.stand_ins.is_recording():
             leases.before_write(files.recorder, handle)
         try:
@@ -127,18 +130,18 @@ class Taps:
 
     def _add(self, target: Target, data: Any, is_block: bool, is_text: bool = False) -> None:
         sums = self._sums
-        if is_block and self._runtime.refusals.open:
-            self._runtime.refusals.before_change()
-        if (is_block or sums.is_mixed) and not self._runtime.detached and (data := as_bytes(data, is_text)):
+        if is_block and self._refusals.open:
+            self._refusals.before_change()
+        if (is_block or sums.is_mixed) and not self._steps.detached and (data := as_bytes(data, is_text)):
             if sums.is_mixed:
                 sums.add(target, data)
             if is_block:
                 sums.add_block(target, data)
 
     def _write_block(self, plain: Callable[[Any], Any], target: Target, data: Any, /) -> Any:
-        if self._runtime.refusals.open:
-            self._runtime.refusals.before_change()
-        if not self._runtime.detached:
+        if self._refusals.open:
+            self._refusals.before_change()
+        if not self._steps.detached:
             self._sums.add_block(target, data)
         return plain(data)
 

@@ -19,6 +19,7 @@ class History:
         """The number of the last step by which a side effect may have left the process."""
         self.last_write: int = max([self.last_effect, *(step.number for step in steps if step.write)])
         """The same, counting each call of a side-effect tool too."""
+        self.has_threads = past.has_threads
         self.writes: int = past.ledger.writes
         """How many side effects earlier attempts have begun."""
         self.cut_short = {earlier.step.name for earlier in recorded if earlier.step.write and not earlier.end}

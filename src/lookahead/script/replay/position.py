@@ -16,12 +16,14 @@ Every question of the form "is this replay?" is answered here. They differ in wh
 
 from __future__ import annotations
 
+from lookahead.process import origin
 from lookahead.process.threads import get_ident
 
 TYPE_CHECKING = False
 if TYPE_CHECKING:
     from collections.abc import Iterator, Sequence
     from contextvars import ContextVar
+    from typing import Any
 
     from lookahead.record.past import Earlier
     from lookahead.script.replay.tool_call import ToolCall
@@ -91,6 +93,7 @@ class Position:
         self.root = root = self.scope.get()  # That of the script itself.
         self.main_scope = root  # The one that the main thread is in.
         self.detached = False  # This process is a fork, or the run has ended, so nothing more is recorded.
+        self.has_had_signal = False  # One of the script's signal handlers has run, so it may be stopping.
         self.is_resumed = root.earlier is not None
         self.is_resuming = self.is_resumed
 
@@ -120,6 +123,19 @@ class Position:
     def expects_steps(self) -> bool:
         """Tell whether recorded steps are still awaited. Other threads may never make theirs once the run is live."""
         return self.has_steps_left() if self.is_resuming else self.is_replaying()
+
+    def place(self, *what: object) -> tuple[Any, ...]:
+        """Return a key for `what` this thread does here, which is the same on replay.
+
+        It names the scope, the stretch and the strand. Tasks and helper threads have no fixed stretch.
+        """
+        scope, strand = self.scope.get(), self.strands.current()
+        is_ordered = scope.thread == get_ident() and not strand.is_task
+        return scope.number, *((scope.stretch, scope.strand) if is_ordered else (-1, strand.name)), *what
+
+    def is_alone(self) -> bool:
+        """Tell whether the main thread is all that runs, so that all it does comes in the same order on replay."""
+        return get_ident() == self.main_thread and not (origin.other_threads() or self.strands.current().is_task)
 
     def bodies(self) -> list[ToolCall]:
         """Return the tool calls for which this thread is working, from the innermost outwards."""

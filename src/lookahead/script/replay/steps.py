@@ -56,7 +56,6 @@ class Steps(Position):
         super().__init__(strands)
         self.journal, self.order, self.call_id, self.is_trial = journal, order, call_id, is_trial
         self.count = past.last_step  # The number of the latest step of any attempt.
-        self.version: int = past.start.version  # Of the format in which the run began.
         self.facts, self.lacks = Facts(past.root.inputs, journal.add), past.lacks
         self.listeners, self.history, self.settled = Listeners(), History(past), Settlements(past, journal)
         self.quiet, self.unrecorded = Quiet(self.scope), Unrecorded(self.scope)

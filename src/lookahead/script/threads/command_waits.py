@@ -16,42 +16,43 @@ from lookahead.script.patches import wrap
 from lookahead.script.threads import timers
 from lookahead.script.threads.baton import LATER
 from lookahead.script.threads.strands import Strand
+from lookahead.script.threads.waiting import woke
 
 TYPE_CHECKING = False
 if TYPE_CHECKING:
     from collections.abc import Callable
     from typing import Any
 
-    from lookahead.script.interfaces import Runtime
+    from lookahead.script.replay.steps import Steps
 
 _END, _EXIT = -1, 0  # In place of a number of bytes, and of a descriptor.
 _PATIENCE = 10.0  # For the rest of a recorded piece. A command that runs again need not print as much.
 
 
-def order_threads(runtime: Runtime, subprocess: Any) -> None:
+def order_threads(steps: Steps, subprocess: Any) -> None:
     def wait(method: Any, /, *args: Any, **kwargs: Any) -> Any:
-        if runtime.detached or not origin.is_called_by_script():
+        if steps.detached or not origin.is_called_by_script():
             return method(*args, **kwargs)
-        runtime.order.baton.rest()
+        steps.order.baton.rest()
         try:
             return method(*args, **kwargs)
         finally:
-            if runtime.order.has_others or origin.other_threads():
-                runtime.woke(is_new=True)
+            if steps.order.has_others or origin.other_threads():
+                woke(steps, is_new=True)
 
     for name in "wait", "communicate", "__exit__":
         wrap(subprocess.Popen, name)(wait)
 
 
-def order_tasks(runtime: Runtime, transports: Any) -> None:
+def order_tasks(steps: Steps, transports: Any) -> None:
     """`transports` is `asyncio.base_subprocess`."""
 
     @wrap(transports.BaseSubprocessTransport, "__init__")
     def _(initialise: Any, transport: Any, loop: Any, *args: Any, **kwargs: Any) -> None:
-        scope, strand = runtime.scope.get(), runtime.strands.current()
-        if not (runtime.detached or scope.is_unrecorded) and timers.is_scripts(sys._getframe(2), strand):
+        scope, strand = steps.scope.get(), steps.strands.current()
+        if not (steps.detached or scope.is_unrecorded) and timers.is_scripts(sys._getframe(2), strand):
             name = strand.name, scope.number, strand.next("command", scope.number)
-            transport._lookahead = [_Channel(runtime, loop, scope.number, hash((*name, fd))) for fd in (_EXIT, 1, 2)]
+            transport._lookahead = [_Channel(steps, loop, scope.number, hash((*name, fd))) for fd in (_EXIT, 1, 2)]
         initialise(transport, loop, *args, **kwargs)
 
     @wrap(transports.BaseSubprocessTransport, "_process_exited")
@@ -73,8 +74,8 @@ def order_tasks(runtime: Runtime, transports: Any) -> None:
 class _Channel:
     """A command's output, its errors or its exit. A piece's wait is named by the bytes that have come with it."""
 
-    def __init__(self, runtime: Runtime, loop: Any, step: int, name: int) -> None:
-        self._runtime, self._loop, self._step, self._strand = runtime, loop, step, Strand(name)
+    def __init__(self, steps: Steps, loop: Any, step: int, name: int) -> None:
+        self._steps, self._loop, self._step, self._strand = steps, loop, step, Strand(name)
         self._held, self._given = bytearray(), 0
         self._give: Callable[[bytes], object] | None = None  # Only while something is held, as it keeps the pipe alive.
         self._end: Callable[[], object] | None = None
@@ -92,7 +93,7 @@ class _Channel:
     def _go_on(self) -> None:
         if self._is_waiting or not (self._held or self._end):
             return
-        order, name = self._runtime.order, self._strand.name
+        order, name = self._steps.order, self._strand.name
         recorded: Any = order.first_of(name)
         size = recorded[-1] - self._given if recorded and recorded[-1] > self._given else len(self._held)
         if size > len(self._held) and not self._end and monotonic() < self._heard_at + _PATIENCE:
@@ -101,7 +102,7 @@ class _Channel:
         size, self._is_waiting = min(size, len(self._held)), True
         wait = self._step, name, "command", self._given + size if size else _END
         ticks = order.wake_timer(wait, self._strand, 0, is_timeout=False, is_new=True)
-        timers.in_turn(self._runtime, self._loop, ticks, bool, partial(self._pass_on, size))
+        timers.in_turn(self._steps, self._loop, ticks, bool, partial(self._pass_on, size))
 
     def _pass_on(self, size: int) -> None:
         self._is_waiting = False

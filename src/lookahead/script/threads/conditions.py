@@ -16,6 +16,7 @@ from lookahead.process import origin
 from lookahead.process.origin import is_users
 from lookahead.script.patches import wrap
 from lookahead.script.threads import locks
+from lookahead.script.threads.waiting import woke
 
 TYPE_CHECKING = False
 if TYPE_CHECKING:
@@ -23,7 +24,7 @@ if TYPE_CHECKING:
     from types import FrameType
     from typing import Any
 
-    from lookahead.script.interfaces import Runtime
+    from lookahead.script.replay.steps import Steps
 
 _PATIENCE = 10.0  # Beyond a wait's own timeout, for what had met it to happen again.
 _STAND_INS = {f"lookahead.script.{name}" for name in ("patches", "ordering.blocking", "threads.conditions")}
@@ -31,11 +32,11 @@ _GO_BETWEENS = {*_STAND_INS, "lookahead.script.threads.races", "threading", "que
 _RECORDERS = "_met", "_worker_met"  # These record the outcome of the waits below them.
 
 
-def install(runtime: Runtime, threading: Any) -> None:
-    runtime.strands.keep_originals(threading.Condition, "__enter__", "wait", "wait_for")
+def install(steps: Steps, threading: Any) -> None:
+    steps.strands.keep_originals(threading.Condition, "__enter__", "wait", "wait_for")
 
     def rest_in(wait: Any, condition: Any, timeout: float | None) -> Any:
-        order = runtime.order
+        order = steps.order
         order.baton.rest()
         if order.is_over:
             return wait(condition, timeout)
@@ -47,13 +48,13 @@ def install(runtime: Runtime, threading: Any) -> None:
 
     @wrap(threading.Condition, "wait")
     def _(wait: Any, condition: Any, timeout: float | None = None) -> Any:
-        if runtime.detached:
+        if steps.detached:
             return wait(condition, timeout)
         if timeout is not None and _is_scripts(sys._getframe()):
-            return _timed(runtime, condition, partial(rest_in, wait, condition), timeout)
+            return _timed(steps, condition, partial(rest_in, wait, condition), timeout)
         outcome = rest_in(wait, condition, timeout)
         if _is_own(sys._getframe()):
-            _take_again(runtime, condition)
+            _take_again(steps, condition)
         return outcome
 
     @wrap(threading.Condition, "__enter__")
@@ -63,7 +64,7 @@ def install(runtime: Runtime, threading: Any) -> None:
 
     @wrap(threading.Condition, "wait_for")
     def _(wait_for: Any, condition: Any, predicate: Any, timeout: float | None = None) -> Any:
-        if timeout is None or runtime.detached or not _is_scripts(sys._getframe()):
+        if timeout is None or steps.detached or not _is_scripts(sys._getframe()):
             return wait_for(condition, predicate, timeout)
         deadline = monotonic() + timeout  # Whether it has passed is taken from each wait's recorded outcome.
         while not (result := predicate()):
@@ -72,9 +73,9 @@ def install(runtime: Runtime, threading: Any) -> None:
         return result
 
 
-def _timed(runtime: Runtime, condition: Any, wait: Callable[[float], Any], timeout: float) -> Any:
+def _timed(steps: Steps, condition: Any, wait: Callable[[float], Any], timeout: float) -> Any:
     """One that ran out takes no time on replay, but for a queue's, which compares the real clock with its deadline."""
-    was_met, asleep, name = runtime.recall("notified"), runtime.strands.asleep, runtime.strands.current().name
+    was_met, asleep, name = steps.readings.recall("notified"), steps.strands.asleep, steps.strands.current().name
     if was_met is False:
         asleep.add(name)
         timeout *= "queue" in origin.modules()
@@ -83,19 +84,19 @@ def _timed(runtime: Runtime, condition: Any, wait: Callable[[float], Any], timeo
     finally:
         asleep.discard(name)
     if not isinstance(was_met, bool):
-        runtime.note("notified", was_met := bool(outcome))
+        steps.readings.note("notified", was_met := bool(outcome))
     if _is_own(sys._getframe()):
-        _take_again(runtime, condition)
+        _take_again(steps, condition)
     elif not was_met:
         with _released(condition):
-            runtime.woke(is_new=True)
+            woke(steps, is_new=True)
     return was_met and outcome
 
 
-def _take_again(runtime: Runtime, condition: Any) -> None:
+def _take_again(steps: Steps, condition: Any) -> None:
     """A wait has ended with the lock held, and that taking has a place in the order too."""
     with ExitStack() as stack:
-        if not runtime.order.is_over:
+        if not steps.order.is_over:
             stack.enter_context(_released(condition))
         locks.take(lambda *_: stack.close() or True)  # type: ignore[func-returns-value]
 

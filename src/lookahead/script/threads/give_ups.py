@@ -12,15 +12,16 @@ from time import monotonic
 
 from lookahead.core.marks import hide_runtime_frames
 from lookahead.process.origin import is_users
-from lookahead.record.trail import Input
+from lookahead.record import facts
+from lookahead.script.threads.waiting import await_out
 from lookahead.transport import trios_deadline
 
 TYPE_CHECKING = False
 if TYPE_CHECKING:
-    from collections.abc import Awaitable, Callable, Iterator
+    from collections.abc import Iterator
     from typing import Any
 
-    from lookahead.script.interfaces import Runtime
+    from lookahead.script.replay.steps import Steps
 
 GRACE = 2.0
 """Seconds that a replay allows the script to give up where it did, beyond the time that it took."""
@@ -28,9 +29,9 @@ GRACE = 2.0
 _SOON = 0.1
 
 
-def patience(runtime: Runtime, began: float) -> float:
+def patience(steps: Steps, began: float) -> float:
     """For how long a replay has to wait for the script to give up again, or 0 if a stop may have been the cause."""
-    return 0.0 if runtime.files.operations.endings.clean_up.signals else monotonic() - began
+    return 0.0 if steps.has_had_signal else monotonic() - began
 
 
 def held_until(began: float, seconds: float, deadline: float = 0.0) -> float:
@@ -43,10 +44,9 @@ def held_until(began: float, seconds: float, deadline: float = 0.0) -> float:
 
 
 class GiveUp:
-    def __init__(self, runtime: Runtime, name: str) -> None:
-        self._runtime, self._kind, earlier = runtime, f"gave up {name}", runtime.root.earlier
-        saved = earlier and earlier.inputs.get((-1, self._kind))
-        self._seconds: float | None = saved[-1] if saved else None
+    def __init__(self, steps: Steps, name: str) -> None:
+        self._steps, self._kind = steps, facts.GAVE_UP.of(name)
+        self._seconds: float | None = steps.facts.last(self._kind)
 
     @property
     def is_on_record(self) -> bool:
@@ -54,30 +54,30 @@ class GiveUp:
 
     def note(self, began: float) -> None:
         """Record that the task has given up on a wait that `began` then."""
-        if self._seconds is None and not self._runtime.detached:
-            self._runtime.journal.add(Input(0, -1, self._kind, patience(self._runtime, began)))
+        if self._seconds is None and not self._steps.detached:
+            self._steps.facts.note(self._kind, patience(self._steps, began))
 
     def hold(self, began: float) -> Iterator[None]:
         """Ends only if the script does not give up again, as when Ctrl-C had made it."""
         if self._seconds is not None:
             deadline = held_until(began, self._seconds, trios_deadline())
-            while monotonic() < deadline or self._runtime.order.awaits_timer():
+            while monotonic() < deadline or self._steps.order.awaits_timer():
                 yield None
             self._seconds = None
-            self._runtime.journal.add(Input(0, -1, self._kind, None))
+            self._steps.facts.note(self._kind, None)
 
 
-def install(runtime: Runtime, await_out: Callable[[Iterator[None]], Awaitable[None]], trio: Any) -> None:
+def install(steps: Steps, trio: Any) -> None:
     def follow(owner: Any, name: str) -> None:
         real = getattr(owner, name)
 
         @wraps(real)
         async def followed(*args: Any, **kwargs: Any) -> Any:
-            scope, began, give_up = runtime.scope.get(), monotonic(), None
-            if not (runtime.detached or scope.is_unrecorded) and _is_for_script(sys._getframe(1)):
+            scope, began, give_up = steps.scope.get(), monotonic(), None
+            if not (steps.detached or scope.is_unrecorded) and _is_for_script(sys._getframe(1)):
                 task = trio.lowlevel.current_task().name
-                number = runtime.strands.current().next(name, task, scope.number)
-                give_up = GiveUp(runtime, f"{name} {task} {scope.number} {number}")
+                number = steps.strands.current().next(name, task, scope.number)
+                give_up = GiveUp(steps, f"{name} {task} {scope.number} {number}")
             try:
                 try:
                     return await real(*args, **kwargs)

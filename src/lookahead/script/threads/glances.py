@@ -14,7 +14,7 @@ from contextlib import contextmanager, nullcontext
 from time import monotonic, process_time
 
 from lookahead.process.threads import get_ident, pause
-from lookahead.record.trail import Input
+from lookahead.record import facts
 
 TYPE_CHECKING = False
 if TYPE_CHECKING:
@@ -22,7 +22,8 @@ if TYPE_CHECKING:
     from contextlib import AbstractContextManager
     from typing import Any
 
-    from lookahead.script.interfaces import Runtime
+    from lookahead.script.calls.last_steps import LastSteps
+    from lookahead.script.replay.steps import Steps
 
 _MOST = 200_000  # In one attempt. Later ones are not recorded.
 _TICK = 0.001
@@ -32,7 +33,7 @@ _AT_ONCE = nullcontext()
 
 
 class _Queue:
-    def __init__(self, kind: str, due: deque[Any], reference: object) -> None:
+    def __init__(self, kind: facts.Fact, due: deque[Any], reference: object) -> None:
         self.kind, self.reference = kind, reference
         self.due = due  # The looks that replay has yet to make: how many items had been taken, and had arrived.
         self.line: deque[object] = deque()  # The puts that replay is holding, in their order.
@@ -56,22 +57,22 @@ class _Queue:
 
 
 class Glances:
-    def __init__(self, runtime: Runtime) -> None:
-        self._runtime, self._room, self._patience = runtime, _MOST, _PATIENCE
+    def __init__(self, steps: Steps, last_steps: LastSteps) -> None:
+        self._last_steps = last_steps
+        self._steps, self._room, self._patience = steps, _MOST, _PATIENCE
         self._queues: dict[int, _Queue] = {}  # By id.
 
     def follow(self, queue: object) -> None:
         """It has just been made. One of a tool's own is not followed, since replay skips the tool."""
-        runtime, queues, identity = self._runtime, self._queues, id(queue)
-        if runtime.detached or runtime.scope.get() is not runtime.root:
+        steps, queues, identity = self._steps, self._queues, id(queue)
+        if steps.detached or steps.scope.get() is not steps.root:
             return
-        kind, earlier = f"glance {runtime.strands.name_glanced()}", runtime.root.earlier
-        due = deque(earlier.inputs.get((-1, kind), ()) if earlier else ())
+        due = deque(steps.facts.all(kind := facts.GLANCE.of(steps.strands.name_glanced())))
         queues[identity] = _Queue(kind, due, ref(queue, lambda _: queues.pop(identity, None)))
 
     def turn_to_put(self, queue: object) -> AbstractContextManager[None]:
         known = self._queues.get(id(queue))
-        return self._in_line(known) if known and not (known.is_off or self._runtime.detached) else _AT_ONCE
+        return self._in_line(known) if known and not (known.is_off or self._steps.detached) else _AT_ONCE
 
     @contextmanager
     def _in_line(self, known: _Queue) -> Iterator[None]:
@@ -90,9 +91,9 @@ class Glances:
     def is_asked(self, queue: object, blocks: bool, size: Callable[[object], int]) -> None:
         """This thread asks for an item."""
         if known := self._queues.get(id(queue)):
-            known.was_empty = known.was_empty or not (self._runtime.last_steps.may_be_stopping() or size(queue))
+            known.was_empty = known.was_empty or not (self._last_steps.may_be_stopping() or size(queue))
             known.takers.add(get_ident())
-            if len(known.takers) > 1 or self._runtime.scope.get() is not self._runtime.root:
+            if len(known.takers) > 1 or self._steps.scope.get() is not self._steps.root:
                 known.let_go()
             elif blocks:
                 known.skip_looks(known.taken + 1)
@@ -106,8 +107,8 @@ class Glances:
 
     def look(self, queue: object, size: Callable[[], int]) -> int | None:
         """How many items it holds, or None if this look is not one to record."""
-        known = self._queues.get(id(queue)) if self._runtime.strands.are_the_scripts else None
-        if not known or known.is_off or get_ident() not in known.takers or self._runtime.detached:
+        known = self._queues.get(id(queue)) if self._steps.strands.are_the_scripts else None
+        if not known or known.is_off or get_ident() not in known.takers or self._steps.detached:
             return None
         admitted, found = known.admitted, size()
         if (known.taken, known.taken + found) == known.last:
@@ -124,15 +125,15 @@ class Glances:
 
     def _await(self, known: _Queue, is_ready: Callable[[], bool]) -> None:
         """It gives the queue up once nothing is being replayed, computed or slept through."""
-        runtime, last, cpu = self._runtime, None, 0.0
+        steps, last, cpu = self._steps, None, 0.0
         began = changed = idle_since = monotonic()
         while not (is_ready() or known.is_off):
-            runtime.order.baton.rest()
+            steps.order.baton.rest()
             pause(min(_TICK, (monotonic() - began) / 4))
-            now, state = monotonic(), (len(known.due), known.taken, known.admitted, runtime.steps.count)
+            now, state = monotonic(), (len(known.due), known.taken, known.admitted, steps.count)
             if state != last:
                 last, changed, idle_since, cpu = state, now, now, process_time()
-            elif runtime.order.is_on_its_way() and now < changed + _LONGEST_WORK:
+            elif steps.order.is_on_its_way() and now < changed + _LONGEST_WORK:
                 idle_since, cpu = now, process_time()
             elif now > idle_since + self._patience:
                 if process_time() - cpu < (now - idle_since) / 4 or now > changed + _LONGEST_WORK:
@@ -142,23 +143,23 @@ class Glances:
 
     def _note(self, known: _Queue, admitted: int, size: int) -> None:
         """A queue that has lost items, as by dropping repeats, cannot be followed by counting."""
-        runtime = self._runtime
-        if runtime.last_steps.may_be_stopping():
+        steps = self._steps
+        if self._last_steps.may_be_stopping():
             known.is_off |= self._may_be_clean_ups(known)
         else:
             known.was_empty |= not size
-        known.is_off |= self._room <= 0 or admitted > known.taken + size or runtime.scope.get() is not runtime.root
+        known.is_off |= self._room <= 0 or admitted > known.taken + size or steps.scope.get() is not steps.root
         if not known.is_off:
             self._room -= 1
-            runtime.journal.add(Input(0, -1, known.kind, (known.taken, known.taken + size)))
+            steps.facts.note(known.kind, (known.taken, known.taken + size))
 
     def _may_be_clean_ups(self, known: _Queue) -> bool:
         """Whether a resume, which hears no signal, may find this queue otherwise.
 
         One that has never been empty may have been cleared, to make its worker end.
         """
-        runtime = self._runtime
-        return get_ident() == runtime.main_thread or runtime.last_steps.is_diverted() or not known.was_empty
+        steps = self._steps
+        return get_ident() == steps.main_thread or self._last_steps.is_diverted() or not known.was_empty
 
 
 def _first(looks: deque[Any]) -> Any:

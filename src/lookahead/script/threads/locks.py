@@ -10,8 +10,8 @@ from lookahead.core import locks, marks
 from lookahead.process.origin import is_called_by_script, is_users
 from lookahead.process.threads import are_green
 from lookahead.script.boundary import stalls
-from lookahead.script.calls.wrappers import sit_out
 from lookahead.script.patches import wrap
+from lookahead.script.threads.waiting import sit_out, woke
 
 TYPE_CHECKING = False
 if TYPE_CHECKING:
@@ -27,17 +27,17 @@ def _take(acquire: Callable[..., bool], blocking: Any, timeout: Any, forever: An
 
 def take(acquire: Callable[..., bool], blocking: Any = True, timeout: Any = -1, forever: Any = -1) -> bool:
     """Takes a lock in this thread's turn."""
-    runtime: Any = marks.runtime
-    if not hasattr(runtime, "order") or runtime.detached or (scope := runtime.scope.get()).is_unrecorded:
+    if not (gateway := _gateway()) or (scope := gateway.steps.scope.get()).is_unrecorded:
         return acquire(blocking, timeout)
-    order, strand = runtime.order, runtime.strands.current()
+    steps = gateway.steps
+    order, strand = steps.order, steps.strands.current()
     strand.takings += 1
     if strand.takings > _MOST or not order.is_shared(strand) or (timeout != forever and not blocking):
         return acquire(blocking, timeout)
     is_tried = not blocking or timeout != forever
-    recorded = runtime.recall("taken") if is_tried else None
+    recorded = steps.readings.recall("taken") if is_tried else None
     if recorded is False:
-        runtime.woke(is_new=True)
+        woke(steps, is_new=True)
         return False
     wait = scope.number, strand.name, "lock", strand.next("lock", scope.number, strand.steps), strand.steps
     if recorded is True:
@@ -48,12 +48,12 @@ def take(acquire: Callable[..., bool], blocking: Any = True, timeout: Any = -1, 
             order.baton.rest()
             is_taken = acquire(blocking, timeout)
             if blocking and not is_taken and forever is not None:  # A semaphore's wait has been held already.
-                is_taken = stalls.outwait(runtime, timeout, partial(acquire, True))
+                is_taken = stalls.outwait(gateway, timeout, partial(acquire, True))
     finally:
         order.leave(wait)
     if is_tried:
-        runtime.note("taken", is_taken)
-    order.note_lock(wait, scope.replaying) if is_taken else runtime.woke(is_new=True)
+        steps.readings.note("taken", is_taken)
+    order.note_lock(wait, scope.replaying) if is_taken else woke(steps, is_new=True)
     return is_taken
 
 
@@ -82,10 +82,15 @@ def subclass_for_script(plain: Any, on_made: Callable[[Any], None], *methods: st
     return kind
 
 
+def _gateway() -> stalls.Gateway | None:
+    """Return the run's gateway, or None in a shadow, in a forked child and after the run's end."""
+    gateway: stalls.Gateway | None = getattr(marks.runtime, "gateway", None)
+    return None if gateway is None or gateway.steps.detached else gateway
+
+
 def _is_wanted() -> bool:
-    runtime: Any = marks.runtime
     is_scripts = (frame := sys._getframe(1).f_back) is not None and is_users(frame.f_code.co_filename)
-    return is_scripts and hasattr(runtime, "order") and not (runtime.detached or are_green())
+    return is_scripts and _gateway() is not None and not are_green()
 
 
 def install(threading: Any) -> None:

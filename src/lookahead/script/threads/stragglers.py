@@ -19,7 +19,7 @@ if TYPE_CHECKING:
     from types import FrameType
     from typing import Any
 
-    from lookahead.script.interfaces import Runtime
+    from lookahead.script.replay.steps import Steps
 
 _PATIENCE = 10.0  # If the process is still there by then, its main thread may be waiting for this one.
 _RUNTIME = os.path.dirname(os.path.dirname(origin.__file__)) + os.sep
@@ -28,7 +28,7 @@ _states: dict[int, int] = {}  # By thread: the address of its state.
 _kept: list[object] = []
 
 
-def follow(runtime: Runtime, threading: Any) -> None:
+def follow(steps: Steps, threading: Any) -> None:
     """Python 3.11 can profile another thread only by the address of its state, so each notes its own."""
     if sys.version_info >= (3, 12):
         return
@@ -37,18 +37,18 @@ def follow(runtime: Runtime, threading: Any) -> None:
     def _(set_ident: Any, thread: Any) -> None:
         set_ident(thread)
         _states.pop(get_ident(), None)
-        if not (runtime.detached or are_green() or isinstance(thread, threading._DummyThread)):
-            with runtime.audit, suppress(Exception):  # The script may have barred it.
+        if not (steps.detached or are_green() or isinstance(thread, threading._DummyThread)):
+            with steps.quiet, suppress(Exception):  # The script may have barred it.
                 import ctypes
 
                 _states[get_ident()] = ctypes.PYFUNCTYPE(ctypes.c_void_p)(("PyThreadState_Get", ctypes.pythonapi))()
 
 
-def stop(runtime: Runtime) -> None:
+def stop(steps: Steps) -> None:
     threading: Any = sys.modules.get("threading")
     if not (threading and origin.other_threads()) or are_green():
         return
-    with runtime.audit:
+    with steps.quiet:
         if sys.version_info >= (3, 12):
             own = sys.getprofile()
             threading.setprofile_all_threads(_hold)

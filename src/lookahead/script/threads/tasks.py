@@ -4,13 +4,15 @@ from __future__ import annotations
 
 from _contextvars import ContextVar
 
-from lookahead.script.calls.wrappers import await_out, sit_out
+from lookahead.script.threads.waiting import await_out, sit_out
 
 TYPE_CHECKING = False
 if TYPE_CHECKING:
     from typing import Any
 
-    from lookahead.script.interfaces import Runtime
+    from lookahead.script.calls.last_steps import LastSteps
+    from lookahead.script.ordering.waits import Waits
+    from lookahead.script.replay.steps import Steps
 
 _errand: ContextVar[Errand | None] = ContextVar("lookahead.errand", default=None)
 
@@ -18,12 +20,12 @@ _errand: ContextVar[Errand | None] = ContextVar("lookahead.errand", default=None
 class Errand:
     """One request of a task's. It takes the place of `transport.bridge.Errand`."""
 
-    def __init__(self, runtime: Runtime) -> None:
-        self._runtime, self._become_task = runtime, runtime.strands.successor()
-        self._share_watch = runtime.waits.lend()
+    def __init__(self, steps: Steps, waits: Waits, last_steps: LastSteps) -> None:
+        self._steps, self._become_task = steps, steps.strands.successor()
+        self._share_watch = waits.lend()
         self.owed: list[tuple[Any, bool, bool]] = []  # The waits that only the thread has ended so far.
         self._step, self._trips = 0, 0
-        runtime.last_steps.note_request()
+        last_steps.note_request()
 
     def take_over(self) -> None:
         self._become_task()
@@ -31,19 +33,19 @@ class Errand:
         _errand.set(self)
 
     async def go_on(self) -> None:
-        runtime, owed, self.owed = self._runtime, self.owed, []
+        steps, owed, self.owed = self._steps, self.owed, []
         if owed:
             self._step = owed[0][0][0]
         elif self._step:  # The thread has brought the response's end, or its failure.
             self._trips += 1
-            owed = [((self._step, "end", self._trips), runtime.scope.get().replaying, True)]
-        for wait in owed if not runtime.detached else ():
-            await await_out(runtime.order.wake(*wait, is_idle=False))
+            owed = [((self._step, "end", self._trips), steps.scope.get().replaying, True)]
+        for wait in owed if not steps.detached else ():
+            await await_out(steps.order.wake(*wait, is_idle=False))
 
 
-def wake(runtime: Runtime, wait: tuple[object, ...], is_replaying: bool, is_new: bool) -> None:
+def wake(steps: Steps, wait: tuple[object, ...], is_replaying: bool, is_new: bool) -> None:
     """A part of a response has come."""
     if errand := _errand.get():
         errand.owed.append((wait, is_replaying, is_new))
     else:
-        sit_out(runtime.order.wake(wait, is_replaying, is_new, is_idle=False))
+        sit_out(steps.order.wake(wait, is_replaying, is_new, is_idle=False))

@@ -20,60 +20,61 @@ if TYPE_CHECKING:
     from types import FrameType
     from typing import Any
 
-    from lookahead.script.interfaces import Runtime
+    from lookahead.script.ordering.waits import Waits
+    from lookahead.script.replay.steps import Steps
     from lookahead.script.threads.strands import Strand
 
 _STAND_INS = "lookahead.script.ordering."  # The one for `asyncio.sleep` is there.
 _GO_BETWEENS = "asyncio.", "anyio.", "contextlib", "tenacity"  # They set timers for the script, not for themselves.
 
 
-def install(runtime: Runtime, asyncio: Any) -> None:
-    _order(runtime, asyncio, asyncio.BaseEventLoop, "call_at")
+def install(steps: Steps, gateway: stalls.Gateway, waits: Waits, asyncio: Any) -> None:
+    _order(steps, gateway, waits, asyncio, asyncio.BaseEventLoop, "call_at")
 
 
-def install_on_uvloop(runtime: Runtime, kind_of_loop: Any) -> None:
+def install_on_uvloop(steps: Steps, gateway: stalls.Gateway, waits: Waits, kind_of_loop: Any) -> None:
     """Its `call_at` calls `call_later`."""
     kind_of_loop.run_in_executor = kind_of_loop.run_in_executor  # It is inherited from a class in C.
-    _order(runtime, sys.modules["asyncio"], kind_of_loop, "call_later")
+    _order(steps, gateway, waits, sys.modules["asyncio"], kind_of_loop, "call_later")
 
 
-def _order(runtime: Runtime, asyncio: Any, kind_of_loop: Any, setter: str) -> None:
+def _order(steps: Steps, gateway: stalls.Gateway, waits: Waits, asyncio: Any, kind_of_loop: Any, setter: str) -> None:
     @wrap(kind_of_loop, setter)
     def _(call_at: Any, loop: Any, when: float, callback: Any, *args: Any, context: Any = None) -> Any:
-        scope, strand = runtime.scope.get(), runtime.strands.current()
+        scope, strand = steps.scope.get(), steps.strands.current()
         if setter == "call_later":
             call_at, when = partial(_after, call_at, when), loop.time() + when
-        if not runtime.local and stalls.is_timeout(callback):
-            call_at = partial(_unless_stalled, runtime, call_at)
-        maker = "" if runtime.detached or scope.is_unrecorded else _maker(sys._getframe(2), strand.is_task)
-        is_new = not (maker or runtime.detached or scope.is_unrecorded)  # Records before format 3 lack these.
+        if not gateway.is_local and stalls.is_timeout(callback):
+            call_at = partial(_unless_stalled, gateway, call_at)
+        maker = "" if steps.detached or scope.is_unrecorded else _maker(sys._getframe(2), strand.is_task)
+        is_new = not (maker or steps.detached or scope.is_unrecorded)  # Records before format 3 lack these.
         maker = _maker(sys._getframe(2), False, _GO_BETWEENS) if is_new else maker
         if not (maker and callable(callback)):
             return call_at(loop, when, callback, *args, context=context)
         number = strand.next("timer" if is_new else "sleep", scope.number, False)
         wait = scope.number, strand.name, *["timer"] * is_new, number
-        ticks = runtime.order.wake_timer(wait, strand, when - loop.time(), maker != "sleep", is_new)
+        ticks = steps.order.wake_timer(wait, strand, when - loop.time(), maker != "sleep", is_new)
 
         def ring() -> None:
-            runtime.waits.happens()
+            waits.happens()
             callback(*args)
 
-        fire = partial(in_turn, runtime, loop, ticks, lambda: handle.cancelled(), ring)
+        fire = partial(in_turn, steps, loop, ticks, lambda: handle.cancelled(), ring)
         handle: Any = call_at(loop, when, fire, context=context)
         return handle
 
-    runtime.strands.keep_originals(kind_of_loop, "run_in_executor")
+    steps.strands.keep_originals(kind_of_loop, "run_in_executor")
 
     @wrap(kind_of_loop, "run_in_executor")
     def _(run: Any, loop: Any, /, *args: Any, **kwargs: Any) -> Any:
-        scope, strand, job = runtime.scope.get(), runtime.strands.current(), run(loop, *args, **kwargs)
-        maker = "" if runtime.detached or scope.is_unrecorded else _maker(sys._getframe(2), strand.is_task)
+        scope, strand, job = steps.scope.get(), steps.strands.current(), run(loop, *args, **kwargs)
+        maker = "" if steps.detached or scope.is_unrecorded else _maker(sys._getframe(2), strand.is_task)
         if not maker or in_own_transport.get():
             return job
         wait = scope.number, strand.name, "job", strand.next("job", scope.number)
-        ticks, given = runtime.order.wake_timer(wait, strand, 0, True, is_new=True), loop.create_future()
+        ticks, given = steps.order.wake_timer(wait, strand, 0, True, is_new=True), loop.create_future()
         give = partial(asyncio.futures._copy_future_state, job, given)
-        job.add_done_callback(lambda _: in_turn(runtime, loop, ticks, given.done, give))
+        job.add_done_callback(lambda _: in_turn(steps, loop, ticks, given.done, give))
         given.add_done_callback(lambda _: given.cancelled() and job.cancel())
         return given
 
@@ -83,24 +84,24 @@ def _after(call_later: Any, delay: float, loop: Any, _: float, *args: Any, conte
 
 
 def _unless_stalled(
-    runtime: Runtime, call_at: Any, loop: Any, when: float, callback: Any, *args: Any, context: Any
+    gateway: stalls.Gateway, call_at: Any, loop: Any, when: float, callback: Any, *args: Any, context: Any
 ) -> Any:
     fire = partial(
-        stalls.go_off, runtime, loop, max(0.0, when - loop.time()), lambda: handle.cancelled(), partial(callback, *args)
+        stalls.go_off, gateway, loop, max(0.0, when - loop.time()), lambda: handle.cancelled(), partial(callback, *args)
     )
     handle: Any = call_at(loop, when, fire, context=context)
     return handle
 
 
 def in_turn(
-    runtime: Runtime, loop: Any, ticks: Generator[Any], is_off: Callable[[], bool], act: Callable[[], object]
+    steps: Steps, loop: Any, ticks: Generator[Any], is_off: Callable[[], bool], act: Callable[[], object]
 ) -> None:
     if is_off():
         ticks.close()
-    elif runtime.detached or (bell := next(ticks, None)) is None:
+    elif steps.detached or (bell := next(ticks, None)) is None:
         act()
     else:
-        bell.call_back(loop, partial(copy_context().run, in_turn, runtime, loop, ticks, is_off, act))
+        bell.call_back(loop, partial(copy_context().run, in_turn, steps, loop, ticks, is_off, act))
 
 
 def is_scripts(frame: FrameType, strand: Strand) -> bool:

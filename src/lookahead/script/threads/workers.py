@@ -10,92 +10,92 @@ from weakref import WeakValueDictionary
 
 from lookahead.process import origin
 from lookahead.process.threads import get_ident
-from lookahead.record.trail import Input
-from lookahead.script.calls.wrappers import sit_out
+from lookahead.record import facts
 from lookahead.script.patches import wrap
 from lookahead.script.threads.strands import item_name
+from lookahead.script.threads.waiting import sit_out
 
 TYPE_CHECKING = False
 if TYPE_CHECKING:
     from collections.abc import Callable
     from typing import Any
 
-    from lookahead.script.interfaces import Runtime
+    from lookahead.script.ordering.waits import Waits
+    from lookahead.script.replay.steps import Steps
 
 _PATIENCE = 10.0  # For the recorded worker to come for its job. After that, whoever is free gets it.
 _LOOK_AGAIN = 0.25
 _MOST_IDLE_JOBS = 200  # Between two steps of any thread. The rest are not recorded.
 _MOST_IDLE_STARTS = 32  # The same, of those that begin in turn.
-_STARTS, _GAPS = -1, "unordered starts"
+_STARTS = -1
 
 
 class Takers:
     """A job is known by the name of its strand."""
 
-    def __init__(self, runtime: Runtime, threading: Any) -> None:
-        self._runtime, self.changed = runtime, threading.Condition()
+    def __init__(self, steps: Steps, waits: Waits, threading: Any) -> None:
+        self._steps, self._waits, self.changed = steps, waits, threading.Condition()
         self._has_given_up = self._has_gaps = False
         self._pools: WeakValueDictionary[int, _PoolsQueue] = WeakValueDictionary()  # By the id of their queue.
 
     @property
-    def is_replaying(self) -> bool:
-        return self._runtime.is_resuming and not (self._has_given_up or self._runtime.detached)
+    def keeps_to_record(self) -> bool:
+        return self._steps.is_resuming and not (self._has_given_up or self._steps.detached)
 
     def of(self, job: int | None) -> int | None:
-        earlier = self._runtime.root.earlier
-        saved = earlier.inputs.get((-1, f"taker.{job}")) if earlier else None
-        return saved[-1] if saved else None
+        worker: int | None = self._steps.facts.last(facts.TAKER.of(job))
+        return worker
 
     def note(self, job: int | None, worker: int) -> None:
-        runtime = self._runtime
-        if job is not None and not runtime.detached and self.of(job) != worker:
-            counts = runtime.order.idle_jobs
+        steps = self._steps
+        if job is not None and not steps.detached and self.of(job) != worker:
+            counts = steps.order.idle_jobs
             counts[id(self)] = count = counts.get(id(self), 0) + 1
             if count <= _MOST_IDLE_JOBS:
-                runtime.journal.add(Input(0, -1, f"taker.{job}", worker))
-        if self.is_replaying:
+                steps.facts.note(facts.TAKER.of(job), worker)
+        if self.keeps_to_record:
             with self.changed:
                 self.changed.notify_all()
 
     def begin_job(self) -> None:
         """This thread has become a job that the script itself has handed out, outside any tool."""
-        runtime = self._runtime
-        if runtime.detached or runtime.scope.get() is not runtime.root:
+        steps = self._steps
+        if steps.detached or steps.scope.get() is not steps.root:
             return
-        counts, earlier = runtime.order.idle_jobs, runtime.root.earlier
+        counts = steps.order.idle_jobs
         counts[_STARTS] = count = counts.get(_STARTS, 0) + 1
-        if count <= _MOST_IDLE_STARTS or not runtime.order.is_over:
-            has_gaps = bool(earlier and (-1, _GAPS) in earlier.inputs)
-            sit_out(runtime.order.await_start(runtime.strands.current(), has_gaps))
-            runtime.waits.restart()  # That was no wait of the script's.
+        if count <= _MOST_IDLE_STARTS or not steps.order.is_over:
+            has_gaps = bool(steps.facts.all(facts.UNORDERED_STARTS))
+            sit_out(steps.order.await_start(steps.strands.current(), has_gaps))
+            self._waits.restart()  # That was no wait of the script's.
         elif not self._has_gaps:
             self._has_gaps = True
-            runtime.journal.add(Input(0, -1, _GAPS, None))
+            steps.facts.note(facts.UNORDERED_STARTS)
 
     def await_own(self, worker: int, next_job: Callable[[], int | None], has_come: Callable[[], object]) -> None:
         """Waits while the next job is another worker's. Call with `changed` held."""
         last, since = None, 0.0
-        while self.is_replaying and self.of(job := next_job()) not in (None, worker):
+        while self.keeps_to_record and self.of(job := next_job()) not in (None, worker):
             if job != last or not has_come():
                 last, since = job, monotonic()
-            elif monotonic() > since + _PATIENCE or self._runtime.order.has_given_up:
+            elif monotonic() > since + _PATIENCE or self._steps.order.has_given_up:
                 self._has_given_up = True
             self.changed.wait(_LOOK_AGAIN)
 
     def await_item(self, queue: Any, block: bool, is_timed: bool) -> None:
         """A thread is about to take an item from a `queue.Queue`."""
-        if self.is_replaying:
-            strands, size = self._runtime.strands, queue.qsize
+        if self.keeps_to_record:
+            strands, size = self._steps.strands, queue.qsize
 
             def next_job() -> int | None:
-                may_come = block and not (is_timed and self._runtime.order.is_over)
+                may_come = block and not (is_timed and self._steps.order.is_over)
                 return strands.next_item(queue) if may_come or size() else None
 
             with self.changed:
                 self.await_own(strands.thread_name(), next_job, size)
 
     def note_item(self) -> None:
-        self.note(self._runtime.strands.last_item.get(), self._runtime.strands.thread_name())
+        self.note(self._steps.strands.last_item.get(), self._steps.strands.thread_name())
 
     def _share(self, queue: Any, name_of: Callable[[Any], int | None]) -> _PoolsQueue:
         with self.changed:
@@ -103,7 +103,7 @@ class Takers:
 
     def follow_executors(self, executors: Any) -> None:
         """A worker is known by its number in its pool."""
-        strands = self._runtime.strands
+        strands = self._steps.strands
         strands.keep_originals(executors, "_worker")
         place = executors._worker.__code__.co_varnames.index("work_queue")
 
@@ -113,7 +113,7 @@ class Takers:
         @wrap(executors, "_worker")
         def _(work: Any, *args: Any) -> None:
             number = executors.threading.current_thread().name.rpartition("_")[2]
-            if number.isdecimal() and not self._runtime.detached:
+            if number.isdecimal() and not self._steps.detached:
                 shared = self._share(args[place], lambda job: name_of(job.future))
                 args = *args[:place], _WorkersEnd(shared, int(number)), *args[place + 1 :]
             work(*args)
@@ -136,18 +136,18 @@ class Takers:
         def _(submit: Any, pool: Any, /, *args: Any, **kwargs: Any) -> Any:
             """Replay's jobs end sooner, so the pool might never start the worker that this one needs."""
             future = submit(pool, *args, **kwargs)
-            if self.is_replaying and (worker := self.of(name_of(future))):
+            if self.keeps_to_record and (worker := self.of(name_of(future))):
                 with pool._shutdown_lock:
                     while len(pool._threads) <= worker < pool._max_workers:
                         pool._adjust_thread_count()
             return future
 
     def follow_thread_pools(self, pools: Any) -> None:
-        strands = self._runtime.strands
+        strands = self._steps.strands
 
         @wrap(pools, "worker")
         def _(work: Any, jobs: Any, *args: Any) -> None:
-            if get_ident() != self._runtime.main_thread and not self._runtime.detached:
+            if get_ident() != self._steps.main_thread and not self._steps.detached:
                 jobs = _WorkersEnd(self._share(jobs, lambda job: item_name(*job[:2])), strands.thread_name())
             work(jobs, *args)
 
@@ -162,7 +162,7 @@ class _PoolsQueue:
 
     def get(self, worker: int, block: bool) -> Any:
         takers = self.takers
-        if self._held or (takers.is_replaying and (block or not self.queue.empty())):
+        if self._held or (takers.keeps_to_record and (block or not self.queue.empty())):
             job = self._get_own(worker, block)
         else:
             job = self.queue.get(block)

@@ -21,7 +21,9 @@ TYPE_CHECKING = False
 if TYPE_CHECKING:
     from types import ModuleType
 
-    from lookahead.script.interfaces import Runtime
+    from lookahead.script.boundary.crossings import Crossings
+    from lookahead.script.boundary.fence.fence import Fence
+
 
 _ADAPTERS = {
     "psycopg": "for_psycopg",
@@ -41,20 +43,20 @@ _ADAPTERS = {
 }
 
 
-def install(runtime: Runtime) -> None:
+def install(crossings: Crossings, fence: Fence) -> None:
     for name, adapter in _ADAPTERS.items():
-        when_imported(name, partial(_adapt, runtime, adapter))
+        when_imported(name, partial(_adapt, crossings, fence, adapter))
 
 
-def _adapt(runtime: Runtime, adapter: str, module: ModuleType) -> None:
-    if runtime.detached:
+def _adapt(crossings: Crossings, fence: Fence, adapter: str, module: ModuleType) -> None:
+    if crossings.steps.detached:
         return
     from importlib import import_module
 
     from lookahead.script.boundary.drivers.port import Port
 
     # A version of the library that lacks something which the adapter needs is left wholly to the fence.
-    port = Port(runtime, module.__name__.partition(".")[0])
+    port = Port(crossings, fence, module.__name__.partition(".")[0])
     try:
         import_module(f"{__name__}.{adapter}").adapt(port, module)
     except (AttributeError, ImportError):

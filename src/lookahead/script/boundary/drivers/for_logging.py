@@ -18,7 +18,7 @@ def adapt(port: Port, handlers: Any) -> None:
     @port.around(handlers.SocketHandler, "emit")
     @port.around(handlers.SysLogHandler, "emit")
     def _(real: Hook, handler: Any, record: Any) -> None:
-        if not (port.is_replaying or port.is_trial):
+        if not (port.steps.root.replaying or port.steps.is_trial):
             real(handler, record)
 
     sent = Counter(word[0] for word in port.words_left(_SENT))
@@ -26,16 +26,16 @@ def adapt(port: Port, handlers: Any) -> None:
 
     def was_sent_unnoted(handler: Any) -> bool:
         """Release 0.2.0 left no word of these requests. Past the record's last call, only an operator can tell."""
-        if port.is_replaying or not port.is_resuming:
-            return port.is_replaying
-        if not (port.is_waived(_SENT_KEY) or port.is_allowed(_SENT_KEY)):
+        if port.steps.root.replaying or not port.steps.is_resuming:
+            return port.steps.root.replaying
+        if _SENT_KEY not in port.steps.settled:
             port.park(
                 f"this run began under an earlier release, which may have sent this log record to {handler.host} just "
                 "before the crash. Settle it as done to leave out such records until the next call, or as not done to "
                 "send them.",
                 _SENT_KEY,
             )
-        return port.is_waived(_SENT_KEY)
+        return port.steps.settled.is_done(_SENT_KEY)
 
     @port.around(handlers.HTTPHandler, "emit")
     def _(real: Hook, handler: Any, record: Any) -> None:
@@ -45,7 +45,7 @@ def adapt(port: Port, handlers: Any) -> None:
         moment = f"{place} {record.lineno} {record.created}"
         if moment in moments:
             sent[moments[moment]] -= 1
-        elif port.is_trial or (sent[source] > 0 and (port.is_resuming or port.is_replaying)):
+        elif port.steps.is_trial or (sent[source] > 0 and (port.steps.is_resuming or port.steps.root.replaying)):
             sent[source] -= 1
         elif not (port.is_old and was_sent_unnoted(handler)):
             port.leave_word(_SENT, (source, moment), at_once=True)

@@ -72,7 +72,7 @@ class Session:
 
     def doubt(self, reason: str, key: str) -> None:
         """Park, unless the operator has answered this very doubt."""
-        if not self.port.is_allowed(key):
+        if not self.port.steps.settled.is_allowed(key):
             self._park(reason, key)
 
     def redo(self, calls: list[Owed]) -> None:

@@ -44,7 +44,7 @@ class Stream:
         kind = port.name_next(_DRAWS)
         recorded = (port.words_left(kind) or [None])[-1]
         held.callback(setattr, session, "has_unsent_rows", False)
-        while port.is_resuming and (port.is_trial or not port.has_replayed_all):
+        while port.steps.is_resuming and (port.steps.is_trial or port.steps.has_steps_left()):
             if self._is_exhausted or self._draws == recorded:
                 session.has_unsent_rows = False
                 return

@@ -77,7 +77,7 @@ class Upload:
         error, key = None, f"upload.{crossing.number}"
         for recorded in crossing.pieces:
             _, error, digest = self._draw()
-            if digest != recorded and not self._port.is_allowed(key):
+            if digest != recorded and not self._port.steps.settled.is_allowed(key):
                 self._port.park(
                     f"replay gives the upload to {call.shown} other requests than the run sent. Restore the script "
                     "and its inputs, or settle this as not done to go on with the answer that the run had.",

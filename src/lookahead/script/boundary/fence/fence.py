@@ -12,7 +12,7 @@ from time import monotonic
 from lookahead.core.identity import digest
 from lookahead.process import origin
 from lookahead.process.threads import get_ident
-from lookahead.record.trail import Input, Spent
+from lookahead.record import facts
 from lookahead.script.boundary.fence import verbs
 from lookahead.script.boundary.fence.kept import Kept
 from lookahead.script.boundary.fence.sockets import Sockets, is_harmless
@@ -25,7 +25,9 @@ if TYPE_CHECKING:
     from typing import Any, NoReturn
 
     from lookahead.script.boundary.fence.guard import Guard
-    from lookahead.script.interfaces import Runtime
+    from lookahead.script.boundary.strays import Strays
+    from lookahead.script.ordering.writes import Writes
+    from lookahead.script.replay.steps import Steps
     from lookahead.script.replay.tool_call import ToolCall
 
 EVENTS = {
@@ -37,7 +39,7 @@ EVENTS = {
 }
 """The audit events that `Fence.hear` needs, and the kind of system call that follows each."""
 
-_ACCEPTED, _NATIVE, _KEPT = "accepted", "native", "kept"  # Facts about a whole run, kept among its inputs.
+_NATIVE = "native"  # It begins the keys of the parks for what C code does.
 _LOOK_SECONDS = 0.1
 _OF_FILES = "change a file", "use /", "read the", "list the", "destroy the", "overwrite /", "rename /", "write to /"
 
@@ -61,8 +63,8 @@ class _Permit:
 
 
 class Fence:
-    def __init__(self, runtime: Runtime) -> None:
-        self._runtime = runtime
+    def __init__(self, steps: Steps, strays: Strays, writes: Writes) -> None:
+        self._steps, self.strays, self._writes = steps, strays, writes
         self.is_up = False  # The tracer is watching.
         self.permit = _Permit(self, verbs.ENTER, verbs.LEAVE)
         self.permit_all = _Permit(self, verbs.ENTER_ALL, verbs.LEAVE_ALL)
@@ -71,59 +73,59 @@ class Fence:
         self._guard: Guard | None = None
         self._sockets = Sockets()
         self.know = self._sockets.know
-        self._kept = Kept(self._sending_on_kept, lambda: runtime.scope.get().body)
+        self._kept = Kept(self._sending_on_kept, lambda: steps.scope.get().body)
         self._collectors: list[object] = []
         self._noted: set[str] = set()
         self._looked = monotonic()
 
-    def begin(self) -> None:
+    def begin(self, watch_foreign: Callable[[], Callable[[str, int, bool], str | None]]) -> None:
         """Call this while the process has one thread, and before forks are followed."""
-        runtime = self._runtime
-        if not runtime.is_resuming:
+        steps = self._steps
+        if not steps.is_resuming:
             return
-        runtime.on_catch_up.append(self._catch_up)
-        if line := self._fact(_ACCEPTED):
+        steps.listeners.catching_up.append(self._catch_up)
+        if line := self._steps.facts.first(facts.ACCEPTED):
             self._park_unless_settled("accepted a connection, whose requests replay cannot give it again", line)
-        allowed = {key for key, settled in runtime.settled.items() if key.startswith(_NATIVE) and not settled.done}
-        with runtime.unrecorded:
-            objection = runtime.files.watch_foreign()
+        allowed = {key for key, settled in steps.settled.items() if key.startswith(_NATIVE) and not settled.done}
+        with steps.unrecorded:
+            objection = watch_foreign()
 
         def on_open(path: str, flags: int) -> None:
-            with runtime.audit:
-                action = objection(path, flags, get_ident() == runtime.main_thread)
+            with steps.quiet:
+                action = objection(path, flags, get_ident() == steps.main_thread)
             if action and _key(action) not in allowed:
                 self._trapped(action)
 
         try:
-            with runtime.unrecorded:
+            with steps.unrecorded:
                 from lookahead.script.boundary.fence.guard import Guard
 
                 self._guard = Guard(lambda action: _key(action) in allowed, self._trapped, objection)
         except (ImportError, OSError) as error:
-            if line := self._fact(_NATIVE):
+            if line := self._steps.facts.first(facts.SENT_NATIVELY):
                 self._park_unless_settled(f"sent from C code, which replay cannot watch for here ({error})", line)
             from lookahead.script.boundary.fence import untraced
 
-            untraced.watch_files(lambda: runtime.is_resuming and not runtime.steps.is_inside(), on_open)
+            untraced.watch_files(lambda: steps.is_resuming and not steps.is_inside(), on_open)
             what = f"loaded C code whose sends replay cannot watch for here ({{}}; {error}; allow ptrace to have that)"
             return untraced.watch(
-                lambda: runtime.is_resuming, lambda name: self._park_unless_settled(what.format(name), origin.line())
+                lambda: steps.is_resuming, lambda name: self._park_unless_settled(what.format(name), origin.line())
             )
         self.is_up = True
         when_imported("multiprocessing.util", self._follow_spawns)
         if allowed:
             for key in allowed:
-                runtime.journal.add(Spent(key))
-            runtime.journal.save()
+                steps.settled.spend(key)
+            steps.journal.save()
 
     def hear(self, event: str, args: tuple[Any, ...], frame: FrameType) -> bool:
         """Python is about to make a system call. Returns whether that may be a process or a socket to be recorded."""
-        runtime, kind = self._runtime, EVENTS[event]
+        steps, kind = self._steps, EVENTS[event]
         if kind is None:
             self._kept.wrapping(frame.f_locals.get("fileno"), args[0])
             is_accepted = frame.f_back and frame.f_back.f_code.co_name == "accept"
-            if is_accepted and not (runtime.audit.overlooks() or "multiprocessing" in origin.modules()):
-                self._note(_ACCEPTED)
+            if is_accepted and not (steps.quiet.overlooks() or "multiprocessing" in origin.modules()):
+                self._note(facts.ACCEPTED)
             return False
         if kind == verbs.SOCKET:
             sock, address = args
@@ -133,14 +135,14 @@ class Fence:
                 return False
             if event == "socket.connect":
                 # That sends nothing, and is the usual way to learn this machine's address. The tracer sees any send.
-                if sock.type == _socket.SOCK_DGRAM and not runtime.scope.get().body:
+                if sock.type == _socket.SOCK_DGRAM and not steps.scope.get().body:
                     return False
                 self.know(sock.fileno())
         elif kind == verbs.SIGNAL:
             if not args[1] or abs(args[0]) == posix.getpid():
                 return False
             if not (args[0] == 0 or abs(args[0]) == os.getpgrp() or _is_child(abs(args[0]))):
-                runtime.strays.stray("a signal")
+                self.strays.stray("a signal")
         if self.is_up and get_ident() not in self.permit.holders:
             verbs.say(kind)
         return kind != verbs.SIGNAL
@@ -154,51 +156,47 @@ class Fence:
         port = 0 if is_path else parts.port or (443 if parts.scheme == "https" else 80)
         self._collectors.append(parts.path if is_path else (parts.hostname, port))
         if self._guard and self.is_up:
-            with self._runtime.unrecorded, suppress(OSError):
+            with self._steps.unrecorded, suppress(OSError):
                 found = () if is_path else _socket.getaddrinfo(parts.hostname, port)
                 for address in {parts.path} if is_path else {f"{one[4][0]}:{port}" for one in found}:
                     self._guard.exempt(address)
 
     def connecting(self, sock: Any) -> None:
         """The script is about to use a socket that is not recorded."""
-        runtime = self._runtime
-        if line := self._fact(_KEPT):
+        steps = self._steps
+        if line := self._steps.facts.first(facts.KEPT_CONNECTION):
             what = "left a connection open in a tool, and a new one would lack whatever its server had kept for it"
             self._park_unless_settled(what, line)
-        if (
-            (body := runtime.scope.get().body)
-            and sock.type != _socket.SOCK_DGRAM
-            and not self._kept.opening(body, sock)
-        ):
-            runtime.steps.forbid_skip("used a bare `_socket.socket`, which may still be open")
+        if (body := steps.scope.get().body) and sock.type != _socket.SOCK_DGRAM and not self._kept.opening(body, sock):
+            steps.forbid_skip("used a bare `_socket.socket`, which may still be open")
         elif not body and sock.type != _socket.SOCK_DGRAM and not hasattr(type(sock), "tells"):
             self._kept.opening_outside(sock)
 
     def _sending_on_kept(self) -> None:
         """Outside a tool that is a write, which lasts as if the script had opened the socket there."""
-        runtime = self._runtime
-        runtime.strays.stray("a socket")
-        if not (runtime.steps.is_inside() or runtime.scope.get().body):
-            runtime.writes.outside(self._kept.is_any_left)
+        steps = self._steps
+        self.strays.stray("a socket")
+        if not (steps.is_inside() or steps.scope.get().body):
+            self._writes.outside(self._kept.is_any_left)
 
     def leaving(self, body: ToolCall) -> None:
         """A tool call that has sent something unrecorded is ending."""
         if self._kept.left_by(body) and body.write:
-            self._note(_KEPT)
+            self._note(facts.KEPT_CONNECTION)
 
     def look(self, reads: tuple[str, ...]) -> None:
         """Before a new step: count what C code has sent as a write, so that no early read is taken for a later one."""
         if reads or monotonic() > self._looked + _LOOK_SECONDS:
             self._looked = monotonic()
-            with self._runtime.audit:
+            with self._steps.quiet:
                 has_sent = self._sockets.have_sent()
             if has_sent:
-                self._runtime.writes.outside(bool)
-                self._note(_NATIVE)
+                self._writes.outside(bool)
+                self._note(facts.SENT_NATIVELY)
 
     def _catch_up(self) -> None:
         if self._guard:
-            with self._runtime.unrecorded:
+            with self._steps.unrecorded:
                 self._guard.await_quiet()
                 self.is_up = False
                 self._guard.lift()
@@ -208,13 +206,13 @@ class Fence:
             gc.collect()  # A connection that the script has dropped must not get its transaction back.
         # Workers that skip locked rows get the same ones again only in the same order.
         behind = sorted(self.behind, key=lambda session: getattr(session, "locking_step", 0))
-        for session in () if self._runtime.files.recorder.is_trial else behind:  # A verify redoes nothing.
+        for session in () if self._steps.is_trial else behind:  # A verify redoes nothing.
             session.on_caught_up()
         if prepare := self.waiting.get(get_ident()):
             prepare()
 
     def _trapped(self, action: str) -> NoReturn:
-        self._runtime.ends.park(
+        self._steps.park(
             f"replay has come to C code that would {action}, and may have done so before the crash. If that is "
             "harmless, settle it as not done. Otherwise start afresh, and do it through a library that lookahead "
             "records, or in a subprocess.",
@@ -232,22 +230,17 @@ class Fence:
 
         util.spawnv_passfds = spawnv_passfds
 
-    def _note(self, fact: str) -> None:
+    def _note(self, fact: facts.Fact) -> None:
         if fact not in self._noted:
             self._noted.add(fact)
-            self._runtime.journal.add(Input(0, -1, fact, origin.line() or "the script"))
-            self._runtime.journal.save()
-
-    def _fact(self, fact: str) -> str | None:
-        earlier = self._runtime.root.earlier
-        lines = earlier and earlier.inputs.get((-1, fact))
-        return lines[0] if lines else None
+            self._steps.facts.note(fact, origin.line() or "the script")
+            self._steps.journal.save()
 
     def _park_unless_settled(self, what: str, line: str) -> None:
         key = f"run.{digest(what.partition('(')[0].encode())}"
-        settled = self._runtime.settled.get(key)
-        if not settled or settled.done:
-            self._runtime.ends.park(f"the script has {what}. If that is harmless, settle it as not done.", line, key)
+        self._steps.park_unless_allowed(
+            f"the script has {what}. If that is harmless, settle it as not done.", line, key
+        )
 
 
 def _key(action: str) -> str:

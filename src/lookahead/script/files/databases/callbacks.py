@@ -27,9 +27,9 @@ class Callbacks:
     """Of one connection."""
 
     def __init__(self, database: Database) -> None:
-        self._database, self._runtime = database, database.recorder.runtime
+        self._database, self._steps = database, database.recorder.steps
         self._functions: list[Callable[..., Any]] = []
-        self._name = self._runtime.strands.current().next("sql callbacks", self._runtime.scope.get().number)
+        self._name = self._steps.strands.current().next("sql callbacks", self._steps.scope.get().number)
         self._turns, self._room = 0, _ROOM
         self._calls: list[tuple[int, tuple[Any, ...]]] | None = []  # None once there is no room for them.
         self.has_run = False  # SQLite itself has worked in this turn.
@@ -55,9 +55,9 @@ class Callbacks:
             self.has_run = True
             self._room -= _BYTES_A_CALL + sum(len(one) for one in args if type(one) in (str, bytes))
             if self._room < 0 and changes_nothing is None:
-                before, steps = Look([function], LARGE), self._runtime.strands.current().steps
+                before, steps = Look([function], LARGE), self._steps.strands.current().steps
                 result = function(*args)
-                is_same = Look([function], LARGE).equals(before) and self._runtime.strands.current().steps == steps
+                is_same = Look([function], LARGE).equals(before) and self._steps.strands.current().steps == steps
                 changes_nothing, self._calls = is_same, self._calls if is_same else None
                 return result
             if self._room < 0:
@@ -84,7 +84,7 @@ class Callbacks:
         """Around a statement or a fetch. The calls that replay makes in its place are added to `results`."""
         self._turns, self._calls, self.has_run = self._turns + 1, [], False
         kind = f"sql calls.{self._name}.{self._turns}"
-        recorded, keep = self._runtime.recall(kind), self._runtime.keeper(kind)
+        recorded, keep = self._steps.readings.recall(kind), self._steps.readings.keeper(kind)
         try:
             yield
         finally:

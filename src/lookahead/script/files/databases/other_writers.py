@@ -29,7 +29,7 @@ if TYPE_CHECKING:
 class OtherWriters:
     def __init__(self, recorder: Recorder, name: str, state: Callable[[], tuple[int, ...]]) -> None:
         """`state` gives the inode, size and time of each of the database's files."""
-        self._recorder, self._facts, self._read_state = recorder, recorder.runtime.facts, state
+        self._recorder, self._facts, self._read_state = recorder, recorder.steps.facts, state
         self._state_fact, self._rows_fact = facts.SQL_STATE.of(name), facts.SQL_ROWS.of(name)
         self._time = Allowance(4, 0.02)
         self._is_followed = False  # The commit that is under way.

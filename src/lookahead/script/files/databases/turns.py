@@ -6,7 +6,7 @@ from lookahead.process.threads import RLock, get_ident
 
 TYPE_CHECKING = False
 if TYPE_CHECKING:
-    from lookahead.script.interfaces import Runtime
+    from lookahead.script.files.recorder import Recorder
 
 _LONGEST_WAIT = 2.0  # Seconds. The script's adapter or callback may be waiting for the thread that is next.
 
@@ -17,8 +17,8 @@ class Turns:
     So statements take turns. Where they cannot, the run has a doubt until the connection is next at rest.
     """
 
-    def __init__(self, runtime: Runtime, path: str) -> None:
-        self._runtime, self._path = runtime, path
+    def __init__(self, recorder: Recorder, path: str) -> None:
+        self._recorder, self._steps, self._path = recorder, recorder.steps, path
         self._lock = RLock()
         self._inside: list[tuple[int, bool]] = []  # Each statement under way: its thread, and whether it may nest.
         self._doubts: list[int] = []
@@ -44,13 +44,13 @@ class Turns:
         own, holds_lock = turn
         self._inside.remove(own)
         while holds_lock and self._doubts and is_at_rest and not self._inside:
-            self._runtime.files.recorder.hand_over()
-            self._runtime.doubts.withdraw(self._doubts.pop())
+            self._recorder.hand_over()
+            self._steps.doubts.withdraw(self._doubts.pop())
         if holds_lock:
             self._lock.release()
 
     def _add_doubt(self) -> int:
-        return self._runtime.doubts.add(
+        return self._steps.doubts.add(
             "shared-connection",
             f"two threads, or a signal's handler, used one connection to {self._path} at the same time, so it is not "
             "known which of their rows were committed. Check its latest rows. To avoid this, give each thread a "

@@ -1,0 +1,142 @@
+"""The script's dealings with its agent: news, requests, the waits for answers, and the snapshots that it asks for."""
+
+from __future__ import annotations
+
+from time import monotonic
+
+from lookahead.core.messages import Need, Wrote
+from lookahead.process.threads import are_green, get_ident
+from lookahead.script import inputs
+from lookahead.script.threads.summons import Summons
+from lookahead.transport import stack
+
+TYPE_CHECKING = False
+if TYPE_CHECKING:
+    from collections.abc import Callable
+
+    from lookahead.core.settings import Settings
+    from lookahead.script.boundary.overdue import Overdue
+    from lookahead.script.heir import Heir
+    from lookahead.script.home import Home
+    from lookahead.script.link import Link
+    from lookahead.script.ordering.writes import Writes
+    from lookahead.script.replay.steps import Steps
+    from lookahead.shadow.processes.fork import Scene
+
+_SUMMON_AGAIN = 0.02
+_LATE = 0.1  # The longest that news of quick tools waits for company.
+
+
+class Liaison:
+    before_fork: Callable[[], None]  # Called in the script's process, before a snapshot is taken.
+    become_shadow: Callable[[], None]  # Called in the fork.
+
+    def __init__(
+        self,
+        steps: Steps,
+        home: Home,
+        link: Link,
+        settings: Settings,
+        overdue: Overdue,
+        writes: Writes,
+        heir: Heir | None,
+        effects: dict[str, int],
+    ) -> None:
+        self.steps, self.home, self.link, self.settings = steps, home, link, settings
+        self._journal, self._overdue, self._writes, self._heir = steps.journal, overdue, writes, heir
+        self.summons = Summons(steps, link, lambda key, group: self.serve_snapshot(key, group))
+        self.effects = effects  # How many calls of each side-effect tool have begun.
+        self.shadowed = False  # A snapshot has been taken.
+        self.unread: set[int] = set()  # The steps of the reads in flight that have given the script no body yet.
+        self._settled = 0  # How many writes the agent knows to have ended.
+        self._told = 0.0
+
+    def tell_settled_writes(self) -> None:
+        """Tell the agent if more writes have ended than it knows of."""
+        if self._journal.ledger.writes != self._settled != self._writes.settled():
+            self.wrote(Wrote(0))
+
+    def wrote(self, news: Wrote, late: bool = False) -> None:
+        """Count a write as ended, and tell the agent, so that the lookups behind it may start."""
+        self._writes.end(news.number)
+        if not self.settings.sequential:
+            if not self.steps.root.replaying:
+                self._settled = self._writes.settled()
+            self.tell(news._replace(settled=self._settled), late)
+
+    def tell(self, message: object, late: bool = False) -> None:
+        """Send news for which no answer is awaited."""
+        self.link.queue(message)
+        if not late or monotonic() > self._told + _LATE:
+            self._told = monotonic()
+            self.link.push()
+            if late:
+                self.link.poll()
+
+    def ask(self, need: Need) -> None:
+        """Send a request to the agent, behind all that has been recorded so far."""
+        inputs.flush()
+        self._journal.flush()
+        self.link.send(need)
+        if need.effect and self.home.is_local:  # The sidecar makes sure of this too, once it has synced the intent.
+            self._journal.flush(sync=True)
+
+    def wait(self, ready: Callable[[], object], key: str | None, deadline: float | None = None) -> None:
+        """Wait for the agent. On the main thread, that is also the time to fork a snapshot."""
+        if self.home.is_local:
+            return self._wait(ready, key, deadline)
+        return self._overdue.wait(self._wait, ready, key, deadline)
+
+    def _wait(self, ready: Callable[[], object], key: str | None, deadline: float | None) -> None:
+        link = self.link
+        self.steps.order.baton.rest()
+        if self.must_not_fork():
+            return link.wait(ready, deadline)
+        while True:
+            link.wait(lambda: ready() or link.snapshot, deadline)
+            if ready() or not link.snapshot:
+                return None
+            if get_ident() == self.steps.main_thread:
+                self.serve_snapshot(key)
+            elif deadline is None:
+                link.wait(ready, monotonic() + _SUMMON_AGAIN)  # The others of a group get a moment to join it.
+                self.summons.send(key)
+            else:
+                return link.wait(ready, deadline)
+
+    def serve_snapshot(self, key: str | None, group: tuple[str, ...] = ()) -> None:
+        """Fork a snapshot if the agent wants one. `key` is that of the call in which the script is waiting."""
+        if self.link.snapshot and not self.must_not_fork():
+            address, self.link.snapshot = self.link.snapshot, None
+            if are_green():  # The script overlaps its own calls, and a fork would run its other greenlets too.
+                return
+            if stack.is_unknown:  # Its audit hook would hear the fork, and go on running there.
+                return
+            self.shadowed = True
+            self.before_fork()
+            self._journal.flush()  # Whether the script is in a call is on record before any early lookup is.
+            with self.steps.quiet:
+                from lookahead.shadow.processes import fork
+
+                fork.snapshot(address, self.scene(key)._replace(group=group))
+
+    def scene(self, key: str | None) -> Scene:
+        """Return what a shadow has to know of the run so far."""
+        from lookahead.shadow.processes.fork import Scene
+
+        return Scene(self._journal.ledger, self.effects, key, self.settings.routes, self.become_shadow, inputs.draws())
+
+    def release(self) -> None:
+        """Output may be shown only once what it came from is on its way to being saved."""
+        if not self.steps.detached:
+            inputs.flush()
+            self.steps.readings.observe()
+            self._journal.flush()
+            if self.home.is_local:
+                self.link.push()
+            else:
+                self.link.drain()
+
+    def must_not_fork(self) -> bool:
+        """Tell whether a shadow would pay for calls that the script is about to replay or inherit."""
+        return bool(self._heir and self._heir.is_following) or self.steps.expects_steps()
