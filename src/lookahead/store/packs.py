@@ -22,6 +22,7 @@ log = logging.getLogger(__name__)
 
 _BUCKET_SECONDS = 10.0  # After these, a pack goes to PostgreSQL instead,
 _AVOID_SECONDS = 30.0  # as do all others for so long.
+_REMEMBER_SECONDS = 2.0
 _FIND = """
     SELECT packs.object FROM packs JOIN runs ON id = run
     WHERE run = %(run)s AND key = %(key)s AND base < coalesce(%(attempt)s, base + 1)
@@ -38,6 +39,7 @@ class Packs:
         self.lane = Lane(store.primary, pool=store.primary.for_runs)  # One connection, and none of those for saves.
         self._table = TableObjects(self.lane)
         self._avoids_bucket_until = 0.0
+        self._stashes: dict[tuple[str, int, str], str | None] = {}
 
     async def put(self, run: str, attempt: int, key: str, data: bytes) -> None:
         """Save a pack for good. It goes to PostgreSQL if the bucket fails, so that an outage there stops no run."""
@@ -66,10 +68,17 @@ class Packs:
             raise Refused(f"the object {found[0][0]} of {run} is missing or damaged, or is of another secret")
         raise NoPack(f"the store no longer has the files of run {run}")
 
+    async def _stash(self, run: str, attempt: int, place: str) -> str | None:
+        """Return the prefix of a run's stash. It is remembered for a moment, which spares most packs a commit."""
+        if prefix := self._stashes.get(asked := (run, attempt, place)):
+            return prefix
+        [(prefix,)] = await self.lane.run("SELECT stash_for(%s, %s, %s, %s)", [*asked, self._period], barrier=False)
+        self._stashes[asked] = prefix
+        asyncio.get_running_loop().call_later(_REMEMBER_SECONDS, self._stashes.pop, asked, None)
+        return self._stashes[asked]
+
     async def _put(self, objects: Objects, run: str, attempt: int, key: str, data: bytes) -> None:
-        values = run, attempt, objects.place, self._period
-        [(prefix,)] = await self.lane.run("SELECT stash_for(%s, %s, %s, %s)", values, barrier=False)
-        if prefix is not None:
+        if prefix := await self._stash(run, attempt, objects.place):
             name = f"{prefix}{key}-{os.urandom(6).hex()}"  # Two gateways may be saving one pack.
             stored = {name: self._cipher.close_object(run, name, data)}
             if objects is self._table:
