@@ -8,6 +8,7 @@ import subprocess
 import sys
 import tempfile
 import time
+import uuid
 from pathlib import Path
 
 from lookahead import Client
@@ -48,12 +49,16 @@ def main(path, repeats=REPEATS):
     def submitted(script):
         return client.run(script).stdout
 
+    def submitted_by_team(script):
+        return client.run(script, run_id=f"team:measured/{uuid.uuid4().hex}").stdout
+
     print(f"{'library':8} {'how':28} first ms  ready ms  private MiB  ending ms")
     for library, (imports, use) in LIBRARIES.items():
         ways = {
             "python": (plain, imports, ""),
             "fork, library not warm": (submitted, f"if True: {imports}", ""),
             "fork, warm": (submitted, imports, ""),
+            "fork, warm, in a sandbox": (submitted_by_team, imports, ""),
             "fork, warm, heap not frozen": (submitted, imports, "gc.unfreeze()"),
         }
         for how, (run, imports, extra) in ways.items():

@@ -1,6 +1,6 @@
 """Kills and resumes ordinary scripts, and compares each with an uninterrupted run under plain Python.
 
-    python benchmarks/resume/check.py [-v] [--only calm,local,cluster] FOLDER_OR_SCRIPT...
+    python benchmarks/resume/check.py [-v] [--only calm,local,cluster] [--team] FOLDER_OR_SCRIPT...
 
 It needs the `cluster` and `test` extras, PostgreSQL, redis-server, git, make and curl, and starts its servers on
 loopback. The later batches also need pyarrow, duckdb, pillow, openpyxl, h5py, diskcache, lxml, filelock and
@@ -51,11 +51,14 @@ import redis
 import tomlkit
 from aiosmtpd.controller import Controller
 
+from lookahead.runner.enclosures import SHARED, hand_over
+
 HERE = Path(__file__).resolve().parent
 TOP = Path(tempfile.mkdtemp(prefix="resume-"))
 CLUSTER = TOP / "cluster"
 WAYS = ["calm", "local", "cluster"]
 RUNNERS = 8
+TEAM = "team:checked/" if "--team" in sys.argv else ""  # Begins the ids of the cluster's runs.
 
 
 @dataclass
@@ -214,7 +217,7 @@ def kill_runner_of(name):
     for node, pid in list(NODES.items()):
         for child in below(pid):
             with contextlib.suppress(OSError):
-                folder = Path(os.readlink(f"/proc/{child}/cwd"))
+                folder = Path(f"/proc/{child}/root" + os.readlink(f"/proc/{child}/cwd"))
                 if any((place / f"{name}.id").exists() for place in [folder, *folder.parents]):
                     del NODES[node]
                     kill(pid)
@@ -308,7 +311,7 @@ def execute(script, way):
         subprocess.run(header(script, word), shell=True, cwd=work, env=env, stdout=subprocess.DEVNULL, timeout=60)
 
     passed = [f"--env={key}" for key in env if key.startswith(("W_", "GIT_"))]
-    options = [*re.findall(r"'[^']*'|\S+", header(script, "options")), "--run-id", name]
+    options = [*re.findall(r"'[^']*'|\S+", header(script, "options")), "--run-id", TEAM * (way == "cluster") + name]
     options = [word.strip("'") for word in options]
     if way == "plain":
         command = [sys.executable]
@@ -322,6 +325,8 @@ def execute(script, way):
             return subprocess.Popen([*command, "agent.py"], cwd=work, env=env, stdin=source, stdout=out, stderr=err)
 
     shell("before")
+    if TEAM and way == "cluster":
+        hand_over(shared)
     process, seen, kills, deadline = begin(), set(), 0, time.time() + 90
     while process.poll() is None and time.time() < deadline:
         time.sleep(0.1)
@@ -360,7 +365,7 @@ def execute(script, way):
     if mail:
         mail.stop()
     if way == "cluster":
-        fetch = ["lookahead", "files", "--cluster", CLUSTER / "cluster.toml", "--into", home / "made", name]
+        fetch = ["lookahead", "files", "--cluster", CLUSTER / "cluster.toml", "--into", home / "made", TEAM + name]
         subprocess.run(fetch, capture_output=True, timeout=60)
         if (home / "made").exists():
             shutil.copytree(home / "made", work, symlinks=True, dirs_exist_ok=True)
@@ -438,12 +443,14 @@ def main():
     parser.add_argument("paths", nargs="+", type=Path)
     parser.add_argument("--only", default=",".join(WAYS))
     parser.add_argument("-v", "--keep", action="store_true", help="keep the runs' folders")
+    parser.add_argument("--team", action="store_true", help="make the cluster's runs a team's, which are sandboxed")
     given = parser.parse_args()
     scripts = [each for path in given.paths for each in (sorted(path.glob("*.py")) if path.is_dir() else [path])]
     for number in range(len(scripts) * 5):
         NUMBERS.put(number)
     os.environ["PATH"] = f"{Path(sys.executable).parent}{os.pathsep}{os.environ['PATH']}"
     os.environ.update(LOOKAHEAD_STATE=str(TOP / "state"), GIT_CEILING_DIRECTORIES=str(TOP))
+    os.environ[SHARED] = str(TOP)
     for who in ("AUTHOR", "COMMITTER"):
         os.environ.update({f"GIT_{who}_NAME": "Ann Example", f"GIT_{who}_EMAIL": "author@example.org"})
         os.environ[f"GIT_{who}_DATE"] = "2020-01-01T00:00:00Z"

@@ -124,5 +124,5 @@ async def test_a_runner_is_answered_though_the_bucket_does_not_give_its_folder(n
         await store.replace_bundle(JOB.bundle, key.close(JOB.bundle, b"folder"))
         await folders.move_idle(store, Lane(store.primary), key, 0, WEEK)
         client_of(config.object_store).delete(names_in(config.object_store))
-        await Bundles(store, bytes(32)).send(channel := Mock(), JOB.bundle)
+        await Bundles(store, bytes(32)).send(channel := Mock(), JOB.bundle, [JOB.bundle])
         channel.send.assert_called_once_with((JOB.bundle, None))

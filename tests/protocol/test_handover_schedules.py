@@ -115,6 +115,7 @@ class World:
         witness = Witness(Program(), Crashes())
         attempt = Attempt(hub, Claim("run", self.store.epochs["run"], JOB, {}, Crashes()), self.orphan, witness)
         runner = SimpleNamespace(name="r", boot="b", home=((), ""), local=False, silent=False, guests={})
+        runner.entrust = runner.allow_folder = lambda *_: None
         up = Wire(self.rng, lambda sent: "run" in runner.guests and attempt.hear(sent.epoch, sent.message))
         runner.channel = down = Wire(self.rng, lambda message: self.to_runner(message, up.send))
         self.latest = attempt, up, down

@@ -14,7 +14,7 @@ from lookahead.store.record import Place, place_row
 
 async def settle_as_the_script_ends(was_silent, stays_unheard=False):
     """The runner reports its script's end just after the first look at the record. Returns the writes made."""
-    runner = SimpleNamespace(name="runner1", boot="boot", silent=was_silent)
+    runner = SimpleNamespace(name="runner1", boot="boot", silent=was_silent, entrust=lambda *_: None)
     rows, written = [place_row(1, Place("runner1", "boot", (), "", ()))], []
     looks = iter([rows, [*rows, Row(Kind.GONE, "", 1, b"")]])
 

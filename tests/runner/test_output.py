@@ -9,7 +9,6 @@ from hypothesis import strategies as st
 from support.virtual import run_virtually
 
 from lookahead.core.nodes import SERVING_SECONDS, Saved
-from lookahead.core.sealing import Seal
 from lookahead.core.superseded import SUPERSEDED, last_try
 from lookahead.runner.courier import Courier
 from lookahead.runner.harvest import Harvester
@@ -106,7 +105,7 @@ def test_a_piece_of_a_file_is_offered_soon_after_any_outage():
     async def scenario():
         channels = []
         saving = asyncio.create_task(
-            Harvester(Seal(b"k" * 32), Courier(lambda _: next(iter(channels), None)))._save("run", 1, 0, b"")
+            Harvester(Courier(lambda _: next(iter(channels), None)))._save("run", 1, 0, b"")
         )
         await asyncio.sleep(520)
         channels.append(Mock(backlog=0))

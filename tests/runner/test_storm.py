@@ -20,6 +20,7 @@ from lookahead.gateway.fleet import CHECK_SECONDS, Fleet
 from lookahead.gateway.patience import Patience
 from lookahead.gateway.steps import Steps
 from lookahead.record import trail
+from lookahead.runner.setup import setup_from
 from lookahead.runner.starts import Starts
 from lookahead.store.record import Place
 
@@ -27,6 +28,7 @@ STARVED_RUNNER = """
 import os, signal, sys
 from lookahead.core.config import Config, Node
 from lookahead.runner.node import main
+from lookahead.runner.setup import setup_from
 
 def starve(*_):
     print("starved", flush=True)
@@ -36,7 +38,7 @@ def starve(*_):
 signal.signal(signal.SIGUSR1, starve)
 gateway = Node("gateway1", "gateway", "127.0.0.1", "127.0.0.1", {"channel": int(sys.argv[1])}, "")
 runner = Node("runner1", "runner", "127.0.0.1", "127.0.0.1", {}, sys.argv[2])
-main(Config("", sys.argv[3], (gateway, runner), {}), runner.name)
+main(setup_from(Config("", sys.argv[3], (gateway, runner), {}), runner))
 """
 CHECKS_TO_LOSE = round(LOST_SECONDS / CHECK_SECONDS)
 
@@ -99,7 +101,7 @@ def test_only_a_runner_that_has_kept_time_on_a_calm_machine_is_given_up_on_soon(
 
 async def test_scripts_start_a_few_at_a_time_and_before_any_shadow():
     runners = tuple(Node(f"runner{n}", "runner", f"host{n // 4}", "", {}, "") for n in range(8))
-    starts, order = Starts(Config("", SECRET, runners, {}), runners[0], cores=3), []
+    starts, order = Starts(setup_from(Config("", SECRET, runners, {}), runners[0]).neighbours, cores=3), []
     starts.after_scripts(lambda: order.append("first shadow"))
     stacks = [ExitStack() for _ in range(5)]
     placed = [asyncio.create_task(starts.place(stack)) for stack in stacks]

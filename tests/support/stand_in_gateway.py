@@ -37,10 +37,12 @@ import os, sys
 from lookahead.core.config import Config, Node
 from lookahead.runner.node import main
 from lookahead.runner.pressure import Reading
+from lookahead.runner.setup import drop_variables, setup_from
 Reading.is_crowded = False  # Other work on this machine must not switch looking ahead off.
 gateway = Node("gateway1", "gateway", "127.0.0.1", "127.0.0.1", {"channel": int(sys.argv[1])}, "")
 runner = Node(os.path.basename(sys.argv[2]), "runner", "127.0.0.1", "127.0.0.1", {}, sys.argv[2], int(sys.argv[3]))
-main(Config("", sys.stdin.read(), (gateway, runner), {}), runner.name)
+drop_variables(secret := sys.stdin.read())
+main(setup_from(Config("", secret, (gateway, runner), {}), runner))
 """
 
 

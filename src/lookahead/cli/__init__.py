@@ -30,6 +30,7 @@ _COMMANDS = {
     "usage": "usage:usage",
     "key": "keys:key",
     "cluster": "cluster:cluster",
+    "runner": "runner:runner",
     "sim": "sim:sim",
     "bench": "bench:bench",
     "chaos": "chaos:chaos",

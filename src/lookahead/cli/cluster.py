@@ -226,6 +226,15 @@ def add_runners(number: int, folder: Path, host: str | None, zone: str | None, s
     _add_nodes(folder, "runner", number, host, start, zone)
 
 
+@cluster.command("add-gateway")
+@_folder
+@click.option("--host", metavar="ADDRESS", help="The machine that it will run on. Default: this one.")
+@click.option("--start/--no-start", default=True, help="--no-start leaves that to systemd.")
+def add_gateway(folder: Path, host: str | None, start: bool) -> None:
+    """Add a gateway to cluster.toml, and start it if it belongs on this machine. No other node has to restart."""
+    _add_nodes(folder, "gateway", 1, host, start)
+
+
 @cluster.command("add-archive")
 @_folder
 @click.option("--host", metavar="ADDRESS", help="A machine with no store node. Default: this one.")

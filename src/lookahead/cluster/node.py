@@ -51,9 +51,8 @@ def run(config: Config, node: Node, mount: Callable[[Application, Desk], None] |
             forget_outside_settings(keep_proxies=True)
         gateway(config, node.name, mount)
     elif node.role == "runner":
-        from lookahead.runner.node import main as runner
-
-        runner(config, node.name)
+        os.set_inheritable(lock, True)
+        _become_runner(config, node)
     elif node.role == "store" and os.geteuid() == 0:
         os.set_inheritable(lock, True)
         _leave_root(config, node)
@@ -70,6 +69,23 @@ def _take_lock(config: Config, node: Node) -> int:
     except OSError:
         raise UsageError(f"{node.name} is already running: `lookahead cluster stop {node.name}` stops it") from None
     return lock
+
+
+def _become_runner(config: Config, node: Node) -> NoReturn:
+    """Go on as a new program, so that nothing of cluster.toml stays in this process but the runner's own setup."""
+    import pickle
+
+    from lookahead.core import memory_files
+    from lookahead.runner.setup import drop_variables, setup_from
+
+    file = open(memory_files.create("lookahead"), "w+b")  # noqa: SIM115
+    pickle.dump(setup_from(config, node), file)
+    file.seek(0)
+    os.set_inheritable(file.fileno(), True)
+    drop_variables(config.secret, config.postgres)
+    os.execv(
+        sys.executable, [sys.executable, "-P", "-m", "lookahead.runner", str(file.fileno()), config.path, node.name]
+    )
 
 
 def _supervise(config: Config, node: Node) -> None:

@@ -1,7 +1,8 @@
-"""A connection that carries records between two nodes, once each has proved that it knows the cluster's secret.
+"""A connection that carries records between two nodes, once each has proved that it knows a key.
 
-The secret is never sent. Each end sends a random challenge and answers the other's with an HMAC, and the
-listening end answers only after the caller's answer was right. Until then neither decodes anything.
+A runner's key is derived from the cluster's secret and a *mark*, with which it begins its challenge. A caller may also
+use the secret itself. No key is ever sent. Each end sends a random challenge and answers the other's with an HMAC, and
+the listening end answers only after the caller's answer was right. Until then neither decodes anything.
 
 Each end also says which protocols it speaks, and they use the newest that they share. See `core.wire`.
 """
@@ -31,10 +32,15 @@ HANDSHAKE_SECONDS = 10.0
 _CHALLENGE = 32
 _OPENING = len(GREETING) + _PROTOCOLS.size + _CHALLENGE
 _PROOF = 32
+MARK_BYTES = 16
 
 
 class Refused(ConnectionError):
     """The other end is not a node of this cluster."""
+
+
+def key_for(secret: str, mark: bytes) -> str:
+    return hmac.digest(secret.encode(), b"runner " + mark, "sha256").hex()
 
 
 @cache
@@ -45,10 +51,12 @@ def _warn_once(text: str) -> None:
 class Channel(asyncio.Protocol):
     """Call `start` to receive. Whatever is sent in one turn of the event loop goes out in one write."""
 
-    def __init__(self, secret: str, *, caller: bool, proved: Callable[[Channel], None]) -> None:
-        self._secret, self._caller, self._proved = secret.encode(), caller, proved
+    def __init__(self, secret: str, *, caller: bool, proved: Callable[[Channel], None], mark: bytes = b"") -> None:
+        self._secret, self._caller, self._proved = secret, caller, proved
+        self.mark = mark  # The caller's. It is empty if that has the secret itself.
         self._loop = asyncio.get_running_loop()
-        self._opening = GREETING + _PROTOCOLS.pack(wire.OLDEST_PROTOCOL, wire.PROTOCOL) + os.urandom(_CHALLENGE)
+        challenge = mark + os.urandom(_CHALLENGE - len(mark))
+        self._opening = GREETING + _PROTOCOLS.pack(wire.OLDEST_PROTOCOL, wire.PROTOCOL) + challenge
         self.protocol = 0
         self.mismatch: str | None = None  # Why the two ends cannot talk, if that is for want of a common protocol.
         self._handshake: bytearray | None = bytearray()
@@ -124,7 +132,11 @@ class Channel(asyncio.Protocol):
                 self._transport.write(self._proof(True, theirs))
         if len(seen) < _OPENING + _PROOF:
             return
-        if not hmac.compare_digest(seen[_OPENING : _OPENING + _PROOF], self._proof(not self._caller, theirs)):
+        proof = seen[_OPENING : _OPENING + _PROOF]
+        if not (self._caller or hmac.compare_digest(proof, self._proof(True, theirs))):
+            self.mark = theirs[-_CHALLENGE:][:MARK_BYTES]
+            self._secret = key_for(self._secret, self.mark)
+        if not hmac.compare_digest(proof, self._proof(not self._caller, theirs)):
             return self.abort()
         if not self._caller:
             self._transport.write(self._proof(False, theirs))
@@ -146,7 +158,7 @@ class Channel(asyncio.Protocol):
 
     def _proof(self, by_caller: bool, theirs: bytes) -> bytes:
         openings = self._opening + theirs if self._caller else theirs + self._opening
-        return hmac.digest(self._secret, (b"caller" if by_caller else b"listener") + openings, "sha256")
+        return hmac.digest(self._secret.encode(), (b"caller" if by_caller else b"listener") + openings, "sha256")
 
     def _deliver(self) -> None:
         try:
@@ -165,11 +177,11 @@ class Channel(asyncio.Protocol):
         self._outbox.clear()
 
 
-async def connect(host: str, port: int, secret: str, tls: ssl.SSLContext | None = None) -> Channel:
+async def connect(host: str, port: int, secret: str, tls: ssl.SSLContext | None = None, mark: bytes = b"") -> Channel:
     """Raises `OSError` if the node cannot be reached, and `Refused`, which is one, if the handshake fails."""
     loop = asyncio.get_running_loop()
     proved: asyncio.Future[Channel] = loop.create_future()
-    channel = Channel(secret, caller=True, proved=proved.set_result)
+    channel = Channel(secret, caller=True, proved=proved.set_result, mark=mark)
     async with asyncio.timeout(HANDSHAKE_SECONDS):
         await loop.create_connection(lambda: channel, host, port, ssl=tls)
     either: list[asyncio.Future[Any]] = [proved, channel.closed]
@@ -191,7 +203,7 @@ async def connect(host: str, port: int, secret: str, tls: ssl.SSLContext | None 
 async def listen(
     host: str, port: int, secret: str, accept: Callable[[Channel], None], tls: ssl.SSLContext | None = None
 ) -> asyncio.Server:
-    """`accept` is called only for callers that know the secret."""
+    """`accept` is called only for callers that know the secret, or the key for their mark."""
     return await asyncio.get_running_loop().create_server(
         lambda: Channel(secret, caller=False, proved=accept), host, port, ssl=tls, backlog=4096
     )

@@ -23,6 +23,12 @@ MAX_PRIORITY = 1000
 MAX_KEY = 8192  # Bytes of a team's stored key.
 CANNOT_INSTALL = "the script's dependencies could not be installed"  # Begins the reason, and stops a batch.
 _IGNORED = "LOOKAHEAD_IGNORE_VARIABLES"  # See `script.children.environment`.
+INSTALLER_VARIABLES = ("UV_", "SSL_CERT_", "HTTP_PROXY", "HTTPS_PROXY", "NO_PROXY")  # How their names begin.
+# Read by the interpreter, the C library or native libraries as they load, where no hook can see it.
+READ_AT_START = (
+    *("PYTHON", "LD_", "LC_", "LANG", "LOCPATH", "TZ", "HOME", "MALLOC_", "GLIBC_", "OPENSSL_", "SSL"),
+    *("OMP_", "GOTO_", "OPENBLAS_", "MKL_", "NPY_", "NUMPY_", "ARROW_"),
+)
 
 
 class CannotInstall(Exception):

@@ -39,6 +39,9 @@ class Hello(NamedTuple):
     process: tuple[Any, ...] = ()  # The fields of its `core.machine.Process`.
     disk: str = ""  # Names its data folder, which only one life of a runner can have at a time.
     zone: str = ""
+    token: str = ""  # With `name` and `team`, this is its `core.membership.Identity`.
+    team: str = ""
+    lacks_walls: bool = False  # It cannot keep scripts apart, so it takes only the runs of its `team`, or of none.
 
 
 @record

@@ -54,7 +54,7 @@ FOR_TEAMS = {
     "DELETE /v1/batches/{batch}",
 }
 
-FOR_RUNNERS = {"hello"}
+FOR_RUNNERS = {"hello", "join"}
 
 NOT_SIGNED_IN = "the token or secret is missing or wrong, or has been revoked: ask the cluster's operator for a token"
 NOT_ALLOWED = "this token may not do that: it needs a team's token, or for the cluster's own affairs its secret"

@@ -27,12 +27,14 @@ from lookahead.core.config import Config
 from lookahead.core.errors import UsageError
 from lookahead.core.job import MIB, Job
 from lookahead.core.login import Welcome
+from lookahead.core.membership import grant
 from lookahead.core.messages import Output
 from lookahead.core.packs import PACK_BYTES
 from lookahead.core.superseded import kept_pieces
 from lookahead.gateway import access
 from lookahead.gateway.desk import Desk
 from lookahead.gateway.follow import PAST_THE_END
+from lookahead.gateway.warrants import identity_for
 from lookahead.store import batches
 from lookahead.store.base import Kind, Run
 from lookahead.store.batches import Input
@@ -91,6 +93,11 @@ class Operations:
         """The answer is the text of the cluster's prices.toml, for a client that has no copy."""
         file = Path(os.environ.get("LOOKAHEAD_PRICES") or Path(self._config.folder, "prices.toml"))
         yield Answer(file.read_text("utf-8-sig", "replace") if file.is_file() else "")
+
+    async def join(self, host: str, disk: str) -> Values:
+        if self._caller.role != "runner":
+            raise Refused("a runner must not hold the secret: use `lookahead cluster token create --runner`")
+        yield Answer(grant(self._config, identity_for(self._config, self._caller, host, disk)))
 
     async def add_token(self, team: str, role: typing.Literal["team", "runner"], hashed: bytes) -> Values:
         if team or role == "team":

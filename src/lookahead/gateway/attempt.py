@@ -109,6 +109,8 @@ class Attempt:
         self.session.recorder.row(place_row(epoch, Place(runner.name, runner.boot, *runner.home, unfinished)))
         self._counters["scripts_restarted"] += bool(record.places)
         self._join(runner)
+        runner.entrust(run, epoch)
+        runner.allow_folder(job.bundle)
         assign = Assign(run, epoch, job, self.env, quotas, tuple(record.trail), written, runner.local)
         for stream, data in record.output.items():
             if data:

@@ -1,6 +1,7 @@
 """Scripts' folders on their way to runners, and the files that runs made on their way back.
 
-Both may hold secrets, such as a `.env` file. So they are sealed in the store, between nodes and in runners' caches.
+Both may hold secrets, such as a `.env` file. So they are sealed in the store, under keys that no runner is
+given. Only a runner that calls with the cluster's secret, as those of 0.3.0 do, opens and seals them itself.
 """
 
 from __future__ import annotations
@@ -8,7 +9,7 @@ from __future__ import annotations
 import asyncio
 import logging
 import math
-from collections.abc import AsyncGenerator
+from collections.abc import AsyncGenerator, Collection
 
 from lookahead.core import bundle, kept
 from lookahead.core.api import Refused
@@ -59,13 +60,18 @@ class Bundles:
         stored = await self._store.bundle(hash_)
         return stored and await asyncio.to_thread(self._seal.open_bundle, hash_, stored)
 
-    async def send(self, channel: Channel, hash_: str) -> None:
+    async def send(self, channel: Channel, hash_: str, allowed: Collection[str]) -> None:
+        """Answer a runner's `Fetch` for one of the folders that it is `allowed`, or for a part of one."""
+        if hash_ not in allowed and not await self.parts.belongs(hash_, *allowed):
+            return channel.send(Bundle(hash_, None))
         if hash_ not in self._recent:
             self._recent[hash_] = self._store.primary.spawn(self._store.bundle(hash_))
             asyncio.get_running_loop().call_later(_KEEP_SECONDS, self._recent.pop, hash_, None)
         try:
             data = await asyncio.shield(self._recent[hash_])
-        except Refused as error:  # A runner asks once, so with no answer it could never run this folder again.
+            if data and channel.mark:
+                data = await asyncio.to_thread(self._seal.open_bundle, hash_, data)
+        except (Refused, bundle.BadBundle) as error:  # A runner asks once, and must get some answer.
             log.warning("a folder cannot be sent to a runner: %s", error)
             data = None
         if data is None or (len(data) >= _LARGE and len(self._recent) > _MOST_RECENT):
@@ -83,7 +89,8 @@ class Bundles:
             return
         self._keeping.add(receipt)
         try:
-            await self._files.put(piece.run, piece.attempt, piece.number, piece.data)
+            data = self._seal.close(kept.piece_name(*receipt), piece.data) if channel.mark else piece.data
+            await self._files.put(piece.run, piece.attempt, piece.number, data)
         finally:
             self._keeping.discard(receipt)
         channel.send(receipt)

@@ -19,6 +19,7 @@ from lookahead.gateway.outcomes import Outcomes
 from lookahead.gateway.peers import Peers
 from lookahead.gateway.reruns import Reruns
 from lookahead.gateway.shares import want_of
+from lookahead.gateway.sizing import Cores, cores_for
 from lookahead.gateway.tokens import Tokens
 from lookahead.store.base import Kind, Run
 from lookahead.store.cleanup import STOPPING_SECONDS, Cleanup
@@ -189,6 +190,12 @@ class Desk:
         new = await self._reruns.retry(run, code, env, may_repeat, waits)
         self._peers.hurry()
         return new
+
+    def cores(self, running: int, queued: int) -> Cores:
+        """Return the runners' cores, and how many this many runs need."""
+        sample = [owned.attempt.witness.program for owned in self._host.owned.values() if owned.attempt]
+        slots = {share.pool.quota: share.pool.total for share in self._peers.shares if share.pool.kind == "slots"}
+        return cores_for(running, queued, self._fleet.runners, sample, slots)
 
     def nodes(self) -> list[dict[str, Any]]:
         """The gateways as the store last listed them, and the runners that this gateway hears from."""

@@ -13,8 +13,10 @@ from functools import partial
 from typing import Any, Protocol
 
 from lookahead.core import machine
+from lookahead.core.callers import team_of
 from lookahead.core.channel import Channel
-from lookahead.core.job import Job
+from lookahead.core.job import INSTALLER_VARIABLES, READ_AT_START, Job
+from lookahead.core.membership import Identity
 from lookahead.core.nodes import (
     LOST_SECONDS,
     SILENT_SECONDS,
@@ -42,11 +44,14 @@ _OUTLIVED_SECONDS = 1.0  # A gateway that has heard one runner this much later t
 _SHAKEN_SECONDS = 10.0  # After a runner has vanished, the others of its zone may be gone too, and not yet missed.
 _REST_SECONDS = 1.0
 _CHOICES = 8
+_PREPARING_VARIABLES = (*INSTALLER_VARIABLES, *READ_AT_START)  # A standby gets no others.
 _SHOWING_SECONDS = 1.5  # About how long a new script takes to show in its machine's load.
 _COLD_COST = 0.5  # In load: a resumed run takes a machine that is this much busier, if its interpreter is warm there.
 WARM_SECONDS = 240.0  # Well within the time for which a runner keeps an idle interpreter.
 _GATHER_SECONDS = 6.0  # Once one runner has connected, the others that can will have within this time.
 _ALONE_SECONDS = 3.0
+_MEMORY_SECONDS = 3600.0  # Of a runner that has left, and of the folders that a runner may fetch.
+_FIRST_WITH_WALLS = 4  # A protocol.
 _CALL_SECONDS, _CALLED = 0.01, 2  # So often at most, so many runners are asked for a beat.
 
 
@@ -59,6 +64,14 @@ class Guest(Protocol):
     def mute(self, silent: bool) -> None: ...
     def evict(self) -> None: ...
     def lose(self, epoch: int | None, reason: str, blame: bool, final: bool = False) -> None: ...
+
+
+def _note_now(times: dict[str, float], name: str, now: float) -> None:
+    """Note a time in a table that has the oldest first, and forget those that are long past."""
+    times.pop(name, None)
+    times[name] = now
+    while times[oldest := next(iter(times))] < now - _MEMORY_SECONDS:
+        del times[oldest]
 
 
 class Machine:
@@ -89,6 +102,11 @@ class Runner:
         self.warm: dict[str, float] = {}  # When it was last given each program, the oldest first.
         self.boot, self.home = hello.boot, (hello.process, hello.disk)
         self.local = hello.machine == machine.identity()
+        self.identity = Identity(hello.name, hello.token, hello.team)
+        self.is_vetted = not hello.token  # Until then it gets no runs: see `gateway.warrants`.
+        self._takes_all = not (hello.team or hello.lacks_walls)
+        self.folders: dict[str, float] = {}  # When it was last allowed to fetch each, the oldest first.
+        self.entrust: Callable[[str, int], None] = lambda run, born: None  # Sends it the ticket for a script.
         self.guests: dict[str, Guest] = {}
         self.elsewhere = hello.capacity  # Other gateways' scripts. Until its first beat it counts as full.
         self.draining = False
@@ -111,7 +129,7 @@ class Runner:
     @property
     def room(self) -> int:
         most = self.capacity if self.cpu_capacity is None else min(self.capacity, self.cpu_capacity)
-        return 0 if self.draining or self.silent or self.rest > 0 else max(0, most - self.running)
+        return 0 if self.draining or self.silent or self.rest > 0 or not self.is_vetted else max(0, most - self.running)
 
     @property
     def expected_suspects(self) -> int:
@@ -125,6 +143,12 @@ class Runner:
         if not self.channel.backlog:
             self.channel.send(Alive(wants_beat=True))
         return self._standstill.look() or self.channel.acknowledgements.have_stopped
+
+    def takes(self, team: str) -> bool:
+        return team == self.identity.team or (self._takes_all and self.channel.protocol >= _FIRST_WITH_WALLS)
+
+    def allow_folder(self, bundle: str) -> None:
+        _note_now(self.folders, bundle, time.monotonic())
 
     def is_warm_for(self, program: str) -> bool:
         return time.monotonic() - self.warm.get(program, -math.inf) < WARM_SECONDS
@@ -143,6 +167,7 @@ class Fleet:
         self._contact.call_runners, self._called_at = self._call_some, -math.inf
         self._channels: set[Channel] = set()
         self.runners: list[Runner] = []
+        self.admit: Callable[[Runner], bool] = lambda runner: True  # Asked of each runner that calls.
         self._machines: weakref.WeakValueDictionary[tuple[str, int], Machine] = weakref.WeakValueDictionary()
         self.vanished: dict[str, float] = {}  # When each runner was hung up on that may still be alive.
         self._shaken_until: dict[str, float] = {}  # By zone.
@@ -169,21 +194,31 @@ class Fleet:
         return room
 
     def choose(
-        self, avoid: str | None, cores: float = 0.0, resumed: str = "", suspicions: int = 0, protocol: int = 0
+        self,
+        avoid: str | None,
+        cores: float = 0.0,
+        resumed: str = "",
+        suspicions: int = 0,
+        protocol: int = 0,
+        team: str = "",
     ) -> Runner | None:
         """The least pressed of a few. Taking the best of all would send every gateway to the same one.
 
         `cores` is the script's cost, and `resumed` its program if it has run before. Suspects are kept apart.
-        The runner has to speak at least this `protocol`.
+        The runner has to speak at least this `protocol`, and to take the runs of this `team`.
         """
+
+        def fits(runner: Runner) -> bool:
+            return runner.room > 0 and runner.takes(team)
+
         few = random.sample(self.runners, len(self.runners) if suspicions else min(_CHOICES, len(self.runners)))
-        if resumed and not suspicions and not any(runner.is_warm_for(resumed) and runner.room for runner in few):
+        if resumed and not suspicions and not any(runner.is_warm_for(resumed) and fits(runner) for runner in few):
             warm = [runner for runner in self.runners if runner.is_warm_for(resumed)]
             few += random.sample(warm, min(_CHOICES, len(warm)))
-        open_ = [runner for runner in few if runner.room and (suspicions or not any(self._misgivings(runner)))]
-        open_ = open_ or [runner for runner in self.runners if runner.room]
+        open_ = [runner for runner in few if fits(runner) and (suspicions or not any(self._misgivings(runner)))]
+        open_ = open_ or [runner for runner in self.runners if fits(runner)]
         if protocol and any(runner.channel.protocol < protocol for runner in open_):
-            open_ = [runner for runner in self.runners if runner.room and runner.channel.protocol >= protocol]
+            open_ = [runner for runner in self.runners if fits(runner) and runner.channel.protocol >= protocol]
         if suspicions > 1:
             open_ = [runner for runner in open_ if not runner.expected_suspects]
         loads = {runner.machine: 0.0 for runner in open_}
@@ -203,13 +238,17 @@ class Fleet:
         """See to it that a run could resume on a warm interpreter: in another zone, or else on another machine."""
         program = job.program
         running_on.note_warm(program)
-        others = [runner for runner in self.runners if runner is not running_on and runner.room]
+        if job.team:  # A team's code goes only where its runs do.
+            return
+        others = [runner for runner in self.runners if runner is not running_on and runner.room and runner.takes("")]
         others = [runner for runner in others if runner.zone != running_on.zone] or others
         others = [runner for runner in others if runner.machine is not running_on.machine] or others
         if others and not any(runner.is_warm_for(program) for runner in others):
             standby = min(others, key=lambda runner: runner.machine.reported)
             standby.note_warm(program)
-            standby.channel.send(Prepare(job._replace(stdin=b"", args=()), env))
+            standby.allow_folder(job.bundle)
+            settings = {name: value for name, value in env.items() if name.startswith(_PREPARING_VARIABLES)}
+            standby.channel.send(Prepare(job._replace(stdin=b"", args=(), callback=()), settings))
 
     def round_trip(self) -> float:
         """Return the seconds that packets take to the nearest of a few runners and back."""
@@ -284,7 +323,7 @@ class Fleet:
         if runner.seems_absent() and runner.silent:
             is_overdue |= any(other.channel.heard > runner.heard + _OUTLIVED_SECONDS for other in self.runners)
         if is_overdue and (runner.absence >= LOST_SECONDS or self.hears_any()):
-            self.vanished[runner.name] = asyncio.get_running_loop().time()
+            _note_now(self.vanished, runner.name, asyncio.get_running_loop().time())
             self._shaken_until[runner.zone] = time.monotonic() + _SHAKEN_SECONDS
             runner.channel.abort()
 
@@ -304,6 +343,8 @@ class Fleet:
         runner = Runner(
             channel, hello, self._machines.setdefault((hello.machine, hello.cores_name), Machine(hello.cores))
         )
+        if not self.admit(runner):
+            return channel.abort()
         self.runners.append(runner)
         self._by_boot[runner.boot] = self._by_name[runner.name] = runner
         self.vanished.pop(runner.name, None)
@@ -328,7 +369,7 @@ class Fleet:
             runner.machine.reported, runner.cpu_capacity = message.load, message.cpu_capacity
             runner.is_slow = message.is_slow
         elif type(message) is Evict:
-            self._relieve(runner, [runner.guests[run] for run in message.runs if run in runner.guests])
+            self._relieve(runner, [run for run in message.runs if run in runner.guests])
         elif type(message) is Ended:
             runner.rest = runner.rest if message.blame else _REST_SECONDS
             if guest := runner.guests.get(message.run):
@@ -336,14 +377,15 @@ class Fleet:
         else:
             self._errands(runner, message)
 
-    def _relieve(self, runner: Runner, guests: list[Guest]) -> None:
+    def _relieve(self, runner: Runner, runs: list[str]) -> None:
         """Evict as many of a runner's guests as would be better off on others. None is, on the same crowded cores."""
         better = [other for other in self.runners if other is not runner]
         if not runner.draining:
             crowded = runner.machine if runner.machine.reported > CROWDED else None
             better = [other for other in better if not other.is_slow and other.machine is not crowded]
-        for guest in guests[: sum(other.room for other in better)]:
-            guest.evict()
+        for run in runs[: sum(other.room for other in better)]:
+            if any(other.room and other.takes(team_of(run)) for other in better):
+                runner.guests[run].evict()
 
     def _part(self, runner: Runner) -> None:
         self.runners.remove(runner)
@@ -351,7 +393,7 @@ class Fleet:
             del self._by_boot[runner.boot]
         if self._by_name.get(runner.name) is runner:
             del self._by_name[runner.name]
-        self._departed[runner.name] = asyncio.get_running_loop().time()
+        _note_now(self._departed, runner.name, asyncio.get_running_loop().time())
         how = "stopped answering" if runner.silent else "died or hung up"
         if runner.guests:
             log.warning("%s %s, with %d runs", runner.name, how, len(runner.guests))

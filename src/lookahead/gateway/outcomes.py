@@ -105,6 +105,7 @@ class Outcomes:
             if not self._fleet.is_dead(place := record.places[born]):
                 alive.append(place.runner)
                 if runner := self._fleet.by_boot(place.boot):
+                    runner.entrust(run, born)
                     runner.channel.send(Inquire(run, born))
         return alive
 

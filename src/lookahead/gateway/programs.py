@@ -6,6 +6,7 @@ from collections import OrderedDict
 from dataclasses import dataclass, field
 from weakref import WeakValueDictionary
 
+from lookahead.core.callers import team_of
 from lookahead.core.nodes import Usage
 from lookahead.core.quotas import base_of
 
@@ -45,7 +46,8 @@ class Programs:
     def __getitem__(self, name: str) -> Program:
         """By `Job.program`, which ends with the hash of the folder's code."""
         if name not in self._known:
-            self._known[name] = Program(imports=self._imports.setdefault(name.rpartition(" ")[2], set()))
+            code = f"{team_of(name)} {name.rpartition(' ')[2]}"
+            self._known[name] = Program(imports=self._imports.setdefault(code, set()))
             if len(self._known) > _REMEMBERED:
                 self._known.popitem(last=False)
         self._known.move_to_end(name)

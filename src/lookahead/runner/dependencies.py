@@ -20,7 +20,7 @@ from typing import Any
 from weakref import WeakValueDictionary
 
 from lookahead.core import disk
-from lookahead.core.job import CANNOT_INSTALL, CannotInstall
+from lookahead.core.job import CANNOT_INSTALL, INSTALLER_VARIABLES, CannotInstall
 from lookahead.runner import sources
 from lookahead.runner.launch import search_path
 from lookahead.runner.projects import Project, RunUv, are_installed, read_output
@@ -31,7 +31,6 @@ _ANSWERS = 10_000  # So many are remembered.
 _NOWHERE = "/"  # Where uv takes no settings from a project around the cluster's folder.
 _LIBRARIES = "site-packages"  # By this name the runtime tells libraries from the user's code.
 _BLOCK = re.compile(r"(?m)^# /// script$\s(?P<content>(^#(| .*)$\s)+)^# ///$")  # As PEP 723 gives it.
-_INSTALLER_VARIABLES = ("UV_", "SSL_CERT_", "HTTP_PROXY", "HTTPS_PROXY", "NO_PROXY")
 
 
 def declared(source: bytes) -> list[str]:
@@ -98,7 +97,7 @@ class Installer:
         the same `occasion` look at that content only once, and fail only once, as the runs of a batch should.
         uv's own settings are taken from `env`.
         """
-        settings = {name: env[name] for name in sorted(env) if name.startswith(_INSTALLER_VARIABLES)}
+        settings = {name: env[name] for name in sorted(env) if name.startswith(INSTALLER_VARIABLES)}
         uv = partial(_run_uv, self._base_env | settings, self._builder)
         if project:
             question = repr((project.declarations(), settings))

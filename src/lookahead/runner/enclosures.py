@@ -26,6 +26,7 @@ from typing import Any
 
 import lookahead
 from lookahead.core import memory_files
+from lookahead.core.errors import UsageError
 from lookahead.runner import walls
 from lookahead.runner.folders import Folder, Folders
 from lookahead.runner.walls import View
@@ -77,6 +78,9 @@ class Enclosures:
         self._yards: Folder | None = None
         self.env = {name: value for name, value in env.items() if name.startswith(_INHERITED)}
         shared = [os.path.realpath(path) for path in env.get(SHARED, "").split(os.pathsep) if path]
+        for path in shared:
+            if path == "/" or not os.path.isdir(path):
+                raise UsageError(f"${SHARED} names {path}: list existing folders below /, with colons between them")
         self._view = _common_view(self.env, shared, [str(data), str(folders.root), *secrets])
         self.env["HOME"] = self._view.home
         self._made: dict[str | None, Enclosure] = {}
@@ -146,6 +150,8 @@ def _common_view(env: dict[str, str], shared: list[str], secrets: list[str]) -> 
     covered = set()
     for secret in map(os.path.realpath, filter(os.path.exists, (*secrets, *_SETTINGS_OF_SERVICES))):
         folder, name = (secret, "") if os.path.isdir(secret) else os.path.split(secret)  # A file may be replaced.
+        if folder in shared:
+            raise UsageError(f"${SHARED} names {folder}, which scripts must not see: share another folder")
         if _is_within(folder, [*shown, *shared]):
             covered.add(folder)
         if folder in shown:

@@ -16,7 +16,6 @@ from lookahead.core.job import MIB
 from lookahead.core.kept import DELETED, KEPT, LEFT_OUT, MAX_KEPT_BYTES, MAX_KEPT_FILES, PIECE, File, Tally
 from lookahead.core.nodes import FilePiece, FilePieceKept
 from lookahead.core.packs import MOST_IN_FLIGHT
-from lookahead.core.sealing import Seal
 from lookahead.runner.courier import Courier
 from lookahead.runner.environments import MARKS, Environment
 
@@ -166,8 +165,8 @@ def _contents(root: Path, files: list[File]) -> Iterator[bytes]:
 
 
 class Harvester:
-    def __init__(self, seal: Seal, courier: Courier) -> None:
-        self._seal, self.courier = seal, courier
+    def __init__(self, courier: Courier) -> None:
+        self.courier = courier
 
     async def keep(self, run: str, attempt: int, root: Path, before: Inventory) -> Tally | None:
         """Returns once a quorum of the store has the files, or with None if there are none.
@@ -195,5 +194,5 @@ class Harvester:
         return Tally(attempt, count, len(files) - deleted - len(left_out), deleted, len(left_out), lost)
 
     async def _save(self, run: str, attempt: int, number: int, data: bytes) -> None:
-        piece = FilePiece(run, attempt, number, self._seal.close(kept.piece_name(run, attempt, number), data))
+        piece = FilePiece(run, attempt, number, data)
         await self.courier.ask(piece, FilePieceKept(run, attempt, number))

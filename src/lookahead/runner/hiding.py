@@ -12,9 +12,10 @@ import os
 from contextlib import suppress
 from pathlib import Path
 
-from lookahead.core.config import FILE_NAME, KEPT_OUT_OF_GIT, Config, Node
+from lookahead.core.config import FILE_NAME, KEPT_OUT_OF_GIT
 from lookahead.core.errors import UsageError
 from lookahead.runner import walls
+from lookahead.runner.setup import Setup
 
 log = logging.getLogger(__name__)
 
@@ -26,13 +27,13 @@ _libc = ctypes.CDLL(None, use_errno=True)
 _libc.mount.argtypes = [*[ctypes.c_char_p] * 3, ctypes.c_ulong, ctypes.c_char_p]
 
 
-def secret_places(config: Config, runner: Node) -> tuple[str, ...]:
-    """Return cluster.toml and the other nodes' folders, or raise `UsageError` if they cannot be hidden.
+def secret_places(setup: Setup) -> tuple[str, ...]:
+    """Return the setup's secret file and the other nodes' folders, or raise `UsageError` if they cannot be hidden.
 
     A fork tries that, since some kernels refuse only once a process is in a namespace that it cannot leave.
     """
-    others = (node.data for node in config.nodes if node.data and not Path(runner.data).is_relative_to(node.data))
-    places = config.path, *others
+    runner, file = setup.node, setup.secret_file
+    places = file, *(folder for folder in setup.other_nodes if not Path(runner.data).is_relative_to(folder))
     if not (trial := os.fork()):
         try:
             hide(places)
@@ -40,22 +41,23 @@ def secret_places(config: Config, runner: Node) -> tuple[str, ...]:
         finally:
             os._exit(1)
     if os.waitpid(trial, 0)[1]:
-        if not config.trust_scripts:
+        if file and not setup.trust_scripts:
             raise UsageError(
-                f"{runner.name} cannot hide {config.path} from scripts: allow it user namespaces, or give it "
+                f"{runner.name} cannot hide {file} from scripts: allow it user namespaces, or give it "
                 "CAP_SYS_ADMIN. If every script may read the cluster's secret, put `trust_scripts = true` at the top "
                 "of that file"
             )
-        log.warning("scripts can read %s, which its setting trust_scripts allows", config.path)
+        if file:
+            log.warning("scripts can read %s", file)
         return ()
-    if config.path and not _own_folder(config.path):
-        log.warning("running scripts can read %s if it is replaced: keep it in a folder that `init` made", config.path)
+    if setup.other_nodes and not _own_folder(file):
+        log.warning("running scripts can read %s if it is replaced: keep it in a folder that `init` made", file)
     return places
 
 
 def hide(places: tuple[str, ...]) -> None:
     """Hide what `secret_places` has returned from this process, and from all that it starts."""
-    if not any(map(os.path.exists, places)):
+    if not places:
         return
     settings, *nodes = places
     _enter_namespace()

@@ -12,6 +12,7 @@ from typing import Any
 
 from lookahead.core.channel import Channel
 from lookahead.core.handover import Adopt, Gone, NoScript, Release, Strays
+from lookahead.core.membership import Ticket
 from lookahead.core.nodes import (
     ABANDON_SECONDS,
     BEAT_SECONDS,
@@ -28,6 +29,7 @@ from lookahead.core.nodes import (
     receipt_for,
 )
 from lookahead.runner.attempt import Attempt
+from lookahead.runner.roster import Tickets
 
 OUTCOME_RETRY_SECONDS = 2.0
 DOUBT_SECONDS = 3.0  # The scripts of a gateway that is silent for this long are reported, in case it has lost them.
@@ -78,6 +80,7 @@ class Link:
 class Links:
     def __init__(self) -> None:
         self.open: set[Link] = set()
+        self.tickets = Tickets()
         self._strays: dict[str, Attempt] = {}  # The latest for each run.
         self._news: dict[OutcomeKept, tuple[News, float]] = {}  # Not yet saved, and when to send each.
         self._alone = 0.0
@@ -94,6 +97,10 @@ class Links:
         """The runs of which this runner has something to save, and should not leave before it has."""
         news = {news.run for news, _ in self._news.values() if self.open or type(news) is not Gone}
         return news.union(self._strays, *(link.attempts for link in self.open))
+
+    def forget_tickets(self, running: set[str]) -> None:
+        """Drop the tickets for runs of which there is nothing left to say."""
+        self.tickets.forget_all_but(running | self.unsettled() | {receipt.run for receipt in self._news})
 
     def finishing(self) -> set[str]:
         return {news.run for news, _ in self._news.values() if type(news) is not Gone}
@@ -112,6 +119,8 @@ class Links:
         elif type(message) is Assign:
             self._revoke(message.run, message.epoch - 1)
             return False
+        elif type(message) is Ticket:
+            self.tickets.keep(message)
         elif type(message) is Saved:
             link.saved[message.stream] = message
         elif type(message) is Revoke:
@@ -195,8 +204,8 @@ class Links:
         for name, (news, due) in self._news.items():
             if due <= now:
                 for link in [one] if type(news) is Gone else self.open:
-                    link.channel.send(news)
+                    link.channel.send(self.tickets.attach(news))
                 self._news[name] = news, now + OUTCOME_RETRY_SECONDS
         holders = (self._strays, *(link.attempts for link in self.open if link not in heard))
         if scripts := tuple((run, each.epoch, each.assign.epoch) for held in holders for run, each in held.items()):
-            one.channel.send(Strays(scripts))
+            one.channel.send(self.tickets.attach(Strays(scripts)))

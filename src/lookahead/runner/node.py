@@ -14,10 +14,10 @@ from pathlib import Path
 from typing import Any
 
 from lookahead.core import machine
-from lookahead.core.channel import connect
-from lookahead.core.config import Config, Node
+from lookahead.core.errors import UsageError
 from lookahead.core.handover import Gone
 from lookahead.core.lag import Lag
+from lookahead.core.membership import Dismissed, Roll
 from lookahead.core.nodes import (
     BEAT_SECONDS,
     DRAINING_FILE,
@@ -39,24 +39,29 @@ from lookahead.runner.courier import Courier
 from lookahead.runner.harvest import Harvester
 from lookahead.runner.links import Link, Links
 from lookahead.runner.pulse import Pulse
+from lookahead.runner.roster import Join, Roster
+from lookahead.runner.setup import Setup
 from lookahead.runner.workshop import Workshop
 
 log = logging.getLogger(__name__)
 
 REST_SECONDS = 10.0  # A runner that cannot start scripts has none, so it would attract them all. It says it is full.
 PRUNE_SECONDS = 600.0
+REJOIN_SECONDS = 3.0
 
 
 class Runner:
-    def __init__(self, config: Config, node: Node) -> None:
-        self._config, self._node = config, node
-        self._workshop = Workshop(config, node)
+    def __init__(self, setup: Setup, join: Join | None) -> None:
+        self._node = node = setup.node
+        self._roster, self._join = Roster(setup.membership), join
+        self._has_walls = self.is_dismissed = False
+        self._workshop = Workshop(setup)
         self._pressure = self._workshop.pressure
         self._boot = os.urandom(8).hex()
         self._disk = machine.folder_name(node.data)
-        self._pulse = Pulse(config, self._boot)
+        self._pulse = Pulse(self._roster, self._boot)
         self._links = Links()
-        self._harvester = Harvester(self._workshop.seal, Courier(self._links.channel_of))
+        self._harvester = Harvester(Courier(self._links.channel_of))
         self._attempts: dict[Attempt, asyncio.Task[None]] = {}
         self._draining = self._evicting = self._leaving = False
         self._lag = Lag()
@@ -71,8 +76,9 @@ class Runner:
         loop = asyncio.get_running_loop()
         for number in (signal.SIGTERM, signal.SIGINT):
             loop.add_signal_handler(number, self._drain, number == signal.SIGTERM)
+        self._has_walls = await self._workshop.try_walls()
         async with asyncio.TaskGroup() as group:
-            chores = [group.create_task(self._call(gateway)) for gateway in self._config.of_role("gateway")]
+            chores = [group.create_task(self._call_all()), group.create_task(self._stay_joined())]
             chores += group.create_task(self._prune()), group.create_task(self._gauge())
             chores.append(group.create_task(self._lag.watch(self._round_trip)))
             while not self._leaving and (not self._draining or self._attempts or self._links.unsettled()):
@@ -88,6 +94,7 @@ class Runner:
                 await asyncio.wait([channel.closed for channel in channels], timeout=SILENT_SECONDS)
             for chore in chores:
                 chore.cancel()
+        await self._workshop.enclosures.close()
 
     def _drain(self, evict: bool) -> None:
         """Take no more runs. The same request again, or a milder one, means that it has to leave at once."""
@@ -117,20 +124,37 @@ class Runner:
         with suppress(OSError):
             Path(self._node.data, DRAINING_FILE).write_text("".join(f"{run}\n" for run in sorted(runs)))
 
-    async def _call(self, gateway: Node) -> None:
-        tls, reported = self._config.client_tls(), False
-        while True:
+    async def _call_all(self) -> None:
+        calls: dict[str, asyncio.Task[None]] = {}
+        async with asyncio.TaskGroup() as group:
+            while True:
+                calls = {gateway: call for gateway, call in calls.items() if not call.done()}
+                for gateway in self._roster.gateways:
+                    if gateway not in calls:
+                        calls[gateway] = group.create_task(self._call(gateway))
+                await asyncio.sleep(BEAT_SECONDS)
+
+    async def _stay_joined(self) -> None:
+        """Join again while no gateway answers. They may all have been replaced, or the secret rotated."""
+        while self._join:
+            await asyncio.sleep(random.uniform(0.5, 1.5) * REJOIN_SECONDS)
+            if not self._links.open:
+                self._roster.renew_by(self._join)
+
+    async def _call(self, gateway: str) -> None:
+        reported = False
+        while gateway in self._roster.gateways:
             try:
-                channel = await connect(gateway.host, gateway.ports["channel"], self._config.secret, tls)
+                channel = await self._roster.connect(gateway)
             except OSError as error:
                 if not reported:
-                    log.warning("cannot reach %s, and will keep trying: %s", gateway.name, str(error) or "timed out")
+                    log.warning("cannot reach %s, and will keep trying: %s", gateway, str(error) or "timed out")
                 reported = True
             else:
-                log.info("connected to %s", gateway.name)
+                log.info("connected to %s", gateway)
                 reported = False
                 await self._serve_link(Link(channel))
-                log.warning("the connection to %s has ended", gateway.name)
+                log.warning("the connection to %s has ended", gateway)
             await asyncio.sleep(random.uniform(0.2, 1.0))
 
     async def _serve_link(self, link: Link) -> None:
@@ -140,6 +164,8 @@ class Runner:
             hello = hello._replace(
                 cores=self._pressure.cores, cores_name=self._pressure.cores_name, zone=self._node.zone
             )
+            _, token, team = self._roster.membership.identity
+            hello = hello._replace(token=token, team=team, lacks_walls=not self._has_walls)
             link.channel.send(hello._replace(process=tuple(machine.Process.current()), disk=self._disk))
             link.channel.send(self._state())
             link.channel.start(partial(self._receive, link))
@@ -157,6 +183,10 @@ class Runner:
             self._accept(link, message)
         elif type(message) is Alive and message.wants_beat:
             link.channel.send(self._state())
+        elif type(message) is Roll:
+            self._roster.hear(message.gateways)
+        elif type(message) is Dismissed:
+            self.is_dismissed = self._leaving = True
         elif type(message) is Prepare:
             self._prepare(link, message)
         elif type(message) in (FilePieceKept, PackAnswer):
@@ -218,6 +248,7 @@ class Runner:
             await asyncio.to_thread(self._pressure.sample, scripts, expected, passing)
             for attempt in self._attempts:
                 attempt.look_for_rest()
+            self._links.forget_tickets({attempt.assign.run for attempt in self._attempts})
             await asyncio.sleep(BEAT_SECONDS)
 
     async def _prune(self) -> None:
@@ -229,8 +260,10 @@ class Runner:
             await asyncio.sleep(random.uniform(0.5, 1.5) * PRUNE_SECONDS)
 
 
-def main(config: Config, name: str) -> None:
+def main(setup: Setup, join: Join | None = None) -> None:
     """Blocks until the runner has handed over its runs after SIGTERM, or has finished them after SIGINT."""
     logging.basicConfig(level=logging.INFO, format="%(asctime)s %(levelname)s %(name)s: %(message)s")
     machine.allow_most_files()
-    asyncio.run(Runner(config, config.node(name)).serve())
+    asyncio.run((runner := Runner(setup, join)).serve())
+    if runner.is_dismissed:
+        raise UsageError("this runner's token has been revoked: start it with another")

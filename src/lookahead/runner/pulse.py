@@ -10,9 +10,8 @@ import threading
 import time
 from contextlib import closing, suppress
 
-from lookahead.core.channel import connect
-from lookahead.core.config import Config, Node
 from lookahead.core.nodes import BEAT_SECONDS, Behind
+from lookahead.runner.roster import Roster
 
 _LATE_SECONDS = 2 * BEAT_SECONDS  # Early, so that it has connected before the soonest verdict.
 STUCK_SECONDS = 300.0  # A loop that computes for this long without a beat will never get out of it.
@@ -21,8 +20,8 @@ STUCK_SECONDS = 300.0  # A loop that computes for this long without a beat will 
 class Pulse:
     """Make it on the event loop's thread, and call `beaten` with each beat."""
 
-    def __init__(self, config: Config, boot: str) -> None:
-        self._config, self._boot, self._tls = config, boot, config.client_tls()
+    def __init__(self, roster: Roster, boot: str) -> None:
+        self._roster, self._boot = roster, boot
         self._loops_clock = time.pthread_getcpuclockid(threading.get_ident())
         self._beaten = time.monotonic()
         threading.Thread(target=self._watch, name="pulse", daemon=True).start()
@@ -42,18 +41,18 @@ class Pulse:
 
     async def _tell_all(self) -> None:
         async with asyncio.TaskGroup() as group:
-            telling = [group.create_task(self._tell(gateway)) for gateway in self._config.of_role("gateway")]
+            telling = [group.create_task(self._tell(gateway)) for gateway in self._roster.gateways]
             while self._behind():
                 await asyncio.sleep(BEAT_SECONDS)
             for task in telling:
                 task.cancel()
 
-    async def _tell(self, gateway: Node) -> None:
+    async def _tell(self, gateway: str) -> None:
         """Only for as long as the loop gets some CPU. One that hangs, as on a dead disk, is as good as dead."""
         used = time.clock_gettime(self._loops_clock)
         while True:
             with suppress(OSError):
-                channel = await connect(gateway.host, gateway.ports["channel"], self._config.secret, self._tls)
+                channel = await self._roster.connect(gateway)
                 with closing(channel):
                     while not channel.closed.done():
                         if used < (used := time.clock_gettime(self._loops_clock)):

@@ -8,14 +8,11 @@ from collections import deque
 from collections.abc import Callable
 from contextlib import ExitStack
 
-from lookahead.core.config import Config, Node
-
 _SHADOW_SECONDS = 0.1  # About what a new shadow takes, with two of them to a core.
 
 
 class Starts:
-    def __init__(self, config: Config, node: Node, cores: float) -> None:
-        neighbours = sum(other.host == node.host for other in config.of_role("runner"))
+    def __init__(self, neighbours: int, cores: float) -> None:
         # Two to a core, if only half of this machine's runners are left to use them.
         places = max(2, int(2 * cores) // ((neighbours + 1) // 2))
         self._places, self._pace = asyncio.Semaphore(places), _SHADOW_SECONDS / places

@@ -134,9 +134,12 @@ def _build(view: View) -> None:
         if path in trees:
             _attach(trees[path], path)
         elif path in links:
-            os.symlink(links[path], path)
+            with suppress(FileExistsError):  # It lies in a shared folder.
+                os.symlink(links[path], path)
         else:
             _mount_new("tmpfs", path, _NO_DEVICES, "mode=755,size=1m")
+    for path in view.covered:
+        _make_read_only(_WORKING_FOLDER, path, 0)
     os.umask(mask)
 
 
@@ -149,9 +152,13 @@ def _copy_mounts(path: str, is_read_only: bool) -> int:
     """Return a descriptor for a detached copy of what is mounted at and below a path."""
     tree = check(_call(_OPEN_TREE, _WORKING_FOLDER, os.fsencode(path), _CLONE_TREE | _WHOLE_TREE), path)
     if is_read_only:
-        change = struct.pack("4Q", _READ_ONLY, 0, 0, 0)
-        check(_call(_MOUNT_SETATTR, tree, b"", _EMPTY_PATH | _WHOLE_TREE, change, len(change)), path)
+        _make_read_only(tree, "", _EMPTY_PATH | _WHOLE_TREE)
     return tree
+
+
+def _make_read_only(start: int, path: str, flags: int) -> None:
+    change = struct.pack("4Q", _READ_ONLY, 0, 0, 0)
+    check(_call(_MOUNT_SETATTR, start, os.fsencode(path), flags, change, len(change)), "mount_setattr")
 
 
 def _attach(tree: int, path: str) -> None:

@@ -14,17 +14,13 @@ from functools import partial
 from typing import NamedTuple
 
 from lookahead.core import wire
+from lookahead.core.job import READ_AT_START
 from lookahead.runner.enclosures import Enclosure, Enclosures
 from lookahead.runner.launch import Descriptors, Warmed, search_path
 
 IDLE_SECONDS = 600.0
 MOST_INTERPRETERS = 8
 START_SECONDS = 120.0
-# Read by the interpreter, the C library or native libraries as they load, where no hook can see it.
-_READ_AT_START = (
-    *("PYTHON", "LD_", "LC_", "LANG", "LOCPATH", "TZ", "HOME", "MALLOC_", "GLIBC_", "OPENSSL_", "SSL"),
-    *("OMP_", "GOTO_", "OPENBLAS_", "MKL_", "NPY_", "NUMPY_", "ARROW_"),
-)
 _ENTRY = """
 import sys
 at_start = set(sys.modules)
@@ -145,7 +141,7 @@ class Interpreters:
                 self._forget(recipe)
 
     def _recipe(self, modules: tuple[str, ...], env: dict[str, str], team: str) -> _Recipe:
-        early = {name: env[name] for name in env if name.startswith(_READ_AT_START) or name in self._variables[team]}
+        early = {name: env[name] for name in env if name.startswith(READ_AT_START) or name in self._variables[team]}
         if "PYTHONPATH" in early:  # Relative entries mean the run's folder, and are added after the fork.
             early["PYTHONPATH"] = os.pathsep.join(filter(os.path.isabs, search_path(early)))
         base, enclosure = self._base_env, None

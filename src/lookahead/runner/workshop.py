@@ -3,6 +3,8 @@
 from __future__ import annotations
 
 import asyncio
+import hmac
+import logging
 import os
 import socket
 import time
@@ -15,7 +17,7 @@ from typing import NamedTuple
 
 from lookahead.agent.kin import Kin
 from lookahead.core import bundle, memory_files, wire
-from lookahead.core.config import Config, Node, Quota
+from lookahead.core.config import Quota
 from lookahead.core.job import MIB, CannotInstall, Job
 from lookahead.core.nodes import Assign, Prepare
 from lookahead.core.sealing import Seal
@@ -28,9 +30,12 @@ from lookahead.runner.folders import Folder, Folders
 from lookahead.runner.launch import Descriptors, Launch, search_path
 from lookahead.runner.pressure import Pressure
 from lookahead.runner.projects import Project
+from lookahead.runner.setup import Setup
 from lookahead.runner.starts import Starts
 from lookahead.runner.team_builds import installer_for
 from lookahead.runner.warm import CannotStart, Interpreters
+
+log = logging.getLogger(__name__)
 
 BUNDLE_CACHE_BYTES = 1024 * MIB
 _MOST_CACHED_PARTS = BUNDLE_CACHE_BYTES // 2 // bundle.PART_BYTES  # Of one folder.
@@ -62,25 +67,36 @@ class _Ready(NamedTuple):
 
 
 class Workshop:
-    def __init__(self, config: Config, node: Node) -> None:
-        data, self.folders = Path(node.data), Folders(config.data_keys("folder paths")[0])
-        self.seal = Seal(*config.data_keys("folders"))
-        self._hidden = hiding.secret_places(config, node)
+    def __init__(self, setup: Setup) -> None:
+        node, membership = setup.node, setup.membership
+        self._only_team, self._has_walls = membership.identity.team, True
+        data, self.folders = Path(node.data), Folders(membership.paths_salt)
+        self._seal = Seal(hmac.digest(membership.key.encode(), b"cached folders", "sha256"))
+        self._hidden = hiding.secret_places(setup)
         self._bundles = data / "bundles"
         self._branch_counts, self._packages = data / "branches", data / "packages"
         for folder in (self._bundles, self._branch_counts):
             folder.mkdir(0o700, parents=True, exist_ok=True)
-        self._base_env = _without_secrets(config) | {"PYTHONHASHSEED": "0"}
+        self._base_env = {name: value for name, value in os.environ.items() if name not in _OF_THE_OPERATOR}
+        self._base_env["PYTHONHASHSEED"] = "0"
         ceilings = (str(self.folders.root), self._base_env.get("GIT_CEILING_DIRECTORIES"))
         self._base_env["GIT_CEILING_DIRECTORIES"] = os.pathsep.join(filter(None, ceilings))
         builder = dependencies.Builder(partial(hiding.hide, self._hidden))
         self._installers = {"": dependencies.Installer(self._packages, self._base_env, builder)}  # By team.
-        secrets = [path for path in (config.path, *(other.data for other in config.nodes)) if path]
+        secrets = [path for path in (setup.secret_file, *setup.other_nodes) if path]
         self.enclosures = Enclosures(data, self.folders, secrets, self._base_env)
         common = data.parent if data.name == node.name and os.access(data.parent, os.W_OK) else data
         self.pressure = Pressure(common / f".runners-{zlib.crc32(socket.gethostname().encode()):08x}")
-        self.starts = Starts(config, node, self.pressure.cores)
+        self.starts = Starts(setup.neighbours, self.pressure.cores)
         self.interpreters = Interpreters(self._base_env, self.enclosures)
+
+    async def try_walls(self) -> bool:
+        """Find out whether scripts can be kept apart on this machine."""
+        if obstacle := await self.enclosures.obstacle():
+            whose = f"team {self._only_team}" if self._only_team else "no team"
+            log.warning("this runner cannot keep scripts apart (%s), so it takes only runs of %s", obstacle, whose)
+        self._has_walls = not obstacle
+        return self._has_walls
 
     def branch_counts(self, team: str) -> Path:
         return self.enclosures.folder_of(team) / "branches" if team else self._branch_counts
@@ -90,6 +106,8 @@ class Workshop:
         store_lead = None if assign.store_time is None else assign.store_time - time.monotonic()
         folder = claimed.path
         job, env = assign.job, dict(assign.env)
+        if job.team == self._only_team and not self._has_walls:
+            job = job._replace(team="")
         if env.get("PYTHONHASHSEED") in ("", "random"):  # Every attempt must have the same.
             env["PYTHONHASHSEED"] = str(zlib.crc32(assign.run.encode()))
         shipped, env, libraries, own = await self._get_ready(job, env, folder, fetch)
@@ -196,11 +214,11 @@ class Workshop:
             loaded = await asyncio.to_thread(self._read, data, name)
             if may_cache:
                 with suppress(OSError):
-                    await asyncio.to_thread(cached.write_bytes, data)
+                    await asyncio.to_thread(lambda: cached.write_bytes(self._seal.close(name, data)))
         return loaded
 
     def _read(self, stored: bytes, name: str) -> _Loaded:
-        return bundle.read_with_parts(self.seal.open_bundle(name, stored), name)
+        return bundle.read_with_parts(self._seal.open_bundle(name, stored), name)
 
 
 def _searching(places: list[str], env: dict[str, str]) -> dict[str, str]:
@@ -213,16 +231,6 @@ def _write(entries: list[bundle.Entry], folder: Path, is_enclosed: bool, parts: 
     if is_enclosed:
         hand_over(folder.parent)
     return harvest.inventory(folder)
-
-
-def _without_secrets(config: Config) -> dict[str, str]:
-    secrets = [config.secret, *filter(None, [config.postgres])]
-    return {
-        name: value
-        for name, value in os.environ.items()
-        if name not in ("LOOKAHEAD_CLUSTER", "PGPASSWORD", *_OF_THE_OPERATOR)
-        and not any(secret in value for secret in secrets)
-    }
 
 
 def _modules_in(folder: str) -> list[str]:

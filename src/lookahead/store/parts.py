@@ -28,5 +28,6 @@ class Parts:
         found = await self._lane.run(_EXPECT, {"bundle": bundle, "parts": sorted(set(parts)), "team": team})
         return [part for (part,) in found]
 
-    async def belongs(self, part: str, bundle: str) -> bool:
-        return bool(await self._lane.run("SELECT 1 FROM bundle_parts WHERE bundle = %s AND part = %s", [bundle, part]))
+    async def belongs(self, part: str, *bundles: str) -> bool:
+        question = "SELECT 1 FROM bundle_parts WHERE bundle = ANY (%s) AND part = %s"
+        return bool(await self._lane.run(question, [list(bundles), part]))

@@ -112,6 +112,9 @@ class Metrics(Collector):
         for state in ("queued", "running", "parked", "resumable"):
             runs.add_metric([state], getattr(backlog, state))
         yield runs
+        cores = self._desk.cores(backlog.running, backlog.queued)
+        yield GaugeMetricFamily("lookahead_runner_cores", "Of the runners that take runs.", cores.present)
+        yield GaugeMetricFamily("lookahead_runner_cores_needed", "For the running and the queued runs.", cores.needed)
         yield GaugeMetricFamily("lookahead_queue_oldest_seconds", "The oldest queued run's wait.", backlog.longest_wait)
         for field, (name, meaning) in _FIGURES.items():
             if (value := getattr(figures, field)) is not None:

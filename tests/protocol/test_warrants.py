@@ -1,0 +1,55 @@
+"""A gateway believes a runner only about the scripts that it was given."""
+
+from types import SimpleNamespace
+
+import pytest
+
+from lookahead.core import wire
+from lookahead.core.config import Config
+from lookahead.core.handover import Gone, Strays
+from lookahead.core.nodes import FilePiece, Hello, Outcome, Unsent
+from lookahead.gateway.fleet import Fleet, Machine, Runner
+from lookahead.gateway.programs import Program
+from lookahead.gateway.sizing import cores_for
+from lookahead.gateway.warrants import Warrants
+from lookahead.runner.roster import Tickets
+
+
+def gateway(secret="the secret"):
+    return Warrants(Config("", secret, (), {}), Fleet(print), None, None, None)
+
+
+def runner(name="one", capacity=1000):
+    channel = SimpleNamespace(heard=0, mark=b"mark", protocol=wire.PROTOCOL)
+    return Runner(channel, Hello(name, "", capacity), Machine(4))
+
+
+def holding(*tickets):
+    held = Tickets()
+    for ticket in tickets:
+        held.keep(ticket)
+    return held
+
+
+@pytest.mark.parametrize("news", [Gone("a", 3), Unsent("a", "key", 4), Outcome("a", (), 3)])
+def test_news_of_a_run_needs_its_ticket_at_any_gateway(news):
+    assert gateway().believed(runner(), holding(gateway().ticket("one", "a", 3)).attach(news)) == news
+    wrong = [gateway().ticket(*each) for each in (("two", "a", 3), ("one", "a", 5))]
+    wrong += gateway().ticket("one", "b", 3)._replace(run="a"), gateway("another").ticket("one", "a", 3)
+    for held in holding(), holding(*wrong):
+        assert gateway().believed(runner(), held.attach(news)) is None
+
+
+def test_a_runner_reports_only_its_own_strays_and_saves_only_its_own_runs_files():
+    strays = holding(gateway().ticket("one", "a", 1)).attach(Strays((("a", 2, 1), ("b", 2, 1))))
+    assert gateway().believed(runner(), strays) == Strays((("a", 2, 1),))
+    (given := runner()).guests["a"] = None
+    pieces = [FilePiece(run, 1, 0, b"") for run in "ab"]
+    assert [gateway().believed(given, piece) for piece in pieces] == [pieces[0], None]
+
+
+def test_the_cores_needed_follow_cpu_room_and_quota():
+    busy, idle = [Program(cores=0.35)], [Program(cores=0.0, has_finished=True)]
+    assert cores_for(10, 90, [runner()], busy, {}) == (4, 50)
+    assert cores_for(10, 90, [runner()], busy, {"model": 20}) == (4, 10)
+    assert cores_for(10, 90, [runner(capacity=10)], idle, {"model": 20}) == (4, 40)
