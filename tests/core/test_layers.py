@@ -47,11 +47,11 @@ def test_gateways_and_reports_read_a_record_without_the_runtime():
     assert [path.name for path in paths if "script" in imported_folders(path)] == []
 
 
-def imports_in_script():
+def imports_in(folder):
     """Imports inside functions count, and so do those that only the type checker reads."""
     paths = {
         ".".join(path.relative_to(ROOT.parent).with_suffix("").parts).removesuffix(".__init__"): path
-        for path in ROOT.glob("script/**/*.py")
+        for path in ROOT.glob(f"{folder}/**/*.py")
     }
     imports = {module: set() for module in paths}
     for module, path in paths.items():
@@ -63,13 +63,19 @@ def imports_in_script():
 
 
 def test_the_modules_of_script_import_each_other_one_way():
-    imports = imports_in_script()
+    imports = imports_in("script")
     assert "lookahead.script.liaison" in imports["lookahead.script.ends"]
     graphlib.TopologicalSorter(imports).prepare()  # It raises with the modules of a cycle.
 
 
+def test_the_modules_of_gateway_import_each_other_one_way():
+    imports = imports_in("gateway")
+    assert "lookahead.gateway.interfaces" in imports["lookahead.gateway.flight"]
+    graphlib.TopologicalSorter(imports).prepare()
+
+
 def test_no_adapter_is_given_the_runtime():
-    importers = {module for module, names in imports_in_script().items() if "lookahead.script.runtime" in names}
+    importers = {module for module, names in imports_in("script").items() if "lookahead.script.runtime" in names}
     assert importers == {"lookahead.script.boot"}
     # An argument of type `Any` needs no import.
     takers = {
@@ -92,6 +98,6 @@ def test_the_step_engine_imports_no_adapter_and_nothing_that_does_io():
         "lookahead.purity",
     }
     folders = "lookahead.script.replay.", "lookahead.core.", "lookahead.record."
-    for module, names in imports_in_script().items():
+    for module, names in imports_in("script").items():
         if module.startswith("lookahead.script.replay"):
             assert not {name for name in names - given - harmless if not name.startswith(folders)}, module

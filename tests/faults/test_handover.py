@@ -66,13 +66,12 @@ def test_a_script_and_its_shadow_outlive_their_gateway(cluster, client, scripts,
 
     wait_until(lambda: len(flying()) == 6)
     os.killpg(pid_of(cluster, owner_of(client)), how)
-    if how != signal.SIGTERM:
-        wait_until(lambda: len(flying()) == 12)  # The guesses too are made again.
+    wait_until(lambda: client.show(run).epoch > 1)
     sim.release()
     result = client.wait(run)
     assert (result.code, len(result.stdout.splitlines())) == (0, 7)
     assert len(client.record(run, [Kind.PLACE]).places) == 1
-    assert len(flying()) == (6 if how == signal.SIGTERM else 12)
+    assert len(flying()) == 6
     assert sum(call["tool"] == "notify" for call in sim.log(run)) == 1
 
 

@@ -261,11 +261,6 @@ def endless():
         server.shutdown()
 
 
-def kill_gateways(place):
-    place.nodes.signal(gateways := place.nodes.named("gateway"), signal.SIGKILL)
-    place.nodes.start(gateways, wait=True)
-
-
 def test_a_gateway_that_wakes_after_a_takeover_sends_no_request_that_it_was_connecting_for(clustered):
     def is_connecting(pid):
         return any(each.raddr == address for each in psutil.Process(pid).net_connections())
@@ -274,7 +269,8 @@ def test_a_gateway_that_wakes_after_a_takeover_sends_no_request_that_it_was_conn
         address, nodes = server.getsockname(), clustered.nodes  # The backlog is full, so connecting takes a while.
         server.settimeout(200)
         url = "http://{}:{}".format(*address)
-        clustered.start(f"print(tool(prefetch=True, quota='model')(lambda: http.get('{url}').status_code)())")
+        get = f"http.get('{url}', headers=dict(Authorization='Negotiate x'))"  # Only a gateway sends a sign-in.
+        clustered.start(f"print(tool(prefetch=True, quota='model')(lambda: {get}.status_code)())")
         pids = {name: nodes.nodes()[name]["pid"] for name in nodes.named("gateway")}
         nodes.signal(paused := wait_until(lambda: [n for n, pid in pids.items() if is_connecting(pid)]), signal.SIGSTOP)
         [port] = [
@@ -320,7 +316,8 @@ def test_a_cut_stream_that_has_been_used_is_not_asked_again(clustered, endless, 
     key = wait_until(lambda: list(Client(clustered.nodes.config).record(clustered.run).parts))[0]
     saved = len(Client(clustered.nodes.config).record(clustered.run).parts[key])
     wait_until(lambda: len(Client(clustered.nodes.config).record(clustered.run).parts[key]) > saved + 5)
-    kill_gateways(clustered)
+    clustered.crash()
+    clustered.resume()
     clustered.finish(PARKED)
     assert "streamed answer" in clustered.stderr
 

@@ -271,7 +271,7 @@ def test_with_a_quota_of_one_a_wrong_guess_gives_way(place):
 @pytest.mark.parametrize("end", ["cancel", "runner", "gateway"])
 def test_with_a_quota_of_one_the_next_run_is_admitted_after_a_cancel_or_a_death(clustered, end):
     nodes, second = clustered.nodes, type(clustered)(clustered.scripts, clustered.nodes)
-    clustered.steps("hold" if end != "runner" else {"seconds": 3})
+    clustered.steps("hold" if end == "cancel" else {"seconds": 3})
     clustered.start(SINGLE + "print(single('first'))")
     clustered.await_call("first")
     if end == "cancel":
@@ -282,8 +282,7 @@ def test_with_a_quota_of_one_the_next_run_is_admitted_after_a_cancel_or_a_death(
     second.start(SINGLE + "print(single('second'))")
     assert second.finish() == "200\n"
     clustered.finish(130 if end == "cancel" else 0)
-    if end != "gateway":  # There, the server hears of the hang-up in its own time.
-        assert overlap(clustered.calls() + second.calls()) == 1
+    assert overlap(clustered.calls() + second.calls()) == 1
 
 
 def test_three_gateways_with_a_quota_of_ten_never_exceed_ten_together(scripts, start_sim, nodes):

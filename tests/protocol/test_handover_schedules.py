@@ -1,7 +1,7 @@
 """Seeded schedules in which a live script moves between gateways that die, are cut off, drain or are deposed.
 
-The agent, its uplink, and the gateways' attempts and sessions are the real ones, on a virtual clock. The test is the
-script, its shadow, the network, the server and the store.
+The agent, its uplink and sender, and the gateways' attempts and sessions are the real ones, on a virtual clock.
+The test is the script, its shadow, the network, the server and the store.
 """
 
 import asyncio
@@ -36,12 +36,15 @@ from lookahead.core.messages import (
     TrailKept,
 )
 from lookahead.core.nodes import Assign, Envelope, Revoke, Unsent
+from lookahead.core.orders import Counted, Landed, Recount, Send, Steer
 from lookahead.gateway.attempt import Attempt
+from lookahead.gateway.couriers import Couriers
 from lookahead.gateway.hub import Hub
 from lookahead.gateway.programs import Program
 from lookahead.gateway.witness import Witness
 from lookahead.quota.limit import Limit
 from lookahead.runner import backlog
+from lookahead.runner.sender import Line
 from lookahead.runner.uplink import Uplink
 from lookahead.store.base import Batch, Kind, Row
 from lookahead.store.queue import Claim, Crashes
@@ -49,6 +52,7 @@ from lookahead.store.record import part_row
 
 CALL = Call("ask", "model", "script.py:1")
 REQUEST = Request("POST", "http://server/", (), b"")
+EFFECT = REQUEST._replace(url="http://tools/")
 STEPS = ["read"] * 5 + ["stream", "left", "effect", "own read", "own effect", "slot"]
 
 
@@ -93,7 +97,9 @@ class Wire:
 
 
 class World:
-    def __init__(self, seed):
+    def __init__(self, seed, runner_sends):
+        self.runner_sends, self.couriers, self.lines = runner_sends, Couriers(), []
+        self.was_alone = False
         self.rng = rng = random.Random(seed)
         self.store, self.server, self.hubs, self.wires = MemoryStore(), Server(rng), [], []
         self.inbox, self.trail, self.printed, self.seen = defaultdict(asyncio.Queue), [], b"", {}
@@ -103,7 +109,7 @@ class World:
     # Gateways.
 
     def new_hub(self):
-        self.hubs.append(hub := Hub(self.store, {"model": Limit(8, cancellable=True)}))
+        self.hubs.append(hub := Hub(self.store, {"model": Limit(8, cancellable=not self.runner_sends)}))
         hub.upstream, hub.counters = self.server, self.counters
         return hub
 
@@ -116,8 +122,19 @@ class World:
         attempt = Attempt(hub, Claim("run", self.store.epochs["run"], JOB, {}, Crashes()), self.orphan, witness)
         runner = SimpleNamespace(name="r", boot="b", home=((), ""), local=False, silent=False, guests={})
         runner.entrust = runner.allow_folder = lambda *_: None
-        up = Wire(self.rng, lambda sent: "run" in runner.guests and attempt.hear(sent.epoch, sent.message))
-        runner.channel = down = Wire(self.rng, lambda message: self.to_runner(message, up.send))
+
+        def to_gateway(sent):
+            if type(sent) is Counted:
+                self.couriers.hear(sent)
+            elif type(sent) is not Envelope:
+                runner.courier.hear(sent)
+            elif "run" in runner.guests:
+                attempt.hear(sent.epoch, sent.message)
+
+        up = Wire(self.rng, to_gateway)
+        self.lines.append(line := Line(f"disk/b/{len(self.lines)}", up.send, self.server))
+        runner.channel = down = Wire(self.rng, lambda message: self.to_runner(message, line))
+        runner.courier = self.courier = self.couriers.open(line.name, down.send) if self.runner_sends else None
         self.latest = attempt, up, down
         self.wires += up, down
         record = await attempt.session.open()
@@ -139,7 +156,8 @@ class World:
             self.store.open.set()
             if how == "drain":
                 while not attempt.session.detached:
-                    attempt.hand_over(alone=rng.random() < 0.2)
+                    attempt.hand_over(alone=(is_alone := rng.random() < 0.2))
+                    self.was_alone |= is_alone  # The last gateway drops its guesses.
                     await asyncio.sleep(0.05)
                 await attempt.answered()
             elif how != "deposed":
@@ -147,6 +165,9 @@ class World:
                 await asyncio.sleep(0.001)
                 self.release()
                 attempt.lose(None, "it hung up", False)
+                self.lines[-1].close()
+                if self.courier:
+                    self.couriers.close(self.courier, lambda: False)
                 await (hub.close() if how == "death" else asyncio.sleep(0))
             if self.store.endings:
                 return
@@ -156,14 +177,22 @@ class World:
 
     # The runner.
 
-    def to_runner(self, message, send):
-        kind = type(message)
-        if kind is Assign:
+    def to_runner(self, message, line):
+        kind, send = type(message), line.send
+        if kind is Send:
+            if not self.uplink.carry_out(message, line):
+                send(Landed(message.number))
+        elif kind is Steer:
+            line.steer(message)
+        elif kind is Recount:
+            [asked] = [each for each in self.lines if each.name == message.link]
+            send(Counted(asked.name, dict.fromkeys(asked.granted, "model")))
+        elif kind is Assign:
             self.uplink = Uplink(message, send, self.agent.from_gateway)
         elif kind is Adopt:
             assert self.uplink.may_join(message)
             self.release()
-            self.uplink.join(message, send)
+            self.uplink.join(message, send, line)
         elif message.epoch != self.uplink.epoch or not self.uplink.attached:
             return
         elif kind is Envelope:
@@ -209,7 +238,7 @@ class World:
 
     async def call(self, key):
         tell, is_own = self.agent.from_script, key.startswith(("own", "slot"))
-        tell(Need(key, CALL, None if is_own else REQUEST, "effect" in key))
+        tell(Need(key, CALL, None if is_own else EFFECT if "effect" in key else REQUEST, "effect" in key))
         seen = self.seen[key] = []
         if is_own:
             assert await self.hear(key) == Granted(key)
@@ -238,8 +267,8 @@ class World:
             await asyncio.sleep(0.1)
 
 
-async def schedule(seed):
-    world, errors = World(seed), []
+async def schedule(seed, runner_sends=False):
+    world, errors = World(seed, runner_sends), []
     asyncio.get_running_loop().set_exception_handler(lambda _, context: errors.append(context))
     await world.host(world.new_hub())
     await asyncio.sleep(0.1)
@@ -264,7 +293,8 @@ async def schedule(seed):
     faults.cancel()
     for hub in world.hubs:
         await hub.close()
-    return Counter({end: 1, "moves": world.counters["scripts_adopted"]})
+    repeats = 0 if world.was_alone else sum(count - 1 for count in world.server.sent.values())
+    return Counter({end: 1, "moves": world.counters["scripts_adopted"], "repeats": repeats})
 
 
 @pytest.mark.parametrize("batch", range(4))
@@ -273,4 +303,14 @@ def test_a_script_that_moves_sees_one_gateway_and_its_record_is_whole(batch, mon
     monkeypatch.setattr(backlog, "_MOST_MESSAGES", 5)
     ends = sum((run_virtually(schedule(seed)) for seed in range(60 * batch, 60 * batch + 60)), Counter())
     assert ends["finished"] >= 30 and ends["moves"] >= 300
+    assert not [record for record in caplog.records if record.levelname == "ERROR"]
+
+
+@pytest.mark.parametrize("batch", range(4))
+def test_no_read_that_the_runner_sends_is_cut_or_asked_twice_by_a_move(batch, monkeypatch, caplog):
+    caplog.set_level("ERROR")
+    monkeypatch.setattr(backlog, "_MOST_MESSAGES", 5)
+    ends = sum((run_virtually(schedule(seed, True)) for seed in range(60 * batch, 60 * batch + 60)), Counter())
+    assert ends["finished"] >= 30 and ends["moves"] >= 300
+    assert (ends["Revoke"], ends["repeats"]) == (0, 0)
     assert not [record for record in caplog.records if record.levelname == "ERROR"]

@@ -52,6 +52,7 @@ class Node(NamedTuple):
     data: str  # Holds all of its durable state.
     capacity: int | None = None  # Most scripts at once on a runner. None leaves it to the runner.
     zone: str = ""  # Nodes of one zone may be lost together.
+    sends_calls: bool = True  # Otherwise gateways send all the requests of this runner's scripts.
 
     def address(self, port: str) -> str:
         return join_address(self.host, self.ports[port])
@@ -287,7 +288,7 @@ def _node(name: str, table: _Table) -> Node:
     role = table.need("role", str)
     if role not in PORTS:
         table.fail(f"there is no role {role!r}{_suggestion(role, list(PORTS))}")
-    extra = ["capacity"] if role == "runner" else []
+    extra = ["capacity", "sends_calls"] if role == "runner" else []
     table.allow("role", "host", "listen", "data", "zone", *extra, *(f"{port}_port" for port in PORTS[role]))
     host = table.get("host", str) or "127.0.0.1"
     listen = table.get("listen", str) or host
@@ -302,7 +303,8 @@ def _node(name: str, table: _Table) -> Node:
     zone = table.get("zone", str) or ""
     if not re.fullmatch(r"[\w.-]{0,63}", zone, re.ASCII):
         table.fail("a zone's name is up to 63 letters, digits, dots, - and _, such as us-east-1a: rename it")
-    return Node(name, role, host, listen, ports, data, table.positive("capacity", int), zone)
+    sends_calls = table.get("sends_calls", bool) is not False
+    return Node(name, role, host, listen, ports, data, table.positive("capacity", int), zone, sends_calls)
 
 
 def _check_layout(config: Config, top: _Table) -> None:

@@ -42,6 +42,7 @@ class Hello(NamedTuple):
     token: str = ""  # With `name` and `team`, this is its `core.membership.Identity`.
     team: str = ""
     lacks_walls: bool = False  # It cannot keep scripts apart, so it takes only the runs of its `team`, or of none.
+    link: str = ""  # Names this connection, if the runner sends requests itself: see `core.orders`.
 
 
 @record
@@ -53,7 +54,7 @@ class Behind(NamedTuple):
 
 @record
 class Beat(NamedTuple):
-    """Sent after `Hello`, every `BEAT_SECONDS` or on an idle link every other, and at once when draining begins."""
+    """Sent after `Hello`, every `BEAT_SECONDS` or on an idle link less often, and at once when draining begins."""
 
     running: int  # From all gateways together.
     draining: bool = False
@@ -65,6 +66,7 @@ class Beat(NamedTuple):
     suspects: int = 0  # Its attempts that are under suspicion: see `Assign`.
     cpu_capacity: int | None = None  # The scripts that its cores can serve just now. It refuses none for this reason.
     is_slow: bool = False  # As `core.lag` tells. It then gets runs only if no other runner has room.
+    pause: float = 0.0  # While this link has no attempt, the next beat may come so many seconds later than usual.
 
 
 @record

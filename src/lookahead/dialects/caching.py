@@ -5,7 +5,6 @@ A provider reads the tools first, then the system prompt, then the conversation,
 
 from __future__ import annotations
 
-import json
 import re
 
 from lookahead.dialects import _fields
@@ -23,12 +22,25 @@ _ASKS_FOR_CACHE = re.compile(rb'"(?:cache_control|cachePoint|prompt_cache_(?:key
 def prefixes_in(body: bytes, cache: int) -> tuple[int, ...]:
     """Hash the first 4 KB of the prompt, its first 8 KB, and so on. `cache` tells whose cache they would be in."""
     fields = _fields(body) if len(body) > SHORTEST_PREFIX else None
-    text = json.dumps([fields[name] for name in _PARTS if name in fields]) if fields else ""
+    text = _text_of([fields[name] for name in _PARTS if name in fields]) if fields else ""
     hashes, start, end = [cache], 0, SHORTEST_PREFIX
     while end <= len(text):
         hashes.append(hash((hashes[-1], text[start:end])))
         start, end = end, 2 * end
     return tuple(hashes[1:])
+
+
+def _text_of(value: object) -> str:
+    """Write a value much as JSON would, but without escaping its strings, which takes most of the time."""
+    pieces, todo = [], [value]
+    while todo:
+        if isinstance(each := todo.pop(), dict):
+            todo += reversed([half for item in each.items() for half in item])
+        elif isinstance(each, list):
+            todo += reversed(each)
+        else:
+            pieces.append(str(each))
+    return '", "'.join(pieces)
 
 
 def asks_for_cache(body: bytes) -> bool:

@@ -65,7 +65,7 @@ class Size(NamedTuple):
 
 def size_of(body: bytes, url: str = "") -> Size:
     media: dict[int, int] = {}  # The length of each file, by where it starts.
-    for mark in _MEDIA_MARKS if len(body) > _LEAST_MEDIA else ():
+    for mark in _MEDIA_MARKS if _may_hold_media(body) else ():
         at = 0
         while (at := body.find(mark, at)) >= 0:
             at += len(mark)
@@ -80,6 +80,12 @@ def size_of(body: bytes, url: str = "") -> Size:
     asked = [_is_on(value) for name, value in settings.items() if _REASONING.match(name) and value is not None]
     may_reason = any(asked) if asked else _REASONS_UNASKED.search(model) is not None
     return Size(len(body) - sum(media.values()), tokens, int(most[1]) if most else None, choices, may_reason, model)
+
+
+def _may_hold_media(body: bytes) -> bool:
+    """Rule out prose cheaply. A file is long enough to fill one of these windows, and has no space in it."""
+    width = _LEAST_MEDIA // 2
+    return any(body.find(b" ", start, start + width) < 0 for start in range(0, len(body) - width + 1, width))
 
 
 def _is_on(setting: object) -> bool:

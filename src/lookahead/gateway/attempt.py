@@ -16,9 +16,11 @@ from lookahead.core.handover import Adopt, NoScript, Rejoined, Release, Restore,
 from lookahead.core.limits import PASSED
 from lookahead.core.messages import Made, Need, Park, Plan, Pull, Trail, hung_up
 from lookahead.core.nodes import SERVING_SECONDS, Assign, Cleared, Envelope, Queued, Resting, Revoke, Saved, Serving
+from lookahead.core.orders import Flying
 from lookahead.gateway.fleet import Fleet, Runner
 from lookahead.gateway.flight import Flight
 from lookahead.gateway.hub import Hub
+from lookahead.gateway.ledger import OWN
 from lookahead.gateway.session import Orphan, Session
 from lookahead.gateway.witness import Witness
 from lookahead.quota.fairness import Owner
@@ -32,6 +34,7 @@ log = logging.getLogger(__name__)
 NEWS_SECONDS = 1.5  # Until then, the other gateways may be stopping too without this one's knowing.
 FINISH_SECONDS = 15.0  # Until then, calls in flight are left to end.
 LAST_SECONDS = 120.0  # Until then, a stream may end, and a script that nobody can take may come to a safe point.
+_FOR_AN_ANSWER = 7  # Times that, for a stream that is no feed. A model may think for minutes, and systemd waits for 15.
 TAKEOVER_SECONDS = 2.5  # Longer than a script trusts, from the store's last answer, that it may change shared files.
 
 
@@ -45,7 +48,7 @@ class Cut(NamedTuple):
 
 HANDED_OVER = Cut("its gateway has handed it over", 0)
 OUT_OF_BUDGET = Cut("its team has spent its budget", 0)
-_STREAM_CUT = Cut("its gateway was lost in the middle of a streamed answer", 0)
+_STREAM_CUT = Cut("a node was lost in the middle of a streamed answer", 0)
 _EVICTED = Cut("its runner is slow, or has been told to stop", 0)
 _EVICTING_SECONDS = 2.0  # For which a runner's wish holds. One that is slow repeats it late.
 
@@ -79,6 +82,7 @@ class Attempt:
         if not claim.job.routes:  # A route's mark may bring in a quota that no tool names.
             self.session.never_uses = witness.program.never_uses
         self.cut: asyncio.Future[Cut] = asyncio.get_running_loop().create_future()
+        self.session.on_stream_cut = lambda: self.stop(_STREAM_CUT)
         if claim.job.time_limit:
             self.session.on_queued = lambda waiting: self._send(Queued(waiting))
             self._serve()
@@ -182,6 +186,8 @@ class Attempt:
             return self.session.recorder.after(lambda: self._send(Synced()))
         elif kind is Restore:
             return self.session.restore(message.parts, message.effect)
+        elif kind is Flying and self.session.courier:
+            return self.session.take_over(message, self.session.courier.expect(message.number))
         elif kind in (Rejoined, NoScript):
             return self._hear_answer(message)
         self.session.receive(message)
@@ -248,7 +254,7 @@ class Attempt:
             return False
         if self._pulled_at > 0:  # It has read a response that was too large to save.
             return False
-        return all(flight.by_gateway and not flight.effect for flight in self._needed_flights())
+        return all(flight.by_node and not flight.effect for flight in self._needed_flights())
 
     def hand_over(self, alone: bool, must: bool = True) -> None:
         """Let go of the run when that costs least. Call this again and again.
@@ -270,22 +276,25 @@ class Attempt:
             self.stop(OUT_OF_BUDGET)
 
     def _may_leave(self) -> bool:
-        """A script that moves is never harmed, but a guess in flight is lost. One that nobody takes may be killed.
+        """A script that moves is never harmed, but what this gateway sends is lost. One that nobody takes may die.
 
         A script that asks for a call cannot begin a side effect until more of its trail is saved. That is a safe point,
-        unless it has one under way in its own process. No other gateway could go on with a stream.
+        unless it has one under way in its own process. No other gateway could go on with a stream that this one reads.
         """
         assert self._leaving_since is not None
         waited, need = time.monotonic() - self._leaving_since, self._last_need
-        if waited > LAST_SECONDS and self._must_leave:
+        tied = [it for it in self.session.flights if it.owner and (self._alone or not it.moves_with_script)]
+        streams = [flight for flight in tied if flight.is_streaming and not flight.guess]
+        will_end = not self._alone and any(not stream.only_listens for stream in streams)
+        if waited > LAST_SECONDS * (_FOR_AN_ANSWER if will_end else 1) and self._must_leave:
             return True
-        if any(flight.is_streaming and flight.owner and not flight.guess for flight in self.session.flights):
+        if streams:
             return False
         is_safe = bool(need and need.request and need.request.portable)
         is_safe = is_safe and (waited > FINISH_SECONDS or not self.witness.steps.is_acting)
         if self._alone or time.monotonic() - self._pulled_at < FINISH_SECONDS:
             return is_safe
-        is_idle = not any(flight.owner and flight.started and flight.by_gateway for flight in self.session.flights)
+        is_idle = not any(flight.started and flight.by_node for flight in tied)
         return waited > FINISH_SECONDS or (is_idle and (is_safe or waited > NEWS_SECONDS))
 
     def stop(self, cut: Cut | None = None) -> None:
@@ -297,6 +306,8 @@ class Attempt:
             has_ended = self.session.ended.done() and self.session.ended.result()
             is_leaving = cut is HANDED_OVER or (cut is None and not has_ended)
             self.session.is_moving = is_leaving
+            if is_leaving and not self._alone:
+                self.session.let_go()
             runner.channel.send((Release if is_leaving else Revoke)(self._claim.run, self._claim.epoch))
         self._stopped_at = self._stopped_at or time.monotonic()
         self.session.detach()
@@ -307,8 +318,7 @@ class Attempt:
         """After `stop`, if nothing but the outcome of a side effect can be saved for the run any more."""
         for flight in list(self.session.flights):
             if (call := flight.owner) and not flight.effect:
-                call.abort()
-                self.session.forget(call)
+                call.give_up()
 
     async def answered(self) -> None:
         """After `stop`, wait until the calls that the script waited for are saved. Guesses may still be draining."""
@@ -333,17 +343,23 @@ class Attempt:
             self.session.cut_short(streams_only=waited < (LAST_SECONDS if has_finished else SLOWEST_SECONDS))
 
     def _join(self, runner: Runner) -> None:
-        self._runner = runner
+        self._runner, self.session.courier = runner, runner.courier
+        self._count_script(1)
         runner.guests[self._claim.run] = self
         self.mute(runner.silent)
 
     def _part(self) -> Runner | None:
         """The runner, if this was still its attempt at the run."""
-        runner, self._runner = self._runner, None
+        self._count_script(-1)
+        runner, self._runner, self.session.courier = self._runner, None, None
         if runner is None or runner.guests.get(self._claim.run) is not self:
             return None
         del runner.guests[self._claim.run]
         return runner
+
+    def _count_script(self, change: int) -> None:
+        if self._runner and self._hub.ledger:
+            self._hub.ledger.count_script(self._runner.courier.link if self._runner.courier else OWN, change)
 
     def _send(self, message: Any) -> None:
         if type(message) is Park and self._adopted:

@@ -4,22 +4,20 @@ from __future__ import annotations
 
 import time
 from collections.abc import Mapping
-from typing import TYPE_CHECKING
 
 from lookahead.core.messages import LEAST_DELAY
-
-if TYPE_CHECKING:
-    from lookahead.gateway.occurrence import Occurrence
+from lookahead.gateway.flight import Flight
+from lookahead.gateway.interfaces import FlightOwner
 
 _MOST_KEPT = 1024
 
 
 class Delays:
-    def __init__(self, calls: Mapping[str, Occurrence]) -> None:
+    def __init__(self, calls: Mapping[str, FlightOwner[Flight]]) -> None:
         self._calls = calls
         self._ended: dict[str, float] = {}  # The latest calls that had one, by key.
 
-    def ended(self, call: Occurrence) -> None:
+    def ended(self, call: FlightOwner[Flight]) -> None:
         if seconds := _of(call):
             self._ended[call.key] = seconds
             if len(self._ended) > _MOST_KEPT:
@@ -37,7 +35,7 @@ class Delays:
         return sum(_of(self._calls[key]) if key in self._calls else self._ended.get(key, 0.0) for key in keys.split())
 
 
-def _of(call: Occurrence) -> float:
+def _of(call: FlightOwner[Flight]) -> float:
     if call.needed_at is None or (call.done and not call.flight):
         return 0.0
     seconds = ((call.flight and call.flight.started) or time.time()) - call.needed_at

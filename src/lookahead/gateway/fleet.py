@@ -29,8 +29,10 @@ from lookahead.core.nodes import (
     Hello,
     Prepare,
 )
+from lookahead.core.orders import Came, Counted, Landed, Overran, disk_of
 from lookahead.core.presence import Standstill
 from lookahead.core.wire import fit
+from lookahead.gateway.couriers import Courier, Couriers
 from lookahead.gateway.patience import CROWDED, Patience
 from lookahead.store.record import Place
 from lookahead.upstream.deadlines import Contact
@@ -107,6 +109,7 @@ class Runner:
         self._takes_all = not (hello.team or hello.lacks_walls)
         self.folders: dict[str, float] = {}  # When it was last allowed to fetch each, the oldest first.
         self.entrust: Callable[[str, int], None] = lambda run, born: None  # Sends it the ticket for a script.
+        self.courier: Courier | None = None  # If it sends requests.
         self.guests: dict[str, Guest] = {}
         self.elsewhere = hello.capacity  # Other gateways' scripts. Until its first beat it counts as full.
         self.draining = False
@@ -117,6 +120,8 @@ class Runner:
         self.patience = Patience()
         self._standstill = Standstill(fit(machine.Process, hello.process) if hello.process else None)
         self.heard = self.since = channel.heard
+        self.answered = -math.inf  # What `heard` was when it was last sent `Alive`.
+        self.pause = 0.0  # What is left of its last `Beat.pause`.
 
     @property
     def running(self) -> int:
@@ -135,6 +140,11 @@ class Runner:
     def expected_suspects(self) -> int:
         """With those that are still starting."""
         return max(self.suspects, sum(guest.is_suspect for guest in self.guests.values()))
+
+    @property
+    def awaits_word(self) -> bool:
+        """Whether to send it `Alive`. One that pauses between its beats gets that no more often than it beats."""
+        return bool(self.guests) or self.pause <= 0 or self.answered != self.heard
 
     def seems_absent(self) -> bool:
         """Tell whether there is evidence that it is gone, and not merely slow. Call this with each check."""
@@ -161,10 +171,13 @@ class Runner:
 
 
 class Fleet:
-    def __init__(self, errands: Callable[[Runner, Any], None], contact: Contact | None = None) -> None:
+    def __init__(
+        self, errands: Callable[[Runner, Any], None], contact: Contact | None = None, couriers: Couriers | None = None
+    ) -> None:
         """`errands` takes the messages that are about no live attempt. `contact` is told of the runners' beats."""
         self._errands, self._contact = errands, contact or Contact()
         self._contact.call_runners, self._called_at = self._call_some, -math.inf
+        self._couriers = couriers or Couriers()
         self._channels: set[Channel] = set()
         self.runners: list[Runner] = []
         self.admit: Callable[[Runner], bool] = lambda runner: True  # Asked of each runner that calls.
@@ -302,11 +315,15 @@ class Fleet:
             checks += 1
             for place, runner in enumerate(list(self.runners)):
                 self.check(runner)
-                if (checks + place) % round(_ALIVE_SECONDS / CHECK_SECONDS) == 0:
+                if (checks + place) % round(_ALIVE_SECONDS / CHECK_SECONDS) == 0 and runner.awaits_word:
+                    runner.answered = runner.heard
                     runner.channel.send(Alive())
 
     def check(self, runner: Runner) -> None:
         runner.rest = max(0.0, runner.rest - CHECK_SECONDS)
+        if runner.pause > 0 and not runner.guests and runner.heard == runner.channel.heard:
+            runner.pause -= CHECK_SECONDS
+            return
         was_silent = runner.silent
         runner.patience.passed(CHECK_SECONDS)
         if runner.heard != runner.channel.heard:
@@ -345,6 +362,8 @@ class Fleet:
         )
         if not self.admit(runner):
             return channel.abort()
+        if hello.link:
+            runner.courier = self._couriers.open(hello.link, channel.send)
         self.runners.append(runner)
         self._by_boot[runner.boot] = self._by_name[runner.name] = runner
         self.vanished.pop(runner.name, None)
@@ -361,9 +380,14 @@ class Fleet:
         if type(message) is Envelope:
             if guest := runner.guests.get(message.run):
                 guest.hear(message.epoch, message.message)
+        elif type(message) in (Came, Overran, Landed) and runner.courier:
+            runner.courier.hear(message)
+        elif type(message) is Counted:
+            if runner.courier and disk_of(message.link) == disk_of(runner.courier.link):  # It speaks only for itself.
+                self._couriers.hear(message)
         elif type(message) is Beat:
             self._contact.heard()
-            runner.elsewhere = max(0, message.running - len(runner.guests))
+            runner.elsewhere, runner.pause = max(0, message.running - len(runner.guests)), message.pause
             runner.draining, runner.finishing = message.draining, message.finishing
             runner.capacity, runner.suspects = message.capacity or runner.capacity, message.suspects
             runner.machine.reported, runner.cpu_capacity = message.load, message.cpu_capacity
@@ -399,3 +423,6 @@ class Fleet:
             log.warning("%s %s, with %d runs", runner.name, how, len(runner.guests))
         for guest in list(runner.guests.values()):
             guest.lose(None, f"{runner.name} {how}", blame=False)
+        if runner.courier:
+            place = Place(runner.name, runner.boot, *runner.home, ())
+            self._couriers.close(runner.courier, partial(self.is_dead, place))

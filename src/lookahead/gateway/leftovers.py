@@ -11,14 +11,11 @@ import contextlib
 import logging
 import re
 from collections.abc import Callable
-from typing import TYPE_CHECKING
 
 from lookahead.core.messages import Part, Request
 from lookahead.dialects.reader import decoder
+from lookahead.gateway.hub import Hub
 from lookahead.transport import framing
-
-if TYPE_CHECKING:
-    from lookahead.gateway.hub import Hub
 
 _log = logging.getLogger(__name__)
 _ID = re.compile(rb'"id"\s*:\s*"([\w=:.~+-]+)"')

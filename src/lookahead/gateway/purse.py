@@ -5,16 +5,13 @@ from __future__ import annotations
 import asyncio
 import time
 from collections import Counter, defaultdict
-from typing import TYPE_CHECKING, NamedTuple
+from typing import NamedTuple
 
 from lookahead.core.messages import STAND_IN
 from lookahead.core.prices import Prices
+from lookahead.gateway.flight import Flight
+from lookahead.gateway.interfaces import FlightOwner, FlightSession
 from lookahead.quota.account import Account, Amount
-
-if TYPE_CHECKING:
-    from lookahead.gateway.flight import Flight
-    from lookahead.gateway.occurrence import Occurrence
-    from lookahead.gateway.session import Session
 
 _NOTICED_SECONDS = 0.25  # A shorter wait is only for the store's next grant.
 _LEAST = Amount(1, 1e-9)  # A call whose size is not known needs a grant too.
@@ -84,7 +81,7 @@ class Till:
 
 
 class Purse:
-    def __init__(self, till: Till, session: Session, script: str) -> None:
+    def __init__(self, till: Till, session: FlightSession[Flight], script: str) -> None:
         self._till, self._session, self._script = till, session, script
         self._waits: dict[asyncio.Future[None], float] = {}  # When each needed call began to wait.
         self._has_seats = True
@@ -104,7 +101,7 @@ class Purse:
         """Whether the run can go on only in the next period, or with a larger budget."""
         return bool(self._waits) and self._till.is_spent
 
-    def turn_for(self, call: Occurrence) -> asyncio.Future[None] | None:
+    def turn_for(self, call: FlightOwner[Flight]) -> asyncio.Future[None] | None:
         """Return None if a call may be tried now, and otherwise a future that is done when it should ask again.
 
         Only a call that is seen to ask no model is free. One that is at its server already cannot be held.
@@ -118,7 +115,7 @@ class Purse:
             turn.add_done_callback(self._end_wait)
         return turn
 
-    def open(self, call: Occurrence, flight: Flight) -> None:
+    def open(self, call: FlightOwner[Flight], flight: Flight) -> None:
         """Set aside the most that a try can cost."""
         if call.order:
             opened = self._till.opened[flight] = _Opened(self._most(call), flight.guess, call.size.prompt)
@@ -162,7 +159,7 @@ class Purse:
             for gate in session.hub.gates.values():
                 gate.join(session.run, session.owner)
 
-    def _most(self, call: Occurrence) -> Amount:
+    def _most(self, call: FlightOwner[Flight]) -> Amount:
         if not call.order:
             return _LEAST
         size = call.size

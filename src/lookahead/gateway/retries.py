@@ -10,15 +10,12 @@ from __future__ import annotations
 import asyncio
 import math
 import time
-from typing import TYPE_CHECKING
 
 from lookahead.gateway.flight import Flight
 from lookahead.gateway.hosts import Host
+from lookahead.gateway.interfaces import Pausable
 from lookahead.gateway.verdicts import Verdict
 from lookahead.quota.congestion import LONGEST_PAUSE, Phase
-
-if TYPE_CHECKING:
-    from lookahead.gateway.proposals import Proposals
 
 _BACK_OFF = (0.05, 0.4, 2.0, 8.0)  # A guess that fails once more than this waits for the script.
 _MOST_REFUSALS = 8  # So does one that is refused more often than this.
@@ -52,12 +49,14 @@ class Retries:
         self._paused: Host | None = None
         self._is_queued = False  # Its last try timed out in what looks like a queue.
         self._goes_alone = False  # Its run's guesses make way for its next try, or have done so for its last.
-        self._stopped: Proposals | None = None
+        self._stopped: Pausable | None = None
 
     def hides(self, flight: Flight) -> bool:
         """Whether to discard this try, of which the script has seen nothing yet."""
         if flight.is_success:
             return flight.echoes.are_found
+        if flight.is_adopted:  # This gateway cannot tell whether guesses, or the fault that moved the run, caused it.
+            return True
         if flight.verdict is Verdict.FINE:
             return flight.began_early or self._deserves_try_alone(flight)
         return self._hides_failure(flight) or self._deserves_try_alone(flight)

@@ -167,7 +167,7 @@ def _pieces(batch: Batch) -> Iterator[Batch]:
     start = size = 0
     for place, row in enumerate(batch.rows):
         if size and size + len(row.data) > _MOST_BYTES:
-            yield batch._replace(rows=batch.rows[start:place], forget=(), ending=None)
+            yield batch._replace(rows=batch.rows[start:place], forget=() if start else batch.forget, ending=None)
             start, size = place, 0
         size += len(row.data)
-    yield batch._replace(rows=batch.rows[start:]) if start else batch
+    yield batch._replace(rows=batch.rows[start:], forget=()) if start else batch

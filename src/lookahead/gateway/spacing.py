@@ -7,11 +7,10 @@ together. So the later one waits until the earlier has its answer, or has had th
 from __future__ import annotations
 
 import time
-from typing import TYPE_CHECKING
 
-if TYPE_CHECKING:
-    from lookahead.gateway.gate import Gate
-    from lookahead.gateway.occurrence import Occurrence
+from lookahead.gateway.flight import Flight
+from lookahead.gateway.gate import Gate
+from lookahead.gateway.interfaces import FlightOwner
 
 _TOGETHER = 0.05  # Requests that begin within this time reach a server in any order under Python too.
 _LONGEST_LOOK = 1.0
@@ -19,10 +18,10 @@ _LONGEST_LOOK = 1.0
 
 class Spacing:
     def __init__(self) -> None:
-        self._held: dict[Occurrence, Gate] = {}  # Those that have been held back, until their answers begin.
+        self._held: dict[FlightOwner[Flight], Gate] = {}  # Those that have been held back, until their answers begin.
         self._latest = -1  # The highest number among those that have been let go.
 
-    def hold(self, effect: Occurrence, gate: Gate, seconds: float) -> float:
+    def hold(self, effect: FlightOwner[Flight], gate: Gate, seconds: float) -> float:
         """Its provider would have it wait for so many `seconds`. Gives the time after which to ask again, or 0."""
         seconds = seconds if seconds > 0 else self._behind_others(effect, gate)
         if seconds > 0:
@@ -31,14 +30,14 @@ class Spacing:
             self._latest = max(self._latest, effect.number)
         return seconds
 
-    def is_overtaken(self, effect: Occurrence) -> bool:
+    def is_overtaken(self, effect: FlightOwner[Flight]) -> bool:
         """If so, another try would come after a later side effect."""
         return self._latest > effect.number
 
-    def ended(self, effect: Occurrence) -> None:
+    def ended(self, effect: FlightOwner[Flight]) -> None:
         self._held.pop(effect, None)
 
-    def _behind_others(self, effect: Occurrence, gate: Gate) -> float:
+    def _behind_others(self, effect: FlightOwner[Flight], gate: Gate) -> float:
         for other, its_gate in self._held.items():
             gap = (effect.needed_at or 0.0) - (other.needed_at or 0.0)
             if its_gate is not gate or other.number >= effect.number or gap < _TOGETHER:

@@ -15,6 +15,7 @@ from typing import Any
 
 from lookahead.core.messages import ALONE, CALM, Arrived, Exit, Leave, Marked, Need, Output
 from lookahead.core.nodes import Resting, Usage
+from lookahead.core.orders import Accepted
 from lookahead.gateway.programs import Program
 from lookahead.gateway.steps import Steps
 from lookahead.store.queue import Crashes
@@ -69,11 +70,12 @@ class Witness:
         return False
 
     def told(self, message: Any) -> None:
-        if type(message) is Arrived and message.part.last:
-            if message.part.key == self._awaited:
+        part = message.part if type(message) is Arrived else message
+        if type(message) in (Arrived, Accepted) and part.last:
+            if part.key == self._awaited:
                 self._answered = time.monotonic()
             else:
-                self._early.add(message.part.key)
+                self._early.add(part.key)
 
     def after_death(self, crashes: Crashes, died: float, suspects: int) -> tuple[Crashes, bool]:
         """The runner died at that time, having last counted so many suspects. Says too whether to set the run aside."""

@@ -7,6 +7,7 @@ One that has ended is kept in the same way until its end is known to be saved.
 from __future__ import annotations
 
 import asyncio
+import math
 import random
 from typing import Any
 
@@ -28,40 +29,49 @@ from lookahead.core.nodes import (
     Unsent,
     receipt_for,
 )
+from lookahead.core.orders import Landed, Recount, Send, Steer
 from lookahead.runner.attempt import Attempt
 from lookahead.runner.roster import Tickets
+from lookahead.runner.sender import Line, Sender
 
 OUTCOME_RETRY_SECONDS = 2.0
 DOUBT_SECONDS = 3.0  # The scripts of a gateway that is silent for this long are reported, in case it has lost them.
 ALONE_SECONDS = 60.0  # A runner that reaches no gateway for this long ends its scripts.
+IDLE_BEATS = 4  # With each beat, so many of the gateways that have no attempt here get one, however many there are.
 
 News = Outcome | Unsent | Gone
+
+
+def _urgent(state: Beat) -> tuple[object, ...]:
+    """Return the part of a runner's state whose changes every gateway has to hear of at once."""
+    return state.draining, state.finishing, state.suspects, state.is_slow
 
 
 class Link:
     """One connection to a gateway."""
 
-    def __init__(self, channel: Channel) -> None:
-        self.channel = channel
+    def __init__(self, channel: Channel, line: Line) -> None:
+        self.channel, self.line = channel, line
         self.attempts: dict[str, Attempt] = {}  # The latest for each run.
         self.preparing: set[asyncio.Task[None]] = set()
         self.saved: dict[int, Saved] = {}  # By stream, for the next `Assign`.
         self.silence = 0.0
         self._bundles: dict[str, asyncio.Future[bytes | None]] = {}
         self._heard = channel.heard
-        self._just_sent: Beat | None = None
+        self._last_sent: Beat | None = None
+        self._skipped, self._stride, self._promised = 0, 1, 1  # In beats.
 
-    def beat(self, state: Beat) -> None:
-        """A gateway with nothing here hears only every other beat that brings no news. It may have 1,000 runners."""
-        if self.attempts or state != self._just_sent:
-            self.channel.send(state)
-            self._just_sent = state
-        else:
-            self._just_sent = None
+    def beat(self, state: Beat, stride: int = 1) -> None:
+        """Send a beat. A gateway with nothing here hears only one in `stride`, and no repeat of the one before."""
+        last, self._stride, self._skipped = self._last_sent, 1 if self.attempts else stride, self._skipped + 1
+        due = 1 if self.attempts or not last or _urgent(state) != _urgent(last) else max(stride, 1 + (state == last))
+        if self._skipped >= min(due, self._promised):
+            self.channel.send(state._replace(pause=(stride - 1) * BEAT_SECONDS) if stride > 1 else state)
+            self._last_sent, self._skipped, self._promised = state, 0, max(2, stride)
 
     def check(self) -> None:
         """Silence is counted in beats, so the time that this runner is itself held up is not blamed on the gateway."""
-        self.silence = self.silence + BEAT_SECONDS if self._heard == self.channel.heard else 0.0
+        self.silence = self.silence + BEAT_SECONDS / self._stride if self._heard == self.channel.heard else 0.0
         self._heard = self.channel.heard
         if self.silence > ABANDON_SECONDS:
             self.channel.abort()
@@ -78,7 +88,8 @@ class Link:
 
 
 class Links:
-    def __init__(self) -> None:
+    def __init__(self, sender: Sender) -> None:
+        self.sender = sender
         self.open: set[Link] = set()
         self.tickets = Tickets()
         self._strays: dict[str, Attempt] = {}  # The latest for each run.
@@ -96,7 +107,7 @@ class Links:
     def unsettled(self) -> set[str]:
         """The runs of which this runner has something to save, and should not leave before it has."""
         news = {news.run for news, _ in self._news.values() if self.open or type(news) is not Gone}
-        return news.union(self._strays, *(link.attempts for link in self.open))
+        return news.union(self.sender.awaited_runs(), self._strays, *(link.attempts for link in self.open))
 
     def forget_tickets(self, running: set[str]) -> None:
         """Drop the tickets for runs of which there is nothing left to say."""
@@ -107,6 +118,7 @@ class Links:
 
     def close(self, link: Link) -> None:
         self.open.remove(link)
+        link.line.close()
         for attempt in list(link.attempts.values()):
             self._release(link, attempt)
 
@@ -116,6 +128,17 @@ class Links:
             attempt = link.attempts.get(message.run)
             if attempt and attempt.epoch == message.epoch:
                 attempt.receive(message.message)
+        elif type(message) is Send:
+            attempt = link.attempts.get(message.run)
+            if not (attempt and not attempt.over and attempt.uplink.carry_out(message, link.line)):
+                link.channel.send(Landed(message.number))
+        elif type(message) is Steer:
+            link.line.steer(message)
+        elif type(message) is Recount:
+            for other in self.open:
+                if other.line.name == message.link:
+                    other.channel.abort()
+            link.channel.send(self.sender.count(message.link))
         elif type(message) is Assign:
             self._revoke(message.run, message.epoch - 1)
             return False
@@ -151,10 +174,16 @@ class Links:
         self._news[receipt_for(news)] = news, 0.0
         self._send_soon()
 
+    def beat(self, state: Beat) -> None:
+        stride = max(1, math.ceil(sum(not link.attempts for link in self.open) / IDLE_BEATS))
+        for link in self.open:
+            link.beat(state, stride)
+
     def check(self) -> None:
         """Call this with each beat."""
         for link in self.open:
             link.check()
+            link.line.beaten_at = asyncio.get_running_loop().time()
         self._alone = 0.0 if self.open else self._alone + BEAT_SECONDS
         while self._strays and self._alone > ALONE_SECONDS:
             self._strays.popitem()[1].cut_off()
@@ -186,7 +215,7 @@ class Links:
                 del holder[adopt.run]
                 self._revoke(adopt.run, adopt.epoch - 1)
                 link.attempts[adopt.run] = attempt
-                return attempt.join(adopt, link.channel.send)
+                return attempt.join(adopt, link.line)
         self._revoke(adopt.run, adopt.epoch - 1)
         link.channel.send(Envelope(adopt.run, adopt.epoch, NoScript()))
 

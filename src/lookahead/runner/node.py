@@ -40,6 +40,7 @@ from lookahead.runner.harvest import Harvester
 from lookahead.runner.links import Link, Links
 from lookahead.runner.pulse import Pulse
 from lookahead.runner.roster import Join, Roster
+from lookahead.runner.sender import Sender
 from lookahead.runner.setup import Setup
 from lookahead.runner.workshop import Workshop
 
@@ -60,7 +61,7 @@ class Runner:
         self._boot = os.urandom(8).hex()
         self._disk = machine.folder_name(node.data)
         self._pulse = Pulse(self._roster, self._boot)
-        self._links = Links()
+        self._links = Links(Sender(self._disk or self._boot, self._boot))
         self._harvester = Harvester(Courier(self._links.channel_of))
         self._attempts: dict[Attempt, asyncio.Task[None]] = {}
         self._draining = self._evicting = self._leaving = False
@@ -153,7 +154,7 @@ class Runner:
             else:
                 log.info("connected to %s", gateway)
                 reported = False
-                await self._serve_link(Link(channel))
+                await self._serve_link(Link(channel, self._links.sender.open_line(channel.send)))
                 log.warning("the connection to %s has ended", gateway)
             await asyncio.sleep(random.uniform(0.2, 1.0))
 
@@ -166,6 +167,7 @@ class Runner:
             )
             _, token, team = self._roster.membership.identity
             hello = hello._replace(token=token, team=team, lacks_walls=not self._has_walls)
+            hello = hello._replace(link=link.line.name if self._node.sends_calls else "")
             link.channel.send(hello._replace(process=tuple(machine.Process.current()), disk=self._disk))
             link.channel.send(self._state())
             link.channel.start(partial(self._receive, link))
@@ -235,9 +237,7 @@ class Runner:
 
     def _beat(self) -> None:
         self._pulse.beaten()
-        state = self._state()
-        for link in self._links.open:
-            link.beat(state)
+        self._links.beat(self._state())
         self._workshop.interpreters.expire()
 
     async def _gauge(self) -> None:

@@ -20,13 +20,18 @@ _IDLE_SECONDS = 1.0  # A server that closes a new connection sooner would have d
 _GONE = Failure("ours", framing.TOO_LARGE.message)
 
 
+def signs_in_connection(request: Request) -> bool:
+    return framing.header(request.headers, "authorization").lower().startswith(_BOUND_SCHEMES)
+
+
 class Upstream:
     """Use it from one event loop."""
 
-    def __init__(self) -> None:
+    def __init__(self, may_muffle: bool = True) -> None:
+        """If it `may_muffle`, it reads each of many streams only once a batch, and so may see its end that late."""
         self.ready: Callable[[], Awaitable[None]] | None = None  # Awaited between connecting and sending.
         self.contact = Contact()
-        self._pool, self._dialer, self._streams = Pool(), Dialer(self.contact), Streams(self.contact)
+        self._pool, self._dialer, self._streams = Pool(), Dialer(self.contact), Streams(self.contact, may_muffle)
         self._passing: dict[tuple[Hashable, str], tuple[Connection, Response]] = {}  # By run and key.
 
     async def send(
@@ -42,6 +47,7 @@ class Upstream:
         connected: Callable[[], Awaitable[None]] | None = None,
         wanted: Callable[[], Awaitable[None]] | None = None,
         leaving: Callable[[], None] = lambda: None,
+        batch_seconds: Callable[[float], float] = http1.batch_seconds,
     ) -> AsyncGenerator[Part, None]:
         """Every error ends the parts with a failure. Leaving early, or being cancelled, closes the connection.
 
@@ -56,7 +62,7 @@ class Upstream:
             yield http1.unsendable(key, error)
             return
         owner = (run, request.client) if request.client and not is_early() else None
-        signs_in = framing.header(request.headers, "authorization").lower().startswith(_BOUND_SCHEMES)
+        signs_in = signs_in_connection(request)
         connection = self._pool.take(server, owner, may_share=not (effect or signs_in), keep_alive=request.keep_alive)
         while True:
             is_reused = connection is not None
@@ -85,7 +91,7 @@ class Upstream:
                 if has_idled and not connection.is_open():  # It was closed as we waited, and nothing has been sent.
                     connection = None
                     continue
-                response = Response(key, request, self._streams, is_early, progressed, may_time_out)
+                response = Response(key, request, self._streams, is_early, progressed, may_time_out, batch_seconds)
                 connection.start(response, message)
                 while not (part := await response.next_part()).last:
                     yield part
@@ -127,6 +133,13 @@ class Upstream:
         self._pool.release(run, client)
         for name in [name for name in self._passing if name[0] == run and client is None]:
             self._passing.pop(name)[0].close()
+
+    def make_way(self, run: Hashable, request: Request) -> bool:
+        """Let another node send this request, and return True, unless its client has signed in on a connection here."""
+        try:
+            return self._pool.make_way(http1.prepare(request._replace(headers=(), body=b""))[0], (run, request.client))
+        except ValueError:
+            return False
 
     def close(self) -> None:
         """Close the idle connections that no client owns."""

@@ -1,4 +1,4 @@
-"""A gateway's connections to servers: who may use each one next.
+"""A node's connections to servers: who may use each one next.
 
 A connection is *shared* by all runs for as long as it has carried only reads that say by themselves who is asking.
 Once it has carried a side effect or a sign-in, it is *owned* by one client of one run, as it would be under plain
@@ -79,6 +79,19 @@ class Pool:
             for idle in self._owned.pop(owner, {}).values():
                 for connection in idle:
                     connection.close()
+
+    def make_way(self, server: Server, owner: Owner) -> bool:
+        """Close the idle connections that may keep a server from answering another node.
+
+        If one of this owner's has signed in, close none and return False.
+        """
+        port = self._ports.get(server[:2]) or Port()
+        if any(connection.has_signed_in for connection in self._owned.get(owner, {}).get(server, ())):
+            return False
+        for connection in () if port.serves_many else list(port.open):
+            if connection.is_idle:
+                connection.close()
+        return True
 
     def close_shared(self) -> None:
         while self._shared:

@@ -146,3 +146,33 @@ async def timeout(contact: Contact, seconds: float | None) -> AsyncIterator[None
             yield
         finally:
             deadline.close()
+
+
+class Watchdog:
+    """Keeps a script's read timeout for a call whose connection waits longer, so that the call can then be drained."""
+
+    def __init__(
+        self, contact: Contact, timeout: float, may_time_out: Callable[[], bool], expire: Callable[[], None]
+    ) -> None:
+        self._timeout, self._began = timeout, time.time()
+        self._deadline = Deadline(contact, lambda: self._time_out(may_time_out, expire))
+        self.restart()
+
+    def restart(self) -> None:
+        # A part comes a little after its data, which is batched. This also lets an equal connect timeout come first.
+        slack = 0.02 + min(0.5, 0.05 * (time.time() - self._began + self._timeout))
+        self._deadline.restart(self._timeout + slack)
+
+    def suspend(self) -> None:
+        """Count no time until the next `restart`."""
+        self._deadline.restart(None)
+
+    def close(self) -> None:
+        self._deadline.close()
+
+    def _time_out(self, may_time_out: Callable[[], bool], expire: Callable[[], None]) -> None:
+        if may_time_out():
+            self.close()
+            expire()
+        else:
+            self._deadline.look_again()

@@ -31,9 +31,13 @@ _PROGRESS_SHARE = 0.02  # Of the script's timeout. So often, the caller hears th
 class Streams:
     """The responses that are arriving in pieces, and their common timers."""
 
-    def __init__(self, contact: Contact) -> None:
-        self.contact, self.count = contact, 0
+    def __init__(self, contact: Contact, may_muffle: bool) -> None:
+        self.contact, self.count, self._may_muffle = contact, 0, may_muffle
         self._due: dict[float, list[Callable[[], None]]] = {}
+
+    @property
+    def are_many(self) -> bool:
+        return self._may_muffle and self.count >= MANY_STREAMS
 
     def call_in_about(self, loop: asyncio.AbstractEventLoop, seconds: float, callback: Callable[[], None]) -> None:
         """Up to an eighth sooner or later."""
@@ -60,11 +64,12 @@ class Response(http1.Response):
         is_early: Callable[[], bool],
         progressed: Callable[[], None],
         may_time_out: Callable[[], bool] = lambda: True,
+        batch_seconds: Callable[[float], float] = http1.batch_seconds,
     ) -> None:
         super().__init__(key, request.method)
         self._timeouts = request.read_timeout, request.write_timeout
         self._streams, self._is_early, self._progressed = streams, is_early, progressed
-        self._may_time_out = may_time_out
+        self._may_time_out, self._batch_seconds = may_time_out, batch_seconds
         self._loop = asyncio.get_running_loop()
         self._began = self._told = self._loop.time()
         self._is_due = self._is_paused = self._is_sending = False
@@ -110,7 +115,7 @@ class Response(http1.Response):
             self._progressed()
         if not self._is_timed:
             self._time()
-        self._muffle(self._is_stream and self._streams.count >= MANY_STREAMS and not self.has_length)
+        self._muffle(self._is_stream and self._streams.are_many and not self.has_length)
 
     def disconnected(self, error: Exception | None) -> None:
         self.lost(error, self._loop.time() - self._began)
@@ -120,13 +125,14 @@ class Response(http1.Response):
             super().end(failure)
             self._streams.count -= self._is_stream
             self._is_early, self._progressed = lambda: False, lambda: None  # A timer must not keep the caller.
+            self._batch_seconds = http1.batch_seconds
             self._muffle(False)
             self._deadline.close()
             self._flush()
 
     def _time(self) -> None:
         self._is_timed = True
-        self._streams.call_in_about(self._loop, http1.batch_seconds(self._loop.time() - self._began), self._tick)
+        self._streams.call_in_about(self._loop, self._batch_seconds(self._loop.time() - self._began), self._tick)
 
     def _tick(self) -> None:
         self._is_timed = False

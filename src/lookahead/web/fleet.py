@@ -17,6 +17,7 @@ from lookahead.cluster.peers import UNREACHABLE, answer
 from lookahead.core.config import Config, Node, load
 from lookahead.core.errors import UsageError
 from lookahead.gateway.desk import Desk
+from lookahead.gateway.session import Session
 from lookahead.quota.machine import State
 from lookahead.store.record import Span
 
@@ -161,7 +162,7 @@ class Fleet:
         return answer(Account(self._desk.boot, pools))
 
     async def serve_flights(self, request: web.Request) -> web.Response:
-        if (session := self._desk.hub.sessions.get(request.query.get("id", ""))) is None:
+        if not isinstance(session := self._desk.hub.sessions.get(request.query.get("id", "")), Session):
             return answer([])
         now = time.time()
         spans = [flight.span_so_far(now) for flight in session.flights if flight.started or not flight.guess]
