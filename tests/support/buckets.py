@@ -12,6 +12,7 @@ from botocore.awsrequest import AWSRequest
 from botocore.credentials import Credentials
 from obstore.store import S3Store
 
+from lookahead.cluster import archive_copy
 from lookahead.core.config import ObjectStore
 from lookahead.store import holds
 from support.replicas import free_port
@@ -76,9 +77,9 @@ def client_of(settings):
 
 
 def names_in(settings):
-    """The names of all objects but the stores' holds, which have nothing of any run."""
+    """The names of all objects but the stores' holds and the archive's copy."""
     names = (each["path"] for each in client_of(settings).list().collect())
-    return sorted(name for name in names if not name.startswith(holds.FOLDER))
+    return sorted(name for name in names if not name.startswith((holds.FOLDER, archive_copy.FOLDER)))
 
 
 def as_toml(settings):

@@ -325,6 +325,20 @@ def restore(file: Path | None, folder: Path, replace: bool, backup_only: bool, c
         recovery.restore_backup_only(load(folder), file, replace, click.echo)
 
 
+@cluster.command("fetch-archive")
+@click.argument("chain", type=click.Path(path_type=Path))
+@_folder
+def fetch_archive(chain: Path, folder: Path) -> None:
+    """Fetch the archive's copy from the bucket into the new folder CHAIN, for `restore --chain`."""
+    import asyncio
+
+    from lookahead.cluster import archive_copy
+    from lookahead.core.parking import moment
+
+    ended = asyncio.run(archive_copy.fetch(load(folder), chain))
+    click.echo(f"Fetched the archive up to {moment(ended)}. Restore it with --chain {chain}.")
+
+
 @cluster.command()
 @_folder
 def repair(folder: Path) -> None:

@@ -21,7 +21,7 @@ import psycopg
 from msgspec.structs import replace
 from psycopg.conninfo import conninfo_to_dict, make_conninfo
 
-from lookahead.cluster import programs, scrub
+from lookahead.cluster import archive_copy, programs, scrub
 from lookahead.cluster.chains import PARTIAL, Chain, Chains, place_of
 from lookahead.cluster.health import Health
 from lookahead.cluster.peers import Supervisor, log
@@ -61,6 +61,7 @@ class ArchiveNode(Supervisor[Health]):
         self._seen: tuple[int, str, bool] | None = None  # A position of the log, and two fields of `About` by then.
         self._repairer: asyncio.subprocess.Process | None = None
         self._repair_at, self._repair_wait = 0.0, 0.0
+        self._uploading: asyncio.Task[None] | None = None
         os.environ["PGPASSWORD"] = str(conninfo_to_dict(config.conninfo())["password"])  # A command line is public.
 
     def write_credentials(self) -> None:
@@ -71,6 +72,8 @@ class ArchiveNode(Supervisor[Health]):
         return Health(self.state, ready=self.state == "archiving" and programs.is_running(self._receiver))
 
     async def step(self) -> bool:
+        if self.config.object_store and self._uploading is None:
+            self._uploading = self._primary.spawn(archive_copy.Uploader(self.config, self._chains).keep_up())
         try:
             [(_, archived)] = await self._query(_STREAM, self.node.name)
             if self._primary.address is None:  # Another statement has just failed.

@@ -55,6 +55,10 @@ class Bucket:
 
         await self._for_each(prefixes, delete_below)
 
+    async def remove(self, names: Sequence[str]) -> None:
+        """Delete single objects."""
+        await self._for_each(names, self._client.delete_async)
+
     async def names(self, prefix: str, most: int) -> list[str]:
         """List the first objects below a prefix."""
         found: list[str] = []
