@@ -20,7 +20,10 @@ from lookahead.core.login import URL_VARIABLE, login
 @click.option("--data", type=click.Path(file_okay=False), help="A folder for its caches. Default: in the state folder.")
 @click.option("--capacity", type=click.IntRange(1), help="Most scripts at once. Default: as memory allows.")
 @click.option("--zone", default="", metavar="NAME", help="The zone that this machine is in.")
-def runner(url: str, token_file: Path | None, data: str | None, capacity: int | None, zone: str) -> None:
+@click.option("--sends-calls/--no-sends-calls", default=True, help="Send scripts' reads, or leave all to the gateways.")
+def runner(
+    url: str, token_file: Path | None, data: str | None, capacity: int | None, zone: str, sends_calls: bool
+) -> None:
     """Join a cluster and run its scripts. SIGTERM hands them over, and leaves.
 
     `lookahead cluster token create --runner` prints a join token, which any number of runners may use.
@@ -28,5 +31,5 @@ def runner(url: str, token_file: Path | None, data: str | None, capacity: int | 
     from lookahead.cluster import joining
 
     token = token_file.read_text("utf-8-sig", "replace") if token_file else None
-    node = Node("", "runner", "", "", {}, data or "", capacity, zone=zone)
+    node = Node("", "runner", "", "", {}, data or "", capacity, zone=zone, sends_calls=sends_calls)
     joining.run(login(url, token), str(token_file.absolute()) if token_file else "", node)

@@ -52,7 +52,9 @@ class Node(NamedTuple):
     data: str  # Holds all of its durable state.
     capacity: int | None = None  # Most scripts at once on a runner. None leaves it to the runner.
     zone: str = ""  # Nodes of one zone may be lost together.
-    sends_calls: bool = True  # Otherwise gateways send all the requests of this runner's scripts.
+    # If false, gateways send all this runner's requests, which then outlive it and die with them. That suits a runner
+    # that is often lost without notice, or whose address servers refuse. See journal/who-sends-calls.md.
+    sends_calls: bool = True
 
     def address(self, port: str) -> str:
         return join_address(self.host, self.ports[port])

@@ -54,7 +54,7 @@ _EVICTING_SECONDS = 2.0  # For which a runner's wish holds. One that is slow rep
 
 
 def _outward_only(message: Any) -> Any:
-    """Keep the requests of a `Need`, `Plan` or `Guess` from what only the gateway's own machine should reach.
+    """Keep the requests in a runner's message from what only the gateway's own machine should reach.
 
     A runner has its script send such requests itself, but a name may resolve otherwise here than it did there.
     """
@@ -160,7 +160,7 @@ class Attempt:
 
     def _hear(self, message: Any) -> None:
         kind = type(message)
-        if self._claim.job.team and kind in (Need, Plan) and not (self._runner and self._runner.local):
+        if self._claim.job.team and kind in (Need, Plan, Flying) and not (self._runner and self._runner.local):
             message = _outward_only(message)
         if kind is Trail and not (self._leaving_since is not None and self._alone):
             self.witness.steps.add(message.entries)
