@@ -16,9 +16,9 @@ from lookahead.core.callers import own_name
 from lookahead.core.identity import fences_of, is_lookup_key, may_be_early
 from lookahead.core.messages import UNSENT, Part
 from lookahead.dialects.reader import Reader
-from lookahead.record import events, facts, legacy, notes, private, trail, values
+from lookahead.record import events, facts, inheritance, notes, private, trail, values
 from lookahead.record.doubts import OpenDoubts
-from lookahead.record.legacy import CALL, EFFECT, LOOKUP, MODEL, Choice, Heading, Item
+from lookahead.record.inheritance import CALL, EFFECT, LOOKUP, MODEL, Choice, Heading, Item
 from lookahead.record.notes import OPERATION, PATH, REMOVALS
 from lookahead.record.older import Lacks
 from lookahead.record.trail import End, Input, Leg, Step
@@ -214,7 +214,7 @@ class _Earlier:
             elif error == "unknown":
                 items.append(item._replace(outcome=None))
         made = [choice for choice in self._choices.values() if self._was_made(choice)]
-        used, held = {choice.item for choice in made}, (choice for choice in made if choice.what == legacy.HELD)
+        used, held = {choice.item for choice in made}, (choice for choice in made if choice.what == inheritance.HELD)
         excused = {choice.excuses for choice in held if self._settled[trail.name_of(self.steps[choice.step])].done}
         for number, item in enumerate(self._inherited):
             if number not in used:
@@ -224,13 +224,13 @@ class _Earlier:
 
     def _was_made(self, choice: Choice) -> bool:
         """A step that has parked the run counts only once it is settled."""
-        return choice.what != legacy.HELD or trail.name_of(self.steps[choice.step]) in self._settled
+        return choice.what != inheritance.HELD or trail.name_of(self.steps[choice.step]) in self._settled
 
     def _items_of(self, step: Step) -> Iterator[tuple[Item, str]]:
         """Each comes with its kind of error: none, "refused" if nothing can have changed, or else "unknown"."""
         choices = [one for role in (LOOKUP, EFFECT, MODEL, CALL) if (one := self._choices.get((step.number, role)))]
         for choice in choices:
-            if choice.what == legacy.TAKEN:
+            if choice.what == inheritance.TAKEN:
                 item = self._inherited[choice.item]._replace(is_excused=False)
                 yield item, _error_in(item, step)
                 if choice.role != CALL:
@@ -239,9 +239,9 @@ class _Earlier:
                 return
         item = Item(EFFECT, step.name, step.asked, step.shown, None)
         if step.kind == trail.TOOL and step.write:
-            if not any(choice.what == legacy.TAKEN for choice in choices) and step.write not in self._only_held:
-                prefix = legacy.call_prefix(self.start.seed, self.heading.earlier)
-                stream = legacy.stream_of(step.write, self.heading.earlier)
+            if not any(choice.what == inheritance.TAKEN for choice in choices) and step.write not in self._only_held:
+                prefix = inheritance.call_prefix(self.start.seed, self.heading.earlier)
+                stream = inheritance.stream_of(step.write, self.heading.earlier)
                 yield item._replace(role=CALL, outcome=(f"{prefix}-{step.replaces or step.number}", stream)), ""
             if step.number in self._strayed or any(choice.role == EFFECT for choice in choices):
                 yield item, ""
@@ -266,7 +266,7 @@ class _Earlier:
             front, _, last = key.rpartition(".")
             key, was_sent = f"{front}.{int(last) + _AGAIN}", True
         parts = [] if settled else self._parts.get(key, [])
-        if legacy.is_model_call(step.shown):
+        if inheritance.is_model_call(step.shown):
             # Any service may have such a route, and the record lacks the request, so the answer has to tell.
             is_success = _is_success(parts, is_model=True)
             if is_success and _is_from_model(parts):

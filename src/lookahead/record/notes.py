@@ -12,6 +12,7 @@ from lookahead.record.kinds import Kinds
 
 TYPE_CHECKING = False
 if TYPE_CHECKING:
+    from collections.abc import Sequence
     from typing import Any
 
     Key = tuple[Any, ...]
@@ -92,9 +93,6 @@ TRUSTED = _kind(35)  # What commands have written so far is taken to be on the d
 STEP_NUMBER, STRETCH, STRAND, OPERATION, PATH = range(5)
 """The places in a key. Another thread or a task has -1 for its stretch. An operation's details follow its path."""
 
-TRANSACTION = 4
-"""The place of the transaction's number in the value of a statement: see `script.files.databases.statements`."""
-
 REMOVALS = "remove", "rmdir", "rename"
 """The operations after which a key's path is gone."""
 
@@ -128,6 +126,30 @@ class Update(NamedTuple):
     version: Any  # It is None unless something else has changed the content.
     has_name: bool
     was_flushed: bool = False  # By the runtime.
+
+
+class Executed(NamedTuple):
+    """What an SQLite statement did. `executed` makes this from the value of its note."""
+
+    # The number under which its rows are noted, or the negated checksum of what it writes, or how often an
+    # `executemany` that failed had asked for values.
+    number: int
+    columns: tuple[str, ...]
+    last_row: Any  # The cursor's `lastrowid`.
+    row_count: Any  # Its `rowcount`, or None if a crash came before that was known.
+    transaction: int  # The number of its transaction, or 0.
+    is_open: bool  # A transaction is, afterwards.
+    error: Any  # None, or its class's name, its text, its code and the code's name.
+    heard: Any = ()  # What the script's listeners heard of it. Only older records have any.
+    span: tuple[int, ...] = ()  # Between which milliseconds it wrote.
+    tally: Any = ()  # Of the values that have no checksum.
+    more_changes: int = 0  # What it added to `total_changes` besides its `rowcount`.
+
+
+def executed(value: Sequence[Any]) -> Executed:
+    """Name the value of a statement's note. There the error comes last, after any of the fields that have defaults."""
+    fields = *value[:6], value[-1], *value[6:-1]
+    return Executed(*fields)
 
 
 def is_mains(key: Key) -> bool:

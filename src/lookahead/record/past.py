@@ -461,9 +461,6 @@ def is_passing_time(kind: str) -> bool:
 
 
 START = "start"  # It ends the name of the wait with which a job begins.
-UNREAD = "unread"  # It comes just before a side effect, with the reads of which the script has had no body yet.
-UNWINDS, DIED = "unwinds", "died of Ctrl-C"
-STOPPING = "stopping"  # Before a crossing that changes nothing, made as Ctrl-C unwinds the script from any point.
 _OF_CPU = "cpu", "thread"
 _CHANGES = notes.BEGUN, notes.MADE, notes.CLOSED, notes.MARK, notes.WINDOW
 _CLIENTS = frozenset({"aiohttp", "http", "httpcore", "httpcore2", "httpx", "httpx2", "logging", "requests", "urllib3"})

@@ -7,8 +7,6 @@ from __future__ import annotations
 
 import os
 
-GIVEN = "given names"  # The kind of the input that lists a cluster run's --env variables.
-BY_NAME = "secrets by name"  # That of the input which says whether steps are compared by those names.
 SHORTEST = 6  # A shorter value turns up in results by chance.
 _SHORTEST_KEY = 20  # Letters and digits in a row.
 _WORDS = ("KEY", "TOKEN", "SECRET", "PASSW", "CREDENTIAL")

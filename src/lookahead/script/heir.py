@@ -15,8 +15,8 @@ from lookahead.core.identity import digest, era_of, fences_of, is_lookup_key
 from lookahead.core.messages import Failure, Head, Part
 from lookahead.dialects import has_prompt
 from lookahead.process import origin
-from lookahead.record import facts, legacy, trail, values
-from lookahead.record.legacy import CALL, EFFECT, HELD, LOOKUP, MODEL, NEW, TAKEN, Choice, Heading, Item
+from lookahead.record import facts, inheritance, trail, values
+from lookahead.record.inheritance import CALL, EFFECT, HELD, LOOKUP, MODEL, NEW, TAKEN, Choice, Heading, Item
 from lookahead.record.trail import End, Leg, Step
 from lookahead.script.files import raw
 from lookahead.script.files.earlier import is_within
@@ -77,7 +77,7 @@ class Heir:
             return str(found[1])
         if self._first(CALL, step.name, step.asked) >= 0:
             self._equal_calls.add(step.number)
-        return legacy.stream_of(step.write, self._heading.earlier)
+        return inheritance.stream_of(step.write, self._heading.earlier)
 
     def value_of(self, step: Step, quota: str | None) -> bytes | None:
         """The pickled value that a closed function inherits as a lookup. One that only computes is no difference."""
@@ -89,7 +89,7 @@ class Heir:
     def response_to(self, visit: Visit, request: Request) -> Part | None:
         """The response that a request inherits, if it does."""
         step, scope = _addressed(visit.step), visit.scope
-        if step.write and legacy.is_model_call(step.shown) and self._asks_model(step, request):
+        if step.write and inheritance.is_model_call(step.shown) and self._asks_model(step, request):
             found = self._take(step, MODEL, step.asked)
         elif step.write:
             found = self.before_effect(Visit(visit.steps, scope, step), can_replay=True)
@@ -116,10 +116,10 @@ class Heir:
         steps, step, scope = self._steps, visit.step, visit.innermost
         with steps.journal.lock:
             choice = self._choices.get((step.number, EFFECT)) or self._choose(self._judge(step, scope, can_replay))
-        if choice.what == HELD and (step.number, legacy.FREED) not in self._choices:
+        if choice.what == HELD and (step.number, inheritance.FREED) not in self._choices:
             if not (settled := steps.settled.get(trail.name_of(step))):
                 Visit(visit.steps, scope, step._replace(time=0)).park(self._why_held(choice))
-            self._choose(Choice(step.number, legacy.FREED, NEW, -1, -1 if settled.done else choice.excuses))
+            self._choose(Choice(step.number, inheritance.FREED, NEW, -1, -1 if settled.done else choice.excuses))
         return self._items[choice.item].outcome if choice.what == TAKEN else None
 
     def before_writing(self, path: str, short: str, flags: int) -> bool:
@@ -236,7 +236,7 @@ class Heir:
             self._owed.pop(choice.item, None)
             self._suspects.pop(choice.item, None)
             self._lookups -= item.role == LOOKUP
-        elif choice.role not in (CALL, legacy.FREED):
+        elif choice.role not in (CALL, inheritance.FREED):
             self._agrees = False
         if choice.role == EFFECT:
             self._has_acted |= choice.what != TAKEN
@@ -244,7 +244,7 @@ class Heir:
         if choice.what == HELD:
             self._owed.pop(choice.excuses, None)
             self._suspects.pop(choice.excuses, None)
-        elif choice.role == legacy.FREED and choice.excuses >= 0:  # The user has said that the step was a new one.
+        elif choice.role == inheritance.FREED and choice.excuses >= 0:  # The user has said that the step was a new one.
             self._suspects[choice.excuses] = self._items[choice.excuses]
 
 

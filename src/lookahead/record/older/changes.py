@@ -52,7 +52,10 @@ def _built_in(kind: type) -> Any:
 def _set_name(owner: Any, name: str, items: list[Any]) -> None:
     base: Any = type if isinstance(owner, type) else object
     if type(owner) is dict:
-        owner.update({name: items[0]}) if items else owner.pop(name, None)
+        if items:
+            owner.update({name: items[0]})
+        else:
+            owner.pop(name, None)
     elif items:
         base.__setattr__(owner, name, items[0])
     elif hasattr(owner, name):

@@ -51,7 +51,10 @@ def restore(leg: Any, roots: tuple[Any, ...], restore_files: Callable[[Any], Non
         for members, layout in unpickler.load():
             changes.check_order(members, layout)
     for make, thing, details, items in made:
-        make(thing, details) if items is None else make(thing, details, items)
+        if items is None:
+            make(thing, details)
+        else:
+            make(thing, details, items)
     return how, value
 
 

@@ -15,9 +15,9 @@ Three things need more than a note.
 
 Nothing is undone or overwritten without proof that it is the run's own, and untouched since. Otherwise the run parks.
 
-* `endings` says what a resume forgets of an attempt's last moments. `cleanups` takes back the changes of those, and
-  `signals` tells when they begin. `last_words` is for threads that a stop had cut short.
-  `backups` takes the folder back for a command that runs again.
+* `trimming` says what a resume forgets of an attempt's last moments, and `undo` takes back the changes of those. In the
+  live run, `endings` and `cleanups` note what they will need, and `signals` tells when those moments begin.
+  `last_words` is for threads that a stop had cut short. `backups` takes the folder back for a command that runs again.
 * `accounts` checks that replay has come to every recorded change. `vanished` knows what is missing, `appenders` what
   others have appended, and `power` what a power cut has taken. `substitutes` is for names that differ in each attempt.
 * `locks` and `leases` tell whether others may have come between: by a lock that the crash freed, or as a frozen script.
@@ -26,5 +26,3 @@ Nothing is undone or overwritten without proof that it is the run's own, and unt
 
 The rest of the runtime calls `tracker.Files`.
 """
-
-from lookahead.record import notes as notes

@@ -10,7 +10,7 @@ import os
 from zlib import crc32
 
 from lookahead.record import notes
-from lookahead.record.notes import OPERATION, PATH, STEP_NUMBER, STRETCH, TRANSACTION
+from lookahead.record.notes import OPERATION, PATH, STEP_NUMBER, STRETCH
 from lookahead.script.files import pids
 
 TYPE_CHECKING = False
@@ -73,10 +73,10 @@ class Accounts:
         if key[OPERATION] != "sql":
             ours = {path.translate(_NO_DIGITS) for path in self._made if pids.is_in(os.fsencode(path), [os.getpid()])}
             return key[OPERATION] != "rename" and self._recorder.full(key[PATH]).translate(_NO_DIGITS) in ours
-        if not (answer.value and (transaction := answer.value[TRANSACTION]) and key[-1] == crc32(b"commit")):
+        if not (answer.value and (transaction := answer.transaction) and key[-1] == crc32(b"commit")):
             return False
         left = (one for other, all in self._earlier.answers.items() if other[OPERATION] == "sql" for one in all)
-        return not any(one.value and one.value[TRANSACTION] == transaction and not one.is_change for one in left)
+        return not any(one.transaction == transaction and not one.is_change for one in left)
 
     def _is_expected(self, key: Key, answer: Answer, has_threads: bool) -> bool:
         if key[STEP_NUMBER] not in self._steps or key[OPERATION] in _HARMLESS or key in self._earlier.chores:

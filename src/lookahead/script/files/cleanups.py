@@ -16,14 +16,12 @@ from time import monotonic
 
 from lookahead.process.threads import get_ident
 from lookahead.record import notes
-from lookahead.script.files import raw, sealed
+from lookahead.script.files import raw
 
 TYPE_CHECKING = False
 if TYPE_CHECKING:
     from collections.abc import Callable, Iterator
-    from typing import Any
 
-    from lookahead.record.notes import Note
     from lookahead.script.files.contents import Contents
     from lookahead.script.files.recorder import Recorder
 
@@ -37,7 +35,7 @@ _LARGEST_DATABASE = 64 << 20
 
 
 class CleanUp:
-    """Notes, in a live run, what `Undo` will need."""
+    """Notes, in a live run, what `undo.Undo` will need."""
 
     def __init__(self, recorder: Recorder, contents: Contents) -> None:
         self._recorder, self._contents = recorder, contents
@@ -155,7 +153,10 @@ class CleanUp:
     def after_commit(self, path: str, others: Callable[[], object]) -> None:
         if path in self._databases:
             rows = self._committed[path] = digest_of_rows(path)
-            self._recorder.add(notes.AFTER, path, rows) if others() == self._databases[path] else self._give_up(path)
+            if others() == self._databases[path]:
+                self._recorder.add(notes.AFTER, path, rows)
+            else:
+                self._give_up(path)
 
     def finish(self, code: int) -> None:
         self.changed(*(path for path, left in self._after.items() if left is None))
@@ -179,63 +180,6 @@ class CleanUp:
             self._committed.clear()
         self._recorder.add(notes.UNWINDING, why)
         self._why, self._recorder.is_cleaning_up = why, bool(why)
-
-
-class Undo:
-    """How to take back one clean-up."""
-
-    def __init__(self, saved: list[Note]) -> None:
-        self._steps = [note for note in saved if note.kind == notes.UNDO]
-        self._after = {note.path: note.state for note in saved if note.kind == notes.AFTER}
-        self._is_interrupted = saved[0].why == INTERRUPTED
-
-    def trust(self, ended: int | None) -> None:
-        """Format 2 has no notes of how the files were left, so the time of the attempt's end has to tell."""
-        for path in {step.path for step in self._steps} if ended else ():
-            if not (found := raw.status(path, follow=False)) or found.st_ctime_ns <= (ended or 0):
-                self._after[path] = state(path)
-
-    def obstacle(self) -> str | None:
-        """Return a file whose change cannot be taken back."""
-        first = {step.path: step.how for step in reversed(self._steps)}
-        for step in self._steps:
-            how, path = step.how, step.path
-            if self._is_interrupted and first[path] == ABSENT and not os.path.lexists(path):
-                continue  # It was not there before either.
-            if how in (COPIED, COMMITTED) and step.detail is None:
-                return str(path)
-            now = digest_of_rows(path) if how == COMMITTED else state(path)
-            if now is None or self._after.get(path) != now:
-                return str(path)
-            has_copy = (how == COPIED and stat.S_ISREG(step.mode)) or (how == COMMITTED and step.detail)
-            if has_copy and step.size is not None and sealed.size(step.detail) != step.size:
-                return str(path)
-        return None
-
-    def take_back(self) -> list[tuple[str, int, int]]:
-        """Returns the paths that have come back as other files, with their old and new inodes."""
-        inodes: dict[str, int] = {}
-        for step in reversed(self._steps):
-            how, path, time, detail = step.how, step.path, step.time, step.detail
-            with suppress(FileNotFoundError):
-                if how == RENAMED and not os.path.lexists(path):
-                    posix.rename(detail, path)
-                elif how == ABSENT:
-                    with suppress(OSError):
-                        posix.rmdir(path) if os.path.isdir(path) and not os.path.islink(path) else posix.unlink(path)
-                elif how == APPENDED and posix.stat(path).st_size > detail:
-                    posix.truncate(path, detail)
-                    with suppress(PermissionError):
-                        posix.utime(path, ns=(time, time))
-                elif how == COMMITTED and detail:
-                    from lookahead.script.files.databases import images
-
-                    images.load(path, b"".join(sealed.read(detail)))
-                elif how == COPIED:
-                    _bring_back(path, step.mode, time, detail)
-                    inodes[path] = step.inode
-        found = [(path, old, sum(raw.stamp(raw.status(path))[:1])) for path, old in inodes.items()]
-        return [(path, old, new) for path, old, new in found if old != new]
 
 
 def state(path: str) -> tuple[int, ...]:
@@ -268,17 +212,3 @@ def chain(error: BaseException | None) -> Iterator[tuple[int, str] | None]:
         seen.add(id(error))
         yield id(error), type(error).__name__
         error = error.__context__
-
-
-def _bring_back(path: str, mode: int, time: int, detail: Any) -> None:
-    if not stat.S_ISREG(mode):
-        return raw.make(path, mode, [detail])
-    if detail.endswith(sealed.SUFFIX):
-        return raw.make(os.path.realpath(path), mode, sealed.read(detail), time)
-    with suppress(OSError):  # A removed file gets its inode back, by which an open handle is matched.
-        posix.link(detail, path)
-    found = raw.status(path)
-    if found and os.path.samestat(found, posix.stat(detail)):
-        posix.chmod(path, stat.S_IMODE(mode))
-        return posix.unlink(detail)
-    return raw.make(os.path.realpath(path), mode, raw.read_file(detail), time)

@@ -10,7 +10,7 @@ from errno import ENOENT
 from zlib import crc32
 
 from lookahead.record import facts, notes
-from lookahead.record.notes import OPERATION, PATH, STRAND, TRANSACTION
+from lookahead.record.notes import OPERATION, PATH, STRAND
 
 TYPE_CHECKING = False
 if TYPE_CHECKING:
@@ -19,7 +19,6 @@ if TYPE_CHECKING:
     from lookahead.script.files.recorder import Recorder
     from lookahead.script.files.zones import Zones
 
-LAST_ITEM = "last item"  # The kind of input that names the strand of an item which a clean-up has put on a queue.
 _COMMITS = {
     crc32(case(verb + ending))
     for verb in (b"commit", b"end")
@@ -81,7 +80,7 @@ class LastWords:
 
     def _has_lasted(self, statement: Answer) -> bool:
         """Whether its transaction was committed, on whichever thread."""
-        return bool(statement.value and self._earlier.ended.get(statement.value[TRANSACTION]))
+        return bool(statement.value and self._earlier.ended.get(statement.transaction))
 
     def _is_harmless(self, key: Key, answer: Answer) -> bool:
         """A commit stands without its note, since the end of its transaction has another."""
@@ -133,5 +132,8 @@ class LastWords:
 
 
 def _is_write(key: Key, answer: Answer) -> bool:
-    """Of a statement. A commit of earlier ones is none. One in a transaction has the times between which it wrote."""
-    return key[-1] not in _COMMITS if answer.is_change else bool(answer.value[7:-1] and answer.value[7])
+    """Of a statement. A commit of earlier ones is none. One in a transaction has the times between which it wrote.
+
+    A copy of the whole database, whose key ends with 0, is no statement.
+    """
+    return key[-1] not in _COMMITS if answer.is_change else bool(key[-1] and notes.executed(answer.value).span)

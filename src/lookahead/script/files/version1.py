@@ -13,9 +13,7 @@ import stat
 from contextlib import suppress
 from functools import partial
 
-import msgpack
-
-from lookahead.record import spool
+from lookahead.record.older.undo_log import UndoLog
 from lookahead.script.files import raw
 
 TYPE_CHECKING = False
@@ -23,10 +21,9 @@ if TYPE_CHECKING:
     from collections.abc import Iterator, Sequence
     from typing import Any
 
+    from lookahead.record.older.undo_log import Image
     from lookahead.record.past import Past
     from lookahead.script.files.operations import Operations
-
-    Image = tuple[str, int, int, int, bytes]  # Kind, mode, size, time, and the content or the name of its blob.
 
 _WHOLE, _DATABASE, _APPENDED, _PIECE, _TOKEN, _MARK = range(6)
 _TALLY, _APPENDED_SIZE = 88, slice(24, 32)  # The size of a record in the file of tallies, and one of its fields.
@@ -36,26 +33,7 @@ _COMPANIONS = "-wal", "-shm", "-journal"
 class Version1:
     def __init__(self, operations: Operations, home: str, past: Past) -> None:
         self._operations, self._recorder, self._home, self._past = operations, operations.recorder, home, past
-        self._originals: dict[str, Image] = {}
-        self._tallies: dict[str, int] = {}  # Of the files that were only appended to.
-        self._left: dict[str, Any] = {}  # How the run had left each file, if it was done with it.
-        self._kept: dict[tuple[str, str], Image] = {}
-        self._shared: set[str] = set()
-        count = 0
-        for data in spool.read(f"{home}/undo") if home else ():
-            kind, *fields = msgpack.unpackb(data, use_list=False, unicode_errors="surrogatepass")
-            if kind in ("found", "original"):
-                self._originals[fields[0]] = fields[1]
-                if kind == "found" and fields[2]:
-                    self._tallies[fields[0]], count = count, count + 1
-                elif not fields[2]:
-                    self._tallies.pop(fields[0], None)
-            elif kind in ("left", "changing"):
-                self._left[fields[0]] = fields[1] if kind == "left" else None
-            elif kind == "kept":
-                self._kept[fields[0], fields[1]] = fields[2]
-            elif kind == "foreign" or (kind == "stuck" and fields[1]):
-                self._shared.add(fields[kind == "foreign"])
+        self._log = UndoLog(home)
 
     def prepare(self) -> None:
         operations, recorder, home = self._operations, self._recorder, self._home
@@ -67,9 +45,9 @@ class Version1:
                 operations.doubt_appends(entry.path, entry.news[0][0][2])
             elif entry.kind in ("database", "rewrite"):
                 recorder.refuse(f"change {entry.path} again, as the version that started the run did not note enough")
-        if self._originals and not os.path.exists(f"{home}/displaced/done"):
+        if self._log.originals and not os.path.exists(f"{home}/displaced/done"):
             self._migrate()
-        made = (path for path, image in self._originals.items() if image[0] == "absent")
+        made = (path for path, image in self._log.originals.items() if image[0] == "absent")
         operations.left_folders = set(filter(os.path.isdir, made))
 
     def _migrate(self) -> None:
@@ -79,7 +57,7 @@ class Version1:
         if not os.path.exists(f"{home}/displaced/ready"):
             if (ended := raw.status(f"{home}/ended")) and not os.path.exists(f"{home}/displaced/ended"):
                 raw.make(f"{home}/displaced/ended", ended.st_mode, (), ended.st_mtime_ns)  # A park would move it on.
-            for path in filter(self._is_shared, self._originals):
+            for path in filter(self._is_shared, self._log.originals):
                 recorder.refuse(f"repeat a change to {path}, which cannot be taken back: something else has changed it")
             self._set_aside()
         self._take_back()
@@ -101,7 +79,8 @@ class Version1:
                     handles.removed(path)
                 for handle in held:
                     with suppress(AttributeError, OSError):
-                        None if handle.reads else handle.file().seek(0, os.SEEK_END)
+                        if not handle.reads:
+                            handle.file().seek(0, os.SEEK_END)
 
     def _make(self, kind: int, path: str, mode: int, name: str) -> None:
         with self._recorder.quiet, self._recorder.parts.fence.permit:
@@ -116,10 +95,10 @@ class Version1:
                 from lookahead.script.files.databases import images
 
                 images.load(path, self._data(name))
-            elif os.path.isdir(aside := self._aside(path)) and self._originals.get(path, ("",))[0] == "tree":
+            elif os.path.isdir(aside := self._aside(path)) and self._log.originals.get(path, ("",))[0] == "tree":
                 _copy(aside, path)
-            elif kind == _TOKEN and (path, name) in self._kept:
-                self._put(path, self._kept[path, name])
+            elif kind == _TOKEN and (path, name) in self._log.kept:
+                self._put(path, self._log.kept[path, name])
             elif kind == _TOKEN:
                 _copy(aside, path)
             elif mode:
@@ -136,25 +115,25 @@ class Version1:
 
     def _is_shared(self, path: str) -> bool:
         found, ended = raw.status(path, follow=False), raw.status(f"{self._home}/displaced/ended")
-        kind, _, size, *_ = self._originals[path]
-        if kind == "lost" or path in self._shared:
+        kind, _, size, *_ = self._log.originals[path]
+        if kind == "lost" or path in self._log.shared:
             return True
         if not found:  # It may have been consumed.
             is_folder_newer = ended and raw.nearest(path).st_mtime_ns > ended.st_mtime_ns
-            return bool(is_folder_newer and self._left.get(path) != ())
+            return bool(is_folder_newer and self._log.left.get(path) != ())
         if ended and any(one.st_mtime_ns > ended.st_mtime_ns for one in _swept_with(path, kind)):
             return True
         if not stat.S_ISREG(found.st_mode):
             return False
         if kind in ("database", "absent") and raw.is_locked(path + "-shm"):  # Another program has it open.
             return True
-        if path in self._tallies:
-            start = self._tallies[path] * _TALLY
+        if path in self._log.tallies:
+            start = self._log.tallies[path] * _TALLY
             with suppress(OSError):
                 tally = b"".join(raw.read_file(f"{self._home}/appended", start, start + _TALLY))
                 return not 0 <= found.st_size - size <= int.from_bytes(tally[_APPENDED_SIZE], "little")
             return found.st_size != size
-        if left := self._left.get(path):
+        if left := self._log.left.get(path):
             return bool(left[1:] != (found.st_size, found.st_mtime_ns))
         return bool(ended and found.st_mtime_ns > ended.st_mtime_ns)
 
@@ -162,7 +141,7 @@ class Version1:
         return f"{self._home}/displaced/format1{path}"
 
     def _set_aside(self) -> None:
-        for path, image in self._originals.items():
+        for path, image in self._log.originals.items():
             for one in (path, *(path + ending for ending in _COMPANIONS)):
                 if os.path.lexists(one) and (image[0] == "tree" or not os.path.isdir(one) or os.path.islink(one)):
                     _copy(one, self._aside(one))
@@ -170,12 +149,15 @@ class Version1:
 
     def _take_back(self) -> None:
         """To do this again after a crash does no harm."""
-        for path, image in sorted(self._originals.items(), reverse=True):
+        for path, image in sorted(self._log.originals.items(), reverse=True):
             if image[0] in ("absent", "database", "tree"):
-                raw.remove(path) if image[0] == "tree" else _clear(path)
+                if image[0] == "tree":
+                    raw.remove(path)
+                else:
+                    _clear(path)
                 for ending in _COMPANIONS:
                     _clear(path + ending)
-        for path, image in sorted(self._originals.items()):
+        for path, image in sorted(self._log.originals.items()):
             self._put(path, image)
         raw.make(f"{self._home}/displaced/done", stat.S_IFREG | 0o600, ())
 
@@ -201,7 +183,10 @@ def _swept_with(path: str, kind: str) -> list[os.stat_result]:
 def _clear(path: str) -> None:
     """A folder that holds somebody else's file stays."""
     with suppress(OSError):
-        posix.rmdir(path) if os.path.isdir(path) and not os.path.islink(path) else posix.unlink(path)
+        if os.path.isdir(path) and not os.path.islink(path):
+            posix.rmdir(path)
+        else:
+            posix.unlink(path)
 
 
 def _copy(source: str, target: str) -> None:

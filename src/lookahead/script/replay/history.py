@@ -3,7 +3,7 @@
 from __future__ import annotations
 
 from lookahead.core.identity import is_lookup_key
-from lookahead.record import legacy, trail
+from lookahead.record import inheritance, trail
 
 TYPE_CHECKING = False
 if TYPE_CHECKING:
@@ -72,5 +72,5 @@ def _is_read(step: Step) -> bool:
 def _may_be_read(step: Step) -> bool:
     """As `_is_read`, counting the steps that nothing marks as reads, such as a POST or a socket's use."""
     if step.kind == trail.HTTP and step.write and not _is_read(step):
-        return not legacy.is_model_call(step.shown)
+        return not inheritance.is_model_call(step.shown)
     return _is_read(step) or step.kind == trail.OUTSIDE

@@ -5,7 +5,8 @@ That is noted once something else happens, with the numbers of those before it. 
 
 from __future__ import annotations
 
-from lookahead.record.trail import Input, Woke
+from lookahead.record.facts import TICKS, Facts
+from lookahead.record.trail import Woke
 
 TYPE_CHECKING = False
 if TYPE_CHECKING:
@@ -14,7 +15,6 @@ if TYPE_CHECKING:
     from lookahead.record.past import Past
     from lookahead.script.journal import Journal
 
-_KIND = "ticks"
 _MOST_NOTED = 200  # Of one strand, while nothing else happens.
 
 
@@ -22,11 +22,11 @@ class Ticks:
     """A wait's name is that of its series, and then its number."""
 
     def __init__(self, past: Past, journal: Journal) -> None:
-        self._journal = journal
+        self._journal, self._facts = journal, Facts(past.root.inputs, journal.add)
         self._counts: dict[int, int] = {}  # By strand.
         self._held: dict[tuple[Any, ...], tuple[int, int, int]] = {}  # By series: its strand, first and last.
         self._earlier: dict[tuple[Any, ...], list[range]] = {}
-        for *series, first, last in past.root.inputs.get((-1, _KIND), ()):
+        for *series, first, last in self._facts.all(TICKS):
             self._earlier.setdefault(tuple(series), []).append(range(first, last))
 
     def had_ended(self, wait: tuple[Any, ...]) -> bool:
@@ -46,7 +46,7 @@ class Ticks:
         """Something else is about to be noted. If it `is_news`, a heartbeat's next beats may act on it."""
         with self._journal.lock:
             for series, (strand, first, last) in self._held.items():
-                self._journal.add(Input(0, -1, _KIND, (*series, first, last)))
+                self._facts.note(TICKS, (*series, first, last))
                 self._journal.add(Woke((*series, last), strand))
             self._held.clear()
             if is_news:

@@ -9,9 +9,10 @@ from __future__ import annotations
 from collections import Counter
 from typing import Any
 
+from lookahead.record import facts
 from lookahead.script.boundary.drivers.port import Hook, Port
 
-_SENT, _SENT_KEY = "log request", "log.request"
+_SENT_KEY = "log.request"
 
 
 def adapt(port: Port, handlers: Any) -> None:
@@ -21,8 +22,8 @@ def adapt(port: Port, handlers: Any) -> None:
         if not (port.steps.root.replaying or port.steps.is_trial):
             real(handler, record)
 
-    sent = Counter(word[0] for word in port.words_left(_SENT))
-    moments = {word[1]: word[0] for word in port.words_left(_SENT)}
+    sent = Counter(word[0] for word in port.steps.facts.all(facts.LOG_REQUEST))
+    moments = {word[1]: word[0] for word in port.steps.facts.all(facts.LOG_REQUEST)}
 
     def was_sent_unnoted(handler: Any) -> bool:
         """Release 0.2.0 left no word of these requests. Past the record's last call, only an operator can tell."""
@@ -48,5 +49,6 @@ def adapt(port: Port, handlers: Any) -> None:
         elif port.steps.is_trial or (sent[source] > 0 and (port.steps.is_resuming or port.steps.root.replaying)):
             sent[source] -= 1
         elif not (port.is_old and was_sent_unnoted(handler)):
-            port.leave_word(_SENT, (source, moment), at_once=True)
+            port.steps.facts.note(facts.LOG_REQUEST, (source, moment))
+            port.steps.journal.save()
             real(handler, record)

@@ -13,6 +13,7 @@ from time import monotonic
 from typing import Any
 
 from lookahead.process.threads import get_ident
+from lookahead.record import facts
 from lookahead.script.boundary.drivers import values
 from lookahead.script.boundary.drivers.port import Call, Outcome, Port
 from lookahead.script.boundary.drivers.sessions import Owed
@@ -60,10 +61,12 @@ class Rereads:
         began, stale, self._stale = monotonic(), self._stale, set()
         with self._port.aside():
             outcomes = {key: self._reads[key][0].make() for key in stale}
-        self._port.leave_word(f"reread {number}", [(key, one.value) for key, one in outcomes.items() if not one.error])
+        results = [(key, one.value) for key, one in outcomes.items() if not one.error]
+        self._port.steps.facts.note(facts.REREAD.of(number), results)
         self._spent += monotonic() - began
 
     def saved(self, number: int) -> dict[bytes, Owed]:
         """After the replayed step with this number: what each read has to give now."""
-        found = (pair for word in self._port.words_left(f"reread {number}") for pair in word if pair[0] in self._reads)
+        noted = self._port.steps.facts.all(facts.REREAD.of(number))
+        found = (pair for results in noted for pair in results if pair[0] in self._reads)
         return {key: Owed.of(self._reads[key][0], Outcome(rows, number=number)) for key, rows in found}

@@ -15,6 +15,7 @@ from itertools import chain
 from typing import Any
 
 from lookahead.record import private
+from lookahead.record.facts import Fact
 from lookahead.script.boundary.drivers import values
 from lookahead.script.boundary.drivers.port import Hook, Outcome
 from lookahead.script.boundary.drivers.sql import Database
@@ -41,8 +42,8 @@ class Stream:
     def draw(self, held: ExitStack) -> None:
         """Draw the rows, and send them unless this is replay. `held` has to last until the step has ended."""
         port, session = self._port, self._session
-        kind = port.name_next(_DRAWS)
-        recorded = (port.words_left(kind) or [None])[-1]
+        fact = Fact(port.name_next(_DRAWS))
+        recorded = port.steps.facts.last(fact)
         held.callback(setattr, session, "has_unsent_rows", False)
         while port.steps.is_resuming and (port.steps.is_trial or port.steps.has_steps_left()):
             if self._is_exhausted or self._draws == recorded:
@@ -63,7 +64,7 @@ class Stream:
                 raise
             finally:
                 self._leave_driver()
-        port.leave_word(kind, self._draws)
+        port.steps.facts.note(fact, self._draws)
 
     def finish(self, kept: list[Any]) -> Any:
         """The act of its step: give the outcome of the live statement, or make it now for the rows that were kept."""

@@ -1,8 +1,8 @@
 """What a retry inherits from the run before it, as it is stored in the retry's own trail.
 
 That trail begins with one `Heading` and an `Item` for each lookup and side effect of the earlier run. The retry then
-adds a `Choice` for each such step of its own, so a resume comes to the same choices. All three are stored as inputs of
-the script. `record.bequest` writes the beginning, and `script.heir` makes the choices.
+adds a `Choice` for each such step of its own, so a resume comes to the same choices. All three are stored as
+`facts`. `bequest` writes the beginning, and `script.heir` makes the choices.
 """
 
 from __future__ import annotations
@@ -14,9 +14,6 @@ from lookahead.dialects import is_model_route
 TYPE_CHECKING = False
 if TYPE_CHECKING:
     from typing import Any
-
-HEADING, ITEM, CHOICE = "retry heading", "retry item", "retry choice"
-"""The kinds of input."""
 
 LOOKUP, EFFECT, MODEL, CALL = "lookup", "effect", "model", "call"
 """What an item is. A `MODEL` is a model call that nothing marks, and a `CALL` is one of a side-effect tool."""
