@@ -85,7 +85,7 @@ def test_what_a_run_wrote_beside_its_folder_is_kept(cluster, tmp_path):
 
 @pytest.mark.parametrize(
     ("source", "code"),
-    [("open('large', 'w').truncate(1 << 30)", 70), ("os.mkdir('env'); open('env/pyvenv.cfg', 'w')", 0)],
+    [("open('large', 'w').truncate(9 << 30)", 70), ("os.mkdir('env'); open('env/pyvenv.cfg', 'w')", 0)],
 )
 def test_a_run_that_lost_files_does_not_count_as_a_success(cluster, tmp_path, source, code):
     script, where = project(tmp_path / "app", source), ["--cluster", cluster.config]
