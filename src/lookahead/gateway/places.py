@@ -31,9 +31,11 @@ class Places:
         self._in_all = self._going.total()
 
     def admits(self, line: Line) -> bool:
+        going = self._going[line.team]
         # So many runs would be going if each team that waits had as many as this one, for its weight.
-        scale = min(self._going[line.team] / self._parts[line.team], 2 * self._in_all)
-        return scale <= self._in_all / 2 or SPARE * scale <= self._free - 1
+        scale = min(going / self._parts[line.team], 2 * self._in_all)
+        # Even a team that is far below its part leaves some, or its first large batch would take them all.
+        return not going or min(going, SPARE * max(scale, self._in_all / 2)) <= self._free - 1
 
     def add(self, line: Line) -> None:
         self._going[line.team] += 1

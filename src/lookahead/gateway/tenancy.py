@@ -17,6 +17,7 @@ from lookahead.store.turns import Line
 
 STAY_SECONDS = 120.0  # A request that waited much longer could outlive its signature.
 _LOOK_SECONDS = 0.25
+_FEW = 5  # A team with fewer runs going may have a place that a runner reports, even at a busy gateway.
 _ALL = 1 << 30
 
 
@@ -46,7 +47,8 @@ class Tenancy:
             return None
         # The store knows of other gateways' latest claims, which the runners have not reported yet.
         capacity = sum(runner.capacity if runner.room else runner.running for runner in self._fleet.runners)
-        free = min(self._fleet.room(_ALL), capacity - sum(line.running for line in lines), spare(_ALL) * gateways)
+        likely = min(capacity - sum(line.running for line in lines), spare(_ALL) * gateways)
+        free = min(self._fleet.room(_ALL), max(_FEW, likely))
         return Places(lines, self.accounts.weights, free, gateways)
 
     async def send_back(self, attempts: Callable[[], list[Attempt]]) -> None:

@@ -119,7 +119,9 @@ class TeamUse:
         use = self._uses[team].advance(self.now)
         if self.is_short_of_rate:
             return use.recent[self._scarce_rate] / self.weights.get(team, 1.0)
-        return (use.held / _PAST_OVER_PRESENT + use.recent["slots"]) / self.weights.get(team, 1.0)
+        # The past only settles the last slot, so no team pays back what it has borrowed while others were idle.
+        past = min(max(use.recent["slots"], use.held - 1), use.held + 1)
+        return (use.held / _PAST_OVER_PRESENT + past) / self.weights.get(team, 1.0)
 
     def appetite(self, team: str, kind: str, waiting: float) -> float:
         """Return how much of a limit by the minute a team could use, if calls for this amount are waiting."""
