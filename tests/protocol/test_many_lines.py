@@ -21,3 +21,15 @@ async def test_each_of_very_many_lines_is_counted_once(replicas, database):
             database,
         )
         assert sorted(line[:5] for line in await store.queue.lines(10)) == sorted(expected)
+
+
+async def test_one_teams_many_programs_hide_no_line_of_another_with_the_same_submitter(replicas, database):
+    async with joined(replicas.conninfo(database)) as store:
+        await store.queue.submit("team:small/first", JOB._replace(team="small"), {}, take=False)
+        replicas.sql(
+            f"INSERT INTO runs (id, priority, submitter, program, admitted, {SAME}) "
+            f"SELECT 'team:big/' || n, 9, submitter, 'team:big/' || n, false, {SAME} "
+            "FROM runs, generate_series(1, 300) n",
+            database,
+        )
+        assert "team:small/first" in [claim.run for claim in await store.queue.claim(2)]

@@ -55,6 +55,11 @@ class Balance(NamedTuple):
     def is_spent(self) -> bool:
         return self.budget is not None and self.spent + self.lost >= self.budget.amount * (1 - 1e-12)
 
+    @property
+    def is_spoken_for(self) -> bool:
+        """Whether all of the budget is spent, or set aside for calls that are open or waiting."""
+        return self._replace(lost=self.granted).is_spent
+
     def reason_to_wait(self) -> str:
         """Say why the team's runs wait, or return "" if its budget is not spent."""
         if not (self.budget and self.is_spent):

@@ -51,8 +51,14 @@ class Accounts:
                 till.account.confirm(Balance(team), 0.0, 0.0)
         return self._tills[team]
 
-    def is_spent(self, team: str) -> bool:
-        return team in self.balances and self.balances[team].is_spent
+    def has_funds(self, team: str) -> bool:
+        """Tell whether a team has anything left for another run."""
+        return team not in self.balances or not self.balances[team].is_spoken_for
+
+    async def unfunded_runs(self) -> int:
+        """Return how many runs are queued whose teams have spent their budgets."""
+        spent = [team for team, balance in self.balances.items() if balance.is_spent]
+        return await self.store.count_queued(spent) if spent else 0
 
     def with_wait(self, run: Run) -> Run:
         """Return a run with the reason why it waits, if that is its team's budget."""

@@ -32,14 +32,14 @@ class Tenancy:
 
     def must_queue(self, team: str, promised: int = 0) -> bool:
         """Tell whether a run has to take its turn in the queue, beside so many that are about to be placed."""
-        if self.accounts.is_spent(team):
+        if not self.accounts.has_funds(team):
             return True
         plenty = self.is_shared and 2 + promised + int(2 * SPARE * self._running())
         return bool(plenty) and self._fleet.room(plenty) < plenty
 
     def open_lines(self, lines: Sequence[Line]) -> list[Line]:
         """Return the lines without the queued runs of teams that have spent their budgets."""
-        return [line._replace(queued=0, returning=0) if self.accounts.is_spent(line.team) else line for line in lines]
+        return [line if self.accounts.has_funds(line.team) else line._replace(queued=0, returning=0) for line in lines]
 
     def places(self, lines: Sequence[Line], spare: Callable[[int], int], gateways: int) -> Places | None:
         """Return the places to deal, if teams compete for them. `spare` is as in `Host`."""

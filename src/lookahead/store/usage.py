@@ -53,6 +53,11 @@ class Usage:
             [Jsonb(changes), team],
         )
 
+    async def count_queued(self, teams: Sequence[str]) -> int:
+        statement = "SELECT count(*) FROM runs WHERE state = 'queued' AND team = ANY (%s)"
+        [(count,)] = await self._queries.run(statement, [list(teams)], barrier=False)
+        return int(count)
+
     async def totals(self, team: str | None, since: datetime.date, by: Sequence[str]) -> list[dict[str, Any]]:
         """Return the usage of one team or of all, from a day on, grouped by some of `GROUPS`. The largest is first."""
         groups = [name for name in GROUPS if name in by]

@@ -39,6 +39,7 @@ class Metrics(Collector):
         self._desk, self._fleet, self._history, self._activity = desk, fleet, history, activity
         self._states: list[NodeState] = []
         self._stored: tuple[Backlog, Figures] | None = None
+        self._unfunded = 0  # The queued runs that wait for a budget, and so need no runner.
         self._registry = CollectorRegistry()
         self._registry.register(self)
         ProcessCollector(registry=self._registry)
@@ -75,6 +76,7 @@ class Metrics(Collector):
         starts = starts_of(_WINDOW, time.time())
         with suppress(TimeoutError):
             async with asyncio.timeout(_STORE_SECONDS):
+                self._unfunded = await self._desk.accounts.unfunded_runs()
                 intervals = await self._history.activity(starts.start, starts.step)
                 return await self._history.backlog(), figures_of(totals_of(intervals))
         return None
@@ -112,7 +114,7 @@ class Metrics(Collector):
         for state in ("queued", "running", "parked", "resumable"):
             runs.add_metric([state], getattr(backlog, state))
         yield runs
-        cores = self._desk.cores(backlog.running, backlog.queued)
+        cores = self._desk.cores(backlog.running, max(0, backlog.queued - self._unfunded))
         yield GaugeMetricFamily("lookahead_runner_cores", "Of the runners that take runs.", cores.present)
         yield GaugeMetricFamily("lookahead_runner_cores_needed", "For the running and the queued runs.", cores.needed)
         yield GaugeMetricFamily("lookahead_queue_oldest_seconds", "The oldest queued run's wait.", backlog.longest_wait)
