@@ -4,7 +4,7 @@ from __future__ import annotations
 
 import asyncio
 import os
-from collections import deque
+from collections import defaultdict, deque
 from collections.abc import Callable
 from contextlib import ExitStack
 
@@ -17,13 +17,15 @@ class Starts:
         places = max(2, int(2 * cores) // ((neighbours + 1) // 2))
         self._places, self._pace = asyncio.Semaphore(places), _SHADOW_SECONDS / places
         self._waiting = 0
+        self._lines: defaultdict[str, asyncio.Lock] = defaultdict(asyncio.Lock)  # By team, so that teams take turns.
         self._shadows: deque[Callable[[], None]] = deque()
 
-    async def place(self, stack: ExitStack) -> int:
+    async def place(self, stack: ExitStack, team: str = "") -> int:
         """Wait in line for a place. It is held until every copy of the descriptor is closed: this one by `stack`."""
         self._waiting += 1
         try:
-            await self._places.acquire()
+            async with self._lines[team]:
+                await self._places.acquire()
         finally:
             self._waiting -= 1
         try:

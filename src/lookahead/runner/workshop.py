@@ -116,7 +116,7 @@ class Workshop:
             loopback_is_remote=not assign.local, private=tuple(assign.env), store_lead=store_lead
         )
         with ExitStack() as theirs, ExitStack() as ours:
-            place = await self.starts.place(theirs)
+            place = await self.starts.place(theirs, job.team)
             interpreter = await self.interpreters.pick(libraries.warm, env, own, job.team)
             shadowed = tuple(own.intersection(interpreter.warmed.modules))
             launch = Launch(
