@@ -269,10 +269,8 @@ class Attempt:
             self.stop(HANDED_OVER)
 
     def stand_down(self) -> None:
-        """End a script that waits for its team's budget, if it is at a safe point and has no call in flight."""
-        need = self._last_need
-        is_safe = need and need.request and need.request.portable and not self.witness.steps.is_acting
-        if is_safe and self.is_placed and not self.has_calls:
+        """End a script that waits for its team's budget, unless it has a call in flight or its resume could park."""
+        if self.is_placed and self.witness.steps.may_restart and self._pulled_at < 0 and not self.has_calls:
             self.stop(OUT_OF_BUDGET)
 
     def _may_leave(self) -> bool:
