@@ -42,7 +42,7 @@ _STATUS = """
 """
 _RUNNING = f"""
     SELECT name, ticket, turn, max_live, max_failures, {_COUNT.format("'queued'")},
-        CASE WHEN max_live IS NOT NULL THEN {_COUNT.format("'running'")} ELSE 0 END,
+        CASE WHEN max_live IS NOT NULL THEN {_COUNT.format("'running', 'ended'")} ELSE 0 END,
         CASE WHEN max_failures IS NOT NULL THEN {_COUNT.format("'errored', 'failed', 'parked'")} - forgiven ELSE 0 END,
         {_ANY.format("'waiting'")}
     FROM batches WHERE state = 'running'
@@ -87,7 +87,7 @@ class Going(NamedTuple):
     max_live: int | None
     max_failures: int | None
     queued: int
-    running: int
+    running: int  # With those that have yet to be judged, since they may be the failures that stop the batch.
     failures: int
     has_waiting: bool
 
