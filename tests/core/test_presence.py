@@ -85,8 +85,9 @@ STUTTERS, CALM = ([0.9], 1.0, 0.05, 0.0), ([0.01] * 9, 1.0, 0.05, 0.001)
     ("periods", "is_slow"),
     [
         pytest.param([STUTTERS] * 4, True, id="runs for a tenth of each second"),
+        pytest.param([CALM, STUTTERS] * 3, True, id="runs for every other second"),
         pytest.param([([], 1.0, 0.05, 0.3)] * 4, True, id="has a slow network"),
-        pytest.param([STUTTERS] * 9 + [CALM], False, id="has recovered"),
+        pytest.param([STUTTERS] * 9 + [CALM] * 3, False, id="has recovered"),
         pytest.param([CALM] * 3 + [([20.0], 20.1, 0.0, 0.0)], False, id="has stalled once"),
         pytest.param([([0.9], 1.0, 0.9, 0.0)] * 9, False, id="is busy with its own work"),
         pytest.param([([0.1] * 5, 1.0, 0.05, 0.0)] * 9, False, id="shares a crowded machine"),

@@ -11,29 +11,32 @@ import time
 from collections import deque
 from collections.abc import Callable
 
-SLOW_SECONDS = 0.15  # A call passes through a node several times, so this adds half a second or more to each.
+SLOW_SECONDS = 0.1  # A call passes through a node several times, and waits each time.
 _TICK_SECONDS = 0.1
 _PERIOD_SECONDS = 0.9
-_PERIODS = 4
+_PERIODS = 5
 _BUSY = 0.25  # Of a core.
 
 
 class Lag:
     def __init__(self) -> None:
         self._waits = deque([0.0] * _PERIODS, _PERIODS)
-        self.lasted = 0.0  # Seconds for which the wait has been long without a break.
+        self.lasted = 0.0  # Seconds for which the wait has been long, since it was last short for a while.
 
     @property
     def seconds(self) -> float:
-        """Return the mean wait of a message, if it has been long in each of the last few periods, and otherwise 0."""
-        least = min(self._waits)
-        return round(least, 2) if least >= SLOW_SECONDS else 0.0
+        """Return the mean wait of a message, if it has been long in most of the last few periods, and otherwise 0."""
+        median = sorted(self._waits)[_PERIODS // 2]
+        return round(median, 2) if median >= SLOW_SECONDS else 0.0
 
     def observe(self, stalls: list[float], seconds: float, cpu_seconds: float, round_trip: float) -> None:
         """Note a period in which timers were late by `stalls`. A message that meets a stall waits for half of it."""
         stalled = 0.0 if cpu_seconds > _BUSY * seconds else sum(stall * stall / 2 for stall in stalls) / seconds
         self._waits.append(wait := stalled + round_trip)
-        self.lasted = self.lasted + seconds if wait >= SLOW_SECONDS else 0.0
+        if wait >= SLOW_SECONDS:
+            self.lasted += seconds
+        elif max(self._waits) < SLOW_SECONDS:
+            self.lasted = 0.0
 
     async def watch(self, round_trip: Callable[[], float]) -> None:
         """`round_trip` returns the seconds that this node's packets take to the nearest other node and back."""
