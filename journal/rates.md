@@ -93,3 +93,19 @@ kind's history at an answer of three times its largest. For the last row, a buck
 
 `cluster quota` saved a change before it had checked it. A size of 20 digits ended all three gateways, and a malformed name after
 `--cancellable` made every later change fail. The file's checks now come first.
+
+## Calls in flight count in full again
+
+Hiding refusals did not stop a declared rate from being overdrawn, which 0.3.0 never did, and a side effect beside such calls could be refused. So only
+forecasts now go by what was learned. Stated usage still replaces the charge as a call ends, which was most of the gain.
+[A patch](quiet-seats-and-learned-charges.patch) has the old code. Time over the floor, on the virtual clock, with no call refused:
+
+| Bound by tokens | 0.3.0, 3 gateways | Learned charges: 1, 3 | In full: 1, 3 |
+|---|---|---|---|
+| Calls of 2 to 8 s | 6.60 | 1.04, 1.05 | 1.07, 1.08 |
+| With a cached system prompt | 15.6 | 1.04, 1.04 | 1.34, 1.53 |
+| With no headers | | 1.16, 1.17 | 1.59, 1.62 |
+| Calls of 10 to 30 s | 6.54 | 1.08, 1.11 | 2.16, 2.18 |
+
+The limit is that the calls in flight must fit at their largest, and these ask for 4,000 tokens and use 300. For the same reason a chain waits once it is
+within one largest call of the limit: 20 calls that could each count 46,000 took 65 s under 100,000 a minute, and take under 25 s under 120,000.

@@ -88,3 +88,27 @@ and let the 24 call at once. Those that waited for over 0.5 s, in one run each o
 
 So a gateway now keeps such seats in its share, after all other seats and the reserve, and lends them to its own guesses. Only a sleep that outlasts
 a lost gateway's last slots frees a seat for all. The price is paid where runs are spread unevenly: the wide run here had 11 guesses out in place of 27 or 35.
+
+## Taking back what weakened promise 4
+
+Two rules above let a needed call wait for a guess where 0.3.0 did not. Both are gone, and
+[a patch](quiet-seats-and-learned-charges.patch) has the old code. One run each, on three cores of a busy shared machine:
+
+| Load | 0.3.0 | With the two rules | Now |
+|---|---|---|---|
+| 10 calls of 1 s beside 20 scripts that sleep for an hour | 11.5 s (from above) | 1.3 s (from above) | 1.3 s |
+| Runs with 22 s of silence, 400 cancellable slots: median, p99 | 7.1 s, 9.7 s | 2.0 s, 2.2 s (from above) | 10.0 s, 12.5 s |
+| 90 silent runs call at once: those that wait | None | Up to two thirds, for 0.1 s | None |
+| A guess in a sleeper's seat never ends | No wait | Waits as long | No wait |
+
+**Silent runs keep their seats.** A cancelled call may hold its slot for 0.1 s, and a silent run may call in any instant. So a lent seat costs either a
+wait or an overdraft, whatever the cushion's size. That is the limit: 220 silent runs leave 180 slots for 200 slots' worth of calls. The load is now
+slower than on 0.3.0. We put that down to the 11 slots of reserve that a cancellable quota has gained, and did not time it apart. Letting silent seats double as that
+reserve would bring back the waits of new runs, so we did not.
+
+**A guess has a longest life.** The longest call seen says nothing sure of the next. So under a quota that is not cancellable, a seat is taken back 12 minutes before
+its sleeper wakes, and a guess of that age which is still in the way is hung up on. The SDKs give a call up after 10 minutes, and a lost gateway's last slots
+are freed then too. Shorter sleeps lend nothing under such a quota. Reading the code also showed that no timer was set for taking a seat back, so
+a quota with no other events would have hung up too late. A test now drives one by its timers alone.
+
+One case is left. A program that has ended well without naming a quota keeps no seat in it, so if a later run names it after all, that run counts as new.
