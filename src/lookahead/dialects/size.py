@@ -13,6 +13,7 @@ _LONG_THOUGHT = 32_000  # What a model that reasons is taken to be allowed, if i
 _IMAGE_TOKENS = 1600  # Providers scale an image down to about this many or fewer, whatever its bytes.
 _MEDIA_BYTES_A_TOKEN = 250  # Long documents and recordings count for more than one image.
 _LEAST_MEDIA = 512
+_MOST_CHOICES = 10_000  # No server takes more, and sums of tokens have to stay exact as floats.
 
 _MOST_OUTPUT = re.compile(
     rb'"(?:%s)"\s*:\s*(\d{1,9})' % "|".join({name for each in known() for name in each.most_output}).encode()
@@ -75,7 +76,7 @@ def size_of(body: bytes, url: str = "") -> Size:
     tokens = sum(max(_IMAGE_TOKENS, length // _MEDIA_BYTES_A_TOKEN) for length in media.values())
     fields = _fields(body) or {}
     settings = {name: value for each in objects([fields, *map(fields.get, _SETTINGS)]) for name, value in each.items()}
-    choices = max([1, *(count for count in map(settings.get, _CHOICES) if type(count) is int)])
+    choices = max([1, *(min(count, _MOST_CHOICES) for count in map(settings.get, _CHOICES) if type(count) is int)])
     model = in_path[1] if (in_path := _MODEL_IN_PATH.search(url)) else str(fields.get("model", ""))
     asked = [_is_on(value) for name, value in settings.items() if _REASONING.match(name) and value is not None]
     may_reason = any(asked) if asked else _REASONS_UNASKED.search(model) is not None
