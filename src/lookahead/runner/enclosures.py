@@ -31,10 +31,10 @@ from lookahead.runner import walls
 from lookahead.runner.folders import Folder, Folders
 from lookahead.runner.walls import View
 
-SHARED = "LOOKAHEAD_SHARED_FOLDERS"
+SHARED, _SHOWN = "LOOKAHEAD_SHARED_FOLDERS", "LOOKAHEAD_READ_ONLY_FOLDERS"  # An operator's additions to every view.
 _SYSTEM = ("/usr", "/bin", "/sbin", "/lib", "/lib32", "/lib64", "/etc", "/etc/resolv.conf", "/sys", "/nix/store")
 _SETTINGS_OF_SERVICES = ("/etc/systemd", "/etc/default", "/etc/sysconfig", "/etc/lookahead")
-_NAMING_PATHS = ("PATH", "PYTHONPATH", "LD_LIBRARY_PATH", "SSL_CERT_FILE", "SSL_CERT_DIR", "REQUESTS_CA_BUNDLE")
+_NAMING_PATHS = (_SHOWN, "PATH", "PYTHONPATH", "LD_LIBRARY_PATH", "SSL_CERT_FILE", "SSL_CERT_DIR", "REQUESTS_CA_BUNDLE")
 # These say how to run programs on this machine. Any other variable of the runner's may be an operator's credential.
 _INHERITED = (
     *(*_NAMING_PATHS, "PYTHON", "LANG", "LC_", "TZ", "GIT_CEILING_DIRECTORIES", "OMP_", "OPENBLAS_", "MKL_"),

@@ -1,0 +1,96 @@
+"""Inside its walls, a team's script still looks ahead, keeps its children to the quota, and resumes."""
+
+import os
+import signal
+import uuid
+
+import pytest
+from support.clusters import running_cluster
+from support.scripts import TOOLS
+from support.teams import Team
+
+from lookahead.cluster import layout
+from lookahead.core.config import load
+
+
+@pytest.fixture(scope="module")
+def cluster(tmp_path_factory):
+    flags = "--runners=1", "--gateways=1", "--quota=model=50", "--quota=single=1"
+    with running_cluster(tmp_path_factory.mktemp("in use"), *flags) as running:
+        yield running
+
+
+@pytest.fixture(scope="module")
+def client(cluster):
+    return Team(cluster, "red").client
+
+
+@pytest.fixture
+def held(client, scripts):
+    """Runs a script, and does something once so many of its calls of `ask` are waiting together."""
+
+    def run(source, calls, meanwhile=lambda: None):
+        key = uuid.uuid4().hex
+        scripts.write(TOOLS.read_text(), TOOLS.name)
+        scripts.sim.script(["hold"] * calls, tool="ask", run=key)
+        client.submit(scripts.write(source), env=scripts.sim.env(key), run_id=key)
+        try:
+            scripts.sim.wait_for(lambda log: len(log) == calls, key)
+            meanwhile()
+        finally:
+            scripts.sim.release()
+        return client.wait(key)
+
+    return run
+
+
+def test_its_calls_overlap_and_it_cannot_see_a_cluster_toml_that_is_replaced(cluster, held):
+    source = f"""
+        import os
+        from agent_tools import ask
+        for word in "abc":
+            ask(word)
+        print(os.path.exists("{cluster.config}"))
+    """
+    assert held(source, 3, lambda: layout.remove_nodes(load(cluster.dir), [])).stdout == b"False\n"
+
+
+def test_its_forks_and_programs_get_slots(client, scripts):
+    source = """
+        import multiprocessing, os, subprocess, sys, time
+        from lookahead import tool
+
+        @tool(prefetch=True, quota="single")
+        def alone(number):
+            os.mkdir("/tmp/busy")
+            time.sleep(0.2)
+            os.rmdir("/tmp/busy")
+            return number
+
+        if sys.argv[1:]:
+            sys.exit(alone(7))
+        with multiprocessing.get_context("fork").Pool(3) as pool:
+            print(pool.map(alone, range(3)))
+        print([child.wait() for child in [subprocess.Popen([sys.executable, __file__, "child"]) for _ in range(3)]])
+    """
+    assert client.run(scripts.write(source)).stdout == b"[0, 1, 2]\n[7, 7, 7]\n"
+
+
+@pytest.mark.parametrize(("place", "ending"), [("made", (0, b"own command\n")), ("/tmp/made", (75, b""))])
+def test_it_resumes_unless_a_command_had_left_a_file_outside_its_folder(cluster, held, place, ending):
+    source = f"""
+        import os, pathlib
+        from agent_tools import ask
+        os.system("true")
+        pathlib.Path("/tmp/note").write_text("own")
+        os.system("printf command > {place}; rm $(mktemp)")
+        ask("wait")
+        print(open("/tmp/note").read(), open("{place}").read())
+    """
+
+    def replace_runner():
+        os.kill(cluster.nodes("runner")[0]["pid"], signal.SIGKILL)
+        cluster.command("start", "runner1")
+
+    result = held(source, 1, replace_runner)
+    assert (result.code, result.stdout) == ending, result.stderr
