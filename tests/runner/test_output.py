@@ -104,9 +104,7 @@ def test_time_counts_against_a_limit_only_while_the_gateway_is_serving():
 def test_a_piece_of_a_file_is_offered_soon_after_any_outage():
     async def scenario():
         channels = []
-        saving = asyncio.create_task(
-            Harvester(Courier(lambda _: next(iter(channels), None)))._save("run", 1, 0, b"")
-        )
+        saving = asyncio.create_task(Harvester(Courier(lambda _: next(iter(channels), None)))._save("run", 1, 0, b""))
         await asyncio.sleep(520)
         channels.append(Mock(backlog=0))
         await asyncio.sleep(5)

@@ -15,9 +15,7 @@ Result = TypeVar("Result")
 _AHEAD = 3
 
 
-async def feed_thread(
-    fetches: Iterator[Coroutine[Any, Any, Item]], work: Callable[[Iterable[Item]], Result]
-) -> Result:
+async def feed_thread(fetches: Iterator[Coroutine[Any, Any, Item]], work: Callable[[Iterable[Item]], Result]) -> Result:
     """Call `work` in a thread, with the results of `fetches` in order. If cancelled, wait until it has given up."""
     loop, stopped, ahead = asyncio.get_running_loop(), Future[Item](), deque[Future[Item]]()
 

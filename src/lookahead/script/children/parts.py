@@ -8,7 +8,7 @@ TYPE_CHECKING = False
 if TYPE_CHECKING:
     from lookahead.core.settings import Settings
     from lookahead.record.arguments import Describer
-    from lookahead.script.boundary.crossings import Crossings
+    from lookahead.script.boundary.parts import Crossings
     from lookahead.script.calls.tools import Tools
     from lookahead.script.files.tracker import Files
     from lookahead.script.home import Home

@@ -110,6 +110,8 @@ class Position:
 
         Tasks and helper threads are never known to be behind, since their steps have no fixed order.
         """
+        if not self.is_resumed:
+            return False
         scope = self.scope.get()
         if scope.thread != get_ident() or self.strands.current().is_task:
             return False

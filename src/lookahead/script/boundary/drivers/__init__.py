@@ -21,8 +21,8 @@ TYPE_CHECKING = False
 if TYPE_CHECKING:
     from types import ModuleType
 
-    from lookahead.script.boundary.crossings import Crossings
     from lookahead.script.boundary.fence.fence import Fence
+    from lookahead.script.boundary.parts import Crossings
 
 
 _ADAPTERS = {
