@@ -389,8 +389,8 @@ def test_an_attempt_that_has_been_paused_asks_the_store_again_before_it_changes_
     for module in recorder, home:
         monkeypatch.setattr(module, "monotonic", lambda: clock[0])
     monkeypatch.setattr(recorder.Allowance, "__bool__", lambda _: False)
-    runtime = Mock(heir=None, **{"journal.save": save, "sums.awaits_others": bool})
-    keeper = recorder.Recorder(runtime, Mock(attempts=[], window=None), home.ClusterHome())
+    parts = Mock(heir=None, home=home.ClusterHome(), **{"steps.journal.save": save, "sums.awaits_others": bool})
+    keeper = recorder.Recorder(parts, Mock(attempts=[], window=None))
     keeper.intend((), ())
     clock[0] += LOST_SECONDS if pause == "between two changes" else 0
     keeper.intend((), ())
