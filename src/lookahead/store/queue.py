@@ -33,6 +33,10 @@ from lookahead.store.teams import is_of
 from lookahead.store.turns import Line, Turns, place
 
 _LIVE = "EXISTS (SELECT FROM gateways WHERE boot = %(me)s AND state = 'live')"
+# Saves lock their runs in this order. Any other could meet one in a deadlock, which takes a second to be found.
+_LOCKED_IN_ORDER = """
+    id = ANY (ARRAY(SELECT id FROM runs WHERE id = ANY (%(runs)b::text[]) ORDER BY id FOR NO KEY UPDATE))
+"""
 _TAKE = "state = 'running', admitted = true, epoch = epoch + 1, owners = owners || %(me)s::text"
 _QUEUED_AT = "coalesce((changes -> -2 -> 0)::numeric, extract(epoch FROM submitted))"  # The last change is the claim.
 _CLAIMED = f"submitted, id, epoch, job, env, crashes, base, (extract(epoch FROM now()) - {_QUEUED_AT})::float8"
@@ -298,7 +302,7 @@ class Queue:
             f"""
             UPDATE runs SET {_TAKE}, crashes = c.crashes
             FROM unnest(%(runs)b::text[], %(epochs)b::int[], %(crashes)b::bytea[]) c (run, at, crashes)
-            WHERE id = c.run AND epoch = c.at AND state = 'running'
+            WHERE id = c.run AND epoch = c.at AND state = 'running' AND {_LOCKED_IN_ORDER}
             """,
             {"me": self._boot, "runs": runs, "epochs": epochs, "crashes": [pack(claim.crashes) for claim in claims]},
         )
@@ -307,11 +311,11 @@ class Queue:
 
     async def release(self, attempts: Sequence[tuple[str, int]]) -> None:
         await self._lane.run(
-            """
-            UPDATE runs SET state = 'queued' FROM unnest(%b::text[], %b::int[]) c (run, at)
-            WHERE id = c.run AND epoch = c.at AND state = 'running'
+            f"""
+            UPDATE runs SET state = 'queued' FROM unnest(%(runs)b::text[], %(epochs)b::int[]) c (run, at)
+            WHERE id = c.run AND epoch = c.at AND state = 'running' AND {_LOCKED_IN_ORDER}
             """,
-            [[run for run, _ in attempts], [epoch for _, epoch in attempts]],
+            {"runs": [run for run, _ in attempts], "epochs": [epoch for _, epoch in attempts]},
         )
 
     async def fail(self, run: str, epoch: int, reason: str) -> None:
