@@ -25,7 +25,8 @@ class Runner:
             request = self.unanswered.pop()
             if is_save := type(request) is SavePack:
                 self.packs[request.key] = request.data
-            self.inboxes[request.key].append(reply(request.key, b"" if is_save else self.packs[request.key]))
+            data, error = self.packs.get(request.key, b""), "" if request.key in self.packs else "it is lost"
+            self.inboxes[request.key].append(reply(request.key, b"" if is_save else data, error))
 
 
 @pytest.mark.parametrize("seed", range(5))
@@ -48,3 +49,15 @@ def test_another_attempt_reads_scattered_chunks_and_saves_none_again(monkeypatch
     before = set(runner.packs)
     second.add(pieces)
     assert set(second.commit(["changed"])) == runner.packs.keys() - before
+
+
+def test_a_lost_pack_costs_only_its_own_chunks(monkeypatch):
+    monkeypatch.setattr(chunks, "PACK_BYTES", 100)
+    saved, pieces = Chunks(runner := Runner(), Mock(digests=set())), [bytes([number]) * 100 for number in range(5)]
+    saved.commit(digests := saved.add(pieces))
+    runner.packs = {key: data for key, data in runner.packs.items() if data not in (pieces[0], pieces[4])}
+    read = saved.reader(digests)
+    with pytest.raises(chunks.Unavailable, match="it is lost"):
+        read(digests[0])
+    assert read(digests[1]) == pieces[1]
+    assert saved.commit(saved.add([b"a" * 100, b"b" * 100]))

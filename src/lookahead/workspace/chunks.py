@@ -10,6 +10,7 @@ from _blake2 import blake2b
 from _signal import ITIMER_REAL, setitimer
 from collections import deque
 from contextlib import contextmanager
+from itertools import chain, tee
 
 from lookahead.core import wire
 from lookahead.core.packs import MAX_RUN_BYTES, MOST_IN_FLIGHT, PACK_BYTES, FetchPack, SavePack
@@ -18,6 +19,8 @@ TYPE_CHECKING = False
 if TYPE_CHECKING:
     from collections.abc import Callable, Iterable, Iterator, Sequence
     from typing import Any, Protocol
+
+    from lookahead.core.messages import Part
 
     class Link(Protocol):
         """The script's connection to its runner."""
@@ -65,7 +68,7 @@ class _Requests:
 
     def __init__(self, link: Link) -> None:
         self._link = link
-        self._keys: deque[str] = deque()  # Of the requests whose answers have not been taken.
+        self._is_save: dict[str, bool] = {}  # By key, oldest first: the requests whose answers have not been taken.
 
     def save(self, key: str, data: bytes) -> None:
         """Begin to save a pack. `finish` waits for it."""
@@ -74,34 +77,41 @@ class _Requests:
         self._send(SavePack(key, data))
 
     def finish(self) -> None:
-        while self._keys:
+        while self._is_save:
             self._take()
 
-    def fetch(self, keys: Iterable[str]) -> Iterator[bytes]:
-        self.finish()  # A signal's handler may have cut earlier work short.
+    def fetch(self, keys: Iterable[str]) -> Iterator[Part]:
+        self.finish()  # Earlier work may have been cut short.
         for key in keys:
             while self._is_full(key):
                 yield self._take()
             self._send(FetchPack(key))
-        while self._keys:
+        while self._is_save:
             yield self._take()
 
     def _is_full(self, key: str) -> bool:
-        return len(self._keys) >= MOST_IN_FLIGHT or key in self._keys
+        return len(self._is_save) >= MOST_IN_FLIGHT or key in self._is_save
 
     def _send(self, request: SavePack | FetchPack) -> None:
         self._link.inboxes[request.key] = deque()
         self._link.send(request)
-        self._keys.append(request.key)
+        self._is_save[request.key] = isinstance(request, SavePack)
 
-    def _take(self) -> bytes:
-        inbox = self._link.inboxes[self._keys[0]]
+    def _take(self) -> Part:
+        """Wait for the oldest answer. Raises `Unavailable` if it refuses a save."""
+        inbox: deque[Part] = self._link.inboxes[key := next(iter(self._is_save))]
         self._link.wait(lambda: inbox)
-        del self._link.inboxes[self._keys.popleft()]
-        if failure := inbox[0].failure:
-            raise Unavailable(failure.message)
-        data: bytes = inbox[0].data
-        return data
+        is_save = self._is_save.pop(key)
+        del self._link.inboxes[key]
+        if is_save:
+            _data_of(inbox[0])
+        return inbox[0]
+
+
+def _data_of(answer: Part) -> bytes:
+    if answer.failure:
+        raise Unavailable(answer.failure.message)
+    return answer.data
 
 
 class Chunks:
@@ -152,25 +162,27 @@ class Chunks:
 
     def read_manifest(self, keys: Sequence[str]) -> Sequence[Any]:
         """Learn where the chunks of an earlier attempt's snapshot are, and return its changes."""
-        packs, changes = wire.unpack(b"".join(self._requests.fetch(keys)))
+        packs, changes = wire.unpack(b"".join(map(_data_of, self._requests.fetch(keys))))
         for pack in packs:
             self._place(*pack)
         return tuple(changes)
 
     def reader(self, digests: Iterable[bytes]) -> Callable[[bytes], bytes]:
         """Return a function that gives these chunks by digest. Ask for them in this order, leaving out any."""
-        stretches, held = self._stretches(digests), dict[bytes, bytes]()
+        stretches, ahead = tee(self._stretches(digests))
+        answers = self._requests.fetch(chain.from_iterable(ahead))
+        held: dict[bytes, Part] = {}  # By digest: the answer for its pack, with only that chunk as data.
 
         def read(digest: bytes) -> bytes:
             if digest not in self._places:
                 return b"".join(self._trail.load([digest]))
             while digest not in held:
                 held.clear()
-                if (wanted := next(stretches, None)) is None:
-                    raise Unavailable("a pack near it is missing")
-                for pack, its_digests in zip(self._requests.fetch(wanted), wanted.values(), strict=True):
-                    held.update({one: pack[slice(*self._places[one][1:])] for one in its_digests})
-            return held[digest]
+                for its_digests, answer in zip(next(stretches).values(), answers, strict=False):
+                    for one in its_digests:
+                        _, start, end = self._places[one]
+                        held[one] = answer._replace(data=answer.data[start:end])
+            return _data_of(held[digest])
 
         return read
 
