@@ -31,10 +31,10 @@ class Accounts:
         """Make it before replay takes any step from `past`. This attempt adds to `made` the paths that it makes."""
         self._made, self._substitutes = made, substitutes
         self._recorder, self._earlier, self._zones = recorder, recorder.earlier, zones
-        self.is_open = bool(self._earlier.attempts) and not recorder.is_trial
+        self.is_open = True  # Some thread's changes have yet to be checked.
         self._is_main_done = False
         self._steps, waiting = {0}, past.root.left()  # Those whose work replay repeats.
-        never_run = past.never_run() if self.is_open else set()
+        never_run = past.never_run()
         while waiting:
             if (earlier := waiting.pop()).step.number not in never_run:
                 self._steps.add(earlier.step.number)
