@@ -32,6 +32,7 @@ WITH_NODES_OF_THEIR_OWN = {
     "large_folder.py": "1",
     "lost_time.py": "--scripts 2 --calls 4 --seconds 0.2",
     "store_load.py": "--rate 100 --writers 1 --seconds 2 --runs 5",
+    "teams.py": "--teams 8 --rows 20 --runners 2 --places 8 --seconds 2 --latency 0.3",
 }
 ON_A_CLUSTER = {"batches.py": "4 4", "runner_costs.py": "2", "search.py": "100", "warm_start.py": "1"}
 ELSEWHERE = {

@@ -46,6 +46,7 @@ _OUTLIVED_SECONDS = 1.0  # A gateway that has heard one runner this much later t
 _SHAKEN_SECONDS = 10.0  # After a runner has vanished, the others of its zone may be gone too, and not yet missed.
 _REST_SECONDS = 1.0
 _CHOICES = 8
+_FILLING_SECONDS = 20.0
 _PREPARING_VARIABLES = (*INSTALLER_VARIABLES, *READ_AT_START)  # A standby gets no others.
 _SHOWING_SECONDS = 1.5  # About how long a new script takes to show in its machine's load.
 _COLD_COST = 0.5  # In load: a resumed run takes a machine that is this much busier, if its interpreter is warm there.
@@ -214,11 +215,13 @@ class Fleet:
         suspicions: int = 0,
         protocol: int = 0,
         team: str = "",
+        is_hurried: bool = False,
     ) -> Runner | None:
         """The least pressed of a few. Taking the best of all would send every gateway to the same one.
 
         `cores` is the script's cost, and `resumed` its program if it has run before. Suspects are kept apart.
         The runner has to speak at least this `protocol`, and to take the runs of this `team`.
+        A run that `is_hurried` avoids a runner that has just joined, since a long queue fills that at once.
         """
 
         def fits(runner: Runner) -> bool:
@@ -234,6 +237,9 @@ class Fleet:
             open_ = [runner for runner in self.runners if fits(runner) and runner.channel.protocol >= protocol]
         if suspicions > 1:
             open_ = [runner for runner in open_ if not runner.expected_suspects]
+        if is_hurried and not suspicions:
+            joined_by = asyncio.get_running_loop().time() - _FILLING_SECONDS
+            open_ = [runner for runner in open_ if runner.since < joined_by] or open_
         loads = {runner.machine: 0.0 for runner in open_}
         loads = {each: each.load_with(cores) for each in loads}
 

@@ -358,7 +358,8 @@ class Host:
         for tries in range(round(LAST_SECONDS / 0.25)):
             if tries * 0.25 >= ROOM_WAIT_SECONDS and not (owned.attempt and owned.attempt.has_calls):
                 break
-            if runner := self._fleet.choose(avoid, cores, resumed, claim.crashes.suspicions, protocol, claim.job.team):
+            terms = claim.crashes.suspicions, protocol, claim.job.team, self.tenancy.is_overtaking(claim.job.team)
+            if runner := self._fleet.choose(avoid, cores, resumed, *terms):
                 return runner
             await asyncio.sleep(0.25)
         return None

@@ -25,10 +25,15 @@ class Tenancy:
     def __init__(self, accounts: Accounts, fleet: Fleet, running: Callable[[], int]) -> None:
         """`running` returns how many runs all gateways have."""
         self.accounts, self._fleet, self._running = accounts, fleet, running
+        self._backlogged: set[str] = set()  # The teams that had more than a few runs queued at the last look.
 
     @property
     def is_shared(self) -> bool:
         return len(self.accounts.weights) > 1
+
+    def is_overtaking(self, team: str) -> bool:
+        """Tell whether a team's runs go past the long queue of another."""
+        return bool(self._backlogged) and team not in self._backlogged
 
     def must_queue(self, team: str, promised: int = 0) -> bool:
         """Tell whether a run has to take its turn in the queue, beside so many that are about to be placed."""
@@ -45,6 +50,7 @@ class Tenancy:
         """Return the places to deal, if teams compete for them. `spare` is as in `Host`."""
         if not self.is_shared:
             return None
+        self._backlogged = {line.team for line in lines if line.queued > _FEW}
         # The store knows of other gateways' latest claims, which the runners have not reported yet.
         capacity = sum(runner.capacity if runner.room else runner.running for runner in self._fleet.runners)
         likely = min(capacity - sum(line.running for line in lines), spare(_ALL) * gateways)
