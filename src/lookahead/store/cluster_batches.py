@@ -31,7 +31,8 @@ from lookahead.store.teams import is_of
 _JUDGED_AT_ONCE, _EXPIRY_PAGE = 500, 50
 _OWN = "name = %(name)s AND ticket = %(ticket)b"
 _COUNT = "(SELECT count(*) FROM batch_rows WHERE batch = name AND state IN ({}))"
-_ANY = "EXISTS (SELECT FROM batch_rows WHERE batch = name AND state IN ({}))"
+# For EXISTS, the planner expects an early match, and scans all the rows of other batches.
+_ANY = "((SELECT state FROM batch_rows WHERE batch = name AND state = ANY (ARRAY[{}]) ORDER BY 1 LIMIT 1) NOTNULL)"
 _STATUS = """
     SELECT name, ticket, turn, plan, state, reason, size, loaded, submitter, max_live, max_failures,
         extract(epoch FROM submitted)::float8, extract(epoch FROM ended)::float8,
