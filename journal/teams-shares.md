@@ -1,0 +1,32 @@
+# Teams' shares and budgets
+
+A priority was a right to the whole cluster, a team could take more by having more submitters, and nothing bounded what it spent. Real-time figures
+are from `benchmarks/teams.py`, one run each. Three cores of a busy shared machine held the store, three gateways, six runners, all scripts and the model's server.
+
+## Weights
+
+The team with least for its weight goes next, in the queue and at each gate. Gateways report each team's calls with their beats, split each weight as those calls
+are split, and divide a quota by the result. With teams placed unevenly on up to four gateways, tests on the virtual clock hold each within 10%, by slots and by tokens.
+
+- Slots are whole, so the order also goes by a 15 s average. At first that was unbounded, and a team that had used idle slots then paid them back: it fell to 1 slot of a due 11. It now settles only the last slot.
+- Runs are a poor measure of a team's calls. So a full quota also admits runs of a team whose needed calls are short of its slots. That was not timed apart.
+
+## A place for another team's run
+
+Stopping a script for another team's costs a resume and risks a park, so we did not build it. A tenth of the places stays free instead, which is the price where runners are the bound.
+At first a team far below its part could take any free place. Its first batch took them all, and single runs waited in the queue for up to 13 s (p95 4.5 s).
+Now a team with n runs going leaves n places, up to a twentieth. The next run, with a fifth fewer places and slots, had 1.05 s (p95 0.11 s).
+
+What is left is the start on a runner, when the cores are full. With full runners, p95 from submit to the first line was 8.5 s, and 2.8 s once single runs avoided a runner that had
+just joined. The worst, about 25 s, did not change. Teams also take turns in a runner's line of starts, which was not timed apart.
+
+The benchmark showed that each look at the batches scanned all 100,000 rows for every other batch: 75 ms, and 0.4 of a core. By the index it takes under 1 ms.
+A claim of 20 runs takes 12 ms with 104,900 queued in 50 teams.
+
+## Budgets
+
+Counting spending and reporting it each second was the simple design, and was not built: a second's calls pass the budget, and a dead gateway's last second is spent twice.
+A write for each call would double the store's commits. So the store grants each gateway a part, which covers its open calls at their largest, and a lost grant counts as spent.
+The price is one commit's wait for an idle team's first call, and a lost gateway's grant until the period ends.
+
+A waiting script keeps its memory and its signed requests, which expire. So it goes back to the queue after two minutes, unless its resume is known to risk a park.
