@@ -34,7 +34,13 @@ WITH_NODES_OF_THEIR_OWN = {
     "store_load.py": "--rate 100 --writers 1 --seconds 2 --runs 5",
     "teams.py": "--teams 8 --rows 20 --runners 2 --places 8 --seconds 2 --latency 0.3",
 }
-ON_A_CLUSTER = {"batches.py": "4 4", "runner_costs.py": "2", "search.py": "100", "warm_start.py": "1"}
+ON_A_CLUSTER = {
+    "batches.py": "4 4",
+    "replace_runners.py": "3",
+    "runner_costs.py": "2",
+    "search.py": "100",
+    "warm_start.py": "1",
+}
 ELSEWHERE = {
     "dependence.py": "speedup.py uses it",
     "frameworks/run.py": "tests/frameworks uses it",

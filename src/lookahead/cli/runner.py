@@ -2,11 +2,13 @@
 
 from __future__ import annotations
 
+import re
 from pathlib import Path
 
 import click
 
-from lookahead.core.config import Node
+from lookahead.core.config import BAD_ZONE, ZONE_FORM, Node
+from lookahead.core.errors import UsageError
 from lookahead.core.login import URL_VARIABLE, login
 
 
@@ -30,6 +32,8 @@ def runner(
     """
     from lookahead.cluster import joining
 
+    if not re.fullmatch(ZONE_FORM, zone, re.ASCII):
+        raise UsageError(BAD_ZONE)
     token = token_file.read_text("utf-8-sig", "replace") if token_file else None
     node = Node("", "runner", "", "", {}, data or "", capacity, zone=zone, sends_calls=sends_calls)
     joining.run(login(url, token), str(token_file.absolute()) if token_file else "", node)

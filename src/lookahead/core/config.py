@@ -20,6 +20,8 @@ VERSION = 1
 FILE_NAME = "cluster.toml"
 KEPT_OUT_OF_GIT = f"/.gitignore\n/{FILE_NAME}\n/data/\n/logs/\n/run/\n"  # In a folder made for a cluster.
 REPLICAS = 3
+ZONE_FORM = r"[\w.-]{0,63}"
+BAD_ZONE = "a zone's name is up to 63 letters, digits, dots, - and _, such as us-east-1a: rename it"
 PORTS = {
     "gateway": ("api", "channel"),
     "runner": (),
@@ -303,8 +305,8 @@ def _node(name: str, table: _Table) -> Node:
             table.fail(f"{port}_port is {number}: use a port from 1 to 65535")
     data = os.path.join(os.path.dirname(table.path), table.get("data", str) or os.path.join("data", name))
     zone = table.get("zone", str) or ""
-    if not re.fullmatch(r"[\w.-]{0,63}", zone, re.ASCII):
-        table.fail("a zone's name is up to 63 letters, digits, dots, - and _, such as us-east-1a: rename it")
+    if not re.fullmatch(ZONE_FORM, zone, re.ASCII):
+        table.fail(BAD_ZONE)
     sends_calls = table.get("sends_calls", bool) is not False
     return Node(name, role, host, listen, ports, data, table.positive("capacity", int), zone, sends_calls)
 

@@ -12,6 +12,7 @@ import ast
 import functools
 import os
 import re
+import threading
 from collections.abc import Callable, Collection, Iterator
 from typing import NamedTuple
 
@@ -39,6 +40,7 @@ _CHANGES_IMPORTS = re.compile(
     rb"|\b(?:http\.client|json|socket|ssl|time)\.\w+\s*=(?!=)"
 )
 _MOST_MODULES = 200
+_PARSING = threading.Lock()  # Python 3.11 raises SystemError if two threads' parses interleave.
 
 
 class _Import(NamedTuple):
@@ -163,6 +165,7 @@ def _imports_of(node: ast.AST) -> list[_Import]:
 
 def _parse(source: bytes) -> ast.Module:
     try:
-        return ast.parse(source)
+        with _PARSING:
+            return ast.parse(source)
     except (SyntaxError, ValueError, RecursionError, MemoryError):
         return ast.Module([], [])
