@@ -141,8 +141,12 @@ class StandInGateway:
         return value
 
     def _accept(self, connection):
-        self.channel = connection
-        connection.start(self._receive)
+        def receive(message):
+            if type(message) is Hello:  # A runner that is behind makes other connections, only to say so.
+                self.channel = connection
+            self._receive(message)
+
+        connection.start(receive)
 
     def _receive(self, message):
         self._news.set()

@@ -78,6 +78,7 @@ class Runner:
         for number in (signal.SIGTERM, signal.SIGINT):
             loop.add_signal_handler(number, self._drain, number == signal.SIGTERM)
         self._has_walls = await self._workshop.try_walls()
+        self._pulse.beaten()
         async with asyncio.TaskGroup() as group:
             chores = [group.create_task(self._call_all()), group.create_task(self._stay_joined())]
             chores += group.create_task(self._prune()), group.create_task(self._gauge())

@@ -6,6 +6,7 @@ It is a thread, and so freezes and dies with the runner. It has connections of i
 from __future__ import annotations
 
 import asyncio
+import math
 import threading
 import time
 from contextlib import closing, suppress
@@ -23,7 +24,7 @@ class Pulse:
     def __init__(self, roster: Roster, boot: str) -> None:
         self._roster, self._boot = roster, boot
         self._loops_clock = time.pthread_getcpuclockid(threading.get_ident())
-        self._beaten = time.monotonic()
+        self._beaten = math.inf  # Until its first beat, a runner is starting and not behind.
         threading.Thread(target=self._watch, name="pulse", daemon=True).start()
 
     def beaten(self) -> None:
