@@ -25,7 +25,7 @@ log = logging.getLogger(__name__)
 CHOICE = "LOOKAHEAD_RUN_FOLDERS"
 _PLACES = ("/var/tmp", "/tmp", "/dev/shm")  # The first is on a disk, where the others may be in memory.
 _PREFIX = "lookahead-run-"
-_TRIES, _PAUSE_SECONDS = 20, 0.05  # Time for an attempt that has just been cut off to let go.
+_PAUSES = 0.05, 0.1, 0.2, 0.4, 0.5, 0.0  # Seconds for an attempt that has just been cut off to let go.
 _PROJECT_MARKS = (
     *(".git", ".hg", ".svn", ".jj", ".bzr", ".dvc", ".env", ".envrc", ".editorconfig", ".python-version", ".venv"),
     *("pyproject.toml", "setup.py", "setup.cfg", "tox.ini", "pytest.ini", "conftest.py", "ruff.toml", ".ruff.toml"),
@@ -55,15 +55,16 @@ class Folders:
     async def claim(self, run: str, epoch: int) -> Folder:
         """Its `path` does not exist yet. It is another path only if an older attempt is frozen on this machine."""
         name = _PREFIX + hmac.digest(self._key, run.encode(), "sha256").hex()[:20]
-        for choice in [*[name] * _TRIES, f"{name}-{epoch}-{os.urandom(4).hex()}"]:
+        spare = f"{name}-{epoch}-{os.urandom(4).hex()}"
+        for choice, pause in [*((name, pause) for pause in _PAUSES), (spare, 0.0)]:
             with suppress(FileExistsError):
                 (self.root / choice).mkdir(0o700)
-            if folder := _lock(self.root / choice):
+            if folder := await asyncio.to_thread(_lock, self.root / choice):  # On a busy machine a try can take 40 ms.
                 if not os.listdir(folder.lock):
                     return folder
                 await self.release(folder)
             else:
-                await asyncio.sleep(_PAUSE_SECONDS)
+                await asyncio.sleep(pause)
         raise OSError(f"cannot get an empty folder in {self.root}")
 
     def claim_any(self) -> Folder:
