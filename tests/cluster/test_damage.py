@@ -227,7 +227,7 @@ async def test_a_backup_passes_over_a_server_that_has_lost_rows(tmp_path, monkey
         config, file = layout.create(tmp_path, postgres=replicas.conninfo("postgres")), tmp_path / "backup"
         await asyncio.to_thread(backup.backup, config, file)
         replicas.sql("DELETE FROM gateways")
-        backup.restore(config, file, replace=True)
+        await asyncio.to_thread(backup.restore, config, file, replace=True)
         assert replicas.sql("SELECT data FROM runs JOIN files ON run = id") == [(b"kept",)]
 
 
