@@ -48,10 +48,12 @@ about fifteen more modules. Importing `crossings` and `logged` on demand saved a
 |---|---|---|
 | `start`, ms | 76, 234 | 57, 61 |
 | `function-effect`, µs a call | 241, 231 | 177, 181 |
-| `commands`, µs a call | 2,874, 3,324 | 3,972, 3,995 |
-| `call`, µs a call, one pair beside a test run | 1,881 | 3,537 |
+| `call`, µs a call | 1,152, 1,222, 1,037 | 1,196, 1,096, 900 |
+| `commands`, ms a call | 2.9, 3.3, 2.3, 3.5, 4.0 | 4.0, 4.0, 4.2, 6.4, 3.8 |
 
-The last two are worse, though their counts are not. They should be timed again on a quiet machine.
+One more pair of `call`, made beside a test run, had 1,881 and 3,537. `commands` looks worse, so each of the two large commits was
+timed beside its own parent: 4.32 to 4.28 ms for the engine, and 3.78 to 3.67 for the parts. So the difference is noise, or comes from
+another change. It should be timed again on a quiet machine.
 
 ## Tests, and a slip
 
