@@ -18,7 +18,9 @@ from lookahead.core.handover import Gone
 from lookahead.core.job import Job
 from lookahead.core.messages import Exit, Output, Park, Trail, TrailKept
 from lookahead.core.nodes import (
+    Alive,
     Assign,
+    Beat,
     Bundle,
     Ended,
     Envelope,
@@ -149,6 +151,8 @@ class StandInGateway:
         connection.start(receive)
 
     def _receive(self, message):
+        if type(message) is Beat:  # Or the runner would hang up if a script took ten seconds to start.
+            self.channel.send(Alive())
         self._news.set()
         self.messages[type(message)].append(message)
         if type(message) is Fetch:
