@@ -11,10 +11,12 @@ import asyncio
 import contextlib
 from collections import Counter, defaultdict
 from collections.abc import Awaitable, Callable, Hashable, Iterable, Mapping
-from typing import NamedTuple
+from typing import TYPE_CHECKING, NamedTuple
 
 from lookahead.gateway.couriers import Couriers
-from lookahead.store.members import Member
+
+if TYPE_CHECKING:  # A local run loads this module too, and may have no psycopg.
+    from lookahead.store.members import Member
 
 Entry = tuple[str, str]  # A quota and a place.
 
