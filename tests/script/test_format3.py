@@ -1,4 +1,4 @@
-"""Local runs that 0.3.0 left interrupted end as under plain Python, and repeat nothing.
+"""Local runs that 0.3.0 left interrupted end as under plain Python and repeat nothing, or park for lack of proof.
 
 `format3.json` has each one's trail, results and files. To make it: `python THIS_FILE /path/to/0.3.0/bin/lookahead`,
 with `tests` on PYTHONPATH.
@@ -113,6 +113,63 @@ with ThreadPoolExecutor(3) as pool:
         print(list(pool.map(job, range(first, first + 4))), work(first), flush=True)
         crash()
 """
+CASES["appends that a command sorts"] = """
+for n in 3, 2, 1:
+    with open("log", "a") as log:
+        print(work(n), file=log)
+    subprocess.run("sort -o log log", shell=True)
+    if n == 2:
+        crash()
+"""
+SHARED_CONNECTION = """
+import _thread, select, sys, threading
+db = sqlite3.connect("rows.db", check_same_thread=False)
+db.execute("create table t (item)")
+add = lambda item: db.executemany("insert into t values (?)", iter(item))
+may_add = _thread.RLock()
+thread = threading.Thread(target=lambda: [may_add.acquire(), add("b")])
+
+def hold_up(frame, event, _):
+    if event == "call" and frame.f_code.co_name == "_end" and "is_committed" in frame.f_locals:
+        sys.setprofile(None), may_add.release(), select.select([], [], [], 1)
+
+may_add.acquire(), thread.start(), add("a")
+{}
+print(db.execute("select * from t").fetchall())
+"""
+CASES["a shared connection"] = SHARED_CONNECTION.format(
+    'may_add.release(), thread.join(), db.commit(), add("c"), work(1), crash(), db.commit()'
+)
+
+# The variable stands for an input that is not recorded.
+UNPROVED = {}
+UNPROVED["another append"] = """
+with open("log", "a") as log:
+    log.write("first" if "CRASH" in os.environ else "other")
+work(1), crash(), send("/act", b"")
+"""
+UNPROVED["another append to an open file"] = """
+log = open("log", "a")
+print("first" if "CRASH" in os.environ else "other", file=log, flush=True)
+work(1), print("more", file=log, flush=True), work(2), crash(), send("/act", b"")
+"""
+UNPROVED["an insert during a commit"] = SHARED_CONNECTION.format("""
+"CRASH" in os.environ and sys.setprofile(hold_up)
+db.commit(), "CRASH" in os.environ or may_add.release(), thread.join(), work(1), crash(), db.commit()
+""")
+UNPROVED["a rollback"] = """
+@tool(idempotent=True)
+def build():
+    os.system('echo line > built; test -z "${CRASH+set}" || kill -9 $PPID')
+
+build(), send("/act", b"")
+"""
+UNPROVED["other output beside a thread"] = """
+import threading
+has_called = threading.Event()
+threading.Thread(target=lambda: [send("/look"), has_called.set(), threading.Event().wait()], daemon=True).start()
+has_called.wait(), send("/look/0"), print("CRASH" in os.environ, flush=True), send("/look/1"), crash(), send("/act", b"")
+"""
 
 
 @contextmanager
@@ -145,7 +202,7 @@ def server():
 def lay_out(top, case):
     for folder in "cwd", RUN:
         (top / folder).mkdir(parents=True)
-    (top / "script.py").write_text(HEAD + CASES[case])
+    (top / "script.py").write_text(HEAD + (CASES | UNPROVED)[case])
     (top / "state/key").write_bytes(bytes(32))
 
 
@@ -218,9 +275,38 @@ def test_it_resumes(scripts, tmp_path, case):
     assert sorted(stored["asked"] + asked) == sorted(asked_by_python)
 
 
+NO_SUM = pytest.mark.xfail(raises=AssertionError, reason="the record has nothing to compare that with")
+
+
+@pytest.mark.parametrize(
+    ("case", "reason"),
+    [
+        ("another append", "writes something else to"),
+        ("another append to an open file", "writes something else to"),
+        ("an insert during a commit", "while another committed"),
+        ("a rollback", "another program may be what has changed built"),
+        pytest.param("other output beside a thread", "printed something else", marks=NO_SUM),
+    ],
+)
+def test_it_stays_parked_until_it_is_settled(scripts, tmp_path, case, reason):
+    lay_out(top := tmp_path / "old", case)
+    unpack(json.loads(STORED.read_text())[case], top)
+    before = tree(top / "cwd")
+    with server() as (env, asked):
+        how = {"cwd": top / "cwd", "env": env | {"LOOKAHEAD_STATE": str(top / "state")}}
+        for _ in range(2):
+            outcome = scripts.ahead(top / "script.py", options=["--run-id", "r"], **how)
+            assert outcome.code == 75 and reason in outcome.stderr, outcome.stderr
+        assert (tree(top / "cwd"), asked) == (before, [])
+        outcome = scripts.cli("settle", "r", "--not-done", "--wait", **how)
+        assert outcome.code == 0, outcome.stderr
+        outcome = scripts.ahead(top / "script.py", options=["--run-id", "r"], **how)
+        assert outcome.code == 0, outcome.stderr
+
+
 if __name__ == "__main__":
     made = {}
-    for name in CASES:
+    for name in CASES | UNPROVED:
         with tempfile.TemporaryDirectory() as folder:
             made[name] = make(sys.argv[1], name, Path(folder))
     STORED.write_text(json.dumps(made))

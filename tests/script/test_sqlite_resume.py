@@ -673,11 +673,14 @@ def test_rows_that_ctrl_c_has_committed_are_gone_if_the_resumed_script_discards_
 
 
 @pytest.mark.parametrize("undo", ["db.rollback()", "db.close()", "db.execute('rollback to one')"])
-def test_a_resume_parks_before_it_discards_a_transaction_that_a_failure_has_partly_committed(attempts, undo):
+@pytest.mark.parametrize("crashes", ["", "1", "12"])
+def test_a_resume_parks_before_it_discards_a_transaction_that_a_failure_has_partly_committed(attempts, undo, crashes):
     source = STOPPED.replace('"begin")', '"begin"), db.execute("savepoint one")')
     source = source.replace("signal.raise_signal(signal.SIGINT)", "raise ValueError")
     attempts.write(HEAD + source.replace("finally:", f"    {undo}, os._exit(0)\nfinally:"))
     assert attempts.run(env={"STOP": "0"}).code == 1
+    for place in crashes:
+        attempts.crash(place)
     assert "had committed as it stopped" in attempts.park()
 
 

@@ -89,6 +89,10 @@ EXITED = Fact("exited")  # The exit code and the number of steps with which the 
 # SQLite.
 SQL_STATE = Family("sql state ")  # Of a database: the last query that others have overtaken, and its files' stamps.
 SQL_ROWS = Family("sql rows ")  # Of a database: a digest of its rows.
+PARTLY_COMMITTED = Family("partly committed ")  # Of a transaction: True, if a stop has committed its earlier changes.
+
+# Records of earlier releases.
+UNPROVED = Family("unproved ")  # Of a file: True, if an operator has let replay go on without proof about it.
 
 # Retries: see `inheritance`.
 RETRY_HEADING = Fact("retry heading")  # The fields of a `Heading`.

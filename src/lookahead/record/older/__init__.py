@@ -32,6 +32,8 @@ class Lacks:
 
         self.streamed_rows = before_4  # It drew all rows of an iterator before it sent any.
         self.append_counts = before_4
+        self.append_sums = before_4
+        self.overlaps = before_4  # Of two threads' statements on one SQLite connection.
         self.descriptor_reads = before_4  # Of standard input, by `os.read`.
         self.logged_counts = before_4  # Of the lines written to standard error.
         self.work_items = before_4  # Every item from a queue counted as work, even one that a library took for itself.
