@@ -188,6 +188,8 @@ docs/promises.md now says that each is outside the promise. The product does wha
 | `quota/test_machine.py`, a call larger than a share | Two fields were reshaped. The values are the same. |
 | `quota/test_rates.py`, quotas for a model | They asserted that overlapping quotas are taken, which let a limit be passed. `test_names.py` asserts the refusal. |
 | `script/test_adoption.py`, two uses of `Offer` | They follow its new parameters. No assertion changed. |
+| `script/test_stalls.py`, `test_order.py` and eight other files that reach into the runtime | They follow the names and parameters of the step engine. No assertion or limit changed. |
+| `support/stand_in_gateway.py`, `runner/test_node.py`, `web/test_page.py` | They used messages of protocol 2, or a link of 0.1.0, which are gone. The assertions are the same. |
 
 ## Weaker since the price of a core and the recorded causes
 

@@ -20,4 +20,5 @@ To count every repeated lookup as a wait would put votes in order. The agent can
 It tells the script so before it hands over the answer, and only if other lookups have begun by then. Our first rule, that a poll is a repeat which did not
 start early, failed: a pass can go through a whole poll while the script is still at an earlier call.
 
-A crash in the poll is still open. The early result has been saved, and the new agent does not know when it began.
+After a crash in the poll, the early result has been saved, and the new agent does not know when it began. So it assumes that one has.
+A resume with `--sequential` watches for no polls, and took that result. It now counts as a wait.

@@ -40,6 +40,24 @@ attempt under 0.3.0. The same 19 failed before and after the change, where the t
 was looked up in the earlier source, since no test of one release can see a misspelt one. `closed.py` now uses the walk of bytecode in `purity/code.py`, and
 gave the same digests and verdicts as before on 5,040 functions.
 
+## What an old record cannot prove
+
+A model that wrote none of this went through those 19, and through 60 failures of a wider run of the same kind. Ten of the 19 are 0.3.0 losing a pipe's
+data with no crash, and five are parks. Four were wrong resumes with one cause: replay took the absence of a note that 0.3.0 never wrote for proof.
+Such a run now finds its proof elsewhere, or parks.
+
+| 0.3.0 did not note | What went wrong | Now |
+|---|---|---|
+| That a thread's statement overlapped another's commit | A row was lost. | It parks if a connection may be shared, and another thread's statement follows the start of the last commit. |
+| Sums of appends | A file kept a line that the script no longer held. | At each mark and close, replay's lines must be in the real file. |
+| Who else worked in the folder | A rollback displaced their file. | It parks in place of any rollback. |
+
+To park every old run that has threads would close the rest, and stop most such runs at an upgrade. Not built. There are no marks beside threads, and past
+the last mark a line that differs cannot be told from another program's.
+
+The wider run also showed a bug in today's format. A failure commits half a transaction, and the resume parks if the script then rolls back. After one more crash
+it did not, and the rows stayed, since only memory knew of that half. A fact now says so.
+
 ## What did not pay
 
 The plan expected these steps to delete about 1,700 lines. They added about 650, since names and their comments are longer than positions.

@@ -25,7 +25,8 @@ def test_the_result_is_looked_up_after_the_poll(world, poll):
     assert world.same(f"ask('first')\n{poll}\nprint(look('/result'))") == "done\n"
 
 
-def test_the_same_after_a_crash_in_the_poll(world, scripts):
+@pytest.mark.parametrize("options", [[], ["--sequential"]], ids=["ahead", "in order"])
+def test_the_same_after_a_crash_in_the_poll(world, scripts, options):
     def answer(request):
         if request.path == "/status" and len(world.sent("/status")) == 2:
             first.kill()
@@ -44,7 +45,7 @@ ask("last")
     env = {name: f"http://127.0.0.1:{port}" for name, port in ports.items()}
     first = scripts.start("run", "--run-id", "r", path, env=env)
     first.communicate(timeout=240)
-    again = scripts.ahead(path, options=["--run-id", "r"], env=env, run=first.run, cwd=first.cwd)
+    again = scripts.ahead(path, options=["--run-id", "r", *options], env=env, run=first.run, cwd=first.cwd)
     assert again.stdout == "done\n", again.stderr
 
 
