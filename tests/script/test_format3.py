@@ -168,7 +168,8 @@ UNPROVED["other output beside a thread"] = """
 import threading
 has_called = threading.Event()
 threading.Thread(target=lambda: [send("/look"), has_called.set(), threading.Event().wait()], daemon=True).start()
-has_called.wait(), send("/look/0"), print("CRASH" in os.environ, flush=True), send("/look/1"), crash(), send("/act", b"")
+has_called.wait(), send("/look/0"), print("CRASH" in os.environ, flush=True), send("/look/1"), crash()
+send("/act", b"")
 """
 
 
