@@ -84,13 +84,14 @@ def test_a_forecast_goes_by_what_was_measured_and_a_call_in_flight_by_its_most()
     assert estimates.likely(weight._replace(kind="another line")) == (9000, 0)
 
 
+@pytest.mark.parametrize(("tokens", "most_seconds"), [(120_000, 25), (100_000, 70)])
 @virtually
-async def test_a_chain_does_not_wait_for_max_tokens_or_for_cached_input():
-    limit = Limit(tokens=120_000)  # What the chain uses, and one call at its most.
+async def test_a_chain_waits_only_if_what_it_has_used_and_one_largest_call_pass_the_limit(tokens, most_seconds):
+    limit = Limit(tokens=tokens)
     fleet = SharingFleet(provider := Metered(limit, latency=(1, 1), headers=False), limit)
     seconds = await fleet.agent("run", system=30_000, max_tokens=16_000).chain(20)
     await fleet.close()
-    assert seconds < 25 and not provider.refused
+    assert seconds < most_seconds and not provider.refused
 
 
 @pytest.mark.parametrize("gateways", [1, 3])

@@ -22,6 +22,7 @@ from lookahead.store.members import Bid, Member, Want
 
 RECENT_SECONDS = 5.0
 SMALL_SHARE = 16  # Below this, one slot that idles until the next beat is a loss that shows.
+_EMPTY_SEATS_FOR_ONE = 4  # Under a cancellable quota, so many empty seats do the work of one slot of the reserve.
 
 
 class Pool(NamedTuple):
@@ -161,9 +162,9 @@ class Share:
         self.size = 0  # Start no call that would take more than this.
         self.hold_guesses = False
         self.others_guess = False  # Whether another gateway has guesses in flight.
-        self._goal: int | None = None  # These three are as in `Limit`.
+        self._goal: int | None = None  # These four are as in `Limit`.
         self._may_grow = False
-        self._reserve = 0
+        self._reserve = self._on_credit = 0
         self.want = Want()
         self.teams: Mapping[str, float] = {}  # Set this to their weights. With none, the next three stay empty.
         self.weights_here: dict[str, float] = {}  # Of the teams that have calls at this gateway.
@@ -195,11 +196,11 @@ class Share:
         firm, whole = divide(total, wants, reserve, self.teams)
         if self.teams:
             self._note_teams(wants)
-        self._reserve = part_of(reserve, len(live) + 1)
+        self._split_reserve(part_of(reserve, len(live) + 1), is_calm=not failing)
         self.target = size = whole[self._boot]
         if self.pool.kind == "slots":
             # Guesses in flight run on beside the seats. They are not hung up on for guesses elsewhere.
-            free = least_of(self._reserve) if self.pool.cancellable and want.guessing else 0
+            free = least_of(self._reserve, self._on_credit) if self.pool.cancellable and want.guessing else 0
             size = max(size, min(want.seats, size) + want.guessing + free)
             if self.pool.cancellable:
                 theirs = (max(it.held.get(self.name, 0), firm[it.boot] + free) for it in others if it.boot in live)
@@ -212,6 +213,16 @@ class Share:
         self.others_guess = any(other.guessing for other in live.values())
         self._waits = [other.waited for other in live.values()]
         self.hold_guesses = any(self._waits) or self.size > self.target
+
+    def _split_reserve(self, reserve: int, is_calm: bool) -> None:
+        """Let guesses have as much of this gateway's reserve as its empty seats can stand in for.
+
+        A new run's call then uses an empty seat for as long as a hang-up takes. In a fault the whole reserve is kept,
+        since many runs may then call at once.
+        """
+        empty = max(0, self.want.seated - self.want.needed) if self.pool.cancellable and is_calm else 0
+        self._on_credit = min(reserve, empty // _EMPTY_SEATS_FOR_ONE)
+        self._reserve = max(reserve - self._on_credit, min(reserve, 1))  # One free slot saves most hang-ups.
 
     def _note_teams(self, wants: Mapping[str, Want]) -> None:
         asks = _asks(wants)
@@ -243,7 +254,8 @@ class Share:
     def apply(self, limit: Limit) -> Limit:
         """This gateway's part of a limit."""
         if self.pool.kind == "slots":
-            return limit._replace(slots=self.size, goal=self._goal, may_grow=self._may_grow, reserve=self._reserve)
+            limit = limit._replace(reserve=self._reserve, on_credit=self._on_credit)
+            return limit._replace(slots=self.size, goal=self._goal, may_grow=self._may_grow)
         part: dict[str, Any] = {self.pool.kind: self.size}
         return limit._replace(partial=limit.partial + (self.pool.kind,) * (self.size != self.pool.total), **part)
 

@@ -29,6 +29,7 @@ class Limit(NamedTuple):
     guesses: int | None = None  # The most at once.
     input_tokens: int | None = None  # A minute.
     output_tokens: int | None = None  # A minute.
+    on_credit: int = 0  # So many new runs may start while the guesses in their seats are still being hung up on.
 
     @property
     def has_rates(self) -> bool:

@@ -48,9 +48,9 @@ _PACE_TICK = 0.01
 _ANY_SCOPE, _WEIGHTLESS = Scope(), Weight()
 
 
-def least_of(reserve: int) -> int:
+def least_of(reserve: int, on_credit: int) -> int:
     """Return the part of a reserve for which cancellable guesses are hung up on. The rest refills as they end."""
-    return -(-reserve // 2)
+    return max(0, -(-reserve // 2) - on_credit)
 
 
 class State(Enum):
@@ -351,7 +351,7 @@ class Quota(Generic[H]):
         if self.limit.cancellable:
             goal = slots if self.limit.goal is None else self.limit.goal
             excess = self._committed() + len(self._joining) - self._leaving - len(self._cooling) - goal
-            todo += self._preempt(excess + least_of(self.limit.reserve), self._guessing.items())
+            todo += self._preempt(excess + least_of(self.limit.reserve, self.limit.on_credit), self._guessing.items())
         elif self._speculative and self._committed() > slots:
             todo += self._preempt(self._committed() - self._leaving - slots, self._overdue_guesses(now))
         if not self.drains and (surplus := self.congestion.surplus(now)):
@@ -528,7 +528,8 @@ class Quota(Generic[H]):
         return -self.teams.load(owner.team), owner.priority
 
     def _has_seat(self, slots: float, now: float) -> bool:
-        if (self._speculative or self.limit.may_grow) and self._committed() >= slots:
+        on_credit = min(self.limit.on_credit, self._speculative)
+        if (self._speculative or self.limit.may_grow) and self._committed() >= slots + on_credit:
             return False
         return self._rates.admits_run(self._pace(now), self.seats.total + 1)
 
