@@ -82,6 +82,8 @@ def test_budgets_are_read_from_a_command_line():
     for text in "20M tokens", "100/day", "-1 tokens/day", "1,000 tokens/day", "5 USD/year", "inf tokens/day":
         with pytest.raises(UsageError, match="AMOUNT UNIT/PERIOD"):
             parse_budget(text)
+    with pytest.raises(UsageError, match="at most"):
+        parse_budget("999999999999999G tokens/week")
 
 
 def test_what_has_no_price_is_charged_to_a_budget_at_the_highest():

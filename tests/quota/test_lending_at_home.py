@@ -85,7 +85,8 @@ def test_new_runs_start_at_once_in_empty_seats_which_are_given_back_after_one_ha
     for run in new:
         quota.join(run)
     todo = quota.step(3)
-    assert len(seated := [it.run for it in todo if isinstance(it, Seated)]) == 5
+    seated = [it.run for it in todo if isinstance(it, Seated)]
+    assert len(seated) == 5
     for guess in (it.holder for it in todo if isinstance(it, Preempt)):
         quota.release(guess, 3, hung_up=True)
     for run in (callers := seated + RUNS[:returning]):

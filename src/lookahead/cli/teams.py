@@ -62,8 +62,9 @@ def _priced(budget: Budget, config: Config) -> Budget:
     if budget.unit == TOKENS:
         return budget
     prices = read_prices(path := prices_in(config.folder))
+    unknown = f"the unit {budget.unit!r} is not known: a budget is in tokens"
     if not any(prices.models.values()):
-        raise UsageError(f"a budget is in tokens, or else needs the prices of your models in {path}")
+        raise UsageError(f"{unknown}, or else needs the prices of your models in {path}")
     if budget.unit.lower() != prices.currency.lower():
-        raise UsageError(f"a budget is in tokens, or in {prices.currency} as the prices in {path} are")
+        raise UsageError(f"{unknown}, or in {prices.currency} as the prices in {path} are")
     return budget._replace(unit=prices.currency, prices=prices.models)

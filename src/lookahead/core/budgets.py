@@ -15,6 +15,7 @@ GROUPS = "team", "script", "model"  # By which usage is summed.
 _AMOUNT = r"([0-9]{1,15}(?:\.[0-9]+)?)([kKMG](?= |tokens))?"
 _BUDGET = re.compile(rf"{_AMOUNT} *([^\s/0-9.,][^/]*?) */ *({'|'.join(PERIODS)})")
 _SCALES = {None: 1, "k": 1e3, "K": 1e3, "M": 1e6, "G": 1e9}
+_LARGEST = 10**15
 
 
 class Budget(NamedTuple):
@@ -36,7 +37,9 @@ def parse_budget(text: str) -> Budget:
             f"The period is one of {', '.join(PERIODS)}"
         )
     number, scale, unit, period = found.groups()
-    return Budget(float(number) * _SCALES[scale], unit, period)
+    if (amount := float(number) * _SCALES[scale]) > _LARGEST:
+        raise UsageError(f"--budget {text}: the amount is at most {_LARGEST:,}. For no limit, write 'none'")
+    return Budget(amount, unit, period)
 
 
 class Balance(NamedTuple):

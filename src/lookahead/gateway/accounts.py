@@ -106,6 +106,7 @@ class Accounts:
                 till = self.till(balance.team)
                 till.account.confirm(balance, grant, asked_at)
                 till.prices = self._prices_for(balance)
+                till.recall_guesses()
                 till.wake()
 
     async def leave(self) -> None:

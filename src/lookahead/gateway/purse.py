@@ -76,6 +76,17 @@ class Till:
             if not turn.done():
                 turn.set_result(None)
 
+    def recall_guesses(self) -> None:
+        """Take back what is set aside for guesses that still wait for a slot, as far as the budget has run low.
+
+        They may never get one, and needed calls would then wait for ever for a budget that is not spent.
+        """
+        if self.account.room_for_guesses() > 0:
+            return
+        for flight in reversed(list(self.opened)):
+            if flight.guess and not flight.admitted and self.account.room_for_guesses() <= 0:
+                flight.preempt()
+
     def _lines(self) -> tuple[dict[asyncio.Future[None], Amount], ...]:
         return self._needed, self._guesses
 
@@ -128,14 +139,15 @@ class Purse:
         if span.tokens:
             prompt = min(span.tokens, opened.prompt if opened else 0)
             usage = span.usage or (prompt, 0, 0, span.tokens - prompt)
+            tokens = max(span.tokens, sum(usage))  # Some servers leave cached input out of their count.
             price = till.prices.cost(span.model, usage)
-            cost = Amount(span.tokens, till.prices.most(span.model, usage) if price is None else price)
+            cost = Amount(tokens, till.prices.most(span.model, usage) if price is None else price)
             used: dict[str, float] = till.used[self._script, span.model]  # type: ignore[assignment]
             used["calls"] += 1
-            used["tokens"] += span.tokens
+            used["tokens"] += tokens
             used["output_tokens"] += usage[-1]
-            used["early_tokens"] += span.tokens if flight.began_early else 0
-            used["unpriced_tokens"] += span.tokens if price is None else 0
+            used["early_tokens"] += tokens if flight.began_early else 0
+            used["unpriced_tokens"] += tokens if price is None else 0
             used["cost"] += price or 0.0
             used["charged"] += cost.money
             till.account.spend(cost)

@@ -63,7 +63,7 @@ def is_in_doubt(gateway: Gateway, seconds: float) -> bool:
     link, now = gateway.link, monotonic()
     if now - _calm[0] < _TRUSTED_SECONDS and seconds <= max(_calm[1], _TRUSTED_SECONDS):
         return False
-    return bool(link.waiting or gateway.link.in_flight) or link.waited_long_at > now - seconds
+    return bool(link.waiting or link.inboxes) or link.waited_long_at > now - seconds
 
 
 class Question:
