@@ -14,6 +14,7 @@ import pytest
 from lookahead.core import stubs
 from lookahead.core.messages import Adopted, Worked
 from lookahead.purity import workers
+from lookahead.purity.unmarked import inputs_of
 from lookahead.script.adoption import Adoption
 from lookahead.shadow.processes import links, offers, seal
 from lookahead.shadow.processes.filters import compile_filters
@@ -353,6 +354,21 @@ def test_a_value_is_saved_for_a_resume_only_if_it_used_no_address(tmp_path, monk
     exec(compile(f"{PRELUDE}\ndef work(t):\n    return {expression}", module.__file__, "exec"), vars(module))
     *_, last, refusal = in_a_worker(offering(module.work))
     assert (refusal, last.is_lasting) == ("", is_lasting)
+
+
+def test_a_saved_value_is_tied_to_the_hashes_in_a_set_display():
+    """None has another hash on a resume, and a display copies it unasked. Here a NaN stands in for it."""
+
+    def work(words):
+        return list({"a", "b", None} | words)
+
+    def key_with(member):
+        constants = [frozenset([member]) if type(one) is frozenset else one for one in work.__code__.co_consts]
+        work.__code__ = work.__code__.replace(co_consts=tuple(constants))
+        return inputs_of(work, ((),), is_marked=False).lasting_key
+
+    one, other = float("nan"), float("nan")
+    assert key_with(one) == key_with(one) != key_with(other)
 
 
 SUBCLASSES = [

@@ -127,6 +127,7 @@ class UnmarkedInputs(Inputs):
         names, keywords = names_in(stubs.original(function.__code__)), function.__kwdefaults__ or {}
         self._operations |= names.operations
         self.constants += names.constants
+        self._put([_table_of(one) for one in names.constants if type(one) is frozenset])  # A set display copies these.
         self._put(names.digest, function.__qualname__, list(keywords))
         self._add_members(vars(function) if is_users(function) else {})
         cells = [cell.cell_contents for cell in function.__closure__ or ()]
