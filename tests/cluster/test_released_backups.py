@@ -2,7 +2,7 @@
 
 import gzip
 import subprocess
-from contextlib import closing
+from contextlib import closing, contextmanager
 from pathlib import Path
 
 import pytest
@@ -46,16 +46,30 @@ def test_a_released_backup_is_restored_after_a_rotation(tmp_path, release):
             check_runs(cluster)
 
 
-def test_a_store_of_the_last_release_opens_and_its_unfinished_runs_go_on(tmp_path):
+@contextmanager
+def client_of_store(backup, folder):
+    """Give a client of a new cluster on the store of which this backup was made."""
     with closing(Replicas()) as replicas:
-        options = ["--no-owner", f"--dbname={replicas.conninfo('postgres')}", RELEASED / "0.3.0.backup"]
+        options = ["--no-owner", f"--dbname={replicas.conninfo('postgres')}", RELEASED / backup]
         subprocess.run([postgres_folder() / "pg_restore", *options], check=True)
-        config = layout.create(tmp_path, runners=1, gateways=1, postgres=replicas.conninfo("postgres"))
+        config = layout.create(folder, runners=1, gateways=1, postgres=replicas.conninfo("postgres"))
         Path(config.path).write_text(Path(config.path).read_text().replace(config.secret, SECRET))
-        with running_cluster(tmp_path) as cluster:
-            client = Client(cluster.config)
-            assert client.wait("queued").stdout == b"sealed\nended\n"
-            assert client.wait(client.resume("cancelled").id).stdout.endswith(b"told\nended\n")
+        with running_cluster(folder) as cluster:
+            yield Client(cluster.config)
+
+
+def test_a_store_of_the_last_release_opens_and_its_unfinished_runs_go_on(tmp_path):
+    with client_of_store("0.3.0.backup", tmp_path) as client:
+        assert client.wait("queued").stdout == b"sealed\nended\n"
+        assert client.wait(client.resume("cancelled").id).stdout.endswith(b"told\nended\n")
+
+
+def test_a_run_resumes_with_the_folder_that_the_last_release_saved(tmp_path):
+    """`released/make_folder.py` has its script."""
+    with client_of_store("0.3.0-folder.backup", tmp_path) as client:
+        result = client.wait(client.resume("folder").id)
+    assert result.code == 0, result
+    assert result.stdout.split() == b"saved one two three 700 600000 b hard script.py soft".split()
 
 
 def test_a_released_cluster_toml_starts_as_it_is_and_takes_an_archive(tmp_path):
