@@ -56,7 +56,9 @@ class Listing:
     def _list_all(self) -> dict[str, Stamp | None]:
         self._subfolders = {}
         before, self.stamps = self.stamps, dict(self._walk(self._tops))
-        differing = (path for path, stamp in self.stamps.items() if before.get(path) != stamp)
+        # A file's hard links are reported together, though moving its folder changes no stamp of the others.
+        inodes = {stamp.inode for path, stamp in self.stamps.items() if before.get(path) != stamp}
+        differing = (path for path, stamp in self.stamps.items() if stamp.inode in inodes)
         return {path: before.get(path) for path in (*differing, *before.keys() - self.stamps.keys())}
 
     def _look_at(self, touched: set[str], dropped: set[str]) -> dict[str, Stamp | None] | None:

@@ -1,9 +1,13 @@
-"""Files that the script has mapped into memory, and so can write to after it has closed them."""
+"""Files that the script or a command has mapped into memory, and so can write to after it has closed them."""
 
 from __future__ import annotations
 
+import fcntl
 import posix
+from _signal import SIGURG
 from contextlib import suppress
+
+from lookahead.script.files import raw
 
 _MAP_FIXED = 0x10
 
@@ -17,6 +21,18 @@ def of(fd: int) -> list[tuple[int, int, int]]:
                 start, end = (int(address, 16) for address in addresses.split("-"))
                 found.append((start, end - start, int(offset, 16)))
     return found
+
+
+def may_exist(path: str) -> bool:
+    """Whether any process has this file open or mapped for writing. The kernel gives no lease on such a file."""
+    try:
+        with raw.opened(path, posix.O_RDONLY | posix.O_NONBLOCK) as fd:
+            fcntl.fcntl(fd, fcntl.F_SETSIG, SIGURG)  # A writer that comes just now would otherwise kill us by SIGIO.
+            fcntl.fcntl(fd, fcntl.F_SETLEASE, fcntl.F_RDLCK)
+            fcntl.fcntl(fd, fcntl.F_SETLEASE, fcntl.F_UNLCK)
+    except (AttributeError, OSError):  # It is not Linux, or the disk has no leases.
+        return True
+    return False
 
 
 def move(old: int, new: int) -> None:

@@ -17,7 +17,7 @@ from lookahead.core.packs import MAX_RUN_BYTES
 from lookahead.process.threads import get_ident
 from lookahead.record import notes
 from lookahead.record.notes import OPERATION
-from lookahead.script.files import raw, room, trees
+from lookahead.script.files import mappings, raw, room, trees
 from lookahead.script.files.contents import RECENT
 from lookahead.workspace.chunks import Chunks, Unavailable, timer_stopped
 from lookahead.workspace.listing import Listing, Stamp
@@ -51,6 +51,7 @@ class Snapshots:
         self._applied = 0
         self._listing = Listing()
         self._unsure: set[str] = set()  # These may have changed again within their clock's tick.
+        self._mapped: set[str] = set()  # These were saved while a command may have had them mapped for writing.
         self._lost: set[str] = set()
         self._mixed: set[str] = set()
 
@@ -89,6 +90,8 @@ class Snapshots:
         unsure, forced = self._unsure, trees.scan(also)
         before = {} if is_partial else self._list(is_at_rest=len(running) <= 1)
         paths = {*also, *forced, *before, *(() if is_partial else unsure)}
+        if not is_partial:
+            paths |= self._unmapped({path for path in paths if path not in but}, is_at_rest=len(running) <= 1)
         for path in self.databases:
             paths |= {path} if path + "-wal" in paths else set()
             paths -= {path + ending for ending in _COMPANIONS}
@@ -118,12 +121,15 @@ class Snapshots:
                 (how, self._recorder.full(path), *rest) for how, path, *rest in self.saved[self._applied][1]
             ]
             self._applied += 1
-            for how, path, *_ in reversed(changes):
+            for how, path, mode, *_ in changes:  # A folder comes first, and replaces any link in its place.
                 self._lost.discard(path)
                 self._mixed.add(path) if how == _MIXED else self._mixed.discard(path)
                 if how in (_GONE, _NEW, _LINK):
                     with suppress(NotADirectoryError):
                         raw.remove(path)
+                elif stat.S_ISDIR(mode):
+                    with suppress(OSError):  # `_make` tries again.
+                        raw.make(path, mode | 0o700, ())
             read = self._chunks.reader(digest for one in changes if one[0] != _LINK for digest in one[4])
             with self._off_the_clock():
                 for change in changes:
@@ -181,6 +187,16 @@ class Snapshots:
         self._lost.clear()
         self._mixed.clear()
 
+    def _unmapped(self, changed: set[str], is_at_rest: bool) -> set[str]:
+        """Return the files to save again, since they were being written when they were saved, and no longer are.
+
+        A second write to a page of a memory map changes nothing that a listing would show.
+        """
+        stamps, earlier = self._listing.stamps, self._mapped
+        files = {path for path in earlier | changed if path in stamps and stat.S_ISREG(stamps[path].mode)}
+        self._mapped = set() if is_at_rest else set(filter(mappings.may_exist, files - self.databases))
+        return (earlier & files) - self._mapped
+
     def _off_the_clock(self) -> AbstractContextManager[None]:
         return timer_stopped() if get_ident() == self._recorder.steps.main_thread else nullcontext()
 
@@ -205,7 +221,8 @@ class Snapshots:
         is_folder = stat.S_ISDIR(new.st_mode)
         if new.st_nlink > 1 and not is_folder and inodes.setdefault(new.st_ino, short) != short:
             return _LINK, short, new.st_mode, 0, inodes[new.st_ino]
-        how = _IN_PLACE if is_folder or (old and old.inode == new.st_ino) else _NEW
+        is_same = old and old.inode == new.st_ino and stat.S_IFMT(old.mode) == stat.S_IFMT(new.st_mode)
+        how = _IN_PLACE if is_folder or is_same else _NEW
         try:
             if new.st_size > self._chunks.room:
                 raise OSError
