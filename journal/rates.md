@@ -109,3 +109,6 @@ forecasts now go by what was learned. Stated usage still replaces the charge as 
 
 The limit is that the calls in flight must fit at their largest, and these ask for 4,000 tokens and use 300. For the same reason a chain waits once it is
 within one largest call of the limit: 20 calls that could each count 46,000 took 65 s under 100,000 a minute, and take under 25 s under 120,000.
+
+A model that had not written this compared about 260 cases with 0.3.0, at one gateway on the virtual clock. That chain took 1,160 s there. No case lost over 3% to a rate. Those with
+`max_tokens` of 16,000 and room to spare take two rounds of calls in place of one, but they do so with no rate too.

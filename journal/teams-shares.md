@@ -30,3 +30,17 @@ A write for each call would double the store's commits. So the store grants each
 The price is one commit's wait for an idle team's first call, and a lost gateway's grant until the period ends.
 
 A waiting script keeps its memory and its signed requests, which expire. So it goes back to the queue after two minutes, unless its resume is known to risk a park.
+
+## What a second look found
+
+A model that had not written this ran 28 scripts into a spent budget, with real SDKs against a server that kept its own count.
+
+| What happened | The rule now |
+|---|---|
+| A run stalled at 1,800 of 3,000 tokens, with no reason shown. Guesses that could get no slot had set the rest aside. | Each report takes back unsent guesses that would no longer be allowed. |
+| `asyncio.wait_for` and `anyio.fail_after` went off while an `async` tool waited for its slot. | A timer asks the gateway whenever the script has anything open there. |
+| Usage showed 3,200 of 8,800 tokens on Anthropic's route. | Cached input counts on every route. |
+| A budget of over `2**64` broke `usage` and `team set` for the operator. | An amount over `10**15` is refused. |
+| A worker process's calls are not counted. | Open. A worker shows the gateway neither its requests nor their answers. |
+
+Usage matched the server's count through a gateway's kill, a failover and a restore. The killed gateway's grant cost the team 1,590 of 8,000 tokens that it had not spent.
