@@ -38,7 +38,8 @@ def test_an_altered_answer_keeps_its_format(coding):
 def test_answers_that_cannot_be_altered_are_never_shared_by_the_leader_and_the_checker():
     samples = [sample("Is 1 odd, yes or no?", "yes")]
     stand_ins, asked = StandIns(samples, may_alter=True), request("Is 3 odd, yes or no?")
-    assert stand_ins.choose("ask", asked, for_leader=True) is None
+    assert b'"yes"' not in stand_ins.choose("ask", asked, for_leader=True)[0].data
+    assert stand_ins.choose("ask", asked, for_leader=False) == samples[0].parts and not stand_ins.are_plausible
     samples.append(sample("Is 2 odd, yes or no?", "no"))
     leaders, checkers = ({stand_ins.choose("ask", asked, who) for _ in range(4)} for who in (True, False))
     assert leaders | checkers == {one.parts for one in samples} and not leaders & checkers

@@ -27,7 +27,12 @@ _SUMMON_AGAIN = 0.02
 _LATE = 0.1  # The longest that news of quick tools waits for company.
 
 
+class InLane(BaseException):
+    """Takes a fork for lanes out of the script's wait for an answer, so that it can ask in its own way."""
+
+
 class Liaison:
+    fork_lanes: Callable[[str], bool]  # Is given the key of the awaited request, and returns True in the forks.
     before_fork: Callable[[], None]  # Called in the script's process, before a snapshot is taken.
     become_shadow: Callable[[], None]  # Called in the fork.
 

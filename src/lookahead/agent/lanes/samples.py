@@ -13,6 +13,7 @@ from collections import Counter
 from collections.abc import Callable, Sequence
 from functools import cached_property
 
+from lookahead.agent.lanes.inventions import Invention
 from lookahead.core.messages import Part, Request
 from lookahead.transport import framing
 
@@ -25,6 +26,7 @@ _VALUE_WORD = re.compile(_WORD.pattern + rb'(\\?"?:)?')
 _STRING = re.compile(rb'(?:"(\w+)":\s*)?"((?:[^"\\]++|\\.)*+)"(:?)')
 _ABOUT_THE_ANSWER = re.compile(rb"(?i).*(id|type|role|object|reason|status|name|model|version|tier|fingerprint|_at)")
 _STREAMS = re.compile(rb'"stream":\s*true')
+_FORM = re.compile(rb'"(?:response_format|tool_choice)":\s*\{[^}]{0,100}')
 _LETTERS = b"abcdef", b"ghijklmnopqrstuvwxyz", b"ABCDEF", b"GHIJKLMNOPQRSTUVWXYZ"
 _CIPHERS = [
     bytes.maketrans(b"".join(_LETTERS) + b"123456789", b"".join(row[n:] + row[:n] for row in _LETTERS) + b"212345678")
@@ -34,6 +36,24 @@ _CIPHERS = [
 
 def words_in(text: bytes) -> set[bytes]:
     return set(_WORD.findall(text))
+
+
+def _decoded(parts: tuple[Part, ...]) -> bytes | None:
+    """Return the body of an answer, or None if its encoding is not known."""
+    head, data = parts[0].head, b"".join(part.data for part in parts)
+    try:
+        is_encoded = head and framing.header(head.headers, "content-encoding")
+        return zlib.decompress(data, zlib.MAX_WBITS | 32) if is_encoded else data
+    except zlib.error:
+        return None
+
+
+def quotes(request: Request, earlier: Request, answer: tuple[Part, ...]) -> bool:
+    """Tell whether a request has a word that the answer to an earlier one has brought in."""
+    if (data := _decoded(answer)) is None:
+        return True
+    new_words = words_in(data) - words_in(earlier.body)
+    return any(len(word) >= _TELLING for word in new_words & words_in(request.body))
 
 
 def _shared_start(one: bytes, other: bytes) -> int:
@@ -53,7 +73,7 @@ def _text(request: Request) -> bytes:
 
 def _kind(tool: str, request: Request) -> tuple[object, ...]:
     """Answers to requests of different kinds have different forms."""
-    return tool, request.url if request.body else "", bool(_STREAMS.search(request.body))
+    return tool, request.url if request.body else "", bool(_STREAMS.search(request.body)), *_FORM.findall(request.body)
 
 
 class Sample:
@@ -86,19 +106,17 @@ class Sample:
     def _kept_words(self) -> set[bytes]:
         return words_in(self._request.body) | {b"false", b"10", b"100"}
 
-    def altered(self, turn: int) -> tuple[tuple[Part, ...], set[bytes]]:
+    def altered(self, turn: int, labels_too: bool = False) -> tuple[tuple[Part, ...], set[bytes]]:
         """The answer with other words, and those words. They differ from one turn to the next."""
-        head, data, new_words = self.parts[0].head, b"".join(part.data for part in self.parts), set()
-        assert head
-        if framing.header(head.headers, "content-encoding"):
-            try:
-                data = zlib.decompress(data, zlib.MAX_WBITS | 32)
-            except zlib.error:
-                return self.parts, set()
+        head, data, new_words = self.parts[0].head, _decoded(self.parts), set[bytes]()
+        if not head or data is None:
+            return self.parts, new_words
 
         def alter_word(found: re.Match[bytes]) -> bytes:
             word = found[1]
-            if not word or found[2] or word in self._kept_words or (word.isalpha() and len(word) < _TELLING):
+            if not word or found[2]:
+                return found[0]
+            if not labels_too and (word in self._kept_words or (word.isalpha() and len(word) < _TELLING)):
                 return found[0]
             kept = len(word) >= _TELLING  # Its first character, so that a number keeps its size.
             new_words.update({new := word[:kept] + word[kept:].translate(_CIPHERS[turn % len(_CIPHERS)])} - {word})
@@ -124,9 +142,26 @@ class StandIns:
         self._unaltered: set[bytes] = set()
         self._uses = Counter[Sample](), Counter[Sample]()  # By the checker, and by the leader.
         self._tried = [set[Sample](), set[Sample]()]  # The same, since it got lost.
+        self.inventions = Counter[bool]()  # Answers that have been made up for lack of samples, by `for_leader`.
+        self.are_plausible = True  # Whether a script that heeds its answers would probably have told them apart.
 
     def choose(self, tool: str, request: Request, for_leader: bool, is_lost: bool = False) -> tuple[Part, ...] | None:
-        """The answer to go on with, or None if the two processes cannot be given different ones.
+        """Return the answer to go on with, or None if the two processes cannot be given different ones."""
+        if parts := self._from_samples(tool, request, for_leader, is_lost):
+            return parts
+        turn = self.inventions[for_leader]
+        self.inventions[for_leader] += 1
+        for sample in (sample for sample in reversed(self._samples) if sample.kind == _kind(tool, request)):
+            altered, words = sample.altered(turn, labels_too=True)
+            if words:
+                self.are_plausible = False
+                return altered if for_leader else sample.parts
+        parts = (invention := Invention(request, for_leader, turn)).parts()
+        self.are_plausible &= invention.is_plausible
+        return parts
+
+    def _from_samples(self, tool: str, request: Request, for_leader: bool, is_lost: bool) -> tuple[Part, ...] | None:
+        """Return a stand-in that is made from an earlier answer, if the samples allow it.
 
         Requests from one place in a script begin and end alike. Their samples take turns, so that a loop which goes on
         until the model says so comes to its end. A process that `is_lost` in such a loop gets untried ones.
@@ -160,6 +195,7 @@ class StandIns:
         self._altered_words.update(word for word in words if len(word) >= _TELLING)
         if for_leader and not words:  # The checker may get the very same answer.
             self._unaltered |= sample.sentences
+            self.are_plausible = False
         return parts
 
     def are_quoted_in(self, request: Request) -> bool:

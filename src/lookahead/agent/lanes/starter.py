@@ -7,7 +7,7 @@ from collections import Counter, deque
 from typing import Any
 
 from lookahead.agent.budget import Budget
-from lookahead.agent.guesses import Guesses
+from lookahead.agent.guesses import FIRST_CALL_SECONDS, Guesses
 from lookahead.agent.kin import Kin
 from lookahead.agent.knowledge import Knowledge, size_of
 from lookahead.agent.lanes.samples import Sample, StandIns
@@ -15,7 +15,7 @@ from lookahead.agent.lanes.sweep import FIRST_WIDTH, MISSES_PER_HIT, MOST_MEGABY
 from lookahead.agent.peers import Door, Peer, Send
 from lookahead.core.identity import follows_job, follows_wait, is_lookup_key, is_stored
 from lookahead.core.messages import Call, Need, Part, Request, Snapshot, error_of
-from lookahead.shadow.lanes.protocol import KEEPER, Asked
+from lookahead.shadow.lanes.protocol import EARLY_KEEPER, KEEPER, Asked
 from lookahead.shadow.processes.filters import compile_filters
 from lookahead.shadow.processes.protocol import (
     CHAIN,
@@ -36,6 +36,8 @@ SWEEP_CPU = 0.3
 """Seconds that a sweep takes if it finds nothing."""
 MEGABYTES_PER_SECOND = 500
 """The script is forked only if it has waited so long for its size, since the last fork."""
+_FRESH_STARTS = 4
+"""At so many places in the script, failures count anew. A loop may follow a few calls that only prepare for it."""
 _MOST_SAMPLES, _LARGEST_SAMPLE = 32, 1 << 20
 
 
@@ -46,6 +48,7 @@ class Lanes:
         self._door: Door | None = None
         self._sweep: Sweep | None = None
         self._is_asked = self._is_closed = False
+        self._tried_early = ""  # The key of the last call during which a fork was asked for.
         self._samples: deque[Sample] = deque(maxlen=_MOST_SAMPLES)
         self._awaited: tuple[Need, float] | None = None  # The script's call, and since when, if it has only one.
         self._unanswered: set[str] = set()  # Its calls since the last answer. Those that it overlaps run as written.
@@ -54,6 +57,9 @@ class Lanes:
         self._waited, self._waits = 0.0, 0  # The seconds and the number of all such calls since the last fork.
         self._slow_passes: set[float] = set()  # The CPU time of each that the script has waited behind.
         self._failures = 0  # Sweeps in a row that have gained nothing.
+        self._early_failures = 0  # The same, of those that began during a wait and started no call.
+        self._failed_at: set[int] = set()  # Places in the script.
+        self._fickle = frozenset[int]()
         self.sweeps = self.hits = self._misses = 0
         self.cpu = 0.0
 
@@ -87,6 +93,24 @@ class Lanes:
             self._sweep.reached(need.key)
             self._end_if_over()
 
+    def watch_wait(self, report: Findings | None) -> float:
+        """Ask for a fork while the script waits for a call that the latest pass could not see past.
+
+        Returns the seconds after which to look again, if any.
+        """
+        if not (self._awaited and report) or self._sweep or (self._late and self._failures):
+            return 0
+        (key, _, request, *_), since = self._awaited
+        if not request or key == self._tried_early or is_lookup_key(key) or is_stored(key):
+            return 0
+        if (left := since + self._least_wait() - time.monotonic()) > 0:
+            return left
+        is_due = self._waits + 1 >= 2**self._failures // 2 and self._waits >= 2**self._early_failures // 4
+        if is_due and key in report.reached and self._are_passes_blind(key, report, self._late + 1):
+            self._tried_early = key
+            self._ask_for_fork(self._waited + self._call_seconds(), during=key)
+        return 0
+
     def arrived(self, key: str, parts: tuple[Part, ...], report: Findings | None) -> None:
         """A call has its answer, which the script has not been given yet. `report` is that of the latest pass."""
         self._unanswered.clear()
@@ -96,14 +120,16 @@ class Lanes:
             return
         (need, since), self._awaited = self._awaited, None
         self._keep_sample(need, parts)
+        if self._sweep and self._sweep.is_early and not self._sweep.has_begun:
+            self._end(self._sweep)  # Another may do better, now that there is a sample.
         if is_lookup_key(key) or is_stored(key):
             return
-        if (waited := time.monotonic() - since) < max(LEAST_WAIT, self._guesses.policy.typical / 4):
+        if (waited := time.monotonic() - since) < self._least_wait():
             self._late = 0
             return
         self._late, self._waits, self._waited = self._late + 1, self._waits + 1, self._waited + waited
-        if self._waits >= 2**self._failures // 2 and self._are_passes_blind(key, report):
-            self._ask_for_fork()
+        if self._waits >= 2**self._failures // 2 and self._are_passes_blind(key, report, self._late):
+            self._ask_for_fork(self._waited)
 
     def close(self) -> None:
         self._is_closed = True
@@ -113,6 +139,12 @@ class Lanes:
             self._door.close()
         self._door = self._sweep = None
 
+    def _call_seconds(self) -> float:
+        return self._guesses.policy.typical or FIRST_CALL_SECONDS
+
+    def _least_wait(self) -> float:
+        return max(LEAST_WAIT, self._guesses.policy.typical / 4)
+
     def _keep_sample(self, need: Need, parts: tuple[Part, ...]) -> None:
         is_plain = parts[0].head and parts[0].head.version and not any(map(error_of, parts))
         if need.request and is_plain and size_of(parts) + len(need.request.body) <= _LARGEST_SAMPLE:
@@ -121,35 +153,35 @@ class Lanes:
             if earlier and size <= min(earlier):
                 self._samples[-2].may_end_item = True
 
-    def _are_passes_blind(self, key: str, report: Findings | None) -> bool:
+    def _are_passes_blind(self, key: str, report: Findings | None, late: int) -> bool:
         """A pass that steps through a chain of calls knows it for one, and lanes would find nothing there either."""
         if report is None:
-            return self._late > 1
+            return late > 1
         if report.cpu > max(PASS_SECONDS, self._guesses.policy.typical) / 2 and not self._are_passes_slow:
             self._slow_passes.add(report.cpu)
-        if self._are_passes_slow and self._late > 1:
+        if self._are_passes_slow and late > 1:
             return True
         is_in_library = not {CHAIN, CHAINED, STATEFUL}.isdisjoint(self._knowledge.all.weights.values())
         if self._guesses.started or self._guesses.awaits_answers:
-            return is_in_library and self._late > 2
+            return is_in_library
         if {UNNAMED, UNNAMED_LOOKUP} & {*report.reached} or len(report.wanted.keys() - {key}) > 1:
-            return (is_in_library or bool(report.stops)) and self._late > 1
+            return is_in_library or (bool(report.stops) and late > 1)
         return True
 
-    def _ask_for_fork(self) -> None:
-        has_stand_ins = len(self._samples) > 1 or any(sample.can_be_altered for sample in self._samples)
+    def _ask_for_fork(self, waited: float, during: str = "") -> None:
+        """Have the script fork before its next request, or if it can, `during` its wait for the call with that key."""
         if self._failures > 1 and not any(sample.may_end_item for sample in self._samples):
             return  # It is all one conversation so far, and no stand-in would end it.
         is_wasteful = self._guesses.starved or self._misses > FIRST_WIDTH + MISSES_PER_HIT * self.hits
-        is_cheap = self._budget.price() * SWEEP_CPU < self._waited / 2**self._failures
-        if has_stand_ins and is_cheap and not (self._sweep or self._is_asked or self._is_closed or is_wasteful):
-            self._door, self._is_asked = self._door or Door(self._from_process, self._kin), True
-            megabytes = min(MOST_MEGABYTES, MEGABYTES_PER_SECOND * self._waited)
-            self._to_script(Snapshot(f"{self._door.address} {megabytes:.0f}", for_lanes=True))
+        is_cheap = self._budget.price() * SWEEP_CPU < waited / 2**self._failures
+        if is_cheap and not (self._sweep or self._is_asked or self._is_closed or is_wasteful):
+            self._door, self._is_asked = self._door or Door(self._from_process, self._kin), not during
+            megabytes = min(MOST_MEGABYTES, MEGABYTES_PER_SECOND * waited)
+            self._to_script(Snapshot(f"{self._door.address} {megabytes:.0f} {during}", for_lanes=True))
 
     def _is_worth(self, cpu: float) -> bool:
         """Whether a process that takes so many seconds of CPU to find a call may go on, at the price of a core."""
-        return self._budget.price() * cpu < self._guesses.policy.typical
+        return self._budget.price() * cpu < self._call_seconds()
 
     def _may_start(self, asked: Asked, begins_item: bool) -> bool:
         """Whether lanes may take on this call.
@@ -169,10 +201,17 @@ class Lanes:
         sweep = self._sweep
         if type(message) in (Joined, Asked):
             self.cpu += message.cpu
-        if type(message) is Joined and message.role in (KEEPER, "declined"):
+        if type(message) is Joined and message.role == EARLY_KEEPER:
+            if self._awaited and self._awaited[0].key == self._tried_early and not sweep:
+                self._begin(peer, message.megabytes, is_early=True)
+            else:
+                peer.close()
+        elif type(message) is Joined and message.role in (KEEPER, "declined"):
             self._is_asked = False
-            if message.role == KEEPER:
-                self._begin(peer, message.megabytes)
+            if message.role == KEEPER and not sweep:
+                self._begin(peer, message.megabytes, is_early=False)
+            else:
+                peer.close()
         elif not sweep or peer.snapshot != sweep.keeper.snapshot:
             peer.close()
         elif type(message) is Joined:
@@ -184,18 +223,33 @@ class Lanes:
             sweep.gone(peer)
         self._end_if_over()
 
-    def _begin(self, keeper: Peer, megabytes: float) -> None:
+    def _begin(self, keeper: Peer, megabytes: float, is_early: bool) -> None:
         keeper.send(compile_filters())
         stand_ins = StandIns(self._samples, may_alter=self._failures % 4 != 3)  # The script may reject altered ones.
         reach = min(LONGEST_REACH, FIRST_REACH + 2 * len(self._samples))
-        limits = Limits(self._may_start, reach, megabytes)
+        limits = Limits(self._may_start, reach, megabytes, is_early, self._fickle)
         self._sweep = Sweep(keeper, self._guesses, stand_ins, self._knowledge.all.results, limits)
-        self._waited, self._waits = 0.0, 0
+        if self._awaited:  # The script may have gone on since the fork.
+            self._sweep.reached(self._awaited[0].key)
+        if not is_early:
+            self._waited, self._waits = 0.0, 0
         self.sweeps += 1
 
     def _end_if_over(self) -> None:
-        if (sweep := self._sweep) and sweep.is_over:
-            self._sweep = None
-            sweep.close()
-            self.hits, self._misses = self.hits + sweep.hits, self._misses + sweep.misses
-            self._failures = 0 if sweep.hits > sweep.misses else self._failures + 1
+        if self._sweep and self._sweep.is_over:
+            self._end(self._sweep)
+
+    def _end(self, sweep: Sweep) -> None:
+        self._sweep = None
+        sweep.close()
+        self._fickle = frozenset(sweep.fickle)
+        self.hits, self._misses = self.hits + sweep.hits, self._misses + sweep.misses
+        if sweep.hits > sweep.misses:
+            self._failures = self._early_failures = 0
+        elif sweep.is_early and not sweep.has_begun:
+            self._early_failures += 1
+        elif sweep.place not in self._failed_at and len(self._failed_at) < _FRESH_STARTS:
+            self._failed_at.add(sweep.place)
+            self._failures = 1
+        else:
+            self._failures += 1

@@ -8,15 +8,17 @@ from dataclasses import dataclass
 from typing import NamedTuple
 
 from lookahead.agent.guesses import Guesses
-from lookahead.agent.lanes.samples import StandIns
+from lookahead.agent.lanes.samples import StandIns, quotes
 from lookahead.agent.peers import Peer
 from lookahead.core.identity import fences_of
-from lookahead.core.messages import Part, error_of
+from lookahead.core.messages import Part, Request, error_of
 from lookahead.shadow.lanes.protocol import CHECKER, LEADER, Answered, Asked, OpenLane
 from lookahead.shadow.processes.protocol import MADE_UP
 
 FIRST_WIDTH = GROWTH = 4
 """Items that may be under way before the script has reached any of them, and how many more for each that it reaches."""
+CERTAIN_WIDTH = 32
+"""Takes the place of the first width while only loops with no way out lie between the script and the leader."""
 MOST_LANES, MOST_MEGABYTES = 32, 1024
 MISSES_PER_HIT = 0.25
 """Past this, and after two misses, no more calls of that sort start: the first calls of items, or their later ones."""
@@ -49,6 +51,9 @@ class _Lane:
     item: int
     awaits: str  # The key whose answer it waits for, if any.
     group: int | None  # If its item is the first of one.
+    place: int  # Of its item's first call.
+    request: Request  # Its latest, which has had this `answer`.
+    answer: tuple[Part, ...] = ()
     peer: Peer | None = None
     asked: Asked | None = None  # A request at which it waits for the leader.
     calls: int = 1
@@ -58,6 +63,8 @@ class Limits(NamedTuple):
     may_start: Callable[[Asked, bool], bool]  # Is given a call, and whether that would begin an item.
     reach: int  # The leader gives up after so many requests in a row that depend on stand-ins.
     megabytes: float  # Of the script.
+    is_early: bool = False  # The script may have had no answer yet at this place, so the stand-ins may not fit.
+    fickle: frozenset[int] = frozenset()  # Places whose requests have changed with a stand-in that they do not quote.
 
 
 class Sweep:
@@ -66,7 +73,10 @@ class Sweep:
     ) -> None:
         """`results` has the answers to the calls that passes have started."""
         self.keeper, self._guesses, self._stand_ins, self._results = keeper, guesses, stand_ins, results
-        self._may_start, self._reach, megabytes = limits
+        self._may_start, self._reach, megabytes, self.is_early, fickle = limits
+        self.fickle = set(fickle)
+        self._chained: set[int] = set()  # Places at which the leader's requests have quoted a stand-in.
+        self.place = 0  # Of the script's own request.
         self._last_asked = ""  # The digest of the last request that the leader has gone past.
         self._leader, self._checker = _Walker(), _Walker()
         self._walkers = {LEADER: self._leader, CHECKER: self._checker}
@@ -80,6 +90,8 @@ class Sweep:
         self._groups: list[int] = []  # By item.
         self._stranded: set[int] = set()  # Items whose lane has come to a call that needs an earlier item's answer.
         self._seen: set[str] = set()  # Keys that the script or a process of this sweep has taken on.
+        self._doubtful_item = -1  # The latest that may lie behind a way out of a loop.
+        self._reached_item = -1
         self._hits, self._misses = Counter[bool](), Counter[bool]()  # By whether the call is the first of its item.
         self._longest_item = self._unforeseen = self._left_to_passes = 0
 
@@ -90,6 +102,11 @@ class Sweep:
     @property
     def misses(self) -> int:
         return self._misses.total()
+
+    @property
+    def has_begun(self) -> bool:
+        """Whether it has started any call."""
+        return bool(self._groups)
 
     @property
     def is_ahead(self) -> bool:
@@ -113,7 +130,7 @@ class Sweep:
         self._unforeseen += 1
         if place := self.open.pop(key, None):
             self._hits[not place[1]] += 1
-            self._unforeseen = 0
+            self._unforeseen, self._reached_item = 0, place[0]
             self._answers.pop(key, None)
             self._give_up([other for other, earlier in self.open.items() if earlier < place])
             self._end_lanes(lambda lane: lane.item < place[0] or lane.awaits == key)
@@ -158,7 +175,7 @@ class Sweep:
 
     def _advance(self) -> None:
         leader, checker = self._leader, self._checker
-        if self._left_to_passes > _LEAD or not self._is_trusted(first_calls=True):
+        if self._left_to_passes > (self._reach if self.has_begun else _LEAD) or not self._is_trusted(first_calls=True):
             leader.end()
         if leader.asked:
             self._judge(leader.asked)
@@ -174,12 +191,19 @@ class Sweep:
     def _judge(self, asked: Asked) -> None:
         """Start the leader's request or pass over it, unless that has to wait for the checker or for room."""
         leader, checker, key = self._leader, self._checker, asked.key
-        if not leader.turns or self._is_nonsense(asked):  # Its first request is the script's own.
+        if not leader.turns:  # Its first request is the script's own.
+            self.place = asked.place
+            return self._pass(leader)
+        if self._is_nonsense(asked):
+            self._chained.add(asked.place)
             return self._pass(leader)
         if key not in self._checked:
             if checker.has_ended or (checker.asked and checker.lead >= self._reach):
+                self.fickle.add(asked.place)
                 self._pass(leader)
             return None
+        if self._may_be_fallback(asked):
+            return leader.end()
         self._longest_item = max(self._longest_item, leader.lead)
         self._group += leader.lead > 1
         leader.agreed_at, checker.agreed_at = leader.turns, self._checked[key]
@@ -187,6 +211,8 @@ class Sweep:
             self._left_to_passes += key not in self._seen
             self._seen.add(key)  # No lane is to take it on either.
             return self._pass(leader)
+        if not (asked.is_certain and self._stand_ins.are_plausible) or asked.place in self.fickle:
+            self._doubtful_item = len(self._groups)
         wants_lane = self._is_trusted(first_calls=False)
         has_lane = wants_lane and len(self._lanes) < self._most_lanes()
         awaits_lane = wants_lane and not has_lane and self._longest_item > 1 and self._lanes
@@ -195,7 +221,8 @@ class Sweep:
         is_first = self._group != (self._groups[-1] if item else 0)
         self._groups.append(self._group)
         self._left_to_passes = 0
-        return self._pass(leader, _Lane(item, key, self._group if is_first else None) if has_lane else None)
+        lane = _Lane(item, key, self._group if is_first else None, asked.place, asked.request)
+        return self._pass(leader, lane if has_lane else None)
 
     def _pass(self, walker: _Walker, lane: _Lane | None = None) -> None:
         """Have the leader or the checker go on with a stand-in, and leave this lane behind."""
@@ -214,8 +241,14 @@ class Sweep:
 
     def _has_room(self, key: str) -> bool:
         """A request that is made again may be a retry, which a stand-in has caused. One such is tried first."""
-        width = (1 if fences_of(key)[0] == self._last_asked else FIRST_WIDTH) + GROWTH * self._hits[True]
+        first = CERTAIN_WIDTH if self._doubtful_item <= self._reached_item else FIRST_WIDTH
+        width = (1 if fences_of(key)[0] == self._last_asked else first) + GROWTH * self._hits[True]
         return key in self._guesses.started or sum(not place for _, place in self.open.values()) < width
+
+    def _may_be_fallback(self, asked: Asked) -> bool:
+        """A script that rejects both stand-ins may ask again, or in another way. A real answer leads to neither."""
+        is_next_item = asked.place == self.place and fences_of(asked.key)[0] != self._last_asked
+        return not is_next_item and bool(self.is_early or self._stand_ins.inventions)
 
     def _is_nonsense(self, asked: Asked) -> bool:
         request = asked.request
@@ -226,8 +259,8 @@ class Sweep:
 
     def _deliver(self, lane: _Lane) -> None:
         if lane.peer and lane.awaits in self._answers:
-            lane.peer.send(Answered(self._answers[lane.awaits]))
-            lane.awaits = ""
+            lane.answer, lane.awaits = self._answers[lane.awaits], ""
+            lane.peer.send(Answered(lane.answer))
 
     def _follow(self, lane: _Lane, asked: Asked) -> None:
         """Start a lane's next call. The lane ends at a call that quotes an earlier item, and mostly at the next one.
@@ -240,19 +273,22 @@ class Sweep:
         if self._leader.asked and self._leader.asked.key == key and lane.group == self._group:
             lane.asked = asked  # The leader has no room for it yet.
         elif (place := self.open.get(key)) and (lane.group == self._groups[place[0]] or place[0] in self._stranded):
-            lane.item, lane.calls, lane.awaits = place[0], place[1] + 1, key
+            lane.item, lane.calls, lane.awaits, lane.request = place[0], place[1] + 1, key, asked.request
             self._deliver(lane)
         elif self._is_nonsense(asked):
             self._stranded.add(lane.item)
             self._end_lanes(lambda other: other is lane)
         elif self._may_go_on(lane, asked) and self._start(asked, (lane.item, lane.calls)):
-            lane.awaits, lane.calls = key, lane.calls + 1
+            lane.awaits, lane.calls, lane.request = key, lane.calls + 1, asked.request
             self._longest_item = max(self._longest_item, lane.calls)
             self._deliver(lane)
         else:
             self._end_lanes(lambda other: other is lane)
 
     def _may_go_on(self, lane: _Lane, asked: Asked) -> bool:
+        is_back_at_start = asked.place == lane.place and asked.place not in self._chained
+        if is_back_at_start and asked.request != lane.request and not quotes(asked.request, lane.request, lane.answer):
+            return False  # This begins another item, and the lane's view of the earlier ones rests on stand-ins.
         is_taken = asked.key in self._seen or (self._leader.asked and self._leader.asked.key == asked.key)
         is_trusted = self._is_trusted(first_calls=False) and lane.calls < self._reach + self.hits + self._unforeseen
         return is_trusted and not is_taken and self._may_start(asked, False)

@@ -127,19 +127,24 @@ class Fetch:
 
     def pass_on(self, ready: Callable[[], object]) -> None:
         """Keep the gateway told of a call that was handed over, until `ready` or the response's end."""
+        if part := self.await_part(ready):
+            self._liaison.link.send(Heard(part))
+            self._step = None
+            self._has_passed_all = part.last
+            if part.last and not framing.is_cut_for_size(part):
+                self.close()
+
+    def await_part(self, ready: Callable[[], object]) -> Part | None:
+        """Return the next part without taking it, unless `ready` or the response's end comes first."""
         liaison = self._liaison
         while not (ready() or self._is_over or self._has_passed_all):
             if get_ident() == liaison.steps.main_thread:
                 liaison.serve_snapshot(self._need.key)
             if isinstance(step := self._advance(), Part):
-                liaison.link.send(Heard(step))
-                self._step = None
-                self._has_passed_all = step.last
-                if step.last and not framing.is_cut_for_size(step):
-                    self.close()
-                return
+                return step
             liaison.link.wait_beside(*step)
             self._step = None
+        return None
 
     def next_part(self) -> Part:
         """Of a response that has grown too large to save."""

@@ -38,6 +38,7 @@ from lookahead.script.boundary.own_responses import OwnResponse
 from lookahead.script.calls import idle_slots
 from lookahead.script.calls.interrupts import PART
 from lookahead.script.calls.slot_line import lines
+from lookahead.script.liaison import InLane
 from lookahead.script.replay import parks, verdicts
 from lookahead.script.replay.steps import Visit
 from lookahead.script.threads import tasks
@@ -430,7 +431,9 @@ class Response:
                     with self._going_first(call.quota):
                         parts.liaison.ask(need)
             with idle_slots.wanted(call.quota):
-                self._wait()
+                self._wait(may_fork=not need.effect)
+        except InLane:
+            raise
         except BaseException:
             self._close()
             raise
@@ -489,11 +492,13 @@ class Response:
     def _is_ready(self) -> bool:
         return bool(self._inbox) or self._is_given_up
 
-    def _wait(self) -> Any:
+    def _wait(self, may_fork: bool = False) -> Any:
         """The next message, which stays in the inbox."""
         parts, key = self._parts, self._step.key
         if self._is_first:
             overdue.note_sent()
+        if may_fork and not self._is_ready():
+            self._offer_lanes()
         if not self._is_ready():
             if self._fetch:
                 self._fetch.pass_on(self._is_ready)
@@ -506,6 +511,16 @@ class Response:
         if self._is_given_up:
             raise _GivenUp
         return self._inbox[0]
+
+    def _offer_lanes(self) -> None:
+        """Wait for the response to begin, and fork for lanes if the agent asks for that first."""
+        parts, key = self._parts, self._step.key
+        if self._fetch:
+            self._fetch.await_part(lambda: self._is_ready() or parts.link.lanes)
+        else:
+            parts.liaison.wait(lambda: self._is_ready() or parts.link.lanes, key)
+        if not self._is_ready() and parts.liaison.fork_lanes(key):
+            raise InLane
 
     def _check(self, part: Part) -> None:
         """Keep from the script what it would not have met under plain Python."""

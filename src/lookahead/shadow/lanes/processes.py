@@ -15,8 +15,9 @@ from typing import Any, NoReturn
 from lookahead.core import marks
 from lookahead.core.messages import Call, Part, Request
 from lookahead.shadow.lanes import descriptors, world
-from lookahead.shadow.lanes.protocol import CHECKER, KEEPER, LEADER, Answered, Asked
-from lookahead.shadow.lanes.runtime import LaneRuntime
+from lookahead.shadow.lanes.loops import Stacks
+from lookahead.shadow.lanes.protocol import CHECKER, EARLY_KEEPER, KEEPER, LEADER, Answered, Asked
+from lookahead.shadow.lanes.runtime import LaneRuntime, frames
 from lookahead.shadow.lanes.start import keeping_event_loop
 from lookahead.shadow.processes import forking, sandbox
 from lookahead.shadow.processes.doorkeeper import Doorkeeper
@@ -32,7 +33,8 @@ _CPU_SECONDS = 20
 def serve(address: str, scene: Scene, reading: dict[int, int], megabytes: float) -> None:
     """Become the keeper. This returns only in the leader and the checker, which are then inside the sandbox."""
     sys.dont_write_bytecode = True
-    link = connect(address, Joined(KEEPER, cpu_time(), megabytes, os.getpid()))
+    role = EARLY_KEEPER if scene.lanes and scene.lanes.key else KEEPER
+    link = connect(address, Joined(role, cpu_time(), megabytes, os.getpid()))
     doorkeeper = Doorkeeper()
     messages = receive(link, doorkeeper.serve_until_readable)
     filters: Filters = next(messages)
@@ -65,7 +67,7 @@ class _Walker:
     _spent: float  # Its CPU time at its last message.
 
     def __init__(self, link: int, keeper: _socket.socket) -> None:
-        self._keeper, self._has_lanes = keeper, False
+        self._keeper, self._has_lanes, self._stacks = keeper, False, Stacks()
         self._use(link)
 
     def take_over(self, scene: Scene) -> None:
@@ -82,7 +84,7 @@ class _Walker:
         """Tell the agent of a request, and wait for the answer to go on with."""
         usage, spent = resource.getrusage(resource.RUSAGE_SELF), cpu_time()
         megabytes = min(usage.ru_minflt * resource.getpagesize(), usage.ru_maxrss << 10) / 1e6
-        send(self._link, Asked(key, call, request, spent - self._spent, megabytes))
+        send(self._link, Asked(key, call, request, spent - self._spent, megabytes, *self._stacks.look(frames())))
         self._spent = spent
         answer = self._hear()
         if answer.leaves_lane and self._fork_lane():

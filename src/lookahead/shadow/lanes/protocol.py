@@ -9,6 +9,8 @@ from lookahead.core.wire import record
 
 KEEPER, LEADER, CHECKER = "keeper", "leader", "checker"
 """Roles in `Joined`. A lane's role is the key of its first call."""
+EARLY_KEEPER = "early keeper"
+"""The role of a keeper that was forked while the script waited for an answer."""
 
 
 @record
@@ -20,6 +22,8 @@ class Asked(NamedTuple):
     request: Request
     cpu: float  # Since its last message.
     megabytes: float  # That it no longer shares with the process it was forked from.
+    place: int = 0  # Stands for the stack from which the request comes.
+    is_certain: bool = False  # A loop with no way out has come round to it from the request before.
 
 
 @record

@@ -51,7 +51,7 @@ def _idleness() -> tuple[float, int]:
     return pauses.wall_time() - cpu_time(), pauses.times_blocked()
 
 
-def _frames() -> Iterator[FrameType]:
+def frames() -> Iterator[FrameType]:
     frame: FrameType | None = sys._getframe()
     while frame := frame and frame.f_back:
         yield frame
@@ -67,11 +67,11 @@ class _Inherited(_Call):
     """The tool that the script was in at the fork. Its mark holds only below the frame that was running it."""
 
     def __init__(self, tool: Tool, reads: tuple[str, ...]) -> None:
-        runners = (one for one in _frames() if one.f_globals.get("__name__") == "lookahead.script.calls.wrappers")
+        runners = (one for one in frames() if one.f_globals.get("__name__") == "lookahead.script.calls.wrappers")
         self._frame = next(runners)
         super().__init__(tool, reads, self._frame.f_locals["body"].call.line)
 
-    is_over = property(lambda self: self._frame not in _frames(), lambda *_: None)
+    is_over = property(lambda self: self._frame not in frames(), lambda *_: None)
 
 
 @contextlib.contextmanager
@@ -119,7 +119,7 @@ class LaneRuntime(ShadowRuntime):
     def __init__(self, scene: Scene, ask: Callable[[str, Call, Request], tuple[Part, ...]]) -> None:
         super().__init__(scene.routes, lambda function, args, kwargs: function(*args, **kwargs))
         assert scene.lanes
-        self._ask, self._line = ask, scene.lanes.line
+        self._ask, self._line, self._first_key = ask, scene.lanes.line, scene.lanes.key
         self._last_answered = _idleness()
         if scene.lanes.tool:
             S.body = _Inherited(scene.lanes.tool, scene.lanes.reads)
@@ -160,7 +160,8 @@ class LaneRuntime(ShadowRuntime):
         (idle, blocks), (idle_before, blocks_before) = _idleness(), self._last_answered
         if blocks > blocks_before and idle - idle_before > _BLOCKED:
             S.ledger.pause()  # The script has waited by other means than a sleep, so no later lookup goes early.
-        key = S.ledger.next_key(transport.digest_of(request), reads, (call.tool, call.line, ""))
+        key = self._first_key or S.ledger.next_key(transport.digest_of(request), reads, (call.tool, call.line, ""))
+        self._first_key = None
         parts = self._ask(key, call, request)
         self._last_answered = _idleness()
         return parts

@@ -34,11 +34,12 @@ were_writable: set[int] = set()
 
 
 class BeforeRequest(NamedTuple):
-    """What lanes need to know of the request that the real thread is about to make."""
+    """What lanes need to know of the request that the real thread is about to make, or is waiting for."""
 
     tool: Tool | None  # Whose mark covers it.
     reads: tuple[str, ...]
     line: Callable[[], str]  # Gives the script's line, for reports.
+    key: str | None  # If it has been made, and so counted.
 
 
 class Scene(NamedTuple):
@@ -67,9 +68,10 @@ def snapshot(address: str, scene: Scene) -> None:
     """Fork a snapshot, which is no child of this process.
 
     `address` is the agent's socket, then a space and the most megabytes of memory that are worth forking now.
+    The key of the call during which to fork for lanes may follow.
     With `scene.lanes`, this also returns in the sandboxed forks that go on with the script.
     """
-    address, _, most = address.partition(" ")
+    address, most, *_ = address.split(" ")
     interrupts: list[BaseException] = []
     with contextlib.suppress(OSError):
         with open("/proc/self/statm") as sizes:
