@@ -54,6 +54,8 @@ forked four times, since each failure doubles the calls until the next try.
 
 ## Still slow
 
+[Later work](first-rounds.md) shortened the first rounds.
+
 | Case | Seconds | Why |
 |---|---|---|
 | Ten items of two calls | 8.1, for 20 calls of 1 s | The first two items run in order, to get a sample for each place. |
