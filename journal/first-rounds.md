@@ -16,24 +16,24 @@ first item ran in order to get a sample, four followed, and then the rest. The l
 
 ## Figures
 
-Call times from the first request to the last answer, at the mock. Calls took 2 s for "Before" and mostly 1 s after, which makes CPU count
-double after. One run each, on a machine whose load was 50 to 190. It stalled for seconds at times, and such runs were up to
-three times as long as these. Printed output was equal to Python's. "All" is the last run, which also had the patch below.
+Call times from the first request to the last answer, at the mock. Calls took 2 s, but 1 s for "Wide alone", where CPU so counts
+double. One run each, on a machine whose load was 50 to 190. It stalled for seconds at times, and such runs were up to
+three times as long as these. Printed output was equal to Python's.
 
 | Program | Chain | Before | Wide alone | All |
 |---|---|---|---|---|
-| A console script, 16 calls | 1 | 3.1 | 2.4 | 1.6 |
-| LangChain's map-reduce | 2 | 4.5 | 3.7 | 3.5 |
-| `llm embed-multi` | 1 | 4.4 | 4.4 | 3.0 |
+| A console script, 16 calls | 1 | 3.1 | 2.4 | 1.9 |
+| LangChain's map-reduce | 2 | 4.5 | 3.7 | 2.5 |
+| `llm embed-multi` | 1 | 4.4 | 4.4 | 3.2 |
 | The same by `-m` | 1 | 2.4, and 10 extra calls | | 1.4, and none |
-| langextract | 1 | 3.5 | 2.6 | 3.1 |
-| PySubtrans | 1 | 3.5 | | 2.5 |
-| bilingual_book_maker | 3 | 17.7, and 4 extra calls | | 5.2, and none |
-| Ours: 20 answers of yes or no | 1 | 4.4 | | 1.3 |
-| Ours: ten items of two steps | 2 | 5.3 | 3.3 | 2.6 |
-| Ours: three stages of seven items | 3 | 10.7 | 8.2 | 4.9 |
-| Ours: three documents, each a library's loop of seven | 1 | 7.4 | | 2.8 |
-| Ours: a search that ends at its third item | 1 | 4 to 8 extra calls | 8 | 9 |
+| langextract | 1 | 3.5 | 2.6 | 3.3 |
+| PySubtrans | 1 | 3.5 | | 3.0 |
+| bilingual_book_maker | 3 | 17.7, and 4 extra calls | | 4.4, and none |
+| Ours: 20 answers of yes or no | 1 | 4.4 | | 1.8 |
+| Ours: ten items of two steps | 2 | 5.3 | 3.3 | 2.5 |
+| Ours: three stages of seven items | 3 | 10.7 | 8.2 | 4.4 |
+| Ours: three documents, each a library's loop of seven | 1 | 7.4 | | 2.6 |
+| Ours: a search that ends at its third item |  | 4 to 8 extra calls | 8 | 8 |
 
 langextract loses by the early start. It asks for JSON with no schema, so that sweep stays narrow, where one from a sample opens wide.
 
@@ -43,7 +43,7 @@ round. Its run then gets no more lanes. A chain in a library is forked once or t
 ## What failed, and wrong guesses
 
 - **Imports do not delay the first guess.** A snapshot joins after about 0.06 s, and the first guess is out after 0.12 to 0.2 s. autoevals,
-  instructor and scikit-llm took 1.1 to 1.3 call times at `e5b1c4a` and after it, unless the machine stalled.
+  instructor and scikit-llm took 1.1 to 1.3 call times at `e5b1c4a` and after it, and up to 1.7 beside other work.
 - **No case was found in which lanes took a loop from better passes.** The one loss of that kind was `llm` by `-m`: the second pass ended with
   an error of SQLite's, so 15 calls in flight were dropped and sent again. The cause of haystack's loss is still not known.
 - **A lane ran away.** In a loop that puts the accepted items into each prompt, it went through all later items with its own list: 19 extra
@@ -56,6 +56,6 @@ Not built: a fan-out inside a lane, and an early fork for asynchronous clients, 
 
 ## `explain`
 
-Before these changes it gave 13 causes for late calls other than the first, on nine of these programs. The model that made the changes
-judged them from traces and from the order of requests. Four were right. Five blamed the library's loop, and did not say that lanes had
-yet to begin. Four were wrong, such as a changed request, or a pass still at work for a call that needed all earlier answers.
+Before these changes it gave 12 causes for late calls other than the first, on nine of these programs. The model that made the changes
+judged them from traces and from the order of requests. Three were right. Five blamed the library's loop, and did not say what had held
+lanes back. Four were wrong, such as a changed request, or a pass still at work for a call that needed all earlier answers.

@@ -140,7 +140,8 @@ class Lanes:
         self._door = self._sweep = None
 
     def _call_seconds(self) -> float:
-        return self._guesses.policy.typical or FIRST_CALL_SECONDS
+        """Return the time that finding a call may save. Many quick calls say nothing against a slow one."""
+        return max(LEAST_WAIT, self._guesses.policy.typical or FIRST_CALL_SECONDS)
 
     def _least_wait(self) -> float:
         return max(LEAST_WAIT, self._guesses.policy.typical / 4)
