@@ -26,7 +26,7 @@ async def settle_as_the_script_ends(was_silent, stays_unheard=False):
     async def write(batches):
         written.extend(batches)
 
-    fleet = SimpleNamespace(runners=[runner], is_dead=lambda place: False, by_boot=lambda boot: None)
+    fleet = SimpleNamespace(runners=[runner], is_dead=lambda place: False, runner_at=lambda place: None)
     outcomes = Outcomes(SimpleNamespace(rows=read, write=write), None, None, fleet, bool)
     await outcomes.fence(SimpleNamespace(id="run", epoch=2, ending=None, ended=None), force=False)
     return written

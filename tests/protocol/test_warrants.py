@@ -1,18 +1,21 @@
 """A gateway believes a runner only about the scripts that it was given."""
 
 from types import SimpleNamespace
+from unittest.mock import Mock
 
 import pytest
 
-from lookahead.core import wire
+from lookahead.core import machine, wire
 from lookahead.core.config import Config
 from lookahead.core.handover import Gone, Strays
+from lookahead.core.membership import Identity
 from lookahead.core.nodes import FilePiece, Hello, Outcome, Unsent
 from lookahead.gateway.fleet import Fleet, Machine, Runner
 from lookahead.gateway.programs import Program
 from lookahead.gateway.sizing import cores_for
 from lookahead.gateway.warrants import Warrants
 from lookahead.runner.roster import Tickets
+from lookahead.store.record import Place
 
 
 def gateway(secret="the secret"):
@@ -46,6 +49,23 @@ def test_a_runner_reports_only_its_own_strays_and_saves_only_its_own_runs_files(
     (given := runner()).guests["a"] = None
     pieces = [FilePiece(run, 1, 0, b"") for run in "ab"]
     assert [gateway().believed(given, piece) for piece in pieces] == [pieces[0], None]
+
+
+def greet(fleet, name, is_within_machine=True):
+    Warrants(Config("", "the secret", (), {}), fleet, None, None, lambda vetting: vetting.close())
+    channel = Mock(mark=Identity(name, "token").mark, is_within_machine=is_within_machine)
+    fleet._greet(channel, Hello(name, machine.identity(), 1, "boot", token="token"))
+    return fleet.runners[-1]
+
+
+def test_a_runner_that_gives_anothers_boot_is_not_offered_that_ones_scripts():
+    first, _ = greet(fleet := Fleet(print), "first"), greet(fleet, "second")
+    assert fleet.runner_at(Place("first", "boot", (), "", ())) is first
+
+
+@pytest.mark.parametrize("is_within_machine", [True, False])
+def test_a_joined_runner_is_on_the_gateways_machine_only_if_its_connection_agrees(is_within_machine):
+    assert greet(Fleet(print), "one", is_within_machine).local == is_within_machine
 
 
 def test_the_cores_needed_follow_cpu_room_and_quota():

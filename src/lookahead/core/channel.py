@@ -93,6 +93,12 @@ class Channel(asyncio.Protocol):
         return self._transport.get_write_buffer_size()
 
     @property
+    def is_within_machine(self) -> bool:
+        """Whether the addresses of its two ends show that both are on this machine."""
+        near, far = (self._transport.get_extra_info(end) for end in ("sockname", "peername"))
+        return bool(near and far) and (near[0] == far[0] or far[0].startswith("127."))
+
+    @property
     def acknowledgements(self) -> Acknowledgements:
         with suppress(OSError):  # The connection has only just ended.
             if not self._transport.is_closing() and (connection := self._transport.get_extra_info("socket")):

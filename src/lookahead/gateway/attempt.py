@@ -134,7 +134,7 @@ class Attempt:
         place, until = record.places[born], time.monotonic() + TAKEOVER_SECONDS - silence
         runner = await fleet.find(place.runner, place.boot)
         if runner is None and await fleet.await_return(place, until - time.monotonic()):  # Only its connection broke.
-            runner = fleet.by_boot(place.boot)
+            runner = fleet.runner_at(place)
         if runner is None and not (fleet.hears_any() or (self.has_calls and fleet.is_dead(place))):
             self.stop(HANDED_OVER)  # The first runner to call is unlikely to be that one.
         if runner is None or self.cut.done():

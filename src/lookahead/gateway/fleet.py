@@ -185,7 +185,7 @@ class Fleet:
         self._machines: weakref.WeakValueDictionary[tuple[str, int], Machine] = weakref.WeakValueDictionary()
         self.vanished: dict[str, float] = {}  # When each runner was hung up on that may still be alive.
         self._shaken_until: dict[str, float] = {}  # By zone.
-        self._by_boot: dict[str, Runner] = {}
+        self._by_life: dict[tuple[str, str], Runner] = {}  # By name and boot. Only the name is proved by its key.
         self._by_name: dict[str, Runner] = {}
         self._departed: dict[str, float] = {}  # When the connection to each runner last ended.
 
@@ -277,8 +277,8 @@ class Fleet:
     def hears_any(self) -> bool:
         return any(not runner.silent for runner in self.runners)
 
-    def by_boot(self, boot: str) -> Runner | None:
-        return self._by_boot.get(boot)
+    def runner_at(self, place: Place) -> Runner | None:
+        return self._by_life.get((place.runner, place.boot))
 
     def is_dead(self, place: Place) -> bool:
         """Whether this life of a runner has certainly ended, and with it all its scripts."""
@@ -294,7 +294,7 @@ class Fleet:
     async def await_return(self, place: Place, seconds: float) -> bool:
         """Whether a runner that has hung up calls again within so long. One that is known dead is not waited for."""
         until = time.monotonic() + seconds
-        while not (place.boot and place.boot in self._by_boot):
+        while not (place.boot and self.runner_at(place)):
             if not place.boot or time.monotonic() >= until or self.is_dead(place):
                 return False
             await asyncio.sleep(0.05)
@@ -311,7 +311,7 @@ class Fleet:
             if loop.time() > (began + _ALONE_SECONDS if oldest is None else oldest + _GATHER_SECONDS):
                 break
             await asyncio.sleep(0.05)
-        return self._by_boot.get(boot) if boot else None
+        return self._by_life.get((name, boot)) if boot else None
 
     async def watch(self) -> None:
         """Silence is counted in checks, so the time that this gateway is itself held up is not blamed on runners."""
@@ -371,14 +371,14 @@ class Fleet:
         if hello.link:
             runner.courier = self._couriers.open(hello.link, channel.send)
         self.runners.append(runner)
-        self._by_boot[runner.boot] = self._by_name[runner.name] = runner
+        self._by_life[runner.name, runner.boot] = self._by_name[runner.name] = runner
         self.vanished.pop(runner.name, None)
         channel.closed.add_done_callback(lambda _: self._part(runner))
         channel.start(partial(self._hear, runner))
 
     def _excuse(self, boot: str) -> None:
         """A runner that is behind keeps its runs. It stays silent, so it gets neither guesses nor more runs."""
-        if runner := self._by_boot.get(boot):
+        for runner in (each for each in self.runners if each.boot == boot):
             runner.absence = 0.0
             runner.patience.is_behind()
 
@@ -419,8 +419,8 @@ class Fleet:
 
     def _part(self, runner: Runner) -> None:
         self.runners.remove(runner)
-        if self._by_boot.get(runner.boot) is runner:
-            del self._by_boot[runner.boot]
+        if self._by_life.get((runner.name, runner.boot)) is runner:
+            del self._by_life[runner.name, runner.boot]
         if self._by_name.get(runner.name) is runner:
             del self._by_name[runner.name]
         _note_now(self._departed, runner.name, asyncio.get_running_loop().time())

@@ -86,7 +86,7 @@ class Outcomes:
             if not (alive := {run: on for run, record in records.items() if (on := self._may_live(run, record))}):
                 return
             runs = list(alive)
-            runners = (self._fleet.by_boot(place.boot) for run in runs for place in records[run].places.values())
+            runners = (self._fleet.runner_at(place) for run in runs for place in records[run].places.values())
             in_vain = 0.0 if any(runners) else in_vain + _CANCEL_POLL_SECONDS
             if in_vain > _CANCEL_SECONDS or (waited := waited + _CANCEL_POLL_SECONDS) > PATIENCE_SECONDS:
                 which = f"run {runs[0]} is cancelled, but its script"
@@ -104,7 +104,7 @@ class Outcomes:
         for born in record.places.keys() - record.gone:
             if not self._fleet.is_dead(place := record.places[born]):
                 alive.append(place.runner)
-                if runner := self._fleet.by_boot(place.boot):
+                if runner := self._fleet.runner_at(place):
                     runner.entrust(run, born)
                     runner.channel.send(Inquire(run, born))
         return alive

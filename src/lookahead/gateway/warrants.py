@@ -73,6 +73,7 @@ class Warrants:
             runner.entrust = lambda run, born: channel.send(self.ticket(name, run, born))
             channel.send(self._roll)
         if runner.identity.token:
+            runner.local = runner.local and channel.is_within_machine  # Its own word would open this loopback to teams.
             self._spawn(self._vet(runner))
         return True
 

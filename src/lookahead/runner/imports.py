@@ -54,13 +54,20 @@ class Plan(NamedTuple):
     watched: tuple[str, ...]  # Others that could be, if the script turns out to import them.
 
 
-def plan(script: str, search_path: list[str], learnt: Collection[str] = (), module: str = "") -> Plan:
+def plan(
+    script: str,
+    search_path: list[str],
+    learnt: Collection[str] = (),
+    module: str = "",
+    may_read: Callable[[str], bool] = lambda path: True,
+) -> Plan:
     """`search_path` holds the user's own modules, and `learnt` what earlier runs have imported.
 
-    With a `module`, that is run in place of the script, as by `python -m`.
+    With a `module`, that is run in place of the script, as by `python -m`. The plan ends at the first source
+    file that `may_read` refuses.
     """
-    sure = set(_Walk(search_path, _steps).from_start(script, module))
-    everywhere = _Walk(search_path, _all_imports)
+    sure = set(_Walk(search_path, _steps, may_read).from_start(script, module))
+    everywhere = _Walk(search_path, _all_imports, may_read)
     possible = set(everywhere.from_start(script, module)) - sure
     if everywhere.is_wary:  # Nothing says whether the change comes before such an import or after it.
         possible.clear()
@@ -77,8 +84,13 @@ def _extras(module: str) -> tuple[str, ...] | None:
 class _Walk:
     """Follows imports in the order in which Python would run them."""
 
-    def __init__(self, search_path: list[str], steps: Callable[[bytes], tuple[_Import | None, ...]]) -> None:
-        self._search_path, self._steps = search_path, steps
+    def __init__(
+        self,
+        search_path: list[str],
+        steps: Callable[[bytes], tuple[_Import | None, ...]],
+        may_read: Callable[[str], bool],
+    ) -> None:
+        self._search_path, self._steps, self._may_read = search_path, steps, may_read
         self._seen: set[str] = set()
         self._wary = False  # Some code seen so far could change what an import does.
         self._stopped = False  # And it may have run.
@@ -97,6 +109,9 @@ class _Walk:
         if path in self._seen:
             return
         self._seen.add(path)
+        if not self._may_read(path):
+            self._stopped = True
+            return
         try:
             with open(path, "rb") as file:
                 source = file.read()

@@ -175,7 +175,12 @@ class Workshop:
             env |= dependencies.environment(packages, base | env)
         env |= _searching([place for place in job.search_path if place == "."], base | env)
         own = {name for path in own_path if Path(path).is_relative_to(folder) for name in _modules_in(path)}
-        libraries = await asyncio.to_thread(imports.plan, str(script), own_path, job.imports, module)
+        enclosure = self.enclosures.of(job.team) if job.team else None
+
+        def may_read(path: str) -> bool:
+            return not enclosure or Path(os.path.realpath(path)).is_relative_to(folder) or enclosure.shows(path)
+
+        libraries = await asyncio.to_thread(imports.plan, str(script), own_path, job.imports, module, may_read)
         await self.interpreters.pick(libraries.warm, env, own, job.team)
         return _Ready(shipped, env, libraries, own)
 

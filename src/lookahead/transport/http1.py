@@ -14,7 +14,7 @@ from typing import NamedTuple
 from urllib.parse import urlsplit
 
 from lookahead.core.messages import MAX_RESULT, Failure, Head, Part, Request, Trust
-from lookahead.transport import failures, framing
+from lookahead.transport import clients, failures, framing
 
 IDLE_SECONDS = 30.0  # Under the time after which routers forget a connection without a word.
 TIMED_OUT = Failure("read_timeout", "timed out")
@@ -72,6 +72,8 @@ def prepare(request: Request) -> tuple[Server, bytes]:
         raise ValueError("it has a line break in a header, or white space in its URL")
     if len(request.body) != int(framing.header(headers, "content-length") or 0) or framing.is_chunked(headers):
         raise ValueError("its body does not match its Content-Length")
+    if request.socket_options and clients.carried(request.socket_options) is None:  # A node may have privileges.
+        raise ValueError("it has a socket option that only the script itself may set")
     trust = (request.trust or Trust()) if scheme == "https" else None
     return Server(host, port, trust, request.socket_options, request.is_outward_only), head + request.body
 
