@@ -14,7 +14,15 @@ from lookahead.core.config import load
 
 
 @pytest.fixture(scope="module")
-def cluster(tmp_path_factory):
+def shared(tmp_path_factory):
+    (folder := tmp_path_factory.mktemp("shared")).chmod(0o777)
+    with pytest.MonkeyPatch.context() as patch:
+        patch.setenv("LOOKAHEAD_SHARED_FOLDERS", str(folder))
+        yield folder
+
+
+@pytest.fixture(scope="module")
+def cluster(tmp_path_factory, shared):
     flags = "--runners=1", "--gateways=1", "--quota=model=50", "--quota=single=1"
     with running_cluster(tmp_path_factory.mktemp("in use"), *flags) as running:
         yield running
@@ -42,6 +50,11 @@ def held(client, scripts):
         return client.wait(key)
 
     return run
+
+
+def replace_runner(cluster):
+    os.kill(cluster.nodes("runner")[0]["pid"], signal.SIGKILL)
+    cluster.command("start", "runner1")
 
 
 def test_its_calls_overlap_and_it_cannot_see_a_cluster_toml_that_is_replaced(cluster, held):
@@ -87,10 +100,17 @@ def test_it_resumes_unless_a_command_had_left_a_file_outside_its_folder(cluster,
         ask("wait")
         print(open("/tmp/note").read(), open("{place}").read())
     """
-
-    def replace_runner():
-        os.kill(cluster.nodes("runner")[0]["pid"], signal.SIGKILL)
-        cluster.command("start", "runner1")
-
-    result = held(source, 1, replace_runner)
+    result = held(source, 1, lambda: replace_runner(cluster))
     assert (result.code, result.stdout) == ending, result.stderr
+
+
+def test_it_resumes_with_a_shared_file_open_if_its_last_runner_is_known_to_be_dead(cluster, held, shared):
+    source = f"""
+        from agent_tools import ask
+        with open("{shared}/report", "w", buffering=1) as report:
+            print("before", file=report)
+            ask("wait")
+            print("after", file=report)
+    """
+    result = held(source, 1, lambda: replace_runner(cluster))
+    assert (result.code, (shared / "report").read_text()) == (0, "before\nafter\n"), result.stderr

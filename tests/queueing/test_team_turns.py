@@ -36,6 +36,13 @@ def test_a_team_alone_gets_nine_tenths_of_the_places_and_forty_others_can_still_
     assert deal([line("big", 99_000, going), *others], 1000, {}) == {each.team: 1 for each in others}
 
 
+@pytest.mark.parametrize("free", [0, 1])
+def test_a_team_gets_all_of_its_own_runners_places_and_no_other_team_gets_any(free):
+    lines = [line("big", 1000, 100), new := line("new", 10), owner := line("owner", 10, 200)]
+    places = Places(lines, {}, free, 3, {"owner": 4, "idle": 50})
+    assert Turns().deal(lines, 54 + free, places.take) == Counter({owner: 4, new: free})
+
+
 def test_a_single_place_is_used():
     assert deal([line("a", 5), line("b", 5)], 1, {}).total() == 1
 

@@ -147,10 +147,13 @@ async def test_a_shadow_reaches_its_own_agent_and_another_script_does_not(gatewa
     assert doors and await gateway.start(knocking, team="red").output() == "b''\n" * len(doors)
 
 
-async def test_nothing_of_a_teams_outlives_its_runner(gateway):
+@pytest.mark.parametrize("is_frozen", [False, True])
+async def test_nothing_of_a_teams_outlives_its_runner(gateway, is_frozen):
     source = "import subprocess, time\nsubprocess.Popen(['setsid', 'sleep', '600'])\nprint()\ntime.sleep(600)"
     await gateway.start(source, team="red").line()
     processes = psutil.Process(gateway.runner.pid).children(recursive=True)
+    for process in processes if is_frozen else ():
+        process.suspend()
     gateway.runner.kill()
 
     def is_alive(process):

@@ -182,6 +182,7 @@ class Assign(NamedTuple):
     suspect: bool = False  # This script may be what killed its last runner. That holds until `Cleared`.
     cores: float = 0.0  # That it is expected to keep busy.
     store_time: float | None = None  # By the store's clock, which tells a resumed script how long it was down.
+    is_alone: bool = False  # All of the run's earlier scripts are known to have ended.
 
 
 @record

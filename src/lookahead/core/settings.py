@@ -32,6 +32,7 @@ class Settings(NamedTuple):
     in_batch: bool = False  # A local script sends no read by itself, since its batch's driver counts them all.
     search_path: tuple[str, ...] = ()  # As in a cluster run's `Job`, for `verify`.
     store_lead: float | None = None  # Of the store's wall clock over this machine's monotonic one, in seconds.
+    is_alone: bool = False  # As in `Assign`, for a script whose walls keep it from finding that out.
 
 
 def state_folder() -> str:

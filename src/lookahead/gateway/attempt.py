@@ -106,7 +106,7 @@ class Attempt:
     def is_placed(self) -> bool:
         return self._runner is not None and self._adopting is None
 
-    def start(self, runner: Runner, record: Record, quotas: dict[str, tuple[Any, ...]]) -> None:
+    def start(self, runner: Runner, record: Record, quotas: dict[str, tuple[Any, ...]], is_alone: bool = False) -> None:
         run, epoch, job = self._claim[:3]
         written = tuple((len(stream), sha256(stream).hexdigest()) for stream in (record.output[1], record.output[2]))
         unfinished = tuple(key for key in record.parts if not record.whole(key))
@@ -121,7 +121,8 @@ class Attempt:
                 runner.channel.send(Saved(stream, bytes(data), tuple(record.loose)))
         if (lead := self._hub.store_lead) is not None:
             assign = assign._replace(store_time=time.monotonic() + lead)
-        runner.channel.send(assign._replace(suspect=self.is_suspect, cores=self.witness.program.cores))
+        cores = self.witness.program.cores
+        runner.channel.send(assign._replace(suspect=self.is_suspect, cores=cores, is_alone=is_alone))
 
     async def adopt(self, fleet: Fleet, record: Record, silence: float = 0.0) -> Runner | None:
         """Take over the run's last script if it is alive, and return its runner. Otherwise one has to be started.

@@ -107,7 +107,7 @@ class Runner:
         self.local = hello.machine == machine.identity()
         self.identity = Identity(hello.name, hello.token, hello.team)
         self.is_vetted = not hello.token  # Until then it gets no runs: see `gateway.warrants`.
-        self._takes_all = not (hello.team or hello.lacks_walls)
+        self._is_for_one_team = bool(hello.team or hello.lacks_walls)
         self.folders: dict[str, float] = {}  # When it was last allowed to fetch each, the oldest first.
         self.entrust: Callable[[str, int], None] = lambda run, born: None  # Sends it the ticket for a script.
         self.courier: Courier | None = None  # If it sends requests.
@@ -155,8 +155,12 @@ class Runner:
             self.channel.send(Alive(wants_beat=True))
         return self._standstill.look() or self.channel.acknowledgements.have_stopped
 
+    @property
+    def takes_all(self) -> bool:
+        return not self._is_for_one_team and self.channel.protocol >= _FIRST_WITH_WALLS
+
     def takes(self, team: str) -> bool:
-        return team == self.identity.team or (self._takes_all and self.channel.protocol >= _FIRST_WITH_WALLS)
+        return team == self.identity.team or self.takes_all
 
     def allow_folder(self, bundle: str) -> None:
         _note_now(self.folders, bundle, time.monotonic())
@@ -181,6 +185,7 @@ class Fleet:
         self._couriers = couriers or Couriers()
         self._channels: set[Channel] = set()
         self.runners: list[Runner] = []
+        self._of_teams: set[Runner] = set()  # Those that have joined for one team.
         self.admit: Callable[[Runner], bool] = lambda runner: True  # Asked of each runner that calls.
         self._machines: weakref.WeakValueDictionary[tuple[str, int], Machine] = weakref.WeakValueDictionary()
         self.vanished: dict[str, float] = {}  # When each runner was hung up on that may still be alive.
@@ -198,11 +203,11 @@ class Fleet:
         for channel in list(self._channels):
             channel.close()
 
-    def room(self, enough: int) -> int:
-        """Room for this many more scripts, counted no further than `enough`."""
+    def room(self, enough: int, team: str | None = None) -> int:
+        """Room for this many more scripts, of a `team` if one is given, counted no further than `enough`."""
         room = 0
         for runner in self.runners:
-            room += runner.room
+            room += runner.room if team is None or runner.takes(team) else 0
             if room >= enough:
                 return enough
         return room
@@ -220,14 +225,16 @@ class Fleet:
         """The least pressed of a few. Taking the best of all would send every gateway to the same one.
 
         `cores` is the script's cost, and `resumed` its program if it has run before. Suspects are kept apart.
-        The runner has to speak at least this `protocol`, and to take the runs of this `team`.
+        The runner has to speak at least this `protocol`, and to take the runs of this `team`, whose own come first.
         A run that `is_hurried` avoids a runner that has just joined, since a long queue fills that at once.
         """
 
         def fits(runner: Runner) -> bool:
             return runner.room > 0 and runner.takes(team)
 
-        few = random.sample(self.runners, len(self.runners) if suspicions else min(_CHOICES, len(self.runners)))
+        own = [] if suspicions else [runner for runner in self._of_teams if runner.takes(team) and runner.room]
+        first = own or self.runners
+        few = random.sample(first, len(first) if suspicions else min(_CHOICES, len(first)))
         if resumed and not suspicions and not any(runner.is_warm_for(resumed) and fits(runner) for runner in few):
             warm = [runner for runner in self.runners if runner.is_warm_for(resumed)]
             few += random.sample(warm, min(_CHOICES, len(warm)))
@@ -371,6 +378,8 @@ class Fleet:
         if hello.link:
             runner.courier = self._couriers.open(hello.link, channel.send)
         self.runners.append(runner)
+        if runner.identity.team:
+            self._of_teams.add(runner)
         self._by_life[runner.name, runner.boot] = self._by_name[runner.name] = runner
         self.vanished.pop(runner.name, None)
         channel.closed.add_done_callback(lambda _: self._part(runner))
@@ -419,6 +428,7 @@ class Fleet:
 
     def _part(self, runner: Runner) -> None:
         self.runners.remove(runner)
+        self._of_teams.discard(runner)
         if self._by_life.get((runner.name, runner.boot)) is runner:
             del self._by_life[runner.name, runner.boot]
         if self._by_name.get(runner.name) is runner:

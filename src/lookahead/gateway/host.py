@@ -347,7 +347,8 @@ class Host:
             owned.runner = runner
             runner.note_warm(claim.job.program)
             self._admission.started(owned, attempt.witness.quotas)
-            attempt.start(runner, record, self._quotas)
+            is_alone = all(born in record.gone or self._fleet.is_dead(place) for born, place in record.places.items())
+            attempt.start(runner, record, self._quotas, is_alone)
         return None
 
     async def _find_runner(self, owned: _Owned) -> Runner | None:

@@ -19,9 +19,20 @@ SPARE = 0.1
 class Places:
     """The free places, while turns are dealt."""
 
-    def __init__(self, lines: Sequence[Line], weights: Mapping[str, float], free: int, gateways: int) -> None:
-        """The other `gateways` may be dealing at the same time."""
+    def __init__(
+        self,
+        lines: Sequence[Line],
+        weights: Mapping[str, float],
+        free: int,
+        gateways: int,
+        own: Mapping[str, int] | None = None,
+    ) -> None:
+        """Any team may have the `free` places. Its `own` are on runners that take no other team's runs.
+
+        The other `gateways` may be dealing at the same time.
+        """
         self._free, self._gateways = free, gateways
+        self._undealt, self._own = free, Counter(own)
         self._going: Counter[str] = Counter()
         for line in lines:
             self._going[line.team] += line.running
@@ -31,6 +42,8 @@ class Places:
         self._in_all = self._going.total()
 
     def admits(self, line: Line) -> bool:
+        if self._own[line.team] or self._undealt <= 0:
+            return bool(self._own[line.team])
         going = self._going[line.team]
         # So many runs would be going if each team that waits had as many as this one, for its weight.
         scale = min(going / self._parts[line.team], 2 * self._in_all)
@@ -40,7 +53,11 @@ class Places:
     def add(self, line: Line) -> None:
         self._going[line.team] += 1
         self._in_all += 1
-        self._free -= self._gateways
+        if self._own[line.team]:
+            self._own[line.team] -= 1
+        else:
+            self._undealt -= 1
+            self._free -= self._gateways
 
     def take(self, line: Line) -> bool:
         """Give a line one more place if it may have one, and tell whether it got it."""

@@ -7,6 +7,7 @@ back to the queue, so that it holds no place on a runner. It then resumes, as it
 from __future__ import annotations
 
 import asyncio
+from collections import Counter
 from collections.abc import Callable, Sequence
 
 from lookahead.gateway.accounts import Accounts
@@ -40,7 +41,7 @@ class Tenancy:
         if not self.accounts.has_funds(team):
             return True
         plenty = self.is_shared and 2 + promised + int(2 * SPARE * self._running())
-        return bool(plenty) and self._fleet.room(plenty) < plenty
+        return bool(plenty) and self._fleet.room(plenty, team) < plenty
 
     def open_lines(self, lines: Sequence[Line]) -> list[Line]:
         """Return the lines without the queued runs of teams that have spent their budgets."""
@@ -53,9 +54,12 @@ class Tenancy:
         self._backlogged = {line.team for line in lines if line.queued > _FEW}
         # The store knows of other gateways' latest claims, which the runners have not reported yet.
         capacity = sum(runner.capacity if runner.room else runner.running for runner in self._fleet.runners)
-        likely = min(capacity - sum(line.running for line in lines), spare(_ALL) * gateways)
-        free = min(self._fleet.room(_ALL), max(_FEW, likely))
-        return Places(lines, self.accounts.weights, free, gateways)
+        own: Counter[str] = Counter()
+        for runner in self._fleet.runners:
+            own[runner.identity.team] += 0 if runner.takes_all else runner.room
+        likely = min(capacity - own.total() - sum(line.running for line in lines), spare(_ALL) * gateways)
+        free = min(self._fleet.room(_ALL) - own.total(), max(_FEW, likely))
+        return Places(lines, self.accounts.weights, free, gateways, own)
 
     async def send_back(self, attempts: Callable[[], list[Attempt]]) -> None:
         """Queue again the runs that wait for a budget: after a while, or at once if they have most of the places."""

@@ -196,6 +196,7 @@ def _run(order: int) -> NoReturn:
     with open(order, "rb") as file:
         view, system_call_filter, command, env, folder = marshal.load(file)
     _unshare()
+    _libc.prctl(_SET_DEATH_SIGNAL, signal.SIGKILL, 0, 0, 0)  # So even a frozen script ends with its runner.
     if child := os.fork():
         for number in _GROUP_SIGNALS:
             signal.signal(number, signal.SIG_IGN)

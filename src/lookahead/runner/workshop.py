@@ -113,7 +113,10 @@ class Workshop:
         shipped, env, libraries, own = await self._get_ready(job, env, folder, fetch)
         quotas = {name: wire.fit(Quota, fields) for name, fields in assign.quotas.items()}
         settings = job.settings(assign.run, quotas)._replace(
-            loopback_is_remote=not assign.local, private=tuple(assign.env), store_lead=store_lead
+            loopback_is_remote=not assign.local,
+            private=tuple(assign.env),
+            store_lead=store_lead,
+            is_alone=assign.is_alone and bool(job.team),
         )
         with ExitStack() as theirs, ExitStack() as ours:
             place = await self.starts.place(theirs, job.team)

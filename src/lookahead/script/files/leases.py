@@ -52,7 +52,7 @@ def outlive(operations: Operations, dead: Container[int]) -> None:
     """Make sure that no earlier script can still change a shared file. One may be frozen just after its check.
 
     One on this host is killed. So is one under another host name that had such a change under way, and if that one is
-    out of reach, the run parks. A runner has seen the `dead` attempts end.
+    out of reach, the run parks. A node has seen the `dead` attempts end.
     """
     recorder, earlier = operations.recorder, operations.earlier
     recorder.add(notes.NAMESPACE, len(earlier.attempts), _namespace())
