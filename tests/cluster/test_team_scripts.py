@@ -114,3 +114,16 @@ def test_it_resumes_with_a_shared_file_open_if_its_last_runner_is_known_to_be_de
     """
     result = held(source, 1, lambda: replace_runner(cluster))
     assert (result.code, (shared / "report").read_text()) == (0, "before\nafter\n"), result.stderr
+
+
+def test_a_message_that_no_store_could_save_ends_only_its_own_run(client, scripts):
+    source = """
+        import gc
+        from lookahead.core.messages import Park
+        from lookahead.script.link import Link
+        gc.unfreeze()
+        next(each for each in gc.get_objects() if type(each) is Link).send(Park(5, None, 7))
+    """
+    run = client.submit(scripts.write(source))
+    client.wait(run)
+    assert client.show(run).state == "failed" and "malformed Park" in repr(client.show(run))

@@ -19,6 +19,7 @@ from lookahead.core.nodes import SERVING_SECONDS, Assign, Cleared, Envelope, Que
 from lookahead.core.orders import Flying
 from lookahead.gateway.fleet import Fleet, Runner
 from lookahead.gateway.flight import Flight
+from lookahead.gateway.forms import is_well_formed
 from lookahead.gateway.hub import Hub
 from lookahead.gateway.ledger import OWN
 from lookahead.gateway.session import Orphan, Session
@@ -161,6 +162,8 @@ class Attempt:
 
     def _hear(self, message: Any) -> None:
         kind = type(message)
+        if self._claim.job.team and not is_well_formed(message):
+            return self.stop(Cut(f"its script has sent a malformed {kind.__name__}", 2, final=True))
         if self._claim.job.team and kind in (Need, Plan, Flying) and not (self._runner and self._runner.local):
             message = _outward_only(message)
         if kind is Trail and not (self._leaving_since is not None and self._alone):
