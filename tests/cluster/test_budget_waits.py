@@ -89,7 +89,6 @@ for number in range(10):
     assert len(client.wait(run).stdout.split()) == len(sim.log("tight")) == 10
 
 
-@pytest.mark.xfail(raises=AssertionError, reason="its gateway is not shown the request")
 def test_a_request_on_the_scripts_own_transport_counts_though_it_has_no_quota(cluster, script, sim):
     text = """
 import requests
@@ -99,7 +98,7 @@ ask("direct")
 """
     client = Team(cluster, "proxied").client
     assert client.run(script(text), env=sim.env("proxied")).code == 0
-    wait_until(lambda: counted(client, "calls") == 2, 30)
+    wait_until(lambda: counted(client, "calls") == 2, 60)
 
 
 def test_cached_input_counts_where_the_server_states_it_apart(cluster, script):

@@ -30,6 +30,7 @@ from lookahead.core.messages import (
     Wrote,
 )
 from lookahead.core.tuples import NamedTuple
+from lookahead.dialects import asks_model
 from lookahead.process import origin
 from lookahead.process.threads import RLock, get_ident
 from lookahead.record import facts
@@ -403,6 +404,8 @@ class Response:
         if call.quota in parts.tools.limited:
             need = need._replace(own=None if relayed else request, reading=idle_slots.reading(call.quota))
             idle_slots.responses[key] = call.quota, lambda: self._taken > 0 and self._reader is None
+        elif not (relayed or parts.home.is_local) and len(request.body) <= framing.MAX_UPLOAD:
+            need = need._replace(own=request if asks_model(request, call.quota) else None)  # Its tokens are counted.
         if need.effect or self._is_replayed:
             shown = self._step.shown + (parts.describer.fields(request) if need.effect and self._is_replayed else "")
             about = parks.describe(self._step._replace(shown=shown), self._scope, None, "", is_unknown=need.effect)
