@@ -26,5 +26,4 @@ three more joined. All 300 were right, with one side effect each, and 32 had mov
 
 ## Left open
 
-Gateways take runs from the queue by the room of all runners together. Where only a runner of one team has room, other teams' runs are taken and
-put back, which can delay that team's. `lookahead_runner_cores_needed` is one figure for the whole cluster, and has not driven a real autoscaler.
+`lookahead_runner_cores_needed` is one figure for the whole cluster, and has not driven a real autoscaler.

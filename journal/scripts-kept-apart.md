@@ -46,7 +46,7 @@ while other clusters were stopping. `benchmarks/replace_runners.py`, with a whol
 
 `benchmarks/resume/check.py --team --only cluster` on batches 1 and 2 gave 56 right, 21 parked and none wrong, before that last fix. At least four parks came
 from a fault that was mended during the run: the cover over a secret inside a shared folder was writable. Seven are the price of the walls: the runner died
-while the script was changing a shared folder, and the next attempt cannot see that the last one is dead. A gateway often knows that, and could say so.
+while the script was changing a shared folder, and the next attempt cannot see that the last one is dead. A gateway often knows that, and [now says so](what-a-node-believes.md).
 One is a command's file in `/tmp`.
 
 ## Not closed

@@ -163,3 +163,8 @@ async def test_nothing_of_a_teams_outlives_its_runner(gateway, is_frozen):
             return False
 
     wait_until(lambda: not any(map(is_alive, processes)))
+
+
+@pytest.mark.xfail(raises=AssertionError, strict=True, reason="/tmp is another file system inside the walls")
+async def test_a_temporary_file_can_be_renamed_into_the_runs_folder(gateway):
+    await gateway.start("import os, tempfile\nos.replace(tempfile.mkstemp()[1], 'made')", team="red").output()
