@@ -29,6 +29,14 @@ class Lag:
         median = sorted(self._waits)[_PERIODS // 2]
         return round(median, 2) if median >= SLOW_SECONDS else 0.0
 
+    @property
+    def to_report(self) -> float:
+        """Return the wait to tell others of, which shows from the first slow period.
+
+        So when all nodes slow down together, none of them finds another that still seems well.
+        """
+        return self.seconds or (round(self._waits[-1], 2) if self._waits[-1] >= SLOW_SECONDS else 0.0)
+
     def observe(self, stalls: list[float], seconds: float, cpu_seconds: float, round_trip: float) -> None:
         """Note a period in which timers were late by `stalls`. A message that meets a stall waits for half of it."""
         stalled = 0.0 if cpu_seconds > _BUSY * seconds else sum(stall * stall / 2 for stall in stalls) / seconds

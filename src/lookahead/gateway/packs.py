@@ -7,6 +7,7 @@ import logging
 
 from lookahead.core.api import Refused
 from lookahead.core.channel import Channel
+from lookahead.core.nodes import TRYOUT
 from lookahead.core.packs import MOST_IN_FLIGHT, PACK_BYTES, PackAnswer, PackRequest
 from lookahead.store.objects import Unavailable
 from lookahead.store.packs import Packs
@@ -33,9 +34,11 @@ class PackServer:
         try:
             if data is None:
                 async with self._reading:
-                    channel.send(answer._replace(data=await self._packs.get(run, key, attempt)))
+                    data = await self._packs.get(run, key, None if attempt == TRYOUT else attempt)
+                    channel.send(answer._replace(data=data))
             else:
-                await self._packs.put(run, attempt, key, data)
+                if attempt != TRYOUT:
+                    await self._packs.put(run, attempt, key, data)
                 channel.send(answer)
         except Unavailable as error:
             log.warning("run %s waits for a part of its folder: %s", run, error)

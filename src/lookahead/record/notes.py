@@ -27,6 +27,7 @@ ATTEMPT = _kind(0, "boot host time previous_end *process")
 NAMESPACE = _kind(49, "attempt inode")  # That in which the attempt's process id holds.
 GONE = _kind(48, "attempt")  # Its script can no longer change a file.
 KILLED = _kind(60, "pid time")  # A runner has seen its script die, after passing on all the notes that it had sent.
+LIVES = _kind(61)  # Never stored: its script is still running, and this replay is only a tryout on another runner.
 STEP = _kind(6, "time begins")  # A step begins or ends.
 TIME = _kind(24, "key time")  # When the main thread was there.
 

@@ -20,6 +20,8 @@ from contextlib import suppress
 from dataclasses import dataclass
 from pathlib import Path
 
+from lookahead.core.nodes import TRYOUT
+
 log = logging.getLogger(__name__)
 
 CHOICE = "LOOKAHEAD_RUN_FOLDERS"
@@ -53,10 +55,11 @@ class Folders:
         self._key, self.root = key, choose_root()
 
     async def claim(self, run: str, epoch: int) -> Folder:
-        """Its `path` does not exist yet. It is another path only if an older attempt is frozen on this machine."""
+        """Its `path` does not exist yet. It is another path only if an older attempt still lives on this machine."""
         name = _PREFIX + hmac.digest(self._key, run.encode(), "sha256").hex()[:20]
         spare = f"{name}-{epoch}-{os.urandom(4).hex()}"
-        for choice, pause in [*((name, pause) for pause in _PAUSES), (spare, 0.0)]:
+        pauses = (0.0, 0.0) if epoch == TRYOUT else _PAUSES
+        for choice, pause in [*((name, pause) for pause in pauses), (spare, 0.0)]:
             with suppress(FileExistsError):
                 (self.root / choice).mkdir(0o700)
             if folder := await asyncio.to_thread(_lock, self.root / choice):  # On a busy machine a try can take 40 ms.

@@ -17,9 +17,11 @@ from lookahead.core.membership import Ticket
 from lookahead.core.nodes import (
     ABANDON_SECONDS,
     BEAT_SECONDS,
+    TRYOUT,
     Assign,
     Beat,
     Bundle,
+    Ended,
     Envelope,
     Fetch,
     Outcome,
@@ -161,9 +163,11 @@ class Links:
             return False
         return True
 
-    def ended(self, attempt: Attempt) -> None:
+    def ended(self, attempt: Attempt, assigned_on: Link) -> None:
         """All of its processes are gone."""
-        if not attempt.exited:
+        if attempt.epoch == TRYOUT:
+            assigned_on.channel.send(Ended(attempt.assign.run, TRYOUT, "its replay has ended", blame=True))
+        elif not attempt.exited:
             self.deliver(Gone(attempt.assign.run, attempt.assign.epoch))
         if not attempt.adoptable:
             for holder, held in self._find(attempt.assign.run):
@@ -203,7 +207,8 @@ class Links:
         run = attempt.assign.run
         del link.attempts[run]
         attempt.release()
-        if not attempt.adoptable or any(other.epoch > attempt.epoch for _, other in self._find(run)):
+        is_superseded = attempt.epoch == TRYOUT or any(other.epoch > attempt.epoch for _, other in self._find(run))
+        if is_superseded or not attempt.adoptable:
             return attempt.cut_off()
         self._revoke(run, attempt.epoch)
         self._strays[run] = attempt

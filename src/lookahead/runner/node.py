@@ -22,6 +22,7 @@ from lookahead.core.nodes import (
     BEAT_SECONDS,
     DRAINING_FILE,
     SILENT_SECONDS,
+    TRYOUT,
     Alive,
     Assign,
     Beat,
@@ -208,18 +209,19 @@ class Runner:
             link.channel.send(self._state())
             link.channel.send(Ended(assign.run, assign.epoch, f"{self._node.name} has no room", blame=False))
             return
-        attempt = link.attempts[assign.run] = Attempt(assign, link.channel.send, self._links.deliver, saved)
+        deliver = (lambda news: None) if assign.epoch == TRYOUT else self._links.deliver
+        attempt = link.attempts[assign.run] = Attempt(assign, link.channel.send, deliver, saved)
         self._attempts[attempt] = asyncio.create_task(
             attempt.run(self._workshop, link.fetch, self._harvester, self._beat)
         )
-        self._attempts[attempt].add_done_callback(lambda _: self._forget(attempt))
+        self._attempts[attempt].add_done_callback(lambda _: self._forget(attempt, link))
 
-    def _forget(self, attempt: Attempt) -> None:
+    def _forget(self, attempt: Attempt, link: Link) -> None:
         del self._attempts[attempt]
         if attempt.runner_unfit:
             self._resting_until = time.monotonic() + REST_SECONDS
             self._beat()
-        self._links.ended(attempt)
+        self._links.ended(attempt, link)
 
     def _running(self) -> int:
         if time.monotonic() < self._resting_until:
@@ -234,7 +236,7 @@ class Runner:
         unstarted = sum(not (attempt.pid or attempt.over) for attempt in self._attempts)
         cpu_capacity = running - unstarted + reading.cpu_room
         beat = Beat(running, self._draining, tuple(finishing), self._capacity, reading.load, suspects, cpu_capacity)
-        return beat._replace(is_slow=bool(self._lag.seconds))
+        return beat._replace(is_slow=bool(self._lag.to_report))
 
     def _beat(self) -> None:
         self._pulse.beaten()
