@@ -17,7 +17,7 @@ import sys
 import tempfile
 import time
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import suppress
+from contextlib import ExitStack, suppress
 from datetime import datetime
 from itertools import pairwise
 from pathlib import Path
@@ -94,7 +94,11 @@ def measure(lab, sim, script, fault, options):
         while len(sim.log(run)) < 3:
             time.sleep(0.05)
     nodes, began = victims(lab, client, fault, runs), time.time()
-    with faults.KINDS[fault.partition(":")[0]].apply(lab, nodes), ThreadPoolExecutor(len(runs)) as pool:
+    with ExitStack() as held, ThreadPoolExecutor(len(runs)) as pool:
+        held.enter_context(faults.KINDS[fault.partition(":")[0]].apply(lab, nodes))
+        if options.hold:
+            time.sleep(options.hold)
+            held.close()
         fates = list(filter(None, pool.map(lambda run: fate_of(client, sim, run, options), runs)))
     lost = [fate.lost for fate in fates if fate.lost]
     over = max([began, *(fate.last_delay - options.seconds for fate in fates)]) - began
@@ -121,6 +125,7 @@ def main():
     parser.add_argument("--calls", type=int, default=14, help="in each script; at least 4")
     parser.add_argument("--seconds", type=float, default=2.4, help="that each call takes")
     parser.add_argument("--nodes", type=int, default=6, help="gateways, and as many runners")
+    parser.add_argument("--hold", type=float, help="seconds after which the fault ends; by default it outlasts the runs")
     parser.add_argument("--logs", action="store_true")
     parser.add_argument("--inside", type=Path, help=argparse.SUPPRESS)
     options = parser.parse_args()

@@ -1,9 +1,12 @@
 """Real scripts leave a node that is slow or about to be gone, and outlive a zone."""
 
 import os
+import re
 import signal
+import socket
 import threading
 from contextlib import contextmanager
+from pathlib import Path
 
 import pytest
 from support.clusters import running_cluster
@@ -43,6 +46,42 @@ with open(sys.argv[1], "a", buffering=1) as ledger:
     print(ask("second after " + ask("first")))
     print("after", file=ledger)
 """
+UNREPLAYABLE = {
+    "prints": "print(os.getpid(), flush=True)",
+    "sends": 'notify("log", str(os.getpid()))',
+    "socket": 'socket.socket(type=socket.SOCK_DGRAM).sendto(b"once", ("127.0.0.1", int(sys.argv[1])))',
+    "raises": 'open("pid", "w").write(str(os.getpid())); os.system("cp pid copy"); '
+    'assert open("copy").read() == str(os.getpid())',
+}
+AROUND = """
+import os, socket, sys
+from agent_tools import ask, notify
+{}
+print(ask("second after " + ask("first")))
+"""
+HAS_A_TEMPORARY_FILE = """
+import tempfile
+from agent_tools import ask
+with tempfile.NamedTemporaryFile("w") as file:
+    print("second after ", end="", file=file, flush=True)
+    answer = ask("first")
+    print(ask(open(file.name).read() + answer))
+"""
+HAS_A_LARGE_FOLDER = """
+import os, subprocess
+from agent_tools import ask
+subprocess.run("head -c 3000000 /dev/urandom > large", shell=True)
+answer = ask("first")
+assert os.path.getsize("large") == 3000000
+print(ask("second after " + answer))
+"""
+ONLY_ACTS = """
+import itertools, os, sys
+from agent_tools import ask, notify
+for number in itertools.takewhile(lambda _: not os.path.exists(sys.argv[1]), itertools.count()):
+    notify("log", str(number))
+print(ask("last after all"))
+"""
 
 
 @pytest.fixture(scope="module")
@@ -63,7 +102,7 @@ def begin(cluster, scripts, request):
 
 class Run:
     def __init__(self, cluster, scripts, name, source, args):
-        self.client, self.sim, self.name = Client(cluster.config), scripts.sim, "run" + name
+        self.client, self.sim, self.name = Client(cluster.config), scripts.sim, "run" + re.sub(r"\W", "", name)
         self.pids = {node["name"]: node["pid"] for node in cluster.nodes()}
         self.sim.script(["hold"], run=self.name, tool="ask")
         scripts.write(TOOLS.read_text(), TOOLS.name)
@@ -90,11 +129,12 @@ class Run:
         wait_until(lambda: self.states("runner").get(runner, {}).get("state") in ("draining", None))
         return runner
 
-    def finish(self):
+    def finish(self, skipped_lines=0):
         self.sim.release()
         result, log = self.client.wait(self.name), self.sim.log(self.name)
         assert result.run.state == "finished"
-        assert result.stdout.decode() in [f"{call.get('result')}\n" for call in log if " after " in str(call["args"])]
+        printed = result.stdout.decode().split("\n", skipped_lines)[-1]
+        assert printed in [f"{call.get('result')}\n" for call in log if " after " in str(call["args"])]
         return [call["tool"] for call in log]
 
 
@@ -142,6 +182,53 @@ def test_a_script_that_writes_outside_its_folder_is_left_to_finish(cluster, begi
     runner = run.stop_runner()
     assert run.finish() == ["ask", "ask"] and run.runners() == [runner]
     assert (tmp_path / "ledger").read_text() == "before\nafter\n"
+    await_exit(cluster, runner)
+
+
+def await_stay(cluster, run):
+    logs = list((Path(cluster.config.path).parent / "logs").glob("gateway*.log"))
+    wait_until(lambda: any(f"run {run.name} stays" in log.read_text() for log in logs) or run.runners()[1:])
+
+
+@pytest.mark.parametrize("how", UNREPLAYABLE)
+def test_a_script_that_cannot_be_replayed_is_left_to_finish(cluster, begin, how):
+    with socket.socket(type=socket.SOCK_DGRAM) as server:
+        server.bind(("127.0.0.1", 0))
+        (run := begin(AROUND.format(UNREPLAYABLE[how]), server.getsockname()[1])).await_call()
+        runner = run.stop_runner()
+        await_stay(cluster, run)
+        assert run.finish(skipped_lines=how == "prints") == ["notify"] * (how == "sends") + ["ask", "ask"]
+        server.sendto(b"end", server.getsockname())
+        assert list(iter(lambda: server.recv(9), b"end")) == [b"once"] * (how == "socket")
+    assert run.runners() == [runner]
+    await_exit(cluster, runner)
+
+
+def test_a_tryout_on_the_same_machine_spares_a_temporary_file(cluster, begin):
+    (run := begin(HAS_A_TEMPORARY_FILE)).await_call()
+    runner = run.stop_runner()
+    await_stay(cluster, run)
+    assert run.finish() == ["ask", "ask"] and run.runners() == [runner]
+    await_exit(cluster, runner)
+
+
+def test_a_script_is_handed_over_with_a_large_folder(cluster, begin):
+    (run := begin(HAS_A_LARGE_FOLDER)).await_call()
+    runner = run.stop_runner()
+    await_stay(cluster, run)
+    assert run.finish() == ["ask", "ask"] and run.runners()[-1] != runner
+    await_exit(cluster, runner)
+
+
+def test_a_script_is_handed_over_between_two_side_effects(cluster, begin, tmp_path):
+    run = begin(ONLY_ACTS, tmp_path / "enough")
+    wait_until(lambda: run.sim.log(run.name))
+    runner = run.stop_runner()
+    await_stay(cluster, run)
+    (tmp_path / "enough").touch()
+    run.await_call()
+    assert len(run.finish()) == len({str(call["args"]) for call in run.sim.log(run.name)})
+    assert run.runners()[-1] != runner
     await_exit(cluster, runner)
 
 
