@@ -6,7 +6,6 @@ import signal
 import socket
 import threading
 from contextlib import contextmanager
-from pathlib import Path
 
 import pytest
 from support.clusters import running_cluster
@@ -186,7 +185,7 @@ def test_a_script_that_writes_outside_its_folder_is_left_to_finish(cluster, begi
 
 
 def await_stay(cluster, run):
-    logs = list((Path(cluster.config.path).parent / "logs").glob("gateway*.log"))
+    logs = list((cluster.dir / "logs").glob("gateway*.log"))
     wait_until(lambda: any(f"run {run.name} stays" in log.read_text() for log in logs) or run.runners()[1:])
 
 
