@@ -24,6 +24,7 @@ from lookahead.core.presence import Door
 
 _STUCK_TICKS = round(15 / TICK)  # Counted in ticks, so that time spent frozen does not count.
 _FULL_BYTES, _FULL_STEPS = 1 << 20, 4  # Replicas that share a disk have all said that it is full by then.
+_PRIMARY_LOOKS = 6  # TCP gets over a break of up to 1.4 s sooner than a failover would.
 _ELECTION_SECONDS = 5.0
 _CLEAN_STOP_SECONDS = 10.0
 _RETRY_COPY_SECONDS = 2.0
@@ -396,7 +397,7 @@ class StoreNode(Supervisor[Replica]):
 async def _until_absent(node: Node, process: Process | None) -> None:
     while not (door := await Door.find(node.host, node.ports["gate"], process)):
         await asyncio.sleep(SILENCE)
-    await door.until_absent()
+    await door.until_absent(_PRIMARY_LOOKS)
 
 
 def _is_going(task: asyncio.Task[None] | None) -> bool:

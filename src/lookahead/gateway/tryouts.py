@@ -70,7 +70,7 @@ class Tryout:
         elif kind is GoAhead:
             self._decide(True)
         elif kind is Park:
-            self._decide(False, f"its replay has parked, at {message.line}")  # The reason may quote its data.
+            self._decide(False, f"its replay has parked at {message.line or 'a file'}")  # The reason may quote data.
         elif kind is Exit:
             self._decide(False, f"its replay has ended, with exit code {message.code}")
 
