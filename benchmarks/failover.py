@@ -147,7 +147,8 @@ def time_each_fault(store, repeats, only):
             undo = fault(primary)
             while store.commits[-1][2] == primary and time.monotonic() < began + 45:
                 time.sleep(0.01)
-            stalls.append(time.monotonic() - began)
+            times = sorted([began, *(at for at, _, _ in store.commits if at > began), time.monotonic()])
+            stalls.append(max(after - before for before, after in itertools.pairwise(times)))
             undo()
         print(f"{title}: median {statistics.median(stalls):.1f} s, {min(stalls):.1f} to {max(stalls):.1f}", flush=True)
 

@@ -27,6 +27,7 @@ from lookahead.upstream.deadlines import Watchdog
 log = logging.getLogger(__name__)
 
 _CATCH_UP_SECONDS = 0.1
+CONNECT_SECONDS = 2.5  # A firewall may drop a runner's packets in silence. After this, the gateway sends the request.
 _PROMPT_PARTS = 3  # The head, an event that only names the speaker, and the first word.
 
 
@@ -56,6 +57,7 @@ class Try:
             self._watchdog = Watchdog(self._upstream.contact, request.read_timeout, self._may_time_out, self._overrun)
         # Connections that belong to one client are all the gateway's, which sends that client's side effects.
         request = request._replace(read_timeout=order.patience or request.read_timeout, client="")
+        request = request._replace(connect_timeout=min(request.connect_timeout or math.inf, CONNECT_SECONDS))
         self._task: asyncio.Task[None] | None = asyncio.create_task(self._exchange(request))
         self._task.add_done_callback(self._end)
         self.report_to(line, order.number)
