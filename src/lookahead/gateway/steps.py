@@ -2,13 +2,17 @@
 
 from __future__ import annotations
 
+import re
 from collections.abc import Iterable
 
 from lookahead.core import wire
-from lookahead.record import notes, trail
+from lookahead.record import facts, notes, trail
 
 # The script has changed files outside its folder, has left a process running, or has learnt more than can be saved.
 _ROOTS = notes.DISK, notes.OUTSIDE, notes.LEFT, notes.FULL
+# It has had a connection of its own. Replay may not find that the state of that is missed until it is next used.
+_CONNECTIONS = facts.ACCEPTED, facts.SENT_NATIVELY, facts.KEPT_CONNECTION
+_MAY_BE_CONNECTION = re.compile("|".join(_CONNECTIONS).encode())  # Spares decoding the many readings of clocks.
 
 
 class Steps:
@@ -55,6 +59,9 @@ class Steps:
             self.progress += 1
             if (step := trail.decode(data)).kind == trail.CROSSING and step.write:
                 self._open.add(step.number)
+            self._is_rooted |= step.kind == trail.CROSSING and step.name != "subprocess"  # As with `_CONNECTIONS`.
+        elif kind is trail.Input and _MAY_BE_CONNECTION.search(data, 0, 16):
+            self._is_rooted |= trail.decode(data).kind in _CONNECTIONS
         elif kind is trail.Strayed:
             self._open.add(trail.decode(data).step)
         elif kind is trail.End:
