@@ -98,3 +98,11 @@ def test_a_node_is_slow_only_if_moving_its_work_would_help(periods, is_slow):
     for period in periods:
         lag.observe(*period)
     assert bool(lag.seconds) == is_slow
+
+
+def test_others_hear_that_a_node_lags_two_periods_before_it_would_move_its_work():
+    lag, seen = Lag(), []
+    for period in CALM, STUTTERS, STUTTERS, STUTTERS:
+        lag.observe(*period)
+        seen.append((bool(lag.to_report), bool(lag.seconds)))
+    assert seen == [(False, False), (True, False), (True, False), (True, True)]

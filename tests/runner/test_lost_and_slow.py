@@ -10,6 +10,8 @@ from lookahead.core.nodes import LOST_SECONDS, Beat, Evict, Hello, Prepare
 from lookahead.core.presence import Acknowledgements
 from lookahead.gateway.fleet import CHECK_SECONDS, Fleet
 from lookahead.gateway.ownership import Depose, Watch
+from lookahead.gateway.steps import Steps
+from lookahead.record import facts, trail
 from lookahead.store.members import Member, Report
 
 
@@ -78,3 +80,38 @@ def test_an_absent_gateway_is_deposed_with_the_next_beat_unless_it_has_just_beat
     watch.observe([other], (), 0)
     orders = watch.observe([other._replace(beat=beat)], (), gap, absent={"other"})
     assert orders == [Depose("other", beat, dead=False)] * is_deposed
+
+
+async def test_a_runner_that_alone_stays_slow_on_crowded_cores_is_relieved_in_the_end():
+    slow = (fleet := fleet_in("", "", load=9)).runners[0]
+    slow.well_at -= 60
+    fleet._hear(slow, Beat(1, load=9, is_slow=True))
+    fleet._hear(slow, Evict(("run",)))
+    assert slow.guests["run"].evict.called
+
+
+async def test_the_runs_of_a_lost_runner_do_not_all_go_to_the_emptiest(monkeypatch):
+    monkeypatch.setattr("lookahead.gateway.fleet._SHOWING_SECONDS", 1e9)
+    fleet = fleet_in(*[""] * 5)
+    for runner in fleet.runners[2:]:
+        fleet._hear(runner, Beat(8))
+    assert {fleet.choose(None, resumed="program") for _ in range(5)} == set(fleet.runners)
+
+
+def crossing(name):
+    return trail.Step(1, 0, True, trail.CROSSING, name, "", "", "", "", 0)
+
+
+@pytest.mark.parametrize(
+    ("entry", "may_restart"),
+    [
+        (crossing("subprocess"), True),
+        (crossing("psycopg"), False),
+        (facts.KEPT_CONNECTION.entry("script.py:1"), False),
+        (facts.ACCEPTED.entry("script.py:1"), False),
+        (facts.SUMS.entry("kept"), True),
+    ],
+)
+def test_a_script_with_a_connection_of_its_own_stays(entry, may_restart):
+    (steps := Steps()).add([trail.encode(entry)])
+    assert steps.may_restart == may_restart

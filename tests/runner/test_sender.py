@@ -73,7 +73,8 @@ async def test_a_runner_that_wakes_to_an_order_and_a_hang_up_sends_nothing(serve
     assert told == [Landed(7)] and heard.empty()
 
 
-async def test_the_gateway_sends_a_request_for_which_its_runner_cannot_connect(server):
+@pytest.mark.parametrize("failure", ["connect", "connect_timeout"])
+async def test_the_gateway_sends_a_request_for_which_its_runner_cannot_connect(server, failure):
     (request, heard), to_script, failures, store = server, [], [], MemoryStore()
     store.epochs["run"] = 1
 
@@ -81,8 +82,11 @@ async def test_the_gateway_sends_a_request_for_which_its_runner_cannot_connect(s
         failures.append(type(news) is Came and news.part.failure.kind)
         session.courier.hear(news)
 
-    with socket.socket() as wall:
+    with socket.socket() as wall, socket.socket() as filler:
         wall.bind(("127.0.0.1", 0))
+        if failure == "connect_timeout":  # With its backlog full, it drops packets as a firewall does.
+            wall.listen(0)
+            filler.connect(wall.getsockname())
         walled = request._replace(url=f"http://127.0.0.1:{wall.getsockname()[1]}/")
         line = Sender("disk", "boot").open_line(to_gateway)
         session = Session(hub := Hub(store, {}), "run", 1, to_script.append)
@@ -91,5 +95,5 @@ async def test_the_gateway_sends_a_request_for_which_its_runner_cannot_connect(s
         session.receive(Need("key", Call("get", None, "script.py:1"), request))
         (await heard.get()).write(answer(1))
         await until(lambda: to_script)
-    assert failures == ["connect"] and type(to_script[0]) is Arrived and to_script[0].part.head.status == 200
+    assert failures == [failure] and type(to_script[0]) is Arrived and to_script[0].part.head.status == 200
     await hub.close()

@@ -8,7 +8,7 @@ from __future__ import annotations
 
 import fcntl
 
-from lookahead.record.notes import OPERATION, PATH
+from lookahead.record.notes import LIVES, OPERATION, PATH
 
 TYPE_CHECKING = False
 if TYPE_CHECKING:
@@ -40,6 +40,8 @@ class Locks:
         if is_released:
             self._replayed.pop(handle, None)
         elif is_replayed and handle.is_locked and not self._is_private(handle):
+            if self._recorder.earlier.of(LIVES):  # A move would free the lock.
+                self._recorder.steps.park(f"the script has locked {handle.path}", "", None)
             self._replayed.setdefault(handle, self._last_step() if steps is None else steps)
         if handle.scratch >= 0:  # It has to be taken again on the real file.
             wanted = how | fcntl.LOCK_NB * handle.is_locked
