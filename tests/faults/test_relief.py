@@ -158,11 +158,10 @@ def await_exit(cluster, name):
     wait_until(lambda: not next(node["pid"] for node in cluster.nodes() if node["name"] == name))
 
 
-def test_a_runner_that_is_told_to_stop_hands_over_a_script_in_the_middle_of_a_call(cluster, begin):
+def test_a_runner_that_is_told_to_stop_hands_over_a_script_before_its_next_call(cluster, begin):
     (run := begin(CHAIN)).await_call()
     runner = run.stop_runner()
-    wait_until(lambda: run.runners()[-1] != runner)
-    assert sorted(run.finish()) == ["ask", "ask", "notify"]
+    assert sorted(run.finish()) == ["ask", "ask", "notify"] and run.runners()[-1] != runner
     await_exit(cluster, runner)
 
 
@@ -184,18 +183,12 @@ def test_a_script_that_writes_outside_its_folder_is_left_to_finish(cluster, begi
     await_exit(cluster, runner)
 
 
-def await_stay(cluster, run):
-    logs = list((cluster.dir / "logs").glob("gateway*.log"))
-    wait_until(lambda: any(f"run {run.name} stays" in log.read_text() for log in logs) or run.runners()[1:])
-
-
 @pytest.mark.parametrize("how", UNREPLAYABLE)
 def test_a_script_that_cannot_be_replayed_is_left_to_finish(cluster, begin, how):
     with socket.socket(type=socket.SOCK_DGRAM) as server:
         server.bind(("127.0.0.1", 0))
         (run := begin(AROUND.format(UNREPLAYABLE[how]), server.getsockname()[1])).await_call()
         runner = run.stop_runner()
-        await_stay(cluster, run)
         assert run.finish(skipped_lines=how == "prints") == ["notify"] * (how == "sends") + ["ask", "ask"]
         server.sendto(b"end", server.getsockname())
         assert list(iter(lambda: server.recv(9), b"end")) == [b"once"] * (how == "socket")
@@ -206,7 +199,6 @@ def test_a_script_that_cannot_be_replayed_is_left_to_finish(cluster, begin, how)
 def test_a_tryout_on_the_same_machine_spares_a_temporary_file(cluster, begin):
     (run := begin(HAS_A_TEMPORARY_FILE)).await_call()
     runner = run.stop_runner()
-    await_stay(cluster, run)
     assert run.finish() == ["ask", "ask"] and run.runners() == [runner]
     await_exit(cluster, runner)
 
@@ -214,7 +206,6 @@ def test_a_tryout_on_the_same_machine_spares_a_temporary_file(cluster, begin):
 def test_a_script_is_handed_over_with_a_large_folder(cluster, begin):
     (run := begin(HAS_A_LARGE_FOLDER)).await_call()
     runner = run.stop_runner()
-    await_stay(cluster, run)
     assert run.finish() == ["ask", "ask"] and run.runners()[-1] != runner
     await_exit(cluster, runner)
 
@@ -223,19 +214,20 @@ def test_a_script_is_handed_over_between_two_side_effects(cluster, begin, tmp_pa
     run = begin(ONLY_ACTS, tmp_path / "enough")
     wait_until(lambda: run.sim.log(run.name))
     runner = run.stop_runner()
-    await_stay(cluster, run)
+    wait_until(lambda: run.runners()[-1] != runner)
     (tmp_path / "enough").touch()
     run.await_call()
     assert len(run.finish()) == len({str(call["args"]) for call in run.sim.log(run.name)})
-    assert run.runners()[-1] != runner
     await_exit(cluster, runner)
 
 
-def test_a_script_leaves_a_slow_runner(begin):
-    (run := begin(CHAIN)).await_call()
+def test_a_script_leaves_a_slow_runner(begin, tmp_path):
+    (run := begin(ASKS_UNTIL_TOLD, tmp_path / "enough")).await_call()
+    run.sim.release()
     [runner] = wait_until(run.runners)
     with stuttering(run.pids[runner]):
         wait_until(lambda: run.runners()[-1] != runner)
+    (tmp_path / "enough").touch()
     assert run.finish().count("notify") == 1
 
 

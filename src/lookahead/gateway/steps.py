@@ -15,6 +15,12 @@ _CONNECTIONS = facts.ACCEPTED, facts.SENT_NATIVELY, facts.KEPT_CONNECTION
 _MAY_BE_CONNECTION = re.compile("|".join(_CONNECTIONS).encode())  # Spares decoding the many readings of clocks.
 
 
+def sends_anything(entries: Iterable[bytes]) -> bool:
+    """Tell whether these entries of a trail begin a request, a command or another crossing."""
+    steps = (trail.decode(entry) for entry in entries if trail.kind_of(entry) is trail.Step)
+    return any(step.kind in (trail.HTTP, trail.CROSSING) for step in steps)
+
+
 class Steps:
     """Give it all of a trail's entries in order. Each attempt adds notes of its own, and those count for nothing."""
 
@@ -30,6 +36,10 @@ class Steps:
     def may_restart(self) -> bool:
         """Whether nothing is known that could park the run, if its script were killed and begun on another machine."""
         return not (self._open or self._doubts or self._is_rooted)
+
+    @property
+    def is_rooted(self) -> bool:
+        return self._is_rooted
 
     @property
     def is_acting(self) -> bool:
@@ -59,6 +69,7 @@ class Steps:
             self.progress += 1
             if (step := trail.decode(data)).kind == trail.CROSSING and step.write:
                 self._open.add(step.number)
+            self._is_rooted |= step.kind == trail.OUTSIDE
             self._is_rooted |= step.kind == trail.CROSSING and step.name != "subprocess"  # As with `_CONNECTIONS`.
         elif kind is trail.Input and _MAY_BE_CONNECTION.search(data, 0, 16):
             self._is_rooted |= trail.decode(data).kind in _CONNECTIONS

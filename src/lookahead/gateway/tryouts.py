@@ -1,21 +1,20 @@
 """Finds out whether a live script could be resumed on another runner, by replaying its record there.
 
 A move that nothing forces must not park a run, and only a replay can tell whether it would. So the script is ended only
-after a *tryout* has come as far as the record goes. Nothing that a tryout says is saved, and it is answered from the
-record alone, so it makes no request and no side effect.
+after a *tryout* has gone through the record, and on to the first new request or command: a resume makes its last checks
+there. Nothing that a tryout says is saved, and it is answered from the record alone, so it has no side effect.
 """
 
 from __future__ import annotations
 
 import asyncio
-from collections.abc import Iterable
 from contextlib import suppress
 from typing import Any
 
 from lookahead.core.messages import ALONE, CALM, Arrived, Exit, Granted, Kept, Need, Park, Part, Trail, TrailKept
-from lookahead.core.nodes import TRYOUT, Envelope, GoAhead, Resting, Revoke
+from lookahead.core.nodes import TRYOUT, Envelope, GoAhead, Revoke
 from lookahead.gateway.fleet import Runner
-from lookahead.gateway.steps import Steps
+from lookahead.gateway.steps import Steps, sends_anything
 from lookahead.record import notes, trail
 from lookahead.store.record import Record
 
@@ -27,10 +26,10 @@ class Tryout:
 
     is_suspect = False
 
-    def __init__(self, runner: Runner, run: str, record: Record, awaited: Iterable[str]) -> None:
-        """`awaited` has the keys of the calls that the live script is in. Assign the `record` after this."""
+    def __init__(self, runner: Runner, run: str, record: Record) -> None:
+        """This adds a note to the `record`, so assign that afterwards."""
         self._runner, self._run, self._record = runner, run, record
-        self._awaited = {key for key in awaited if not record.whole(key)}
+        self._has_caught_up = False
         self._steps = Steps()
         self._steps.add(record.trail)
         self._recorded = self._steps.progress
@@ -65,8 +64,6 @@ class Tryout:
             self._answer(message.key, is_question=bool(message.call.tool))
         elif kind is Trail:
             self._follow(message)
-        elif kind is Resting:
-            self._come_to_end()
         elif kind is GoAhead:
             self._decide(True)
         elif kind is Park:
@@ -91,27 +88,25 @@ class Tryout:
             return self._give([Part(key, 0, b"0", True)]) if is_question else self._send(Granted(key))
         if key.startswith(ALONE):
             return self._decide(False, "it would repeat a step")
-        self._awaited.discard(key)
         if parts := self._record.parts.get(key):
             self._give(parts)
-        if not self._record.whole(key):
+        if not self._record.whole(key) and self._steps.progress > self._recorded:
             self._come_to_end()
 
     def _follow(self, more: Trail) -> None:
         """Say that entries are saved, unless the script would take that as leave to act."""
         self._steps.add(more.entries)
-        if self._steps.progress > self._recorded:
-            self._recorded = -1
+        is_sending = sends_anything(more.entries)
+        if self._steps.is_rooted or (self._steps.is_acting and not (is_sending or self._has_caught_up)):
+            self._decide(False, "it is about to do what cannot be replayed")
+        elif is_sending:
             self._come_to_end()
-        elif self._steps.is_acting:
-            self._decide(False, "it would send something again")
-        elif more.awaited:
+        elif more.awaited and not self._has_caught_up:
             self._send(TrailKept(more.first + len(more.entries)))
 
     def _come_to_end(self) -> None:
-        """A thread is at the end of its record. The runner returns this once it has compared the output so far."""
-        if not self._awaited:
-            self._send(GoAhead(""))
+        self._has_caught_up = True
+        self._send(GoAhead(""))  # The runner returns this once it has compared the output so far.
 
     def _give(self, parts: list[Part]) -> None:
         for part in parts:
