@@ -66,20 +66,15 @@ with tempfile.NamedTemporaryFile("w") as file:
     answer = ask("first")
     print(ask(open(file.name).read() + answer))
 """
-HAS_A_LARGE_FOLDER = """
-import os, subprocess
-from agent_tools import ask
-subprocess.run("head -c 3000000 /dev/urandom > large", shell=True)
-answer = ask("first")
-assert os.path.getsize("large") == 3000000
-print(ask("second after " + answer))
-"""
-ONLY_ACTS = """
+REPEATS_UNTIL_TOLD = """
 import itertools, os, sys
 from agent_tools import ask, notify
+os.system("head -c {size} /dev/urandom > data")
+answer = ask("first")
 for number in itertools.takewhile(lambda _: not os.path.exists(sys.argv[1]), itertools.count()):
     notify("log", str(number))
-print(ask("last after all"))
+assert os.path.getsize("data") == {size}
+print(ask("last after " + answer))
 """
 
 
@@ -158,11 +153,17 @@ def await_exit(cluster, name):
     wait_until(lambda: not next(node["pid"] for node in cluster.nodes() if node["name"] == name))
 
 
-def test_a_runner_that_is_told_to_stop_hands_over_a_script_before_its_next_call(cluster, begin):
-    (run := begin(CHAIN)).await_call()
+@pytest.mark.parametrize("size", [10, 3_000_000])
+def test_a_runner_that_is_told_to_stop_hands_over_a_script_before_its_next_call(cluster, begin, tmp_path, size):
+    run = begin(REPEATS_UNTIL_TOLD.format(size=size), tmp_path / "enough")
+    run.await_call()
     runner = run.stop_runner()
-    assert sorted(run.finish()) == ["ask", "ask", "notify"] and run.runners()[-1] != runner
+    run.sim.release()
     await_exit(cluster, runner)
+    (tmp_path / "enough").touch()
+    count, log = run.finish().count("notify"), run.sim.log(run.name)
+    assert [call["args"]["text"] for call in log if call["tool"] == "notify"] == [*map(str, range(count))]
+    assert sum(call["args"].get("prompt") == "first" for call in log) == 1 and run.runners()[-1] != runner
 
 
 def test_a_runner_that_is_told_to_stop_lets_a_command_end(cluster, begin, tmp_path):
@@ -200,24 +201,6 @@ def test_a_tryout_on_the_same_machine_spares_a_temporary_file(cluster, begin):
     (run := begin(HAS_A_TEMPORARY_FILE)).await_call()
     runner = run.stop_runner()
     assert run.finish() == ["ask", "ask"] and run.runners() == [runner]
-    await_exit(cluster, runner)
-
-
-def test_a_script_is_handed_over_with_a_large_folder(cluster, begin):
-    (run := begin(HAS_A_LARGE_FOLDER)).await_call()
-    runner = run.stop_runner()
-    assert run.finish() == ["ask", "ask"] and run.runners()[-1] != runner
-    await_exit(cluster, runner)
-
-
-def test_a_script_is_handed_over_between_two_side_effects(cluster, begin, tmp_path):
-    run = begin(ONLY_ACTS, tmp_path / "enough")
-    wait_until(lambda: run.sim.log(run.name))
-    runner = run.stop_runner()
-    wait_until(lambda: run.runners()[-1] != runner)
-    (tmp_path / "enough").touch()
-    run.await_call()
-    assert len(run.finish()) == len({str(call["args"]) for call in run.sim.log(run.name)})
     await_exit(cluster, runner)
 
 
