@@ -125,7 +125,9 @@ def main():
     parser.add_argument("--calls", type=int, default=14, help="in each script; at least 4")
     parser.add_argument("--seconds", type=float, default=2.4, help="that each call takes")
     parser.add_argument("--nodes", type=int, default=6, help="gateways, and as many runners")
-    parser.add_argument("--hold", type=float, help="seconds after which the fault ends; by default it outlasts the runs")
+    parser.add_argument(
+        "--hold", type=float, help="seconds after which the fault ends; by default it outlasts the runs"
+    )
     parser.add_argument("--logs", action="store_true")
     parser.add_argument("--inside", type=Path, help=argparse.SUPPRESS)
     options = parser.parse_args()

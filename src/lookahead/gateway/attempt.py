@@ -8,14 +8,14 @@ from __future__ import annotations
 import asyncio
 import logging
 import time
-from collections.abc import Collection
+from collections.abc import Awaitable, Callable, Collection
 from hashlib import sha256
 from typing import Any, NamedTuple
 
 from lookahead.core.handover import Adopt, NoScript, Rejoined, Release, Restore, Sync, Synced, seal_of
 from lookahead.core.limits import PASSED
-from lookahead.core.messages import Made, Need, Park, Plan, Pull, Trail, hung_up
-from lookahead.core.nodes import SERVING_SECONDS, Assign, Cleared, Envelope, Queued, Resting, Revoke, Saved, Serving
+from lookahead.core.messages import Exit, Made, Need, Park, Plan, Pull, Trail, hung_up
+from lookahead.core.nodes import SERVING_SECONDS, Assign, Cleared, Envelope, GoAhead, Queued, Revoke, Saved, Serving
 from lookahead.core.orders import Flying
 from lookahead.gateway.fleet import Fleet, Runner
 from lookahead.gateway.flight import Flight
@@ -23,6 +23,7 @@ from lookahead.gateway.forms import is_well_formed
 from lookahead.gateway.hub import Hub
 from lookahead.gateway.ledger import OWN
 from lookahead.gateway.session import Orphan, Session
+from lookahead.gateway.steps import sends_anything
 from lookahead.gateway.witness import Witness
 from lookahead.quota.fairness import Owner
 from lookahead.quota.limit import SLOWEST_SECONDS
@@ -75,6 +76,9 @@ class Attempt:
         self._leaving_since: float | None = None
         self._alone = self._must_leave = False
         self._stopped_at = self._evicting_until = 0.0
+        self.try_out: Callable[[], Awaitable[bool | None]] | None = None  # See `tryouts.Tryout`.
+        self._trying: asyncio.Task[None] | None = None
+        self._held: list[Any] = []  # What the runner has said during the tryout, for which the record stands still.
         self._pulled_at = -FINISH_SECONDS
         owner = Owner(claim.job.submitter, claim.job.program, claim.job.priority, claim.job.team)
         self._hub = hub
@@ -91,7 +95,7 @@ class Attempt:
     def _serve(self) -> None:
         if not self.session.detached:
             asyncio.get_running_loop().call_later(SERVING_SECONDS, self._serve)
-            if self.is_placed and self.session.is_in_touch:
+            if self.is_placed and self.session.is_in_touch and not self._held:
                 self._send(Serving())
 
     @property
@@ -108,13 +112,20 @@ class Attempt:
         return self._runner is not None and self._adopting is None
 
     def start(self, runner: Runner, record: Record, quotas: dict[str, tuple[Any, ...]], is_alone: bool = False) -> None:
-        run, epoch, job = self._claim[:3]
-        written = tuple((len(stream), sha256(stream).hexdigest()) for stream in (record.output[1], record.output[2]))
+        run, epoch = self._claim[:2]
         unfinished = tuple(key for key in record.parts if not record.whole(key))
         self.session.recorder.row(place_row(epoch, Place(runner.name, runner.boot, *runner.home, unfinished)))
         self._counters["scripts_restarted"] += bool(record.places)
         self._join(runner)
         runner.entrust(run, epoch)
+        self.assign(runner, epoch, record, quotas, is_alone)
+
+    def assign(
+        self, runner: Runner, epoch: int, record: Record, quotas: dict[str, tuple[Any, ...]], is_alone: bool = False
+    ) -> None:
+        """Have a runner start the script from this record."""
+        run, job = self._claim.run, self._claim.job
+        written = tuple((len(stream), sha256(stream).hexdigest()) for stream in (record.output[1], record.output[2]))
         runner.allow_folder(job.bundle)
         assign = Assign(run, epoch, job, self.env, quotas, tuple(record.trail), written, runner.local)
         for stream, data in record.output.items():
@@ -162,6 +173,11 @@ class Attempt:
 
     def _hear(self, message: Any) -> None:
         kind = type(message)
+        if kind is Trail and self._evicting_until:
+            self._begin_eviction(message)
+        if self._trying and kind is not GoAhead:
+            self._held.append(message)
+            return self._end_tryout() if kind in (Exit, Park) else None
         if self._claim.job.team and not is_well_formed(message):
             return self.stop(Cut(f"its script has sent a malformed {kind.__name__}", 2, final=True))
         if self._claim.job.team and kind in (Need, Plan, Flying) and not (self._runner and self._runner.local):
@@ -173,8 +189,6 @@ class Attempt:
             return self.stop(HANDED_OVER)  # It cannot act until the rest is saved, so it stays at a safe point.
         if self.witness.heard(message):
             self._send(Cleared())
-        if kind in (Need, Resting) and self._evicting_until and self._may_evict():
-            return self.stop(_EVICTED)
         if kind is Need:
             self._last_need = message
             if self._leaving_since is not None and self._may_leave():
@@ -241,14 +255,36 @@ class Attempt:
     # Letting go.
 
     def evict(self) -> None:
-        """Have the script start again on another runner, as soon as that is harmless.
-
-        If its runner is only slow, that has to be while the script waits for a call or sleeps.
-        """
+        """Have the script start again on another runner, just before its next request or command."""
         self._evicting_until = time.monotonic() + _EVICTING_SECONDS
-        is_urgent = self._runner is not None and self._runner.draining
-        if (is_urgent or (self._last_need and self._needed_flights())) and self._may_evict():
+        if not self.witness.steps.version and self._may_evict():  # It has yet to begin.
             self.stop(_EVICTED)
+
+    def _begin_eviction(self, more: Trail) -> None:
+        if self.try_out and not (self._trying or self._held) and self._may_evict() and sends_anything(more.entries):
+            self._trying = self._hub.watch(asyncio.create_task(self._evict_if_replayable(self.try_out)))
+
+    async def _evict_if_replayable(self, try_out: Callable[[], Awaitable[bool | None]]) -> None:
+        try:
+            if (verdict := await try_out()) and self._may_evict():
+                self.stop(_EVICTED)
+            elif verdict is False:
+                self.try_out = None
+        finally:
+            if self._trying is asyncio.current_task():
+                self._end_tryout()
+
+    def _end_tryout(self) -> None:
+        """Let the script go on where it is, unless the attempt has been stopped."""
+        trying, self._trying = self._trying, None
+        if trying and trying is not asyncio.current_task():
+            trying.cancel()
+        if self._held:
+            self.session.held_up_at = time.monotonic()
+        for message in self._held:
+            if self._runner:
+                self.hear(self._claim.epoch, message)
+        self._held = []
 
     def _needed_flights(self) -> list[Flight]:
         return [flight for flight in self.session.flights if flight.owner and not flight.guess]
@@ -258,7 +294,7 @@ class Attempt:
             return False
         if self._pulled_at > 0:  # It has read a response that was too large to save.
             return False
-        return all(flight.by_node and not flight.effect for flight in self._needed_flights())
+        return all(flight.by_node and not (flight.effect or flight.is_streaming) for flight in self._needed_flights())
 
     def hand_over(self, alone: bool, must: bool = True) -> None:
         """Let go of the run when that costs least. Call this again and again.
@@ -311,6 +347,7 @@ class Attempt:
             if is_leaving and not self._alone:
                 self.session.let_go()
             runner.channel.send((Release if is_leaving else Revoke)(self._claim.run, self._claim.epoch))
+        self._end_tryout()
         self._stopped_at = self._stopped_at or time.monotonic()
         self.session.detach()
         if cut is not None and not self.cut.done():

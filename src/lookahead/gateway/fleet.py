@@ -44,12 +44,14 @@ _ALIVE_SECONDS = 2.0
 _PROBE_SECONDS = 0.75  # After this silence, a runner that has runs is sent something for its kernel to acknowledge.
 _OUTLIVED_SECONDS = 1.0  # A gateway that has heard one runner this much later than another is not cut off itself.
 _SHAKEN_SECONDS = 10.0  # After a runner has vanished, the others of its zone may be gone too, and not yet missed.
+_CROWD_SECONDS = 10.0  # On crowded cores, a runner is slow for so long before its neighbours count as any better.
 _REST_SECONDS = 1.0
 _CHOICES = 8
 _FILLING_SECONDS = 20.0
 _PREPARING_VARIABLES = (*INSTALLER_VARIABLES, *READ_AT_START)  # A standby gets no others.
 _SHOWING_SECONDS = 1.5  # About how long a new script takes to show in its machine's load.
 _COLD_COST = 0.5  # In load: a resumed run takes a machine that is this much busier, if its interpreter is warm there.
+_START_COST = 0.1  # In load, for each run that has only just resumed on a runner, which starts few at a time.
 WARM_SECONDS = 240.0  # Well within the time for which a runner keeps an idle interpreter.
 _GATHER_SECONDS = 6.0  # Once one runner has connected, the others that can will have within this time.
 _ALONE_SECONDS = 3.0
@@ -101,6 +103,8 @@ class Runner:
         self.cpu_capacity: int | None = None  # As in `Beat`.
         self.machine, self.zone = host, hello.zone
         self.is_slow = False
+        self.well_at = time.monotonic()  # When it last said that it is not slow.
+        self.resuming = Machine(1.0)  # Counts the runs that this gateway has only just resumed here.
         self.suspects = 0  # As it last said: see `gateway.witness`.
         self.warm: dict[str, float] = {}  # When it was last given each program, the oldest first.
         self.boot, self.home = hello.boot, (hello.process, hello.disk)
@@ -253,11 +257,12 @@ class Fleet:
         def rank(runner: Runner) -> tuple[int, tuple[bool, bool], bool, float, float]:
             cold = _COLD_COST if resumed and not runner.is_warm_for(resumed) else 0.0
             suspects = runner.expected_suspects if suspicions else 0
-            load = loads[runner.machine] + cold
+            load = loads[runner.machine] + cold + (runner.resuming.load_with(0.0) if resumed else 0.0)
             return suspects, self._misgivings(runner), runner.name == avoid, load, runner.running / runner.capacity
 
         if chosen := min(open_, key=rank, default=None):
             chosen.machine.add(cores)
+            chosen.resuming.add(_START_COST if resumed else 0.0)
         return chosen
 
     def prepare_standby(self, running_on: Runner, job: Job, env: dict[str, str]) -> None:
@@ -407,6 +412,7 @@ class Fleet:
             runner.capacity, runner.suspects = message.capacity or runner.capacity, message.suspects
             runner.machine.reported, runner.cpu_capacity = message.load, message.cpu_capacity
             runner.is_slow = message.is_slow
+            runner.well_at = runner.well_at if runner.is_slow else time.monotonic()
         elif type(message) is Evict:
             self._relieve(runner, [run for run in message.runs if run in runner.guests])
         elif type(message) is Ended:
@@ -417,10 +423,11 @@ class Fleet:
             self._errands(runner, message)
 
     def _relieve(self, runner: Runner, runs: list[str]) -> None:
-        """Evict as many of a runner's guests as would be better off on others. None is, on the same crowded cores."""
+        """Evict as many of a runner's guests as would be better off on others."""
         better = [other for other in self.runners if other is not runner]
         if not runner.draining:
-            crowded = runner.machine if runner.machine.reported > CROWDED else None
+            may_pass = time.monotonic() - runner.well_at < _CROWD_SECONDS
+            crowded = runner.machine if may_pass and runner.machine.reported > CROWDED else None
             better = [other for other in better if not other.is_slow and other.machine is not crowded]
         for run in runs[: sum(other.room for other in better)]:
             if any(other.room and other.takes(team_of(run)) for other in better):

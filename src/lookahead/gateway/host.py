@@ -12,7 +12,7 @@ from functools import partial
 from typing import Any
 
 from lookahead.core.job import Job, with_keys
-from lookahead.core.nodes import BEAT_SECONDS
+from lookahead.core.nodes import BEAT_SECONDS, TRYOUT
 from lookahead.gateway.admission import Admission
 from lookahead.gateway.attempt import HANDED_OVER, LAST_SECONDS, OUT_OF_BUDGET, TAKEOVER_SECONDS, Attempt, Cut
 from lookahead.gateway.fleet import WARM_SECONDS, Fleet, Runner
@@ -21,7 +21,9 @@ from lookahead.gateway.outcomes import Outcomes
 from lookahead.gateway.purse import Purse
 from lookahead.gateway.strain import Strain
 from lookahead.gateway.tenancy import Tenancy
+from lookahead.gateway.tryouts import Tryout
 from lookahead.gateway.witness import Witness
+from lookahead.store.base import Kind
 from lookahead.store.queue import Claim, Queue
 from lookahead.store.record import Place
 from lookahead.store.turns import Line
@@ -48,6 +50,7 @@ class _Owned:
         self.claim = claim
         self.attempt: Attempt | None = None
         self.runner: Runner | None = None  # Of its latest attempt that got one.
+        self.successor: Runner | None = None  # That on which a tryout has passed, until the next attempt is placed.
         self.task: asyncio.Task[None]
 
 
@@ -256,6 +259,7 @@ class Host:
         session, job = attempt.session, owned.claim.job
         session.purse = Purse(self.tenancy.accounts.till(job.team), session, job.script)
         session.await_alone = partial(self._outcomes.await_alone, run)
+        attempt.try_out = partial(self._try_out, owned, attempt)
         stops: list[asyncio.Future[Any]] = [session.ended, attempt.cut]
         starting = asyncio.create_task(self._start(owned, attempt))
         try:
@@ -351,7 +355,29 @@ class Host:
             attempt.start(runner, record, self._quotas, is_alone)
         return None
 
+    async def _try_out(self, owned: _Owned, attempt: Attempt) -> bool | None:
+        """Return whether a live run can be resumed on another runner, or None if none can tell just now."""
+        run, job, steps = owned.claim.run, owned.claim.job, attempt.witness.steps
+        await attempt.session.flushed()
+        record = await attempt.session.recorder.read(*Kind)
+        avoid, cores = owned.runner.name if owned.runner else None, attempt.witness.program.cores
+        runner = self._fleet.choose(avoid, cores, job.program, 0, steps.protocol, job.team)
+        if runner is None or run in runner.guests:
+            return None
+        tryout = Tryout(runner, run, record)
+        runner.note_warm(job.program)
+        attempt.assign(runner, TRYOUT, record, self._quotas)
+        if verdict := await tryout.judge():
+            log.info("run %s can move from %s to %s", run, avoid, runner.name)
+            owned.successor = runner
+        elif verdict is False:
+            log.info("run %s stays on %s: %s", run, avoid, tryout.obstacle)
+        return verdict
+
     async def _find_runner(self, owned: _Owned) -> Runner | None:
+        successor, owned.successor = owned.successor, None
+        if successor and not (successor.draining or successor.silent or successor.channel.closed.done()):
+            return successor
         claim, avoid = owned.claim, owned.runner.name if owned.runner else None
         cores = self._admission.programs[claim.job.program].cores
         resumed = claim.job.program * (claim.epoch > claim.base + 1)
