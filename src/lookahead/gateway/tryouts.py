@@ -57,8 +57,14 @@ class Tryout:
                 del guests[self._run]
 
     def hear(self, epoch: int, message: Any) -> None:
-        if epoch != TRYOUT or self._verdict.done():
-            return
+        """A script writes its own messages, and a bad one must not close the connection that others share."""
+        try:
+            if epoch == TRYOUT and not self._verdict.done():
+                self._hear(message)
+        except Exception as error:
+            self._decide(False, f"its replay could not be followed ({type(error).__name__})")
+
+    def _hear(self, message: Any) -> None:
         kind = type(message)
         if kind is Need:
             self._answer(message.key, is_question=bool(message.call.tool))
