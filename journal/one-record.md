@@ -49,7 +49,7 @@ Such a run now finds its proof elsewhere, or parks.
 | 0.3.0 did not note | What went wrong | Now |
 |---|---|---|
 | That a thread's statement overlapped another's commit | A row was lost. | It parks if a connection may be shared, and another thread's statement follows the start of the last commit. |
-| Sums of appends | A file kept a line that the script no longer held. | At each mark and close, replay's lines must be in the real file. |
+| Sums of appends | A file kept a line that the script no longer held. | At each mark and close, replay's lines must be in the real file. Not if the run has commands: that parked a script whose formatter edits the file. |
 | Who else worked in the folder | A rollback displaced their file. | It parks in place of any rollback. |
 
 To park every old run that has threads would close the rest, and stop most such runs at an upgrade. Not built. There are no marks beside threads, and past

@@ -36,23 +36,20 @@ def check_appends(recorder: Recorder, handle: Handle, size: int) -> None:
 def _appends_differ(recorder: Recorder, handle: Handle, size: int) -> bool:
     """Tell whether replay has appended a line since the last mark that the real file lacks.
 
-    At this point the run had made the file `size` bytes long. One that has since been cut or replaced tells nothing.
+    At this point the run had made the file `size` bytes long. One that has since been cut or replaced tells nothing,
+    and nor does one that a command may have edited.
     """
     found = raw.status(handle.path)
     if not (found and found.st_ino == handle.inode and found.st_size >= size):
         return False
-    if recorder.short(handle.path) in recorder.earlier.rewritten:
+    if recorder.earlier.has_commands or recorder.short(handle.path) in recorder.earlier.rewritten:
         return False
-    lines = set(b"".join(raw.read(handle.scratch, handle.base)).splitlines())
     try:
-        for start, end in (handle.size, size), (0, found.st_size):  # A command may have moved the lines.
-            there = b"".join(raw.read_file(handle.path, start, end))
-            lines -= set(there.splitlines())
-            if all(line in there or _is_new_in_each_attempt(line) for line in lines):
-                return False
+        there = b"".join(raw.read_file(handle.path, handle.size, size))
     except PermissionError:
         return False
-    return True
+    lines = set(b"".join(raw.read(handle.scratch, handle.base)).splitlines()) - set(there.splitlines())
+    return not all(line in there or _is_new_in_each_attempt(line) for line in lines)
 
 
 def _is_new_in_each_attempt(line: bytes) -> bool:
