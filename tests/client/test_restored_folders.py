@@ -68,3 +68,63 @@ def test_a_resume_has_the_same_files(scripts, cluster, tmp_path, case):
     resumed = scripts.submit(cluster, script, env=env | {"MARK": str(tmp_path / "mark")})
     assert (tmp_path / "mark").exists() and (tmp_path / "shared/inner/file").exists()
     assert (resumed.code, resumed.stdout) == (0, plain.stdout), resumed.stderr
+
+
+SLOW_SAVES = """
+import asyncio, os, select, signal, threading
+from concurrent.futures import ThreadPoolExecutor, as_completed
+from lookahead.workspace import chunks
+
+def before_each_chunk(delay, digest_of=chunks.digest_of):
+    chunks.digest_of = lambda data: (delay(), digest_of(data))[1]
+
+pool, BUILD = ThreadPoolExecutor(), "echo built > file"
+"""
+# Each timer is set while a save is under way that takes longer.
+HELD_TIMERS = """
+reading, writing = os.pipe()
+before_each_chunk(lambda: (os.write(writing, b"x"), select.select([], [], [], 6)))
+job = pool.submit(os.system, BUILD)
+os.read(reading, 1)
+"""
+TIMED = {
+    "a future": "print(job.result(5))",
+    "futures as they end": "print(next(as_completed([job], 5)).result())",
+    "a join": "(thread := threading.Thread(target=job.result)).start(); thread.join(5); print(+thread.is_alive())",
+    "a task": "async def main(): print(await asyncio.wait_for(asyncio.wrap_future(job), 5))\nasyncio.run(main())",
+    "one that has to go off": "print(+threading.Event().wait(1))",
+}
+
+
+@pytest.mark.parametrize("case", TIMED)
+def test_a_timeout_does_not_count_the_time_of_a_save(scripts, cluster, case):
+    outcome = scripts.submit(cluster, scripts.write(SLOW_SAVES + HELD_TIMERS + TIMED[case]))
+    assert (outcome.code, outcome.stdout) == (0, "0\n"), outcome.stderr
+
+
+def test_a_handlers_timeout_is_not_lost_in_a_save(scripts, cluster):
+    source = """
+def time_out(*_):
+    signal.signal(signal.SIGUSR1, signal.SIG_IGN)
+    raise TimeoutError
+
+signal.signal(signal.SIGUSR1, time_out)
+before_each_chunk(lambda: signal.raise_signal(signal.SIGUSR1))
+try:
+    os.system(BUILD)
+except TimeoutError:
+    print("timed out")
+"""
+    assert scripts.submit(cluster, scripts.write(SLOW_SAVES + source)).stdout == "timed out\n"
+
+
+def test_a_timeout_around_an_async_command_does_not_count_its_save(scripts, cluster):
+    source = """
+async def main():
+    child = await asyncio.create_subprocess_shell("read line; " + BUILD, stdin=-1, stdout=-1)
+    print(await asyncio.wait_for(child.communicate(b"go"), 10))
+
+before_each_chunk(lambda: select.select([], [], [], 11))
+asyncio.run(main())
+"""
+    assert scripts.submit(cluster, scripts.write(SLOW_SAVES + source)).stdout == "(b'', None)\n"

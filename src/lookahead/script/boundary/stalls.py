@@ -17,6 +17,7 @@ from lookahead.core.marks import hide_runtime_frames
 from lookahead.core.messages import CALM, Call, Leave, Need, Part
 from lookahead.process.origin import is_users
 from lookahead.process.threads import Local, allocate_lock, are_green, get_ident
+from lookahead.script.boundary import transfers
 from lookahead.script.patches import wrap
 
 TYPE_CHECKING = False
@@ -99,10 +100,13 @@ def _close(question: Question, seconds: float) -> float:
     return owed
 
 
-def time_owed(gateway: Gateway, seconds: float) -> float:
-    """For how much longer a timer of this length has to run, now that it has run out. It waits out any stall."""
-    if not is_in_doubt(gateway, seconds):
-        return 0.0
+def time_owed(gateway: Gateway, seconds: float, since: float = _NEVER) -> float:
+    """For how much longer a timer of this length has to run, now that it has run out. It waits out any stall.
+
+    Given when the timer was set, this also leaves out the transfers of the run's folder `since` then.
+    """
+    if (owed := transfers.time_owed(seconds, since)) or not is_in_doubt(gateway, seconds):
+        return owed
     question = Question(gateway, seconds)
     try:
         gateway.link.wait(question.is_answered)
@@ -116,9 +120,15 @@ def last_timeout() -> float:
     return _timed_out_at
 
 
-def go_off(gateway: Gateway, loop: Any, seconds: float, is_off: Callable[[], bool], act: Callable[[], object]) -> None:
+def go_off(
+    gateway: Gateway, loop: Any, seconds: float, is_off: Callable[[], bool], act: Callable[[], object], since: float = 0
+) -> None:
     """For a timeout in an event loop. If the answer is slow, there is a stall, and the loop's other tasks go on."""
     if is_off():
+        return
+    since = since or monotonic() - seconds
+    if owed := transfers.time_owed(seconds, since):
+        loop.call_later(owed, go_off, gateway, loop, seconds, is_off, act, since)
         return
     if not is_in_doubt(gateway, seconds):
         act()
@@ -132,7 +142,7 @@ def go_off(gateway: Gateway, loop: Any, seconds: float, is_off: Callable[[], boo
             gateway.link.poll()
             loop.call_later(_POLL_SECONDS, look)
         elif owed := _close(question, seconds):
-            loop.call_later(owed, go_off, gateway, loop, seconds, is_off, act)
+            loop.call_later(owed, go_off, gateway, loop, seconds, is_off, act, since)
         elif not is_off():
             act()
 
@@ -143,7 +153,8 @@ def go_off(gateway: Gateway, loop: Any, seconds: float, is_off: Callable[[], boo
 
 def outwait(gateway: Gateway, seconds: float, wait: Callable[[float], object]) -> bool:
     """A thread's wait has run out. It goes on for the time that it is owed, and gives True if `wait` succeeds."""
-    while not are_green() and (owed := time_owed(gateway, seconds)):
+    since = monotonic() - seconds
+    while not are_green() and (owed := time_owed(gateway, seconds, since)):
         _held_until.set(monotonic() + owed)
         if wait(owed):
             return True
@@ -164,7 +175,7 @@ def hold_threads(gateway: Gateway, threading: Any) -> None:
         if isinstance(threading._active.get(get_ident()), threading.Timer):
             gateway.on_timer()
             return False  # It is mostly the watchdog of a command, which no stall holds up.
-        if are_green() or not is_in_doubt(gateway, timeout):
+        if are_green() or not (is_in_doubt(gateway, timeout) or transfers.time_owed(timeout, monotonic() - timeout)):
             return False
         (waiter := allocate_lock()).acquire()  # Between two calls of `wait`, a notice could be lost.
         condition._waiters.append(waiter)

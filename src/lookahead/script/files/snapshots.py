@@ -10,13 +10,14 @@ import os
 import posix
 import stat
 from bisect import bisect_left
-from contextlib import nullcontext, suppress
+from contextlib import contextmanager, nullcontext, suppress
 from functools import cached_property
 
 from lookahead.core.packs import MAX_RUN_BYTES
 from lookahead.process.threads import get_ident
 from lookahead.record import notes
 from lookahead.record.notes import OPERATION
+from lookahead.script.boundary import transfers
 from lookahead.script.files import mappings, raw, room, trees
 from lookahead.script.files.contents import RECENT
 from lookahead.workspace.chunks import Chunks, Unavailable, timer_stopped
@@ -24,8 +25,7 @@ from lookahead.workspace.listing import Listing, Stamp
 
 TYPE_CHECKING = False
 if TYPE_CHECKING:
-    from collections.abc import Callable, Collection, Container, Iterable, Sequence
-    from contextlib import AbstractContextManager
+    from collections.abc import Callable, Collection, Container, Iterable, Iterator, Sequence
     from typing import Any
 
     from lookahead.script.files.contents import Contents
@@ -197,8 +197,11 @@ class Snapshots:
         self._mapped = set() if is_at_rest else set(filter(mappings.may_exist, files - self.databases))
         return (earlier & files) - self._mapped
 
-    def _off_the_clock(self) -> AbstractContextManager[None]:
-        return timer_stopped() if get_ident() == self._recorder.steps.main_thread else nullcontext()
+    @contextmanager
+    def _off_the_clock(self) -> Iterator[None]:
+        is_main = get_ident() == self._recorder.steps.main_thread
+        with transfers.under_way(), timer_stopped() if is_main else nullcontext():
+            yield
 
     def _list(self, is_at_rest: bool) -> dict[str, Stamp | None]:
         """Return the paths that have changed since the last listing, with how they were."""
@@ -237,6 +240,8 @@ class Snapshots:
             return how, short, new.st_mode, new.st_mtime_ns, self._chunks.add(pieces)
         except FileNotFoundError:  # Another command has just removed it.
             return _GONE, short, 0, 0, ()
+        except TimeoutError:  # It is from a signal's handler, so the script has to get it.
+            raise
         except OSError:
             return _LOST, short, 0, 0, ()
 
