@@ -50,3 +50,17 @@ script's folder at 64 MiB, or programs that work today would begin to ship gigab
 | Two stores with one prefix deleted each other's objects | Each lists its volumes in the bucket, and none deletes from another's | One owner that a restore replaces: the new one still deletes what the old one needs |
 | A backup failed whole without the bucket | It saves the rest under another name | Saving it under the usual name, which may replace the only copy of the lost object |
 | The archive was on one disk | Its newest chain is copied every 10 s, as pieces named by content | Whole files of the log, which an idle store takes hours to fill |
+
+## What a model that tested it found
+
+Random commands, clones, installs and killed nodes gave no difference from plain Python. Reading the code for what a listing cannot show gave these.
+
+| Fault | Rule now | Turned down |
+|---|---|---|
+| After `rm link; cp -r target link`, replay cleared each new file's place through the old link, and so emptied `target`. It also failed in a read-only folder, unless it was root. | Places are cleared from the top down, and each folder is first made real and writable | Resolving each path, which mends only the first |
+| `mv` of a folder parted its files from their other hard links | A listing reports all names of a changed inode | |
+| A second write to a mapped page changes no time stamp | A file that is open for writing as it is saved is saved again once it is not. A lease tells which. | Reading it again at every step, which is costly beside a server |
+| A timeout around a command counted the save | A save of half a second or more stops the timer | Starting it again, as after a stall: it would never go off in a run that keeps saving |
+
+With no bucket, 259 MB of objects left 3.7 GB in the folders of three replicas, etcd and the archive. A cap for each run would not bound many runs, and a gateway
+does not know how much room the replicas have. No guard was built.
