@@ -199,3 +199,16 @@ A model that wrote neither change found these. They are not mended.
 |---|---|
 | `report/test_report.py` | One test no longer checks a finding's kind. Two no longer need unmarked calls to come first, since findings now go by their cost. |
 | `agent/test_policy.py`, of full cores | The switch is gone. `test_budget.py` asserts that nothing is forked or tried only at 20 processes for each core. |
+
+## With large folders
+
+A model that did not write the change found these as strict as before. It made the last two changes itself.
+
+| Test | What changed |
+|---|---|
+| `script/test_unmarked_work.py`, of a resume | It has the same assertions, and one more: nothing is computed again. The resume is `--sequential`, so that no worker can supply the value. |
+| `client/test_kept_files.py`, `test_fetching.py`, `test_folder.py`, `test_projects.py` | They follow the limits of 8 GiB and the new format. The limit of 100,000 files is patched down, so its value is not tested. |
+| `runner/test_output.py`, of an outage | It builds a courier. Its times are the same. |
+| `support/buckets.py` | `names_in` leaves out the stores' holds and the archive's copy, which keeps a deleted run for as long as the archive does. |
+| `core/test_listing.py`, of random changes | A listing may also report the other hard links of a changed file. |
+| `cluster/test_released_backups.py` | Two tests share their set-up. No assertion changed. |
