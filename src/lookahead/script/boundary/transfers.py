@@ -1,6 +1,6 @@
 """Keeps the time that a large folder takes to save or to fetch off the script's own timeouts.
 
-A command's end is shown only once its files are saved, so a timeout around it could otherwise go off after it has ended.
+A command's end is shown only once its files are saved, so a timeout could otherwise go off after it has ended.
 Unlike a stall, a transfer only stops a timer and does not start it again: a run may be saving folders all the time.
 """
 
