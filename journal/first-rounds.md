@@ -52,6 +52,8 @@ round. Its run then gets no more lanes. A chain in a library is forked once or t
 - **[Lanes that settle the doubts of passes](lanes-settle-doubts.patch)** took MMLU-Pro's script from 3.4 call times to 2.1. But three of six workloads
   then forked for nothing, and its test was not steady. Not taken.
 
+A chain that a pass sees link by link now gets no lanes. One of 12 calls with a few POSTs had five sweeps, and took 1.22 s of a runner's CPU. It takes 0.59 s.
+
 Not built: a fan-out inside a lane, and an early fork for asynchronous clients, whose requests wait on another thread.
 
 ## `explain`

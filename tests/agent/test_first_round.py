@@ -7,6 +7,7 @@ import textwrap
 
 import pytest
 
+from lookahead.agent.causes import is_link_of_chain
 from lookahead.agent.guesses import Guesses
 from lookahead.agent.lanes.inventions import Invention
 from lookahead.agent.lanes.samples import StandIns
@@ -14,7 +15,7 @@ from lookahead.agent.lanes.sweep import CERTAIN_WIDTH, FIRST_WIDTH, Limits, Swee
 from lookahead.core.messages import Call, Head, Part, Request
 from lookahead.shadow.lanes.loops import Stacks
 from lookahead.shadow.lanes.protocol import CHECKER, LEADER, Asked
-from lookahead.shadow.processes.protocol import ENDED_WITH, MADE_UP, Findings
+from lookahead.shadow.processes.protocol import ENDED_WITH, MADE_UP, UNNAMED, Findings
 
 CALL = Call("ask", "model", "script.py:1")
 
@@ -129,3 +130,13 @@ def test_a_pass_that_ends_with_an_error_drops_no_guess_beyond_it(has_failed):
     stops = (("script.py:2", f"{ENDED_WITH}OperationalError", ""),) * has_failed
     guesses.follow(Findings(**empty)._replace(wanted={}, foreseen=0.0, stops=stops, is_whole=not has_failed))
     assert bool(guesses.started) == has_failed
+
+
+@pytest.mark.parametrize(
+    ("rest", "is_awaited", "is_link"),
+    [(("post#1", UNNAMED), True, True), ((), False, True), ((), True, False), ((UNNAMED,), False, False)],
+)
+def test_a_pass_knows_a_chain_by_the_next_call_or_the_end_of_the_script(rest, is_awaited, is_link):
+    empty = {name: () for name in Findings._fields if name not in Findings._field_defaults}
+    report = Findings(**empty)._replace(reached=("a", *rest), names=("a",), wakes=(b"\1",) * is_awaited, is_whole=True)
+    assert is_link_of_chain("a", report) == is_link

@@ -143,6 +143,16 @@ class Causes:
         return misses.UNKNOWABLE if report.is_blind else misses.UNFORESEEN
 
 
+def is_link_of_chain(key: str, report: Findings) -> bool:
+    """Tell whether a pass has seen that the script's next call needs this one's result, or that none follows."""
+    if key not in report.reached:
+        return False
+    following = next((one for one in report.reached[report.reached.index(key) + 1 :] if "#" not in one), None)
+    if _awaits(report, [key]):
+        return following in (UNNAMED, UNNAMED_LOOKUP)
+    return following is None and report.is_whole and not report.is_blind
+
+
 def _after(recent: Sequence[str], report: Findings) -> int:
     """Return the place on a pass's path that follows the latest of the script's calls there."""
     known = next((key for key in reversed(recent) if key in report.places), None)

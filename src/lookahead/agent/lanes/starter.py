@@ -7,6 +7,7 @@ from collections import Counter, deque
 from typing import Any
 
 from lookahead.agent.budget import Budget
+from lookahead.agent.causes import is_link_of_chain
 from lookahead.agent.guesses import FIRST_CALL_SECONDS, Guesses
 from lookahead.agent.kin import Kin
 from lookahead.agent.knowledge import Knowledge, size_of
@@ -163,7 +164,7 @@ class Lanes:
         if self._are_passes_slow and late > 1:
             return True
         is_in_library = not {CHAIN, CHAINED, STATEFUL}.isdisjoint(self._knowledge.all.weights.values())
-        if self._guesses.started or self._guesses.awaits_answers:
+        if self._guesses.started or self._guesses.awaits_answers or is_link_of_chain(key, report):
             return is_in_library
         if {UNNAMED, UNNAMED_LOOKUP} & {*report.reached} or len(report.wanted.keys() - {key}) > 1:
             return is_in_library or (bool(report.stops) and late > 1)
