@@ -18,24 +18,24 @@ first item ran in order to get a sample, four followed, and then the rest. The l
 
 Call times from the first request to the last answer, at the mock. Calls took 2 s, but 1 s for "Wide alone", where CPU so counts
 double. One run each, on a machine whose load was 50 to 190. It stalled for seconds at times, and such runs were up to
-three times as long as these. Printed output was equal to Python's.
+three times as long as these. Printed output was equal to Python's. A second figure is from a later run.
 
 | Program | Chain | Before | Wide alone | All |
 |---|---|---|---|---|
-| A console script, 16 calls | 1 | 3.1 | 2.4 | 1.9 |
-| LangChain's map-reduce | 2 | 4.5 | 3.7 | 2.5 |
-| `llm embed-multi` | 1 | 4.4 | 4.4 | 3.2 |
+| A console script, 16 calls | 1 | 3.1 | 2.4 | 1.9, 1.3 |
+| LangChain's map-reduce | 2 | 4.5 | 3.7 | 2.5, 2.4 |
+| `llm embed-multi` | 1 | 4.4 | 4.4 | 3.2, 2.3 |
 | The same by `-m` | 1 | 2.4, and 10 extra calls | | 1.4, and none |
-| langextract | 1 | 3.5 | 2.6 | 3.3 |
-| PySubtrans | 1 | 3.5 | | 3.0 |
+| langextract | 1 | 3.5 | 2.6 | 3.3, 2.3 |
+| PySubtrans | 1 | 3.5 | | 3.0, 2.3 |
 | bilingual_book_maker | 3 | 17.7, and 4 extra calls | | 4.4, and none |
-| Ours: 20 answers of yes or no | 1 | 4.4 | | 1.8 |
-| Ours: ten items of two steps | 2 | 5.3 | 3.3 | 2.5 |
-| Ours: three stages of seven items | 3 | 10.7 | 8.2 | 4.4 |
+| Ours: 20 answers of yes or no | 1 | 4.4 | | 1.8, 1.3 |
+| Ours: ten items of two steps | 2 | 5.3 | 3.3 | 2.5, 2.2 |
+| Ours: three stages of seven items | 3 | 10.7 | 8.2 | 4.4, 4.0 |
 | Ours: three documents, each a library's loop of seven | 1 | 7.4 | | 2.6 |
 | Ours: a search that ends at its third item |  | 4 to 8 extra calls | 8 | 8 |
 
-langextract loses by the early start. It asks for JSON with no schema, so that sweep stays narrow, where one from a sample opens wide.
+langextract gains no round by the early start. It asks for JSON with no schema, so that sweep stays narrow, where one from a sample opens wide.
 
 **The cost:** a loop with no way out, whose prompts change with answers in a way that neither stand-in brings about, can waste one wide
 round. Its run then gets no more lanes. A chain in a library is forked once or twice more.
@@ -52,7 +52,8 @@ round. Its run then gets no more lanes. A chain in a library is forked once or t
 - **[Lanes that settle the doubts of passes](lanes-settle-doubts.patch)** took MMLU-Pro's script from 3.4 call times to 2.1. But three of six workloads
   then forked for nothing, and its test was not steady. Not taken.
 
-A chain that a pass sees link by link now gets no lanes. One of 12 calls with a few POSTs had five sweeps, and took 1.22 s of a runner's CPU. It takes 0.59 s.
+A chain that a pass sees link by link now gets lanes only at its last call. One of 12 calls with a few POSTs had five sweeps, and took 1.22 s of a runner's CPU. It takes 0.60 s.
+Trusting a pass that no call follows failed: one that cannot run a library says the same, and that loop went in order.
 
 Not built: a fan-out inside a lane, and an early fork for asynchronous clients, whose requests wait on another thread.
 

@@ -134,9 +134,9 @@ def test_a_pass_that_ends_with_an_error_drops_no_guess_beyond_it(has_failed):
 
 @pytest.mark.parametrize(
     ("rest", "is_awaited", "is_link"),
-    [(("post#1", UNNAMED), True, True), ((), False, True), ((), True, False), ((UNNAMED,), False, False)],
+    [(("post#1", UNNAMED), True, True), ((), False, False), ((), True, False), ((UNNAMED,), False, False)],
 )
-def test_a_pass_knows_a_chain_by_the_next_call_or_the_end_of_the_script(rest, is_awaited, is_link):
+def test_a_pass_knows_a_chain_only_by_the_next_call(rest, is_awaited, is_link):
     empty = {name: () for name in Findings._fields if name not in Findings._field_defaults}
     report = Findings(**empty)._replace(reached=("a", *rest), names=("a",), wakes=(b"\1",) * is_awaited, is_whole=True)
     assert is_link_of_chain("a", report) == is_link

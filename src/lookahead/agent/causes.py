@@ -144,13 +144,11 @@ class Causes:
 
 
 def is_link_of_chain(key: str, report: Findings) -> bool:
-    """Tell whether a pass has seen that the script's next call needs this one's result, or that none follows."""
+    """Tell whether a pass has seen that the script's next call needs this one's result."""
     if key not in report.reached:
         return False
     following = next((one for one in report.reached[report.reached.index(key) + 1 :] if "#" not in one), None)
-    if _awaits(report, [key]):
-        return following in (UNNAMED, UNNAMED_LOOKUP)
-    return following is None and report.is_whole and not report.is_blind
+    return following in (UNNAMED, UNNAMED_LOOKUP) and _awaits(report, [key])
 
 
 def _after(recent: Sequence[str], report: Findings) -> int:
