@@ -206,8 +206,7 @@ def test_a_request_counts_against_the_quota_that_covers_it(model, key, chosen):
 def test_a_program_that_has_used_a_quota_may_need_those_for_its_models():
     program = Programs()["script.py"]
     program.quotas.add("model")
-    program.has_finished, program.marked = True, {"model"}
-    assert program.never_uses("search[key:a1b2]") and not program.never_uses("model[gpt-5]")
+    program.has_finished = True
     assert program.may_need("model[gpt-5]") and not program.may_need("search[key:a1b2]")
 
 

@@ -86,17 +86,6 @@ def test_a_sleeper_that_calls_early_has_its_seat_from_then_on():
     assert crowd.guessing == 1 and crowd.waits[0] <= COOLING + 2 * TICK
 
 
-def test_an_unused_seat_is_lent_until_its_run_makes_a_call():
-    crowd = Crowd(3, 0, cancellable=False, guess_seconds=1)
-    crowd.quota.seats.add("other", is_unused=True)
-    crowd.quota.sleep("other", 1, LONGEST)
-    crowd.play(3)
-    assert crowd.guessing == 2
-    crowd.call("other")
-    crowd.play(3)
-    assert crowd.guessing == 1
-
-
 @pytest.mark.parametrize("cancellable", [True, False])
 def test_silent_runs_that_all_call_at_once_wait_for_nothing(cancellable):
     crowd = Crowd(101, 90, cancellable)

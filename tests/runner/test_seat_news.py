@@ -4,7 +4,7 @@ import pytest
 from support import stand_in_gateway
 
 from lookahead.core.config import Quota
-from lookahead.core.messages import Asleep, Marked
+from lookahead.core.messages import Asleep
 from lookahead.core.nodes import Assign
 
 COMPANY = {
@@ -25,16 +25,3 @@ async def test_it_says_nothing_if_something_else_could_make_a_call_meanwhile(gat
     monkeypatch.setattr(stand_in_gateway, "Assign", lambda **fields: Assign(**fields | limited))
     attempt = gateway.start(f"{COMPANY[company]}\nimport time; time.sleep(1); print('woke')")
     assert await attempt.output() == "woke\n" and not attempt.of(Asleep)
-
-
-async def test_a_script_that_ends_well_names_the_quotas_of_tools_that_it_never_called(gateway):
-    source = """
-        import enum, sys
-        from lookahead import tool
-        Quotas = enum.StrEnum("Quotas", "search")
-        tool(quota="model")(lambda: 1), tool(quota=Quotas.search)(lambda: 2)
-        sys.exit(int(sys.argv[1]))
-    """
-    good, bad = gateway.start(source, args=("0",)), gateway.start(source, args=("1",))
-    assert [(await good.end()).code, (await bad.end()).code] == [0, 1]
-    assert [sorted(each.quotas) for each in good.of(Marked)] == [["model", "search"]] and not bad.of(Marked)

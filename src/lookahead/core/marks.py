@@ -41,8 +41,6 @@ _COROUTINE = 0x80
 runtime: Runtime | None = None
 find_run: Callable[[], None] | None = None
 """With no runtime, this is called for the first tool that has a quota. It may set one."""
-quotas: set[str] = set()
-"""The quotas of all the tools that this process has marked."""
 
 
 class Tool:
@@ -195,8 +193,6 @@ def tool(
         raise TypeError("a tool that writes cannot start early: remove prefetch=True or writes=")
     if not isinstance(quota, str | None):
         raise TypeError(f'quota takes a name, such as quota="model", not {quota!r}; set its size with --quota NAME=N')
-    if quota:
-        quotas.add(str.__str__(quota))  # As plain text, since a member of an enum cannot be sent.
     reads, writes = (mark if mark is None or callable(mark) else _names(mark) for mark in (reads, writes))
 
     def mark(function: Any) -> Any:

@@ -84,8 +84,6 @@ class Attempt:
         self._hub = hub
         self.env = claim.env or {}  # The host adds its team's keys, which are never stored with the run.
         self.session = Session(hub, claim.run, claim.epoch, self._send, claim.job.max_waste, orphan, owner, claim.base)
-        if not claim.job.routes:  # A route's mark may bring in a quota that no tool names.
-            self.session.never_uses = witness.program.never_uses
         self.cut: asyncio.Future[Cut] = asyncio.get_running_loop().create_future()
         self.session.on_stream_cut = lambda: self.stop(_STREAM_CUT)
         if claim.job.time_limit:

@@ -22,11 +22,6 @@ class Program:
     quotas: set[str | None] = field(default_factory=set)  # Those that its runs have needed.
     has_finished: bool = False  # Until a run has ended well, it may need any other quota too.
     is_timed: bool = False
-    marked: set[str] | None = None  # The quotas that its tools name, once a run has ended well.
-
-    def never_uses(self, quota: str) -> bool:
-        """Tell whether the program has run to its end, and none of its runs has so much as named this quota."""
-        return self.marked is not None and base_of(quota) not in self.marked | self.quotas
 
     def may_need(self, quota: str) -> bool:
         return base_of(quota) in self.quotas or not self.has_finished

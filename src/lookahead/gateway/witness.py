@@ -13,7 +13,7 @@ import time
 from collections.abc import Iterable
 from typing import Any
 
-from lookahead.core.messages import ALONE, CALM, Arrived, Exit, Leave, Marked, Need, Output
+from lookahead.core.messages import ALONE, CALM, Arrived, Exit, Leave, Need, Output
 from lookahead.core.nodes import Resting, Usage
 from lookahead.core.orders import Accepted
 from lookahead.gateway.programs import Program
@@ -56,8 +56,6 @@ class Witness:
             self._answered = 0.0
         elif kind is Usage:
             self.program.learn(message)
-        elif kind is Marked:
-            self.program.marked = {*(self.program.marked or ()), *message.quotas}
         elif kind is Exit:
             self.program.has_finished |= message.code == 0
         if self.suspicions:

@@ -1,14 +1,13 @@
 """The slots that one quota keeps from guesses, for the needed calls of its live runs. It has no clock and does no I/O.
 
-A run's seat is in one of four states. A needed call of the run always puts it back in the first.
+A run's seat is in one of three states. A needed call of the run always puts it back in the first.
 
     KEPT    No guess may take it.
-    UNUSED  The run's program does not use this quota, so guesses may have the seat.
     ASLEEP  The run has said when it wakes. Guesses may have the seat if they are sure to be out of it by then.
     AWAY    The same, and the run sleeps for longer than even a lost gateway can keep a slot.
 
 A run that is only silent keeps its seat, since even a cancelled guess takes time to leave one. Only seats that are
-unused or away may go to the guesses of another gateway. journal/seats.md has the figures.
+away may go to the guesses of another gateway. journal/seats.md has the figures.
 """
 
 from __future__ import annotations
@@ -28,7 +27,6 @@ _AWAY_SECONDS = 1.1 * SLOWEST_SECONDS  # With the usual notice, this outlasts th
 
 class _State(Enum):
     KEPT = auto()
-    UNUSED = auto()
     ASLEEP = auto()
     AWAY = auto()
 
@@ -44,7 +42,7 @@ class _Seat:
 class Seats:
     def __init__(self) -> None:
         self.total = 0  # The sum over runs of the larger of its seat and its needed calls.
-        self._absent = 0  # The part of `total` that is unused or away.
+        self._absent = 0  # The part of `total` that is away.
         self.lent_at_home = 0  # The part that guesses may take at this gateway, but at no other.
         self._seats: dict[str, _Seat] = {}
         self._needs: Counter[str] = Counter()  # Each run's needed calls, waiting or in flight.
@@ -74,10 +72,10 @@ class Seats:
 
     # Events.
 
-    def add(self, run: str, is_unused: bool = False) -> None:
+    def add(self, run: str) -> None:
         self.remove(run)
         self._count(run, -1)
-        self._seats[run] = _Seat(next(self._ages), state=_State.UNUSED if is_unused else _State.KEPT)
+        self._seats[run] = _Seat(next(self._ages))
         self._count(run, 1)
 
     def remove(self, run: str) -> None:
@@ -99,7 +97,7 @@ class Seats:
 
     def sleep(self, run: str, until: float) -> None:
         """Note that a run will make no new call until then. One that has a needed call keeps its seat."""
-        if (seat := self._seats.get(run)) and seat.state is not _State.UNUSED and run not in self._needs:
+        if (seat := self._seats.get(run)) and run not in self._needs:
             seat.wakes_at = until
             self._set_alarm(run, _State.AWAY)
 
@@ -134,7 +132,7 @@ class Seats:
         """Add a run's part to the sums, or take it out of them."""
         seat = self._seats.get(run)
         self.total += sign * max(self._needs.get(run, 0), seat.size if seat else 0)
-        if seat and seat.state in (_State.UNUSED, _State.AWAY):
+        if seat and seat.state is _State.AWAY:
             self._absent += sign * seat.size
         elif seat and seat.state is _State.ASLEEP:
             self.lent_at_home += sign * seat.size
