@@ -1,7 +1,7 @@
 # Checking the promises from outside
 
 **Problem.** A checker that reads the runtime's record trusts the thing that it judges. "Consumed" is the hard word:
-no client or server sees it. And on several machines no two clocks agree. Current results are in docs/promises.md.
+no client or server sees it. And on several machines no two clocks agree. Current results are in docs/benchmarks.md.
 
 ## How a consumed result is seen
 
@@ -110,3 +110,16 @@ Wrong guesses of the checker's own: that an unreachable cluster exits 2 (it is 6
 in flight at once (under load, runners fell silent and 82 were dropped); and that a tool which appends to an outside
 file "only makes HTTP requests". That test parked, rightly, and now watches the server's log instead. The mass death also took each
 guess to be sent once. A few are pre-empted to seat new runs and come again, which used up the server's holds, and the wait never ended.
+
+## What `chaos` checked at `a2847cd`
+
+The faults kill, pause, partition, drain, skew, fill, wipe, rewind, slow, preempt and unplug nodes, lose a zone, and make the provider
+shrink, ration and overload. The scripts use both SDKs with streams, git and pytest, builds that leave megabytes, checkpoints, a database and thread pools; `--script` chooses.
+
+| Promise | What is checked |
+|---|---|
+| 1 | The script writes down each result as it receives it. Plain Python, fed those results, makes the same calls and gives the client's output and exit code. Each occurrence has an answer of its own in the server's log. Each read saw the last write. |
+| 2 | The server's side effects are the script's, in order, with no overlap and no call id twice. The database has each committed row once. |
+| 3 | Answers are truly random, and every attempt at a run received the same ones. No request arrives after a side effect that proves it consumed, unless from the address of a gateway that was out of touch by then. Output that was shown is still there after the last fault. |
+| 4 | The server's peak is within the quota, and it refused nothing. |
+| Recovery | Every run ends, and every node is ready again, within 180 s of the last fault. A run parks only if the gateway that made its latest calls was hit, or a runner during a commit. |

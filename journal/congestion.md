@@ -103,3 +103,78 @@ Speedup of chains of 40 calls, and the extra calls; a stall adds 20 s before the
 | The same, and 5% stall | 1.01x, +8% | 1.11x, +6% |
 
 Hedging after 80% gave at most 1.02x with 1% of stalls, for 20% more calls. It pays only for streams from a provider that stalls often, so it was not kept.
+
+## The published figures
+
+`python benchmarks/congestion.py` runs real gateway sessions against a model of a provider, on a virtual clock, with 20
+seeds. Chains of 20 calls of about 1 s run beside batch scripts of 200. No script saw a refusal, and no request came
+back before its `Retry-After`. One `Retry-After` is 1 s, or 5% of such a chain.
+
+| The provider | Slowest chain over its time in order: median, worst | Batches' speedup | Refused |
+|---|---|---|---|
+| Shrinks from 48 slots to 12, with 48 declared | 1.06, 1.11 | 3.2x | 1.2% |
+| The same, with nothing declared | 1.05, 1.06 | 3.0x | 1.5% |
+| The same, declared, and ignores hang-ups | 1.06, 1.11 | 3.2x | 1.2% |
+| Shrinks to 12 requests a second | 1.01, 1.05 | 3.6x | 1.8% |
+| Has 12 slots, for one batch alone | | 10.3x | 9.9% |
+| Takes 60 requests in 10 s, and says so in headers | 1.05, 1.10 | 3.4x | 0.5% |
+| The same, with no headers | 1.44, 1.56 | 2.5x | 9.8% |
+
+`python benchmarks/calm_costs.py` switches each rule off in turn, where the provider is calm and needed calls fill 80% of 300
+slots. Together the rules cost 1.4% to 3.4% of the speedup, nearly all of it the reserve. A script with prompts of 15,000
+tokens loses 17% more on its first run, until it has ended well once.
+
+`python benchmarks/batch_tail.py` runs a batch that needs all of 200 slots for ten minutes, on a virtual clock. It takes 1.02 to 1.05
+times that floor, against 1.08 to 1.45 in order. If the runners hold only 60 scripts it takes 1.10 to 1.15, against 3.7.
+
+`python benchmarks/quota_pressure.py` runs sessions against `lookahead sim` in real time. Needed calls fill 80% of the
+quota, and all calls want 2.8 times it. One run each, on a 32-core AMD EPYC at a load average of 20 to 45:
+
+| Limit | Median speedup | Worst chain | Needed calls and new runs that waited | Refused |
+|---|---|---|---|---|
+| 200 slots, cancellable | 1.88x | 0.94x | one, for 0.23 s | 0 |
+| 200 slots, not cancellable | 1.83x | 0.94x | none | 0 |
+| Requests a minute (`--limit requests --slots 60 --seconds 130`) | 1.00x | 0.98x | none | 0 |
+
+[The journal](quota.md) compares other policies, such as first come, first served, which gave 0.14x.
+
+## The rules in detail at `a2847cd`
+
+Each quota, and each host that has none, has a congestion controller. What one gateway learns, all obey.
+
+| The provider | Guesses |
+|---|---|
+| Refuses a call: 402, 423, 429, 529, an error with `Retry-After`, or one whose code tells of a rate or an overload, also inside a stream | Stop until `Retry-After` has passed, or for about a second. They then return in steps: from just under the limit that the refusal showed, or from none if the limit has shrunk. Under a key and model that side effects use too, with no stated limit, they stop for 10 minutes. |
+| Fails 4 of 8 calls in a row with 408, 502, 503, 504, a broken connection or another error inside a stream | The same. |
+| States a limit in headers (`x-ratelimit-*`, `anthropic-ratelimit-*`, `RateLimit`) | Leave a quarter of it, or what the live scripts need before it resets. Each key and model has its own. What was sent after a reading is paid back only at the pace at which the limit refills. |
+| Times out a call beside guesses, or is seen to queue calls | Are limited to fewer than it works on at once, for one to five minutes. |
+| Has no declared quota, in a cluster | Start with 32 at a gateway. Beside a run that has gained nothing yet, they start with 16, and triple with each round of answers. |
+
+A run that has gained too little from lookahead to sit out a refusal is protected further. While one is about, guesses in
+flight that no longer fit are hung up on, unless their quota drains them, and each step takes four times as long as a call or the
+last `Retry-After`. Runs that have gained wait out the pause instead.
+
+| A call that fails | The script sees |
+|---|---|
+| A guess, in any of those ways, or with 401, 403, 409, 424, 425 or any 5xx | Nothing. It goes again after 0.05, 0.4, 2 and 8 s, and afresh when it is needed. One that timed out goes again only when needed. |
+| A guess that is no [whole success](../docs/quota.md#what-is-kept-from-a-guess) in any other way | Nothing. It goes again when it is needed. |
+| A prefetchable needed call or an idempotent side effect, refused while guesses may be the cause | Nothing. It goes again after `Retry-After`, for up to 10 minutes. |
+| The same, failing or timing out beside guesses | Only the last try. It gets one more, three after 503, or up to 12 if the provider is under strain, until one has had no guess beside it or in the 2 s before. If it timed out in a queue, guesses end first. |
+| A prefetchable needed call that gets any other answer but a success, 302, 303, 404 or 410, beside its run's guesses | Only one more try, which goes once those guesses have ended. |
+| Any other side effect, refused while guesses may be the cause | The refusal, [only to retry it](../docs/quota.md#a-refused-side-effect). A side effect waits out a pause that guesses may have caused before it is sent. |
+| A side effect that fails otherwise, or a prefetchable call on the script's own transport | The failure, since it is never sent again. |
+| A needed call, with a refusal that no wait cures | The refusal, at once. That is an empty account, a spend limit, a day's limit, a request that is larger than the limit, `x-should-retry: false`, or a `Retry-After` of over 10 minutes. |
+| Any call, with no guesses about | The failure, as under `python`. |
+
+Guesses may be the cause of a refusal if one was in flight beside the call, or in the 2 s before. For a limit on a rate, so may those that the
+provider took in the last minute and that plain Python would not have sent by now. Only the run's own count, and those with the same key and model.
+An error is judged by its status, headers and codes, and never by what it quotes.
+
+A pause covers one API key and model. For a request that asks no model, one of over a minute covers only its route. A pause of up to 2 s holds back all
+calls to that host or quota, and one of up to 10 s all guesses.
+A run's side effects to one host or quota keep their order through a pause: each waits until the one before has its answer, or the head start
+that the script gave it. A refused one is not sent again once a later one has gone.
+
+Of the guesses whose prompts share their first 4 KB, or a new 8 KB, 16 KB and so on, one goes ahead and the rest follow its first answer, so that they
+hit the prompt cache. A prompt is its tools, its system prompt and its conversation, in that order. This applies to `https` hosts, and to requests
+with `cache_control`, `cachePoint` or `prompt_cache_key`. `explain` names the early calls that missed the cache all the same.

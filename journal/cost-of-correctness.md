@@ -97,7 +97,7 @@ The same method, with `7139397` in place of `6528798`.
 
 ## After the last fixes
 
-The same method, at `dd589ef`. [benchmarks.md](../docs/benchmarks.md#030) has each script's runs.
+The same method, at `dd589ef`. [speed-figures.md](speed-figures.md#030) has each script's runs.
 
 | | `18ea7df` | `dd589ef` |
 |---|---|---|

@@ -28,3 +28,39 @@ What went wrong on the way:
 - A script that changes what it read under an advisory lock parks, where it used to resume. Forgetting a read once the script
   writes that table would bring the lost update back. So the reads are now made again after each commit: see
   [the bug](bugs/own-write-under-lock-parks.md).
+
+## Each case at `a2847cd`
+
+The server forgets a connection that dies. If the script goes on to use it, or it held a lock, the resumed run rebuilds it
+on a new one. It first ends any session of an earlier attempt that the server still has, as after a power cut. A plain
+write that PostgreSQL is still running is ended before the run parks on it. Let any other statement finish before you settle it. To learn
+what the script's statements did, it reads the server's functions, views and triggers.
+
+| At the crash | On resume |
+|---|---|
+| A transaction was open | Its statements are made again. If one gives another result, they are undone and the run parks. Only a query under no lock, before any write, at PostgreSQL's `read committed`, may differ, unless the transaction goes on to lock its table's rows or to write the `now()` that it used. |
+| It had drawn ids from a sequence | The run parks, since the rows would get later ids. |
+| It had done what a rollback does not undo: `setval`, `dblink`, a write to a MyISAM table | The run parks. `--done` makes the transaction again without those statements. |
+| It had copied rows, as with `insert ... select`, and the script then made a side effect | The run parks, since the copy would see that. |
+| It had a snapshot, as at `repeatable read` | The run parks at its next read, and after a side effect also at an update. With MySQL's default snapshot, only if the script has done more since than call models and use that connection. |
+| It had the server read a file, as with `copy t from '/path'` | The run parks unless this machine has that file, unchanged. |
+| The script has since registered a converter of arguments | The run parks, since the statements would use that. |
+| It had a cursor on the server, or a write that ran a function or trigger | The run parks if the script has since committed a write to a table that these read. |
+| MySQL's DDL was cut short in it, a tool that used it was settled as done, or the script made a side effect with that driver as Ctrl-C stopped it | The run parks to ask whether it was committed. |
+| The session had constant settings or prepared statements | They are made again. |
+| It held an advisory lock | That is taken again, and what was read under it is read again. The run parks if that differs, other than by the script's own commits on that connection, or was read in another way: on another connection, by a command, another client, or any request but a call of a model. |
+| It held a lock from `for update` or the like, also with `skip locked` | The run parks if the script has since run a command, used another client, or made any request but a call of a model. |
+| The script had read a file or looked at a path under an advisory lock or a row's lock | Once the lock is taken again, the run parks if someone else has changed, made or removed it. |
+| It had a temporary table, a `LISTEN`, a computed variable, defaults that the script has since altered, or whatever a function or trigger may have set | The run parks when it next uses that connection. |
+| It had an id or a parameter that `lastval()`, `LAST_INSERT_ID()` or `@_name_0` now asks for | The run parks. |
+| A Redis pipeline was watching keys | They are watched again. The run parks if they or anything read since have changed, or if the script wrote meanwhile. |
+| A mail session was open | It is opened again when the script next uses it. |
+
+`lookahead settle RUN --not-done` accepts what such a park describes, and goes on with the new connection. It repeats no
+committed write. A statement that now raises an error cannot be accepted: mend the cause, and resume. Committing and
+unlocking before each slow call avoids most of these parks.
+
+A server may have another address on a resume. But if replay gives a call to another server or database while the script still uses the
+first, the run parks. That holds for an HTTP request's `Authorization` or API key too, but among the calls of threads and tasks only between equal ones.
+
+Replay logs in to a database again if it can. It needs the server only for a connection that the script goes on to use.

@@ -37,3 +37,20 @@ could hand out an id that another writer has used. So the run parks, and settlin
 has already used an id, as after `returning id`, it parks for good. A plain read that differs is accepted at `read committed`, where
 it could have differed anyway. On MySQL, a table whose engine cannot roll back would get its rows twice, so a server
 that has one parks instead.
+
+## The published costs
+
+| Call | Python, ms | lookahead, ms |
+|---|---|---|
+| A query for one row | 0.12 | 0.36 |
+| A query for 100,000 rows | 91 | 123 |
+| An insert in a transaction | 0.13 | 0.33 |
+| An insert with autocommit | 0.14 | 0.90 |
+| Redis `GET` | 0.15 | 0.28 |
+| Redis `SET` | 0.14 | 0.75 |
+
+These are medians of five alternating runs of `python benchmarks/drivers.py`, under `lookahead run` with servers on
+loopback, on a 32-core virtual machine at a load of 17. On a cluster, a side effect also waits for the store twice.
+psycopg2's `executemany` over an iterator makes a call for each row if it is in no transaction, or if drawing the first row makes a call.
+Under an advisory lock, a commit is followed by the
+earlier reads of the tables that it wrote: once, and then for up to 4% of the time. A `WATCH` also has the server hash its keys, by `EVAL`. Tracing adds about 50 µs to each system call of a replay.

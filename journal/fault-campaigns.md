@@ -1,6 +1,6 @@
 # Fault campaigns of version 0.1.0
 
-These were the published results of that version. [docs/promises.md](../docs/promises.md) has today's.
+These were the published results of that version. [docs/benchmarks.md](../docs/benchmarks.md#the-promises-under-faults) has today's.
 
 Each is from one run. All but those on separate machines are from one machine, 32 AMD EPYC cores shared with other work,
 with PostgreSQL 15.
@@ -109,7 +109,7 @@ from other nodes dropped with no error. One more try at full size was stopped af
 
 # The check of the records after e5b1c4a
 
-A model that wrote none of the product's code ran the separate load and checker of [promises.md](../docs/promises.md#method), unchanged,
+A model that wrote none of the product's code ran the separate load and checker of [independent-check.md](independent-check.md#method), unchanged,
 and `lookahead chaos`. All ran on four cores of a machine with a load average of 40 to 190. The last four long ones ran side by side.
 
 | Seed | Commit | Load | Faults | Runs | Restarted | Parks | Waits behind guesses | Other findings |

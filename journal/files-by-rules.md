@@ -90,3 +90,57 @@ target just before it writes it. A thread now keeps its recorded "not found" for
   A finished run's replay does not park, since the check waits for new work.
 - **A command's edit to a file that a thread has open** is found by a checksum of what the file held as the command began. That misses an edit to what the thread wrote
   meanwhile, and one to a database. inotify would see both, but cannot tell the command's close from the script's.
+
+## Each park at `a2847cd`
+
+- Replay needs content or rows that were not stored, and they have changed.
+- Someone has replaced or edited a file that the script had open for writing. If others move it away, it is made anew.
+- A file that the run wrote has vanished, and the script goes on to read it, or to write in its vanished folder.
+- An append was under way, and the file has been moved or emptied since. The files of `logging` are exempt.
+- A clean-up has appended to a file that was open before, and others' lines have come since the last call.
+- A transaction that was open would see what the script committed on another connection after its first read.
+- SQL asks for `changes()` from before the crash, a blob was opened for writing, or a temporary table cannot be filled again.
+- A commit was cut short and the database has changed. Locally that takes a further change after the crash.
+- The machine went down, or a cluster run crashed in a burst of changes, and a file has a change of which the record has no note.
+- A cluster run's last script had a change to a shared file under way, on a machine or in a container that has not reported its death.
+- Replay writes other content or other SQL values than the run did, as with a key that C code draws. The process id may
+  differ, and so may addresses and thread ids in a file that is appended to or still open. The files of `logging` are exempt.
+  What another thread saves outside a tool may differ too, and the file then gets replay's last version.
+- Replay would make a change that the run had not made at that point, or goes live without coming to one that it had.
+- The script holds a lock, and a file that it had read under that lock has changed since the crash.
+- It holds a lock, on any thread, and had read a server or run a command under it. A model call does not count, nor does a lock in a cluster run's folder.
+- A file that it was appending to has more of replay's next lines than the run had written, so some may be another writer's.
+- A local run that has changed its folder is resumed from another one.
+- On a cluster, replay would hard-link a shared file into the run's folder, or move an open file out of it.
+- Replay runs out of room in `$TMPDIR`, or in a cluster run's folder. Make room and resume.
+- A link by which a database was opened now leads to another file.
+- Replay would open a named pipe that the run had read or written.
+- C code would make, overwrite, rename or remove a file outside the run's private folders. One settlement covers all such files.
+- C code would rename a file that is gone, overwrite one that the script was adding to, or miss one that the script went on to remove.
+- C code would add to a file again, open shared memory for writing, or read a file or list a folder that has changed since.
+- Replay would write to a descriptor that the script has inherited, other than its output.
+- On a cluster, a command has replaced a file that another thread was writing, has edited or added to it, or has named it while it changed.
+- A command has changed anything outside a cluster run's folder on another machine's disk. Passing files and Python's bytecode do not count.
+  Any command does if [its runner could not watch that disk](../docs/deploy.md#3-start-the-nodes).
+
+Put the file right and resume. Or use `lookahead settle RUN --not-done` to go on with all files as they are. An open file
+that someone has edited then keeps the edit, and what the script writes follows it.
+
+A change waits until its note is synced, or saved by the store, while waits take under 2% of a local run's time or 1%
+of a cluster run's. Other notes follow at once, and only a machine's death can lose them. A cluster run changes a shared
+file only within 2 s of an answer from the store, so a runner that wakes after a takeover begins no further change.
+It may have begun one already. So the resume kills the old script, and if that is out of reach, it parks.
+
+A clean-up is what the main thread changes after its last call, once Ctrl-C or SIGTERM has reached a handler, or while
+the exception that ends the script is in flight. It is taken back whole, and only if every file is as it was left.
+Commits to SQLite are taken back after a signal, in a database of up to 64 MiB. `logging`'s lines stay.
+
+If it cannot be taken back, the run parks with nothing changed. Settle it as not done to keep the clean-up's changes,
+which the script may then make again. After a handler that only sets a flag, such changes are replayed instead, and the
+run parks only if replay does not come to them.
+
+What another thread does after the signal is not taken back. Once it does new work on a resume, it sees the files as they
+are, and what it writes is compared. The run parks if it had written to SQLite after the signal and that was committed,
+or if it had moved an older file. It also parks if the script would see such a thread's change before that thread has come
+to it again. Its commit of earlier statements is a [doubt](../docs/resume.md#doubts). After an exception, the main thread's commit of earlier
+statements stands, and the run parks if the script then rolls that transaction back or closes its connection. If it only drops that, the run parks as it ends.

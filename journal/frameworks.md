@@ -69,3 +69,63 @@ its manager still waits for the speaker that was cut off, so second steps are no
 
 Calls behind an MCP tool cannot start early, since the tool is unmarked and may not run before the script reaches it. The
 shadow used to read an empty line from the pipe and send 10 prompts built on it. Now the read is unknown.
+
+## Each driver in 0.2.0
+
+Each driver in `benchmarks/frameworks` loops over 12 inputs against a mock whose calls take 1 s. *Best* is the plain time
+with the waiting cut to the longest chain of dependent calls, so it includes the framework's start-up, which takes 1 to 5 s
+and limits the speedup. Every run had the output and files of plain Python.
+
+40 of the 44 drivers come within 80% of their best. These are medians of three runs of
+`python benchmarks/frameworks/run.py --jobs 15`, on 32 otherwise idle AMD EPYC cores with Python 3.11. Start-up varies by a few
+tenths of a second, which is why some pass 100%. With two or three busy processes for each core, 29 came within 80%.
+The figures are from 0.2.0, and were not measured again for 0.3.0.
+
+| Framework | Driver | Plain, s | lookahead, s | Of best |
+|---|---|---|---|---|
+| OpenAI SDK | two chained calls | 25.1 | 3.2 | 97% |
+| | async | 25.2 | 3.3 | 97% |
+| | Responses with a tool | 25.2 | 3.4 | 97% |
+| | `previous_response_id` | 25.1 | 3.3 | 95% |
+| | a batch job with streams and sleeps | 14.2 | 2.9 | 112% |
+| Anthropic SDK | a tool loop | 26.6 | 5.1 | 86% |
+| | its tool runner | 26.9 | 27.2 | 18% |
+| google-genai | `generate_content` | 13.5 | 2.3 | 107% |
+| | one chat for all inputs | 13.4 | 13.4 | 100% |
+| boto3 | Bedrock Converse | 12.4 | 1.6 | 90% |
+| LangChain | `create_agent` | 26.9 | 5.2 | 90% |
+| | awaited | 27.0 | 5.7 | 87% |
+| | with a tool that writes | 26.9 | 5.7 | 87% |
+| | with a checkpointer | 27.2 | 5.1 | 99% |
+| LangGraph | two nodes | 26.7 | 4.8 | 97% |
+| | ReAct | 26.5 | 4.9 | 94% |
+| | streamed | 27.0 | 5.1 | 95% |
+| | nodes side by side | 26.5 | 5.9 | 77% |
+| OpenAI Agents SDK | `run` | 25.9 | 4.2 | 93% |
+| | `run_sync` | 25.8 | 4.2 | 93% |
+| pydantic-ai | `run_sync` | 26.7 | 5.0 | 93% |
+| | two agents, awaited | 39.0 | 6.3 | 94% |
+| LlamaIndex | a query engine | 28.8 | 7.2 | 92% |
+| | `FunctionAgent` | 27.7 | 5.9 | 97% |
+| DSPy | `Predict` | 13.2 | 2.2 | 93% |
+| | `ChainOfThought` | 13.1 | 2.3 | 92% |
+| | a module of two steps | 25.2 | 3.1 | 102% |
+| instructor | a response model | 13.4 | 2.6 | 92% |
+| litellm | OpenAI | 16.7 | 5.9 | 99% |
+| | Anthropic | 17.5 | 6.5 | 100% |
+| | `acompletion` | 16.9 | 5.9 | 99% |
+| smolagents | `ToolCallingAgent` | 25.6 | 3.8 | 92% |
+| | `CodeAgent` | 25.6 | 3.9 | 89% |
+| AutoGen | an agent for each input | 25.5 | 3.8 | 92% |
+| | one team, reset | 25.6 | 14.9 | 24% |
+| Haystack | a pipeline | 13.6 | 2.9 | 89% |
+| | `Agent` | 25.7 | 4.1 | 92% |
+| CrewAI | `kickoff` | 15.8 | 5.0 | 96% |
+| Agno | `Agent` | 25.6 | 3.8 | 91% |
+| Strands | an agent for each input | 26.7 | 4.2 | 111% |
+| Microsoft Agent Framework | `Agent` | 25.3 | 3.5 | 93% |
+| Semantic Kernel | `ChatCompletionAgent` | 15.2 | 4.2 | 100% |
+| Google ADK | a runner | 14.7 | 3.6 | 103% |
+| MCP | a tool on a stdio server (one run, on a busy machine) | 28.2 | 18.4 | 34% |
+
+CI runs 18 of the drivers, and checks without timing that each step of all inputs overlaps and that no call is wasted.

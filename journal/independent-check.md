@@ -1,7 +1,7 @@
 # An independent check
 
 A model that wrote none of the runtime listed its promises, recorded clients and servers while nodes failed, and reviewed the
-tests that had been replaced since `87f758e`. The current figures are in [promises.md](../docs/promises.md#results).
+tests that had been replaced since `87f758e`. The current figures are in [benchmarks.md](../docs/benchmarks.md#the-promises-under-faults).
 
 ## What is promised, and how it was checked
 
@@ -153,7 +153,7 @@ The break of promise 3 also shows on one gateway and one runner. Killing the run
 of 24 runs, and 2 tries with no kill did not.
 
 One run also failed with exit code 70 through no fault of its own. Four runners were killed under it in 16 s, and it was
-[set aside](../docs/scheduling.md#a-script-that-kills-its-runner). It gave the right output once it was resumed by `Client.resume`.
+[set aside](../docs/runs.md#a-script-that-kills-its-runner). It gave the right output once it was resumed by `Client.resume`.
 
 ### What held
 
@@ -172,6 +172,84 @@ One run also failed with exit code 70 through no fault of its own. Four runners 
 - The busiest minute under the limit of 1,500 requests had 1,206, so that limit was not reached.
 - In the separate load, all clocks agree and a power loss keeps unsynced writes. No script used gRPC, Redis, MySQL or MCP.
 - All nodes shared one machine. The last check on ten virtual machines was at `18b041b`, where 1,612 runs met 16 faults and none was lost or wrong.
+
+## The check at `dd589ef`
+
+A model that wrote none of the code checked clients' records under faults at `dd589ef`. Of 1,067 runs under 97 faults, none was lost or wrong,
+no side effect was repeated, and no consumed result changed or was asked for again. **[Promise 4 broke](#what-broke-1):** by the cluster's own timelines,
+24 needed calls waited behind guesses for 0.1 to 0.26 s, and one for 2.27 s.
+
+### Method
+
+Five campaigns ran, at most two at once, on one 32-core AMD EPYC machine with Python 3.11. One was `lookahead chaos --seed 705`. The others used a separate load,
+server and checker, which are not in this repository. Each of those had its own cluster of 3 etcd members, 3 store nodes, 3 gateways and 3 runners,
+each node in its own network namespace.
+
+Their 12 clients submitted up to 13 scripts under a quota of 40 slots, by `submit --wait` and by `Client`, and settled parked runs as an operator would.
+The scripts use votes, chains, streams, thread pools, the OpenAI SDK with asyncio tasks, short timeouts, commands, files and PostgreSQL.
+
+The server gives random answers and logs every request, and each attempt at a run writes down every result that it receives. The checker
+imports nothing from lookahead. It runs each script under plain Python on those results, and compares output, exit code, side effects, rows and
+files. It found each of 15 errors that were planted in the record of seed 701.
+
+### Runs and faults
+
+| Seed | Load | Quota is cancellable | Faults | Runs | Restarted | Parks | Most calls at once | Promises broken |
+|---|---|---|---|---|---|---|---|---|
+| 701 | Nine scripts, with no SDK | No | 25 | 235 | 29 | 2 | 34 | 4 |
+| 702 | Eight scripts, with the SDK, threads that stream, short timeouts, and model calls by `curl` | No | 19 | 222 | 17 | 1 | 35 | 4 |
+| 703 | All 13 scripts | Yes, with 1,500 requests a minute | 19 | 199 | 10 | 0 | 39 | 4 |
+| 704 | All 13 scripts, with 27 cancels, each followed by a resume | No | 22 | 179 | 48 | 2 | 33 | 4 |
+| 705 | `lookahead chaos`, with 30 slots | Yes | 12 | 232 | | 2 | 27 | None |
+
+The separate load met faults for 170 s a campaign, up to two at once. There were 24 empty or old disks, 21 pauses (11 of them repeated),
+17 cuts of the network (3 of them one-way), 8 drains, 4 kills of a node, 4 power losses of one node, 4 of all store nodes, and 3 kills of a runner's
+scripts. `chaos` also killed all gateways at once, cut them all off, did both to the runners, and filled a store node's disk.
+
+### What broke
+
+| Promise | What the record shows | How often |
+|---|---|---|
+| 4. Needed calls never wait behind guesses | Under a quota that is not cancellable, a needed call waited for up to 0.26 s. This is a [known issue](../README.md#quotas). | 21 waits of over 0.1 s |
+| The same | Under a cancellable quota with a limit by the minute, three waited for up to 0.19 s, and one for 2.27 s. | 4 waits of over 0.1 s |
+
+All 25 came during a fault, or within 8 s of one. Nine more waits were under 0.1 s.
+
+The wait of 2.27 s ended just after a drained gateway's share of the rate was freed. That fits the
+[time for which a share is held](../docs/protocol.md#shares-of-a-quota): a limit by the minute is freed a minute later, even if the quota is cancellable.
+
+**Not explained:** for 10 of the 25, among them all 4 under the cancellable quota, no timeline shows a guess in flight when the call was needed.
+A wait for a seat at a gateway, which lasts up to 0.25 s, was counted as behind a guess in these runs if another gateway had spare slots. So the count may be too high.
+The records cannot tell.
+
+### What held
+
+`chaos` found no broken promise. These figures are from the separate load's 835 runs.
+
+- **Promise 1.** Every run had plain Python's output, exit code, rows and files. No read was stale, and each client got each byte once.
+- **Promise 2.** Its 3,569 side effects came in order, once each, and none before its script had reached it. Four parks followed the loss of a gateway's
+  disk while a side effect was under way. The fifth was at a command, in a run that was cancelled and whose runner was cut off. All five finished after `settle --done`.
+- **Promise 3.** All attempts at the 104 restarted runs received the same whole answers, and no prompt reached the server after its last occurrence was consumed.
+  13 streams that were cut short were asked afresh. Two clock readings differed between attempts, and no consumed answer depended on the earlier ones.
+- **The rest of promise 4.** The server never had more calls than the quota.
+- **Recovery.** Every run had ended and every node was ready within 65 s of the last fault. No run failed, and no node exited by itself.
+
+### What this check does not show
+
+- The machine was shared with other work, at a load average of 23 to 48, so its timings are rough.
+- Promise 5 was timed only on 16 chains of calls before the first fault, from their first request. All were within 5%.
+- Waits behind guesses come from the cluster's own timelines, not from the server's log.
+- The server got 356 more prompts and searches than the scripts had occurrences of them. Each came before the last occurrence was consumed, as a dropped guess
+  or a call cut short would, but they were not traced one by one.
+- The separate load settled no stream, so no live reader got a stream's start twice.
+- The busiest minute under the limit of 1,500 requests had 1,088, so that limit was not reached.
+- The separate load never killed all gateways at once. That can stop model calls until [their shares are freed](../docs/protocol.md#shares-of-a-quota).
+- In the separate load, all clocks agree and a power loss keeps unsynced writes. No script used gRPC, Redis, MySQL or MCP.
+- All nodes shared one machine, and each campaign ran once. A rare failure can hide in 104 restarted runs.
+
+`tests/faults/test_chaos.py` also plants three bugs in a copy of the source (consuming before saving, no fencing, and no start
+gate), and the checker must find each. `tests/programs` kills seeded random programs at their calls, and holds them to the
+same checks.
 
 ## After sealing, seats and lanes
 

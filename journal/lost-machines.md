@@ -49,7 +49,7 @@ Each detector acts on its own fault, so each row is its gain alone. This was whi
 | `unplug:zone` | 4.2, 12.4 | 4.4, 10.2 |
 
 Calls took 2 s before and 2.4 s after, since 2 s fell into step with the stutter of `slow` and hid its cost. The zone gained little: its runs
-then waited for the lost gateways' slots. [protocol.md](../docs/protocol.md#what-failures-cost) has the figures now that runners send calls. A gateway's loss
+then waited for the lost gateways' slots. [benchmarks.md](../docs/benchmarks.md#what-failures-cost) has the figures now that runners send calls. A gateway's loss
 became cheaper by that, and a runner's dearer: its calls are asked again, and their slots stay taken for 30 s.
 
 The price of the detectors is that a break in the network of 1 s now costs a failover, and one of 2.5 s restarts a runner's scripts.
@@ -88,3 +88,56 @@ gateway's slots are free, and no takeover. Ten seconds would leave too little sl
 A block of ports was reserved by a link in `$TMPDIR`. From reading, that failed in three ways: commands with different folders or users did not see each other,
 two could both replace one dangling link, and once all blocks were reserved any that looked free was taken. Which of them had struck is not known.
 The chooser now also holds an abstract socket, which all who share the ports can see.
+
+## The rules in detail at `a2847cd`
+
+A gateway claims a run from [the queue](../docs/runs.md), which raises the run's *epoch*. The store refuses an older epoch's
+writes, except for what became of a side effect, and that only while its intent stands. A gateway claims runs until they make
+its timers 10 ms late, and always 50.
+
+A run under a deleted run's id goes on from that run's last epoch, which the store remembers for 30 days. A client's request names
+the run as the client saw it. So a copy that reaches the store late brings back, stops or deletes nothing, and of two settlements the
+second is refused.
+
+A node is *absent* if its kernel has answered no packet for a second, or if it is on the observer's machine and a signal has stopped it.
+A node that is short of CPU is neither. It is *slow* if, in 3 of the last 5 s, its machine or network has kept each message waiting for 0.1 s on average.
+
+| Event | Noticed | Then |
+|---|---|---|
+| A runner dies | At once | Its runs resume elsewhere under the same gateway, which asks their unfinished reads again |
+| A runner's connection breaks | At once | Its scripts go on if it calls again within 2.5 s. By then they have stopped changing shared files |
+| A runner is absent | After 2 s | Its runs resume elsewhere half a second later, in another zone if one has room |
+| A runner is silent otherwise | After 2 s | Its guesses drop. It counts as dead after 3 s, or up to 8 s if it has lately been late or its machine is crowded |
+| A runner is too short of CPU to beat | After 2 s | Its guesses drop and it gets no new runs. A thread of its own says that it is only behind, for up to 5 minutes |
+| A runner gets SIGTERM | At once | Each script resumes elsewhere as soon as it is in no side effect and no call of its own. One with a [doubt](../docs/resume.md#doubts), a background process or changes outside its folder stays to finish, as all do on SIGINT or if no runner has room |
+| A runner is slow | After 3 s | The same, for each script that is waiting and has used less CPU time than the runner has been slow for. A script that cannot be replayed then parks, as after a crash |
+| A gateway dies, and another is on its machine or it is restarted | Within 0.5 s | Its scripts move |
+| A gateway is paused, cut off, or dies elsewhere | After 2 s if it is absent or its port is closed; after 3 s if two runners miss it too; else after 5 s in which the store worked | Its scripts move. If it comes back, it lets go of them before it sends anything |
+| A gateway gets SIGTERM | | It starts no guesses, and moves each script once the calls that it sends itself have ended, or after 15 s. A stream among those gets 14 minutes, or 120 s for a GET. If the store is silent for 30 s, it exits as if it had crashed |
+| The last gateway gets SIGTERM | | It lets go of each script before its next call or command, and after 120 s anywhere |
+| A gateway's timers stay 20 ms late, with its core full | After 2 s | It moves a tenth of its runs to gateways that have fewer, and room |
+| A gateway is slow | After 3 s | It moves all its runs to gateways that are not |
+| The store stalls | | Calls go on for 15 s, each once its runner has said that the script has not moved. Their results wait to be saved |
+
+A run fails after 6 strikes with no new step or output, or 100 crashes in all. A lost runner is one strike, and a script that is
+killed or cannot start is two. Restarts back off from the second strike. `lookahead resume` tries it again.
+
+## The figures before tryouts
+
+By `python benchmarks/fault_table.py --calls 11`: 60 chains of 2.4 s calls, on four cores of a busy machine, from one run each.
+[load-figures.md](load-figures.md#results) has failures under a full load.
+
+| Fault | Runs delayed | Seconds lost: median, most | All at full speed after |
+|---|---|---|---|
+| The runner with 21 of the runs is lost | 41 | 2.9, 8.6 | 16 s |
+| A gateway is lost | 8 | 1.0, 1.5 | 1.7 s |
+| The primary is lost | 51 | 1.2, 2.4 | 2.9 s |
+| A zone is lost, with the primary and half of the scripts | 60 | 6.9, 13.8 | 22 s |
+| A runner runs for a tenth of each second | 14 | 1.6, 2.5 | 6.0 s |
+| A gateway does | 15 | 1.1, 2.2 | 4.5 s |
+| The runner with 29 of the runs gets SIGTERM | 30 | 3.6, 5.5 | 6.6 s |
+
+A lost runner's calls are asked again, and keep their slots for 30 s. In the two rows with such calls, those were more than the quota's spare quarter.
+
+With 2,000 scripts cut off at once and 128 cores left (`benchmarks/failures.py deaths`), their guesses' slots were free in 2.1 s, and all
+were running again in 9.7 s.

@@ -18,7 +18,7 @@ This reads the source, so it misses a path that is computed. That fails loudly, 
 ## What is installed
 
 The project itself is put on the search path, and not built. A build would be repeated at each edit, fails for repositories that were never meant to be packages or that take their
-version from git, and would make the user's code a library to the shadow. A small `dist-info` answers `importlib.metadata.version`. The price is in the limits of docs/projects.md.
+version from git, and would make the user's code a library to the shadow. A small `dist-info` answers `importlib.metadata.version`. The price is in the limits of docs/runs.md#projects.
 
 Each kind of declaration becomes the lines of one requirements file, so one installer serves projects and PEP 723 blocks. Nothing is installed if the runner's Python
 satisfies every line: an operator may have put private packages there, which no index has.

@@ -151,3 +151,27 @@ from one that is compared. A few patterns can, and a mistake only costs a guess.
   and uses up the allowance for waste.
 - Calls for each member of a group whose labels are still arriving; a work list that is a set; `clear` on a container that has
   missed a change; a store into `os.environ` or a `ConfigParser`; a file that is read back while it is still open for writing.
+
+## What the shadow followed at `a2847cd`
+
+| In your script | How far the shadow gets |
+|---|---|
+| Functions, classes, decorators, generators, comprehensions, `match`, `try`, `with`, your own modules, notebook cells | Through all of them, from wherever the script stands. |
+| Properties, special methods, validators, callbacks that a library holds, tests under `unittest` or pytest | The same, though native code calls them. |
+| Pipelines of `map`, `filter`, `zip`, `itertools` and `heapq.merge` | Item by item. |
+| A result that has not arrived, also in `f(x, **reply)` or `row.update(reply)` | It is stored and passed on. Only calls that use it wait. |
+| A branch on such a result | Both arms, with odds. A table of up to six handlers, or a list of up to twelve choices, is tried one by one. |
+| Work lists (`list`, `deque`, `heapq`, `queue`), and collections that results are still filling | On with the items that it knows, also through `sorted`, `set`, `zip`, `combinations` and slices. |
+| `sorted`, `min`, `max` | It asks for every key at once. A loop over the result goes ahead if its calls do not depend on the order. |
+| `locals()`, `globals()`, `eval`, `inspect`, context variables, `functools.cache`, your own memo | As in the script. |
+| pandas `apply`, `map`, `iterrows`, `loc`; SQLite | Other rows, columns and tables go on while a cell waits. |
+| Files that the script writes and reads back, `shelve`, `random`, numpy's generators, clocks | On a private copy. |
+| A count of tokens or a length under a budget | On, with odds from an estimate of the total. |
+| A retry after a failed parse, with or without a back-off; tenacity | The retry starts once the reply has failed. |
+| A side effect's `status_code`, `ok` or `returncode` | It is taken to succeed where a `break`, a `return` or a back-off depends on it. |
+| A commit of SQLAlchemy's; a loop over a psycopg 3 cursor | On with the objects and rows that are loaded. For reads that lie ahead, [peek](../docs/http.md#peeking). |
+| Standard input | A file, and the part of a pipe that Python has already buffered. |
+| `ThreadPoolExecutor`, `Thread` with arguments, `asyncio.run`, `gather`, tasks, `to_thread` | Each job is followed where it is handed in. If a pool with `max_workers` or a semaphore limits lookups, none to that host starts early. For model calls, use a [quota](../docs/quota.md). |
+| Heavy local work | Beside the shadow: see [local work](../docs/explain.md#local-work). |
+
+The `.txt` tables in `tests/shadow` have a small script for most of these, with the calls that must overlap.

@@ -1,6 +1,6 @@
 # Loads on the realistic profile, and four times the load
 
-The figures are in [docs/load.md](../docs/load.md#results). This is how they were made, and what they showed.
+The figures are in [load-figures.md](load-figures.md#results). This is how they were made, and what they showed.
 
     lookahead sim --processes 3 --output seeded --hang-up never --tls --tokens-per-second 60      # on each of three machines
     lookahead bench --cluster cluster.toml --sim ... --baseline estimate \

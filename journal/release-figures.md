@@ -65,7 +65,7 @@ copies on few cores, took 1.14 times as long, for an aim of 1.05.
 ## The figures of `87f758e`
 These were published with that release, and none is current.
 
-These time single scripts under `lookahead run`. [load.md](../docs/load.md) has the cluster. Unless a row says otherwise, figures
+These time single scripts under `lookahead run`. [load-figures.md](load-figures.md) has the cluster. Unless a row says otherwise, figures
 are from one otherwise idle machine with 32 AMD EPYC cores and CPython 3.13, with default settings and no branch counts
 from earlier runs. Servers are simulated, at a quarter of real latency. Every answer is checked against plain Python.
 

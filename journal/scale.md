@@ -1,6 +1,6 @@
 # Carrying the load
 
-The figures that stand are in [docs/load.md](../docs/load.md). This is how they were reached. Tag `baseline` was never run
+The figures that stand are in [load-figures.md](load-figures.md). This is how they were reached. Tag `baseline` was never run
 on real machines. The first load there was on `740ee07`, which has everything of `baseline` that is changed below.
 
 ## What we could get

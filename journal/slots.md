@@ -74,3 +74,39 @@ pairs of other, larger scripts, on 32 cores at a load average of 40 to 60, so th
 | Writing a file | 28, 390 | 2.6x |
 | An SQLite statement | 3, 44 | 7.7x |
 | A clock reading and a UUID | 10, 42 | 1.3x |
+
+## The rules in detail at `a2847cd`
+
+- Needed calls go first. No guess starts while a needed call waits, or while a new run has no seat.
+- Each live script has a *seat*, a slot that no guess may take. A script whose threads make several calls at once keeps that many.
+- In a cluster, guesses borrow the seat of a script that is in `time.sleep`, with no thread, alarm or child, if they can be out of
+  it 5 s before it wakes. If the quota is not cancellable, that takes a sleep of over 12 minutes: a guess of that age is hung up on to free a seat.
+- A cluster keeps a *reserve* for new runs: 8 of 40 slots, 206 of 5,000, and never over a fifth. A cancellable quota has half of
+  that, and four empty seats stand in for each slot of it: a new run uses one for the 0.1 s of a hang-up. It grows, by up to half of the quota, for the runs of a gateway that is draining or silent.
+  A run that has no seat after 0.25 s starts without one. Its calls then share the slots that guesses have left: at
+  once if it has moved or resumed, and after 5 s at most if it is new.
+- Among needed calls, and among guesses, the team with least for [its weight](../docs/teams.md) goes first, then its highest `--priority`, then the submitter with the fewest slots,
+  then that submitter's program with the fewest. One program's guesses go by odds, and then by the age of their run.
+- Runs from a *long queue* take turns at guessing instead, and start nothing doubtful within 10 s of the quota's being full. A queue is
+  long if it has 8 runs, and one for every four slots, and all runs outnumber the slots.
+
+| An unwanted call | What happens |
+|---|---|
+| Cancellable quota | It is hung up on, and its slot rests for 0.1 s. A guess is also hung up on to free a seat, or half of the reserve. |
+| Other quota with a size | It is drained, and holds its slot until it ends. One that timed out is drained until the server has been silent for ten timeouts, or for one timeout and 120 s. A stream is drained until it is as old as the *longest call*. A GET's stream that the script has closed is hung up on, and its slot rests for 1 s. |
+| The same, where nobody can see it end | This is a request that the script sent itself, a guessed function that uses the network, or any call of a lost runner's own. Its slot rests until ten timeouts have passed if it timed out, and otherwise until it is as old as the longest call. |
+| Unlimited | It is hung up on. |
+
+The longest call is 30 s (in a cluster, `longest_call_seconds`), or 1.5 times the longest that has ended in the last hour.
+
+A tool holds its slot from its start to its end, and gives it to each HTTP request that it or its threads make. A script is never stuck on
+a slot of its own:
+
+| The slot is held by | When another call of the script waits for that quota |
+|---|---|
+| A tool that has sent nothing yet, and may be waiting for a lock or a connection | It gives the slot up to a request, to a tool that is inside more tools, or to a call that blocks an event loop. An `async` tool that may yet use a socket does so after 2 s. |
+| A tool that has run a command or used a socket | It gives the slot up after 2 s if its commands have all ended. After a socket, or while one runs, that takes 10 minutes. |
+| A response that the script's own transport reads | The rest of it is read into memory. |
+| A generator that has yielded | It keeps the slot only if it has used a command or a socket. It gives that up after 2 s in a waiting call's way, or 10 s without an advance. |
+| A stream that the script is in the middle of | It gives the slot up after the longest call if it answers a GET, and otherwise after 10 minutes. |
+| A tool that has started processes | One of them at a time borrows the slot. |

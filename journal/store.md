@@ -56,3 +56,23 @@ A profile at saturation was flat, apart from constructors that should cost nothi
 
 What remains is about 650 µs a call, spread over the HTTP exchange, packing, compression and the driver. The primary
 uses 100 to 130 µs a call when batches are full, so gateways saturate long before it does.
+
+## Traps that a gateway guards against
+
+A gateway tries all replicas at once, and uses the one that can commit, with up to 11 connections. It believes nothing, not even
+a read, until a *barrier* has followed: a commit that writes to the log, and so waits for a replica.
+
+| Trap | What happens |
+|---|---|
+| A commit's wait is cancelled, and it succeeds with a warning | The statement is repeated |
+| A row is readable, or found by a retry, before it is replicated | The barrier waits |
+| An old primary is cut off, and still answers | Its barriers never return. The gateway leaves it once another server commits |
+| A connection string, role or proxy sets `synchronous_commit` | Each barrier sets it to `on` again |
+| `synchronous_standby_names` is empty, `max_wal_senders` is 0, or `fsync` is off | At start the gateway stops with the remedy. Later, writes wait |
+| A gateway is paused in a transaction | Each transaction is one statement. A takeover ends any session left in mid-send |
+| A full disk, or a failover | Every statement is repeated until it works. Rows are written once, so repeats do no harm |
+| A write that no server would take | Its run fails, and can be resumed. The other runs in that write are saved |
+
+Many runs' writes share a transaction, which locks each run and checks its epoch. A gateway has up to three under way, and
+starts about 200 a second. Rows that nobody waits for are held for up to 0.1 s, and never saved later than a result or intent
+that follows them.

@@ -44,3 +44,16 @@ A model that had not written this ran 28 scripts into a spent budget, with real 
 | A worker process's calls are not counted. | Open. A worker shows the gateway neither its requests nor their answers. |
 
 Usage matched the server's count through a gateway's kill, a failover and a restore. The killed gateway's grant cost the team 1,590 of 8,000 tokens that it had not spent.
+
+## The published figures
+
+`python benchmarks/teams.py` runs 50 teams on a real cluster, of which one submits a batch of 100,000 at priority 1000, while half of six runners are replaced.
+One run each, with everything on three cores of a busy shared AMD EPYC. Starts pass 1 s while those cores are full, as when a new runner takes its first runs.
+
+| | A full quota | Full runners (`--bound runners --latency 6`) |
+|---|---|---|
+| Four busy teams' slots, from their weights | -7.7% to +8.4% | -1.5% to +5.3% |
+| Another team's run in the queue: median, p95, worst | 0.04, 0.09, 0.12 s | 0.04, 0.10, 2.0 s |
+| The same, from submit to its first line | 0.44, 5.7, 16 s | 0.24, 3.6, 8.6 s |
+| The most over a budget, in calls of up to 500 tokens | 267 tokens | 226 tokens |
+| Runs lost or wrong, of those that began | 0 of 819 | 0 of 1,044 |

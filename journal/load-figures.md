@@ -1,4 +1,6 @@
-# A cluster under load
+# Loads on a cluster, as published at `a2847cd`
+
+These are the full tables and methods. [Benchmarks](../docs/benchmarks.md) has the current figures.
 
 `lookahead bench` puts a load on a cluster, checks every answer, and compares the waits with sequential runs.
 
@@ -8,7 +10,7 @@
 lookahead bench --rate 3600 --seconds 60 --scale 0.1       # starts its own cluster and simulator
 ```
 
-It needs `pip install '.[cluster,examples]'`, and uses the [simulators](simulators.md). The default scripts are the 12 in
+It needs `pip install '.[cluster,examples]'`, and uses the [simulators](../docs/simulators.md). The default scripts are the 12 in
 `src/lookahead/bench/workloads/`. Any script will do that calls the `agent_tools` there, and takes a task name as its argument.
 
 | `--profile` | Model calls |
@@ -25,7 +27,7 @@ wait runs from the arrival's scheduled time to its result at the client.
 
 | Option | Use |
 |---|---|
-| `--warm-up S`, `--cool-down S` | Arrivals before and after the timed ones, so that those meet a full cluster, and gateways that [know the scripts](quota.md#waste). Sequential runs take about 400 s times the scale. |
+| `--warm-up S`, `--cool-down S` | Arrivals before and after the timed ones, so that those meet a full cluster, and gateways that [know the scripts](../docs/quota.md#waste). Sequential runs take about 400 s times the scale. |
 | `--work X` | Multiplies the scripts' local work. 0 fits many more on one machine. |
 | `--json FILE` | Keeps every run's outcome, and samples of each role's CPU, memory and descriptors. |
 | `--baseline only` | Runs only the sequential half. |
@@ -69,7 +71,7 @@ simulators `--hang-up never`.
 ## Results
 
 From virtual machines (AMD EPYC, PostgreSQL 15, TLS), at real latencies, on a quota that is not cancellable, one load each. Speedups are against
-`--baseline estimate`. [The journal](../journal/realistic-loads.md) has the commands, and how the loads overlapped. No run gave a wrong answer.
+`--baseline estimate`. [The journal](realistic-loads.md) has the commands, and how the loads overlapped. No run gave a wrong answer.
 These figures, and those under Sizing, are from 0.2.0 or the commit named. They were not measured again for 0.3.0.
 
 **The realistic profile with all local work,** on 300 runners with 240 cores, 12 gateways and 5,000 slots:
@@ -92,13 +94,13 @@ gateway came back with their outcomes.
 |---|---|---|---|---|---|
 | 29,453, none restarted | 6.1x to 7.1x | 0.94x to 0.95x | 0.35 s, 7 to 12 s | 0.26 s | None |
 
-**The store alone** (`benchmarks/store_load.py`) saved 10,000 results a second with a p99 of 69 to 78 ms at best. [The primary's link](../journal/store-stalls.md)
-was the limit. [protocol.md](protocol.md#what-failures-cost) has what each failure costs a run.
+**The store alone** (`benchmarks/store_load.py`) saved 10,000 results a second with a p99 of 69 to 78 ms at best. [The primary's link](store-stalls.md)
+was the limit. [benchmarks.md](../docs/benchmarks.md#what-failures-cost) has what each failure costs a run.
 
 **An aged store** (`benchmarks/aged_store.py --like DIR`) stayed level at 160,000 realistic runs an hour, with sealing after 45 s and expiry after 75 s.
 Two servers and four writers shared 4 cores of an overloaded machine, so the p99 says little. There, a backlog was sealed at 150 to 180 runs a second, for 11 ms of
 a gateway's CPU each, and expired at over 1,500. On 32 cores of their own, with made-up records and 9,600 saves a second,
-[three short runs](../journal/sealed-runs.md#on-a-machine-of-its-own) had a p99 of 32, 115 and 44 ms.
+[three short runs](sealed-runs.md#on-a-machine-of-its-own) had a p99 of 32, 115 and 44 ms.
 
 ![The size, log and p99 of an aged store over five minutes](aged-store.svg)
 
@@ -109,7 +111,7 @@ For scripts like the workloads, of about 100 calls each, on those cores:
 | Role | Realistic profile | Light profile |
 |---|---|---|
 | Runners, on machines of their own | 12 s of CPU for each script, plus its own; 100 MB for each live one. Leave a quarter of the cores free. | 5 s; 55 MB |
-| Gateways, each with a core to itself | One for each 5,000 scripts an hour ([an estimate](../journal/who-sends-calls.md), from `benchmarks/gateway_cpu.py`), with 1 GB | One for each 7,000 |
+| Gateways, each with a core to itself | One for each 5,000 scripts an hour ([an estimate](who-sends-calls.md), from `benchmarks/gateway_cpu.py`), with 1 GB | One for each 7,000 |
 | Stores | 4 cores each up to 160,000 scripts an hour, and 8 for 10,000 results a second. About 65 KB of disk for each run that is kept, and 0.35 MB for each of the last 11 minutes. | Not measured |
 
 The bundled store has connections for 44. The primary sends
