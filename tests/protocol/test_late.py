@@ -357,3 +357,11 @@ async def test_the_last_gateway_lets_a_script_begin_no_other_side_effect(start_r
     rig.start("gateway1")
     await rig.add_runner()
     assert (await rig.next_attempt()).assign.trail == (last_end,) * (step == "command") and not sim.log()
+
+
+async def test_an_earlier_attempt_adds_to_the_timeline_and_not_to_the_results(store):
+    await store.queue.submit("run", JOB, {}, take=True)
+    await move(store)
+    spans, result = Row(Kind.TIMELINE, "1", 0, b"late"), Row(Kind.RESULT, "call", 0, b"late")
+    assert list(await store.write([Batch("run", 1, [spans, result])])) == [("run", 1)]
+    assert list(await store.rows("run")) == [spans]

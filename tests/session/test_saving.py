@@ -179,3 +179,20 @@ async def test_no_request_is_stored(attempt, store, run):
     record = store.record(run)
     stored = repr((record.parts, record.timeline))
     assert len(record.timeline) == 3 and run not in stored and "Reply as" not in stored and "127.0.0.1" not in stored
+
+
+async def test_a_call_that_is_cut_off_after_the_next_attempt_began_is_in_the_timeline(
+    attempt, new_hub, start_sim, store, run
+):
+    sim, hub, counted = start_sim(), new_hub(), []
+    hub.on_span = lambda _, span: counted.append(span)
+    sim.script(["hold"])
+    first = await attempt(hub, sim.url)
+    first.need("a")
+    await until(sim.log)
+    first.session.detach()
+    await attempt(url=sim.url)
+    first.session.hang_up()
+    await first.session.idle()
+    [span] = counted
+    assert span.tokens and [(saved.key, saved.tokens) for saved in store.record(run).timeline] == [("a", span.tokens)]

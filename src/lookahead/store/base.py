@@ -28,8 +28,11 @@ class Kind(IntEnum):
     WARNED = 12  # An operator was told that a script or a node had outlived this park. number: the epoch.
 
 
-UNFENCED = frozenset({Kind.OUTCOME, Kind.UNSENT, Kind.GONE, Kind.WARNED})
-"""The epoch does not fence the network, so what became of an intent or a script is accepted from an earlier one."""
+UNFENCED = frozenset({Kind.OUTCOME, Kind.UNSENT, Kind.GONE, Kind.WARNED, Kind.TIMELINE})
+"""The epoch does not fence the network, so what became of an intent or a script is accepted from an earlier one.
+
+So is the timeline, since a call that ends after its attempt is still paid for. Each epoch has its own rows of it.
+"""
 
 
 SEALED = b"\x03"
