@@ -143,6 +143,7 @@ workers on four cores, beside a fault campaign. No fault test's seed or time lim
 | `faults/test_late_nodes.py`, a deadline by the clock | Looking up the gateways used part of the script's 8 s. | They are looked up first. |
 | `script/test_clients.py`, a gRPC upload | A strict expected failure hung on a timeout of 1 s. | It is not strict. |
 | `early/test_no_traces.py` | No race: its mock's empty answer had become an error by a later fix. | The answer has an output. |
+| `queueing/test_local_limit.py`, a wait for quota | Starting and the first call had to fit in a limit of 4 s. Under load, making the record and saving the first intent took 3.8 s. | The limit is an hour, and the test moves its clock on by two. A control that sleeps instead must be stopped. |
 
 One is left. `faults/test_stalled.py` requires no park when nothing stalls, and a write to the store that takes over 1 s is a stall.
 
