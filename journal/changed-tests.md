@@ -213,3 +213,15 @@ A model that did not write the change found these as strict as before. It made t
 | `support/buckets.py` | `names_in` leaves out the stores' holds and the archive's copy, which keeps a deleted run for as long as the archive does. |
 | `core/test_listing.py`, of random changes | A listing may also report the other hard links of a changed file. |
 | `cluster/test_released_backups.py` | Two tests share their set-up. No assertion changed. |
+
+## Since zones, and since runners send calls
+
+A model that wrote neither change read these against their earlier forms.
+
+| Test | Verdict |
+|---|---|
+| `faults/test_handover.py`, `test_reported.py` with a quota of one, `protocol/test_handover_schedules.py` | Stricter: no call is asked twice, and the overlap is checked after a gateway's death too. |
+| `protocol/test_schedules.py`, `cluster/test_config.py`, `test_damage.py`, a waking gateway in `faults/test_late_nodes.py` | The same assertions. |
+| A cut stream in `faults/test_late_nodes.py` | It kills the runner. A used stream that dies with its gateway, as a cancellable guess does, has lost this test. |
+| `faults/test_cut_short.py` | One expected failure now passes, and a new one marks a loss: a printed stream no longer outlives its runner. |
+| `faults/test_relief.py`, changed by that reader | A script moves before its next step, and no longer within a call: see [tryouts.md](tryouts.md). |
