@@ -102,13 +102,26 @@ Two rules above let a needed call wait for a guess where 0.3.0 did not. Both are
 | A guess in a sleeper's seat never ends | No wait | Waits as long | No wait |
 
 **Silent runs keep their seats.** A cancelled call may hold its slot for 0.1 s, and a silent run may call in any instant. So a lent seat costs either a
-wait or an overdraft, whatever the cushion's size. That is the limit: 220 silent runs leave 180 slots for 200 slots' worth of calls. The load is now
-slower than on 0.3.0. We put that down to the 11 slots of reserve that a cancellable quota has gained, and did not time it apart. Letting silent seats double as that
-reserve would bring back the waits of new runs, so we did not.
+wait or an overdraft, whatever the cushion's size. That is the limit: 220 silent runs leave 180 slots for 200 slots' worth of calls. The rest of the loss was the reserve: see below.
 
 **A guess has a longest life.** The longest call seen says nothing sure of the next. So under a quota that is not cancellable, a seat is taken back 12 minutes before
 its sleeper wakes, and a guess of that age which is still in the way is hung up on. The SDKs give a call up after 10 minutes, and a lost gateway's last slots
 are freed then too. Shorter sleeps lend nothing under such a quota. Reading the code also showed that no timer was set for taking a seat back, so
 a quota with no other events would have hung up too late. A test now drives one by its timers alone.
 
-One case is left. A program that has ended well without naming a quota keeps no seat in it, so if a later run names it after all, that run counts as new.
+**Every run has a seat in every quota again.** A program that had ended well without naming a quota kept no seat in it, so a later run that did name it could wait for
+a guess. A name can be computed, or come with a late import, so nothing rules that out. The price is 0.3.0's: a quota with fewer slots than there are live runs has no lookahead.
+
+## Empty seats as the reserve
+
+Under a cancellable quota, four empty seats now stand in for a slot of the reserve. A new run starts at once, and a guess is hung up on. A call waits only if nearly all of a gateway's silent runs
+call within those 0.1 s. Then one waits for each new run, which on 0.3.0 always waited as long itself. The load is that of 22 s of silence, at three gateways:
+
+| | Virtual clock, three seeds: median | Waits behind guesses | Hang-ups | Real time, on a busy shared machine |
+|---|---|---|---|---|
+| 0.3.0 | 9.1 to 9.9 s | About 730 | About 720 | 7.3 to 7.9 s, in four runs |
+| A reserve beside the seats | 9.9 to 10.3 s | 0 | About 65 | 11.3 s |
+| Empty seats, and one free slot | 8.6 to 8.8 s | 0 | About 180 | 7.8 and 7.9 s |
+| Empty seats, as built | 8.7 to 8.8 s | 0 | About 780 | 7.4 and 7.6 s, beside 7.4 s on 0.3.0 both times |
+
+The free slot (`max(reserve - on_credit, 1)`) saves 8% of the requests. But in real time it lost 0.6 s to 0.3.0 beside it, and we did not find out why.

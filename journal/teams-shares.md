@@ -57,3 +57,6 @@ One run each, with everything on three cores of a busy shared AMD EPYC. Starts p
 | The same, from submit to its first line | 0.44, 5.7, 16 s | 0.24, 3.6, 8.6 s |
 | The most over a budget, in calls of up to 500 tokens | 267 tokens | 226 tokens |
 | Runs lost or wrong, of those that began | 0 of 819 | 0 of 1,044 |
+
+With 10 teams, 94 of 96 slots were in use until a runner was killed, and 81 to 88 for the next 30 s. A runner's calls die with it, and nobody can see their end, so their slots rest for the longest call.
+Having gateways send under a full quota would only move that loss to a gateway's death, so it was not built.

@@ -76,7 +76,7 @@ def full_of_guesses(pool=POOL, failing=()):
 
 def test_empty_seats_stand_in_for_the_reserve_only_if_guesses_are_cancellable_and_no_gateway_is_failing():
     quotas = full_of_guesses(), full_of_guesses(failing=["other"]), full_of_guesses(POOL._replace(cancellable=False))
-    assert [quota.demand(2).guessing for quota in quotas] == [15, 12, 8]
+    assert [quota.demand(2).guessing for quota in quotas] == [16, 12, 8]
 
 
 @pytest.mark.parametrize(("returning", "waiting"), [(0, 0), (20, 0), (24, 4)])
@@ -86,7 +86,7 @@ def test_new_runs_start_at_once_in_empty_seats_which_are_given_back_after_one_ha
         quota.join(run)
     todo = quota.step(3)
     seated = [it.run for it in todo if isinstance(it, Seated)]
-    assert len(seated) == 5
+    assert len(seated) == 4
     for guess in (it.holder for it in todo if isinstance(it, Preempt)):
         quota.release(guess, 3, hung_up=True)
     for run in (callers := seated + RUNS[:returning]):

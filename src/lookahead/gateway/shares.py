@@ -222,7 +222,7 @@ class Share:
         """
         empty = max(0, self.want.seated - self.want.needed) if self.pool.cancellable and is_calm else 0
         self._on_credit = min(reserve, empty // _EMPTY_SEATS_FOR_ONE)
-        self._reserve = max(reserve - self._on_credit, min(reserve, 1))  # One free slot saves most hang-ups.
+        self._reserve = reserve - self._on_credit
 
     def _note_teams(self, wants: Mapping[str, Want]) -> None:
         asks = _asks(wants)
