@@ -188,6 +188,8 @@ docs/promises.md now says that each is outside the promise. The product does wha
 | Counts of nodes, protocol numbers, health checks | They follow the archive node, protocol 4, and open health checks. |
 | `quota/test_machine.py`, a call larger than a share | Two fields were reshaped. The values are the same. |
 | `quota/test_rates.py`, quotas for a model | They asserted that overlapping quotas are taken, which let a limit be passed. `test_names.py` asserts the refusal. |
+| `quota/test_seats.py`, `test_lending_at_home.py`, `test_overdrafts.py`, `protocol/test_lent_seats.py`, `runner/test_seat_news.py` | Tests of quiet seats, unused seats and learned charges went with those rules. Those in their place allow no wait and no refusal. |
+| `quota/test_rates.py`, a chain near its limit | Weaker by design: 25 s now holds under 120,000 tokens a minute. The case of 100,000 is kept, with a bound of 70 s. 0.3.0 took 1,160 s. |
 | `script/test_adoption.py`, two uses of `Offer` | They follow its new parameters. No assertion changed. |
 | `script/test_stalls.py`, `test_order.py` and eight other files that reach into the runtime | They follow the names and parameters of the step engine. No assertion or limit changed. |
 | `support/stand_in_gateway.py`, `runner/test_node.py`, `web/test_page.py` | They used messages of protocol 2, or a link of 0.1.0, which are gone. The assertions are the same. |
