@@ -254,6 +254,8 @@ class Attempt:
 
     def evict(self) -> None:
         """Have the script start again on another runner, just before its next request or command."""
+        if not self.is_placed:  # This is the old runner's wish, which must not follow the script to its next one.
+            return
         self._evicting_until = time.monotonic() + _EVICTING_SECONDS
         if not self.witness.steps.version and self._may_evict():  # It has yet to begin.
             self.stop(_EVICTED)
