@@ -314,6 +314,12 @@ def wait_for_an_offer():
     while os.environ.get("CRASH") and not offers():
         marks.runtime.link.wait(offers, time.monotonic() + 0.05)
 
+if marks.runtime and not marks.runtime.settings.sequential:  # On busy cores, instant answers can come before any fork.
+    from lookahead.script.boundary.direct_reads import Alone
+    Alone.start = lambda *_: None
+    liaison, plain_wait = marks.runtime.liaison, marks.runtime.liaison._wait
+    liaison._wait = lambda ready, *rest: plain_wait(lambda: liaison.shadowed and ready(), *rest)
+
 texts = [ask(f"Topic {n}") for n in range(2)]
 if sys.argv[1:]:
     wait_for_an_offer()
