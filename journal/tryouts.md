@@ -20,7 +20,12 @@ command, and the tryout has to come to one. Batches 1 and 3 then had 77 right an
 The price is a second start, which no call overlaps. A slow runner with 26 of 60 chains cost them 5.9 s at the median and 8.9 s at most, and all were at
 full speed after 11.7 s. Without tryouts, one with 14 had cost 1.6 and 2.5 s. A script in a long call or sleep moves only after it.
 Four of those 26 moved twice, since the old runner's wish outlived the move. That is mended, and was not timed again.
-A script whose team has spent its budget is still ended with no tryout.
+A script whose team has spent its budget is still ended with no tryout, and one that had sent its process id then parked.
+A tryout does not fit there as it is: the script waits inside a recorded call, and there may be no free place for one.
+
+A model that tested moves had a script send a POST on a thread or task, watch the clock for 3 s, and then send it again. The move used up that
+deadline, so the server got it twice. Where the tryout failed, the run parked. So no move begins at a side effect of a thread or task.
+A script that makes no other calls stays where it is.
 
 ## Found by the same tests
 

@@ -23,7 +23,7 @@ from lookahead.gateway.forms import is_well_formed
 from lookahead.gateway.hub import Hub
 from lookahead.gateway.ledger import OWN
 from lookahead.gateway.session import Orphan, Session
-from lookahead.gateway.steps import sends_anything
+from lookahead.gateway.steps import acts_in_background, sends_anything
 from lookahead.gateway.witness import Witness
 from lookahead.quota.fairness import Owner
 from lookahead.quota.limit import SLOWEST_SECONDS
@@ -261,6 +261,8 @@ class Attempt:
             self.stop(_EVICTED)
 
     def _begin_eviction(self, more: Trail) -> None:
+        if acts_in_background(more.entries):  # A move could use up its deadline, and the script would then repeat it.
+            return
         if self.try_out and not (self._trying or self._held) and self._may_evict() and sends_anything(more.entries):
             self._trying = self._hub.watch(asyncio.create_task(self._evict_if_replayable(self.try_out)))
 

@@ -21,6 +21,12 @@ def sends_anything(entries: Iterable[bytes]) -> bool:
     return any(step.kind in (trail.HTTP, trail.CROSSING) for step in steps)
 
 
+def acts_in_background(entries: Iterable[bytes]) -> bool:
+    """Tell whether these entries begin a side effect on a thread or task, which another strand may be timing."""
+    steps = (trail.decode(entry) for entry in entries if trail.kind_of(entry) is trail.Step)
+    return any(step.write and step.strand for step in steps)
+
+
 class Steps:
     """Give it all of a trail's entries in order. Each attempt adds notes of its own, and those count for nothing."""
 
