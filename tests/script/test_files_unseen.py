@@ -188,6 +188,14 @@ def save(path, text):
 """
 OVERWRITES = {
     "then appended to": 'save("out", "head"), Path("out").open("a").write(" more"), call(0), call(1)',
+    "by creat": 'libc.close(libc.creat(b"out", 0o644)), Path("out").open("a").write("more"), call(0), call(1)',
+    "by truncate": """
+Path("out").write_text("old"), libc.truncate(b"out", 0), Path("out").open("a").write("more"), call(0), call(1)
+""",
+    "by openat2": """
+how = (ctypes.c_uint64 * 3)(os.O_WRONLY | os.O_CREAT | os.O_TRUNC, 0o644, 0)
+libc.close(libc.syscall(437, -100, b"out", how, 24)), Path("out").open("a").write("more"), call(0), call(1)
+""",
     "then edited by a command": 'save("out", "draft"), call(0), os.system("sed -i s/draft/final/ out"), call(1)',
     "then renamed": 'save("part", "text"), os.replace("part", "out"), call(0), call(1)',
     "renamed by C code": 'save("part", "a"), libc.rename(b"part", b"out"), os.system("echo b >> out"), call(1)',

@@ -73,7 +73,7 @@ class Undo:
                         else:
                             posix.unlink(path)
                 elif how == APPENDED and posix.stat(path).st_size > detail:
-                    posix.truncate(path, detail)
+                    raw.truncate(path, detail)
                     with suppress(PermissionError):
                         posix.utime(path, ns=(time, time))
                 elif how == COMMITTED and detail:

@@ -164,7 +164,7 @@ class Version1:
     def _put(self, path: str, image: Image) -> None:
         kind, mode, size, time, data = image
         if kind == "prefix" and os.path.isfile(path):
-            posix.truncate(path, size)
+            raw.truncate(path, size)
         elif kind in ("data", "blob", "database"):
             blob = f"{self._home}/blobs/{data.decode()}" if kind != "data" else ""
             pieces: Iterator[bytes] = raw.read_file(blob, 0, size if kind == "blob" else 1 << 62)

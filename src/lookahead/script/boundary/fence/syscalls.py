@@ -45,6 +45,9 @@ _NUMBERS = {  # For each of `MACHINES`.
     "getsid": (124, 156),
     "open": (2, None),
     "openat": (257, 56),
+    "openat2": (437, 437),
+    "creat": (85, None),
+    "truncate": (76, 45),
     "mkdir": (83, None),
     "mkdirat": (258, 34),
     "unlink": (87, None),
@@ -103,6 +106,10 @@ class Process:
             if name in ("open", "openat"):
                 folder, pointer, flags = args[:3] if name == "openat" else (_WORKING_FOLDER, *args[:2])
                 return self._open(thread, folder, pointer, flags)
+            if name == "openat2":
+                return self._open(thread, args[0], args[1], struct.unpack("Q", self._read(args[2], 8))[0])
+            if name in ("creat", "truncate"):
+                return self._open(thread, _WORKING_FOLDER, args[0], os.O_WRONLY | os.O_CREAT | os.O_TRUNC)
             if name in ("mkdir", "mkdirat"):
                 folder, pointer = args[:2] if name == "mkdirat" else (_WORKING_FOLDER, args[0])
                 return self._open(thread, folder, pointer, os.O_CREAT | os.O_DIRECTORY)

@@ -119,7 +119,7 @@ class Tracer:
             self._hear(thread, (args[0] & 0xFFFFFFFF) - verbs.BASE)
         elif name == "io_uring_setup":  # Its sends could not be seen. Libraries fall back on ordinary calls.
             self._cancel(thread)
-        elif name and self._permits[thread] and name.startswith(("open", "unlink", "rename")):
+        elif name and self._permits[thread] and name.startswith(("open", "unlink", "rename", "truncate")):
             pass  # The runtime accounts for this file.
         elif name and (action := self._process.action(name, args, (thread, verbs.SOCKET) in self._passes, thread)):
             kind, words = action

@@ -2,10 +2,11 @@
 
 from __future__ import annotations
 
-import posix
 import sqlite3
 from _sqlite3 import connect
 from contextlib import closing
+
+from lookahead.script.files import raw
 
 _FORMAT = slice(18, 20)  # In the header: 1 for a rollback journal, and 2 for a write-ahead log.
 
@@ -24,7 +25,7 @@ def load(path: str, data: bytes) -> None:
             raise sqlite3.OperationalError("it is locked")
 
     if not data:
-        return posix.truncate(path, 0)
+        return raw.truncate(path, 0)
     plain = bytearray(data)
     plain[_FORMAT] = b"\1\1"  # A database in memory can have no log.
     try:
