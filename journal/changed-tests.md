@@ -227,3 +227,11 @@ A model that wrote neither change read these against their earlier forms.
 | A cut stream in `faults/test_late_nodes.py` | It kills the runner. A used stream that dies with its gateway, as a cancellable guess does, has lost this test. |
 | `faults/test_cut_short.py` | One expected failure now passes, and a new one marks a loss: a printed stream no longer outlives its runner. |
 | `faults/test_relief.py`, changed by that reader | A script moves before its next step, and no longer within a call: see [tryouts.md](tryouts.md). |
+
+## After the last check, with no second reader
+
+| Test | Change |
+|---|---|
+| `chaos/check.py` | **Looser.** It accepts a park in a printed stream if the runner that sent the run's calls was lost. `faults/test_checker.py` shows that another runner's loss is no excuse. |
+| Three tests that wait for a worker's offer | They hold their first answer until the script has been forked. On a busy core an instant answer was read before any fork, and they hung. |
+| `agent/test_sweeps.py`, answers that cannot be altered | The leader now gets a made-up label. The test asserts that the two forks still differ, and that the sweep stays narrow. The checker found it as strict. |

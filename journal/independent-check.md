@@ -259,3 +259,17 @@ No result was lost, no output was wrong, and every run ended. 18 waits behind gu
 **One row was committed twice,** as it can be at `e5b1c4a`. A paused runner woke and made its call while a settlement was waiting for it, and the
 settlement was then accepted. It is now refused. So is the first settlement after a script has outlived the park, since the operator may have looked
 just before it woke. An operator who was refused before, and so was told to bring the node back and look again, is not refused twice.
+
+## After runners began to send calls
+
+A model that wrote no product code checked `a2847cd` (seeds 7401 to 7406) and `df7bf74` (7407 to 7412): 3,464 runs under 249 faults, with slow nodes,
+warned runners and lost zones. Two campaigns used a team's token. It did not check budgets, or that teams are kept apart. The machine was overloaded.
+
+No consumed result changed, no side effect was repeated, the quota was kept, and every run ended. One live reader saw both tries of a settled stream, as documented.
+82 needed calls waited over 0.1 s behind guesses, nine of them under a cancellable quota. The longest wait was 3.94 s. Of 44 chains, 4 were 5% to 11% slower than Python.
+
+- **A probe lost lines of a file, with exit code 0.** Replay let C code call `creat` or `truncate` again, since the tracer watched neither. It now treats them,
+  and `openat2`, as it treats `open`. It still does not watch `link` or `symlink`, which cannot replace a file.
+- **Two runs of `lookahead chaos` failed,** since a printed stream parked when its runner was lost. That is [the price of the new design](who-sends-calls.md), and is not mended.
+
+The check was not repeated after these changes.

@@ -75,3 +75,21 @@ beats twice a second, so those grow with the runs. The price is that a gateway l
 
 ## What the seeded schedules found
 Some reads were still asked twice. A gateway that was fenced, or had already let go, dropped the tries that its successor would have adopted.
+
+## On a machine of its own
+180 chains of 4 s calls took turns with `e5b1c4a`, on eight cores. Each cell has three runs' median seconds lost. The release's figures are flattered by
+about a second: its untouched runs read -0.9 s, since it overlapped a call with the side effect before it, which the [eras](model-eras.md) now forbid.
+
+| | `e5b1c4a` | `4eeb26d` | `6a61c84` |
+|---|---|---|---|
+| A lost runner's runs | 3.6, 3.2, 3.2; then 3.3, 2.5, 2.4 | 10.2, 11.8, 12.2 | 6.5, 6.5, 6.8 |
+| A lost zone's restarted runs | 11.9, 11.6, 10.8; then 12.7, 12.2, 11.2 | 13.9, 14.6, 14.5 | 9.8, 9.4, 10.0 |
+| A lost gateway's moved runs | 5.3, 4.8, 4.5 | 0.4, 0.9, 0.5 | |
+| A slow runner: the most that a run lost | 8.8, 7.4, 7.3 | 11.2, 13.9, 12.3 | |
+
+Between those two commits, resumes were spread over the runners, and chains stopped getting lanes, which had doubled their CPU. The two were not timed apart.
+I first suspected the warm interpreters, wrongly. What is left of a runner's loss is about 2 s to notice it, 0.5 s for its lease, 1.25 s for a folder that
+the frozen script still holds on the same machine, and the part of the call that had run, 2 s on average. So this design cannot reach 4 s with calls of 4 s.
+With runs this short, leaving a slow runner cost more than staying. That was not timed again.
+
+Not built: leaving to gateways the streams of a script that prints as it reads. It would then park at a gateway's loss, as before, and not at a runner's.
