@@ -232,6 +232,6 @@ A model that wrote neither change read these against their earlier forms.
 
 | Test | Change |
 |---|---|
-| `chaos/check.py` | **Looser.** It accepts a park in a printed stream if the runner that sent the run's calls was lost. `faults/test_checker.py` shows that another runner's loss is no excuse. |
+| `chaos/check.py` | **Looser.** It accepts a park in a printed stream if the runner that sent the run's calls was lost, or under `usurp`, which cuts runners off. `faults/test_checker.py` shows that another runner's loss is no excuse. |
 | Three tests that wait for a worker's offer | They hold their first answer until the script has been forked. On a busy core an instant answer was read before any fork, and they hung. |
 | `agent/test_sweeps.py`, answers that cannot be altered | The leader now gets a made-up label. The test asserts that the two forks still differ, and that the sweep stays narrow. The checker found it as strict. |

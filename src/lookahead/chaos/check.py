@@ -165,7 +165,9 @@ def _explains(fault: Fault, run: Run, park: Answer) -> bool:
     if "a commit" in park.stderr and "runner" in fault.roles:
         return True
     latest = [call for call in run.served if max(effects, default=0) <= call.start < park.ended]
-    if _STREAM_CUT in park.stderr and "runner" in fault.roles and any(map(fault.hit_sender_of, latest)):
+    lost_its_runner = "runner" in fault.roles and any(map(fault.hit_sender_of, latest))
+    parts_runners = fault.name.startswith("usurp:")  # From the gateways that take their runs, which start again.
+    if _STREAM_CUT in park.stderr and (lost_its_runner or parts_runners):
         return True
     return "gateway" in fault.roles and (not latest or any(map(fault.hit_sender_of, latest)))
 
