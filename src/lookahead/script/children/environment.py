@@ -84,7 +84,7 @@ class Environments:
         words = words_of(line, given)[:_MOST_WORDS] if path and old_path and path != old_path else []
         if any(len({_program(word, path), _program(word, old_path)} - {None}) > 1 for word in words):
             differing.append("PATH")
-        return sorted(differing)
+        return sorted(name for name in differing if environment.get(name) != str(os.getpid()))
 
     def leave_out(self, line: str, changed: list[str]) -> None:
         """Call as replay leaves a command out. It parks the run if any variable has `changed`."""
@@ -97,7 +97,7 @@ class Environments:
             parts.steps.park(reason, origin.line(), _PARK)
 
     def _counts(self, name: str, value: str, named: set[str]) -> bool:
-        if value == str(os.getpid()):
+        if value == str(os.getpid()) != self._at_start.get(name):  # One that was given may equal the id by chance.
             return False
         return name in named or value != self._at_start.get(name) or not self._is_local(name)
 
