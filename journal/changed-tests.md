@@ -232,6 +232,9 @@ A model that wrote neither change read these against their earlier forms.
 
 | Test | Change |
 |---|---|
-| `chaos/check.py` | **Looser.** It accepts a park in a printed stream if the runner that sent the run's calls was lost, or under `usurp`, which cuts runners off. `faults/test_checker.py` shows that another runner's loss is no excuse. |
+| `chaos/check.py`, `faults/test_checker.py` | For a time they accepted a printed stream's park at its runner's loss or under `usurp`. That is a finding again. |
+| `faults/test_cut_short.py` | The runner's death in a printed stream passes. **Looser:** the gateway's death in a first stream is an xfail. |
+| `faults/test_late_nodes.py` | The cut stream's test kills gateways again. |
+| `faults/test_sent_by_runners.py`, `protocol/test_handover_schedules.py`, `runner/test_sender.py` | Their requests changed so that a runner still sends them. The assertions are the same. |
 | Three tests that wait for a worker's offer | They hold their first answer until the script has been forked. On a busy core an instant answer was read before any fork, and they hung. |
 | `agent/test_sweeps.py`, answers that cannot be altered | The leader now gets a made-up label. The test asserts that the two forks still differ, and that the sweep stays narrow. The checker found it as strict. |

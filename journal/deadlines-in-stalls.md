@@ -30,3 +30,25 @@ A request parks at its own step and not on the doubt, because `settle --done` ca
 
 A script that polls the clock through a stall parks even if its deadline was far off. One that has no further side effect ends with
 what it printed, as a paused process would.
+
+## Time that was lost before the request
+
+A model that tested moves had a script read the clock, make a request at which it moved, and then pay on a thread with a deadline of 3 s.
+The server got the payment twice. No side effect was waiting during the move, so the guard above saw nothing.
+
+The options were weighed by reasoning. To park at any supervised reading after a move would stop every pool with a progress line.
+To take the lost time off the clocks would send wrong times to servers. So `script/boundary/second_tries.py` looks for the shape of a retry,
+and only then is it asked whether a restart, a transfer or a stall has come since the script's first reading. That script now parks with
+one payment sent, and three controls that poll, use a pool or keep a heartbeat moved without a park (one run each).
+
+A true retry long after a move parks too, since nothing says from which reading a deadline was computed. A command is not compared, nor
+is a pool's job with other arguments, which looks like paced work. A first test on a cluster did not park: its retry's wrapper reads
+the clock again after the first try's answer, and only the last look counted. Now a look before the answer counts until that strand's next request.
+A model that tested this moved five scripts with no deadline, and two parked: a pool of equal posts, and a main thread that posted beside a job.
+The second parked in each of its three rounds. Both have the shape of a retry, so the parks stay.
+
+## Two other entries
+
+No fix was built for either. A doubt for each append whose sum is not saved would park scripts that only append to their own files.
+Once the gateways' disks are lost with the store's, nothing says which rows had begun, so every row that is left would have to park.
+A test that only removed the gateway's folder before a restore ran no row twice, so that entry still has none.

@@ -144,3 +144,26 @@ are, and what it writes is compared. The run parks if it had written to SQLite a
 or if it had moved an older file. It also parks if the script would see such a thread's change before that thread has come
 to it again. Its commit of earlier statements is a [doubt](../docs/resume.md#doubts). After an exception, the main thread's commit of earlier
 statements stands, and the run parks if the script then rolls that transaction back or closes its connection. If it only drops that, the run parks as it ends.
+
+## Details that the manual leaves to the park's message
+
+A file that was open at the crash gets what it lacks, and its locks and maps are taken again. A small file that holds the process id gets the new id.
+A network file system counts as the same disk on every machine. `io.FileIO` and `posix` count as C code. When a clean-up is taken back, `logging`'s lines
+and other threads' changes stay, and the run parks if the script would see one too soon. A command that outlasted an idempotent tool parks the run if it may
+have written in the run's folder. `--value` may give an unanswered MCP call's text or its whole result.
+
+In a command's environment, `PATH` matters only if it now finds another program, and an ignored variable matters after all if the command's line names it or the
+script has changed it. A folder is saved in encrypted chunks of 256 KiB. That wait counts against neither the time limit nor the timeouts of asyncio, futures and
+threads, and on the main thread it stops `signal.alarm` too. These are the kinds of park:
+
+- Content or rows that were not stored have changed, or a file that the run still needs has gone.
+- Someone else has changed a file that the script was writing, or a clean-up cannot be taken back whole.
+- The script held a lock or had a transaction open, and what it read meanwhile has changed or cannot be checked.
+- A change or commit was under way at the crash, and its outcome cannot be told from the file.
+- Replay writes something different from what the run wrote, or skips a change that the run made.
+- Replay would repeat something that it cannot leave out, such as C code's change to a shared file, a shared file named after the process id, or the use of a named pipe or an inherited descriptor.
+- SQLite state that died with the connection is needed, such as `changes()`, an open transaction's `random()`, an open blob or a temporary table that cannot be refilled.
+- A cluster run has moved to another machine, and one of its commands had changed something outside its folder, or could not be watched.
+- On a cluster, a command and a thread changed the same file at once, or a script that is not known to be dead was changing a shared file.
+- The machine went down within a minute of a local command's end. The script's own lost writes are made again, but a command's cannot be checked.
+- A local run that changed its folder is resumed from another one, or replay runs out of room in `$TMPDIR` or the run's folder.

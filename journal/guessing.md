@@ -67,3 +67,8 @@ with a first floor of 0.6 and a patience of 1.5.
 ## Not tried
 Sending a slow call twice and taking the first answer would cut the same tails. It would also favour short answers,
 which changes results.
+
+## How wide a loop starts
+
+So a wide loop starts with 48 guesses. Those with no undecided branch before them may then grow to three for each that has come true. If the
+same code last ended well, it may start with as many calls and tokens as it used then. A run has at most 256 guesses in flight, and 32 MiB of results waiting.

@@ -273,3 +273,30 @@ No consumed result changed, no side effect was repeated, the quota was kept, and
 - **Two runs of `lookahead chaos` failed,** since a printed stream parked when its runner was lost. That is [the price of the new design](who-sends-calls.md), and is not mended.
 
 The check was not repeated after these changes.
+
+## At the final source
+
+A model that wrote no product code checked `593949f6`: 3,418 runs under 204 faults, of which 23 hit a whole zone. The machine was shared and overloaded.
+
+| Check | Seeds | Runs | Faults | Parks |
+|---|---|---|---|---|
+| The campaign with its own checker | 7501, 7503, 7507, 7508 | 1,127 | 104 | 6 |
+| The same with a team's token, sealing and lost zones | 7504 | 192 | 24 | 6 |
+| Three teams' batches and retries, with a budget, sealing and lost zones | 7505, 7509 | 1,400 | 46 | 10 |
+| `lookahead chaos` | 7506, 7510, 7511 | 699 | 30 | 0 |
+
+No output was wrong, no consumed result was lost, no side effect was repeated, and every run ended. The quota was kept, though the batches' check did not look at it,
+or at whether a park was needed. None of 26 chains was over 5% slower before the first fault. The campaign's checker caught all 15 lies planted in a record.
+
+- **Promise 4 was broken.** In the first two rows, 82 needed calls waited over 0.1 s behind guesses, for up to 5.95 s. Seed 7501 had 54 of them. Under a cancellable quota there was one, of 0.11 s.
+- **Batches.** All 1,120 rows came back in order. The 280 retries asked for no consumed answer again. The results were the same once 1,390 of the runs were sealed.
+- **Teams.** All 960 requests for another team's run or batch were refused. No row saw another team's key, another run's `/tmp` or the cluster's files.
+- **Budgets.** A team with 20,000 tokens stopped at 18,600 and at 19,100 by the server's count, and finished once the budget was lifted. Reported usage was up to 1.2% under the server's count.
+
+Two rehearsals at `ebe54174` are not counted above. Seed 7501 had 126 waits, of up to 11.8 s. Three runs parked on a stream cut off by a lost runner. Live readers of two saw both tries,
+and their saved standard error kept the runtime's notice of that. No counted run met this known issue, which does not show that it has gone. With seed 7502, the checker's own operator
+had a side effect sent twice: a script raised after a settlement, its second park had no `call_id`, and the operator, finding no such call, settled it as not done. The operator was corrected.
+
+Not checked: weights and priorities, limits by the minute, budgets in money, revoked tokens, a bucket, backups and restores, local runs and batches, and speed beyond those chains.
+
+One change to the source followed: runners [no longer keep output back](who-sends-calls.md#keeping-output-back-lost-it).

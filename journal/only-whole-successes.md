@@ -49,3 +49,12 @@ A stream of a lookup may echo the shadow's tracing id at any point, so an unfini
 | Three streams under a watchdog | 14.5 s | "stalled" | right, 8.6 s |
 
 Times are single runs on a loaded machine.
+
+## The statuses that count
+
+Only a whole success is kept. Anything else is asked again when the script reaches it. A whole success has status 200, 201, 203, 204,
+206, 207, 301, 304, 307 or 308. A model's answer must also be complete, and have ended for a reason that the request itself
+brings about, such as `stop` or `length`. Other JSON of up to 16 KiB must not report an error.
+
+Once the script has read the start of a stream, it sees any error in the rest. If a stream stops short with no error while guesses are
+about, the run parks, unless the server ends all its streams that way. Finding that out takes up to 30 s, once in a run.

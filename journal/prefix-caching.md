@@ -29,3 +29,8 @@ one, comes before any answer, and answers are often compressed or streamed. The 
 **Left open.** Prefixes are compared by their first 4 KB. Prompts that share a long system prompt and then split into several
 documents wait for one leader, not one for each document. The simulator's cache saves money only, while a real one also
 shortens the time to the first token.
+
+## The rule as shipped
+
+If guesses share their first 4 KB of prompt, one goes ahead so that the rest hit the provider's prompt cache. This applies to `https` hosts,
+and to requests with `cache_control`, `cachePoint` or `prompt_cache_key`.

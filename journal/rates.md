@@ -112,3 +112,11 @@ within one largest call of the limit: 20 calls that could each count 46,000 took
 
 A model that had not written this compared about 260 cases with 0.3.0, at one gateway on the virtual clock. That chain took 1,160 s there. No case lost over 3% to a rate. Those with
 `max_tokens` of 16,000 and room to spare take two rounds of calls in place of one, but they do so with no rate too.
+
+## What a request counts for
+
+Until its real usage is known, a request counts for a third of its text's bytes, 1,600 tokens for each image, and `max_tokens` times `n`.
+So a needlessly high `max_tokens` slows a batch. Without one, it counts for the longest of the last 64 such answers, and none is guessed before
+the first answer. Cached input is free on Anthropic's routes. On others, `tpm` counts at least the text and `max_tokens`.
+
+Cancelling a call refunds nothing, so guesses take at most three quarters of a limit, never take its last tenth, and leave room for the expected demand.

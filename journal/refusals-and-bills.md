@@ -75,3 +75,25 @@ prompt, 45 µs for 8 KB and 230 µs for 60 KB, on a loaded machine.
 The twelve workloads gave 4.55x before and 4.06x after, in one run each on three cores at a load average of 70. Two scripts made the gap,
 and neither gap came back as this change's. `rag_eval` gave 1.8x, and then 7.4x and 7.6x alone. `screening` gave 4.3x to 5.8x in four runs of commits just
 before these changes, and 4.3x to 6.9x in four just after.
+
+## The rules for refusals and retries as shipped
+
+lookahead slows or stops its guesses when a provider refuses calls, states a limit in its headers (`x-ratelimit-*`, `anthropic-ratelimit-*` or `RateLimit`), fails repeatedly or queues requests.
+They return gradually, and what one gateway learns, all obey. A long pause covers only one API key and model. If side effects use
+that key and model too, and no limit is stated, guesses stop for 10 minutes. With no declared quota, a gateway starts with at most 32 guesses.
+
+| The call that fails | What the script sees |
+|---|---|
+| A guess | Nothing. The call is sent again, at the latest when it is needed. |
+| A needed prefetchable or idempotent call, refused when guesses may be the cause | Nothing. It is sent again after `Retry-After`, for up to 10 minutes. |
+| Such a call that fails or times out beside guesses | Only the last try. It gets one to three more, or up to 12 if the provider is under strain. |
+| A needed prefetchable call with any other unsuccessful answer but 302, 303, 404 or 410, beside its run's guesses | Only one more try, which goes once those guesses have ended. |
+| A refusal that no wait cures, such as an empty account, `x-should-retry: false` or a `Retry-After` of over 10 minutes | The refusal, at once. A side effect may then park, as below, if guesses may have used up the limit. |
+| A call with no guesses about, one on the script's own transport, or a side effect | The failure, as under `python`, except as follows. |
+
+Guesses may be the cause of a refusal if any run had one in flight to that quota or host, beside the call or within 2 s before it. For a `Retry-After` of over 10 s,
+only the run's own and those with the same key and model count. For a rate limit, such guesses count for a minute.
+
+If a side effect gets such a refusal, the script or its SDK may wait, log to standard error and send an equal request. Anything else
+parks the run before it shows, and `settle --not-done` then sends the request again. A script that has a SQLite
+database, a raw socket or a running child parks at once.

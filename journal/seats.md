@@ -125,3 +125,22 @@ call within those 0.1 s. Then one waits for each new run, which on 0.3.0 always 
 | Empty seats, as built | 8.7 to 8.8 s | 0 | About 780 | 7.4 and 7.6 s, beside 7.4 s on 0.3.0 both times |
 
 The free slot (`max(reserve - on_credit, 1)`) saves 8% of the requests. But in real time it lost 0.6 s to 0.3.0 beside it, and we did not find out why.
+
+## The rules for seats and slots as shipped
+
+Needed calls go first, and no guess starts while one waits. Each live script also has a *seat*, which is a slot that guesses may not take,
+for each call that it makes at once. A cluster lends out the seats of scripts that are in a long `time.sleep`.
+
+A cluster also keeps a reserve for new runs: 8 of 40 slots, 206 of 5,000, and never over a fifth. A cancellable quota keeps half as many, and while no gateway is failing, four empty seats count as one of them.
+The reserve grows by up to half of the quota while a gateway is draining or silent. A new run that finds no seat in 0.25 s starts without one,
+and its calls share the free slots after 5 s at most.
+
+Among waiting calls, the team with least for its weight goes first, then its highest `--priority`, and then the submitter and
+the program with the fewest slots. Submitters and programs are balanced only within each gateway. Runs from a long queue start no doubtful guess while the quota is full.
+
+An unwanted call is hung up on if its quota is cancellable or unlimited. Otherwise it keeps its slot until it ends. lookahead stops
+waiting for it after ten timeouts of silence, once a stream outlasts the longest call, or when a guess has had a lent seat for 12 minutes. Where nobody can see
+a call's end, the slot rests for ten timeouts after a timeout, or else until the call is as old as the *longest call*. That is 30 s
+(`longest_call_seconds` on a cluster), or 1.5 times the longest call seen in the last hour.
+
+A run whose seat was lent counts as new if it makes a call after all, as from a signal handler.

@@ -60,3 +60,11 @@ One run each, with everything on three cores of a busy shared AMD EPYC. Starts p
 
 With 10 teams, 94 of 96 slots were in use until a runner was killed, and 81 to 88 for the next 30 s. A runner's calls die with it, and nobody can see their end, so their slots rest for the longest call.
 Having gateways send under a full quota would only move that loss to a gateway's death, so it was not built.
+
+## Late attempts
+
+One traced run of `benchmarks/teams.py --seconds 100` at `86da5a3` had 20 of 107 runs queue for over 1 s, and the large batch 183% over its weight.
+In the sampled waits the runners were full, with 191 of 192 places taken for 96 slots. It was not mended.
+
+[A patch](budget-tryout.patch) ends a run that waits for its budget only after a trial replay on another runner. It kept both scripts that could not be replayed.
+With a single runner it never frees a place, so it was left out.

@@ -92,4 +92,17 @@ I first suspected the warm interpreters, wrongly. What is left of a runner's los
 the frozen script still holds on the same machine, and the part of the call that had run, 2 s on average. So this design cannot reach 4 s with calls of 4 s.
 With runs this short, leaving a slow runner cost more than staying. That was not timed again.
 
-Not built: leaving to gateways the streams of a script that prints as it reads. It would then park at a gateway's loss, as before, and not at a runner's.
+## A stream stays with the gateway until its place has proved safe
+The release resumed a printed stream after its runner's loss, and the design above parked it. Now a runner sends a stream only from a line that has
+gathered one without printing or acting (`runner/habits.py`), and keeps back what is printed during it. The price is that first streams and printed
+streams die with their gateway again, as in the release. The tables above are from before this change.
+
+In one run of `faults_at_peak runner 90 12` on a shared machine, a lost runner's runs lost 4.7 s at the median and 8.9 s at most. At `1630ba8d`,
+`lookahead chaos` kept every promise over 146 runs and 8 faults of runners and gateways, with one park. Its checker no longer excuses a stream's park by a lost runner.
+
+`who-sends-calls/ask-again.patch` asks a lost runner's model calls again while their scripts restart. It came too late to be tested, and is left out.
+
+## Keeping output back lost it
+
+A model that tested the change cancelled a run while its runner kept printed words back, and they never reached `logs`. So that part was deleted (`f8035ae` has it).
+A stream that is printed at a line which had only gathered them now parks if its runner dies. Its two passing cases became expected failures, and a test of the cancel was added.

@@ -4,28 +4,38 @@ A call is early if it started while the script waited for an earlier one. So a l
 knew as the script's last wait ended. What it knows when the script comes to the call says little: by then it is always
 busy with the result that has just arrived.
 
+Three witnesses are heard, in this order. The request itself may quote the answer that the script has just waited for.
+A pass may have met an obstacle. If passes could not see into the loop, lanes say what kept them from the call.
+
 On a pass's path, a late call lies in the *gap* between the script's previous call and the next one that the pass could
 name. Only what the pass met there can have hidden it. journal/causes-of-misses.md has the figures.
 """
 
 from __future__ import annotations
 
-from collections import deque
+from collections import Counter, deque
 from collections.abc import Callable, Iterable, Sequence
 from typing import Any, NamedTuple
 
+from lookahead.agent.knowledge import size_of
 from lookahead.agent.policy import SURE
+from lookahead.agent.quotations import is_quoted
 from lookahead.core import misses
 from lookahead.core.identity import era_of, fences_of, follows_wait, is_lookup_key
-from lookahead.core.messages import Call
-from lookahead.core.misses import Miss, Stop
-from lookahead.shadow.processes.protocol import UNNAMED, UNNAMED_LOOKUP, Findings
+from lookahead.core.messages import Call, Part, Request
+from lookahead.core.misses import Cause, Miss, Stop
+from lookahead.shadow.processes.protocol import ENDED_WITH, UNNAMED, UNNAMED_LOOKUP, Findings
 
-_RECENT, _MOST_ROWS = 64, 100
+_RECENT, _MOST_ROWS, _LARGEST = 64, 100, 1 << 20
 _FRESH_SECONDS = 0.25
 """For so long after a wait, the shadow is not expected to have made anything of its result."""
 _ERROR = "the shadow met "
-Cause = str | Stop
+_MOST_CHECKS = 8
+"""Of a line whose requests have quoted the last answer so often in a row, a pass's word is taken that it is a chain."""
+_VAGUE = misses.LIBRARY, misses.LANES, misses.BEHIND, misses.RESTING, misses.UNFORESEEN, misses.UNKNOWN
+"""These say only that passes did not find a call. Lanes are there for that case, so their cause is the one to name."""
+_AskLanes = Callable[[str, str, bool], Cause | None]
+"""Is given a call's key and line, and whether it was asked for in good time."""
 
 
 class View(NamedTuple):
@@ -43,11 +53,14 @@ class _Wait(NamedTuple):
     cause: Cause | None  # None if the call was asked for in good time.
     since: float
     guessed_at: float
+    body: bytes  # Of its request.
 
 
 class Causes:
-    def __init__(self, look: Callable[[], View]) -> None:
-        self._look = look
+    def __init__(self, look: Callable[[], View], ask_lanes: _AskLanes = lambda *_: None) -> None:
+        self._look, self._ask_lanes = look, ask_lanes
+        self._last_exchange: tuple[Sequence[Part], bytes] = (), b""  # The last awaited answer, and its request's body.
+        self._quoting = Counter[str]()  # By line: requests in a row that have quoted such an answer.
         self._recent: deque[str] = deque(maxlen=_RECENT)  # The keys of the script's latest calls.
         self._last_line = ""
         self._view: View | None = None  # As the script's last wait ended.
@@ -56,24 +69,30 @@ class Causes:
         self._last_seen: dict[str, Cause] = {}  # By line: the cause that a pass last showed.
         self._totals: dict[tuple[str, Cause], tuple[int, float]] = {}
 
-    def reached(self, key: str, call: Call, guessed_at: float | None, has_result: bool) -> None:
+    def reached(
+        self, key: str, call: Call, guessed_at: float | None, has_result: bool, request: Request | None = None
+    ) -> None:
         """Note that the script has come to a call, which the shadow may have asked for at `guessed_at`."""
         if not has_result:
             now = self._look()
             view = self._view if self._view and now.at - self._view.at < _FRESH_SECONDS else now
             is_timely = guessed_at is not None and guessed_at < view.at
-            cause = None if is_timely else self._cause(key, call.line, view)
-            self._waits[key] = _Wait(call.line, cause, now.at, guessed_at or now.at)
+            body, of_lanes = request.body if request else b"", self._ask_lanes(key, call.line, is_timely)
+            cause = (
+                of_lanes if is_timely else self._weigh(self._cause(key, call.line, view), of_lanes, call, body, view)
+            )
+            self._waits[key] = _Wait(call.line, cause, now.at, guessed_at or now.at, body)
         self._recent.append(key)
         self._last_line = call.line
 
-    def ended(self, key: str, ahead: float | None) -> None:
+    def ended(self, key: str, ahead: float | None, answer: Sequence[Part] = ()) -> None:
         """Note a call's end, before the shadow hears of it. It had run for `ahead` seconds when it was reached."""
         if key not in self._waits:
             return
         now = self._look()
         self._waits_ended += 1
-        line, cause, since, guessed_at = self._waits.pop(key)
+        line, cause, since, guessed_at, body = self._waits.pop(key)
+        self._last_exchange = (answer, body) if body and len(body) + size_of(answer) <= _LARGEST else ((), b"")
         self._view, seconds = now, now.at - since
         if cause is None and ahead is not None and (held := since - guessed_at - ahead) > (ahead + seconds) / 4:
             cause, seconds = misses.HELD, min(seconds, held)
@@ -89,6 +108,25 @@ class Causes:
         ]
         return [list(miss) for miss in sorted(found, key=lambda miss: -(miss.seconds or 0))[:_MOST_ROWS]]
 
+    def _weigh(self, of_passes: Cause, of_lanes: Cause | None, call: Call, body: bytes, view: View) -> Cause:
+        """Choose between what the request, the passes and the lanes say of a late call."""
+        if of_passes in (misses.FIRST, misses.UNSUPPORTED):
+            return of_passes
+        if of_passes == misses.CHAIN and (not body or self._quoting[call.line] >= _MOST_CHECKS):
+            return misses.CHAIN
+        answer, question = self._last_exchange
+        if answer and is_quoted(answer, question, body):
+            self._quoting[call.line] += 1
+            return misses.CHAIN
+        self._quoting[call.line] = 0
+        has_failed = not isinstance(of_passes, str) and of_passes[1].startswith((ENDED_WITH, _ERROR))
+        is_inferred = of_passes in (misses.MISMATCH, misses.UNLIKELY, misses.UNKNOWABLE, misses.CRASHED) or has_failed
+        if of_lanes and (of_passes in _VAGUE or (view.is_in_library and is_inferred)):
+            return of_lanes
+        if of_passes == misses.CHAIN and answer:
+            return misses.TIED
+        return misses.UNKNOWN if of_passes == misses.LANES else of_passes
+
     def _cause(self, key: str, line: str, view: View) -> Cause:
         report, absence = view.report, view.absence
         if absence in (misses.UNSUPPORTED, misses.CRASHED, misses.LANES):
@@ -103,7 +141,7 @@ class Causes:
             return self._last_seen[line]
         if absence in (None, misses.RESTING, misses.CROWDED) and line in self._last_seen:
             return self._last_seen[line]  # The shadow rests because of what it found there.
-        return absence or misses.BEHIND
+        return absence or misses.UNKNOWN
 
     def _why_unseen(self, line: str, report: Findings, view: View) -> Cause:
         """Tell why a pass that had its chance did not name the call."""

@@ -200,6 +200,17 @@ class Postgres:
         except (psycopg.Error, OSError) as error:
             log.warning("cannot move the other replicas' slots on: %s", error)
 
+    async def announce_shortage(self, seconds: float) -> None:
+        """Tell the gateways to save no large files here for so long. See `store.packs`."""
+        try:
+            async with await psycopg.AsyncConnection.connect(self._login(self._node), autocommit=True) as own:
+                await own.execute("SET synchronous_commit = local; SET lock_timeout = '2s'")
+                await own.execute(
+                    "UPDATE lookahead.version SET short_of_room_until = now() + %s * interval '1 second'", [seconds]
+                )
+        except psycopg.Error as error:
+            log.warning("cannot tell the gateways that a disk is nearly full: %s", error)
+
     async def rebuild_indexes(self) -> None:
         try:
             await scrub.rebuild_indexes(self._login(self._node))

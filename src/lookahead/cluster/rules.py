@@ -48,6 +48,7 @@ class Replica(msgspec.Struct, frozen=True):
     damaged: bool = False  # Its tables have a page that is changed or lost.
     full: bool = False  # Its disk has no room for them to grow.
     process: Process | None = None  # Of its node.
+    nearly_full: bool = False  # The rest of its disk is kept from runs' large files.
 
 
 def newest_timeline(replicas: Sequence[Replica]) -> int:

@@ -24,6 +24,7 @@ from lookahead.core.presence import Door
 
 _STUCK_TICKS = round(15 / TICK)  # Counted in ticks, so that time spent frozen does not count.
 _FULL_BYTES, _FULL_STEPS = 1 << 20, 4  # Replicas that share a disk have all said that it is full by then.
+_RESERVE_BYTES = 4 << 30  # Runs' large files leave this much of a disk free, or a tenth of a small one.
 _PRIMARY_LOOKS = 6  # TCP gets over a break of up to 1.4 s sooner than a failover would.
 _ELECTION_SECONDS = 5.0
 _CLEAN_STOP_SECONDS = 10.0
@@ -78,7 +79,7 @@ class StoreNode(Supervisor[Replica]):
             promoting=time.monotonic() < self._promoting_until,
         )
         self._damaged |= me.damaged and is_believed
-        me = replace(me, damaged=self._damaged, full=self._is_full())
+        me = replace(me, damaged=self._damaged, full=self._is_full(), nearly_full=self._is_nearly_full())
         if self._damaged and not (empty or self._patroni) and rules.can_be_spared(me, self.others()):
             return replace(me, disk="broken", position=None, settled=False)
         primary = rules.current_primary([me, *self.others()])
@@ -108,6 +109,12 @@ class StoreNode(Supervisor[Replica]):
     def _is_full(self) -> bool:
         with suppress(OSError):
             return shutil.disk_usage(self._postgres.pgdata).free < _FULL_BYTES
+        return False
+
+    def _is_nearly_full(self) -> bool:
+        with suppress(OSError):
+            disk = shutil.disk_usage(self._postgres.pgdata)
+            return disk.free < min(_RESERVE_BYTES, disk.total // 10)
         return False
 
     async def step(self) -> bool:
@@ -308,6 +315,8 @@ class StoreNode(Supervisor[Replica]):
         timeline = (me.position or NOTHING).timeline
         positions = {other.name: other.position or NOTHING for other in others}
         await self._postgres.keep_log_for({name: at.lsn * (at.timeline == timeline) for name, at in positions.items()})
+        if me.primary and any(replica.nearly_full for replica in (me, *others)):
+            await self._postgres.announce_shortage(3 * _SLOT_SECONDS)
         await asyncio.sleep(_SLOT_SECONDS)
 
     async def _claim(self, others: list[Replica]) -> None:

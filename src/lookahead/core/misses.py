@@ -10,9 +10,13 @@ UNSUPPORTED, NO_COPY, TOO_LARGE, CROWDED, CRASHED, RESTING, BEHIND, PACED = (
 FIRST, CHAIN, EFFECT, COMPUTING, UNLIKELY, WRITE = "first", "chain", "effect", "computing", "unlikely", "write"
 STOPPED, UNKNOWABLE, LIBRARY, MISMATCH, UNFORESEEN = "stopped", "unknowable", "library", "mismatch", "unforeseen"
 WINDOW, LANES, NO_ROOM, HELD, SERVER = "window", "lanes", "no room", "held", "server"
+TIED, CARRIED, VARIES, NARROW, NO_SAMPLE, UNKNOWN = "tied", "carried", "varies", "narrow", "no sample", "unknown"
+LANES_BEHIND, LANES_WRONG, NOT_FOR_LANES, QUICK = "lanes behind", "lanes wrong", "not for lanes", "quick"
+STORED, NO_FORK = "stored", "no fork"
 
 Stop = tuple[str, str, str]
 """The line at which a pass could not follow the script, the reason, and the remedy."""
+Cause = str | Stop
 
 
 class Miss(NamedTuple):
@@ -61,7 +65,7 @@ EXPLAINED = {
     UNLIKELY: ("the call lay behind a branch that was undecided, and too unlikely to guess", ""),
     UNKNOWABLE: (
         "the call depends on what only the real script can get, such as a command's output, a socket's data or input",
-        "Get that before the loop, or in a function marked @tool(prefetch=True) if it changes nothing.",
+        "Get that before the loop, if the loop does not change it.",
     ),
     LIBRARY: (
         "a library makes these requests one by one, and the shadow could not see past one that had no answer",
@@ -71,9 +75,46 @@ EXPLAINED = {
         "the script sent another request than the shadow had foreseen there",
         "Keep clock readings and changing ids out of requests.",
     ),
-    UNFORESEEN: ("the shadow took another way through the script, and met neither the call nor an obstacle", ""),
+    UNFORESEEN: ("the cause is not known: the shadow met neither the call nor an obstacle", ""),
     WINDOW: ("the call lay beyond the window of calls that a pass looks at", ""),
     LANES: ("lanes ran this loop, and the call's own lane had not begun, or still needed an earlier result", ""),
+    TIED: (
+        "the shadow needed an earlier result to work out the request, which does not quote that result in full: it "
+        "takes a part of it, is chosen by it, or uses an object that holds it",
+        "If the items are independent, give each its own memo, list or history.",
+    ),
+    CARRIED: (
+        "lanes found that the request holds an earlier call's answer, or the output of a command or a side effect",
+        "",
+    ),
+    VARIES: (
+        "two forks with different stand-in answers did not make the same request here, so it depends on an earlier "
+        "answer, or holds a value that is new each time",
+        "Keep clock readings and fresh ids out of requests.",
+    ),
+    NARROW: ("lanes had found the call, but start only so many items until the script has reached some of them", ""),
+    NO_SAMPLE: ("lanes had yet to begin in this loop, since they needed a real answer to make stand-ins from", ""),
+    LANES_BEHIND: ("lanes were still running the code that leads to the call", ""),
+    LANES_WRONG: (
+        "the script sent other requests than lanes had foreseen, so they depend on something that the forks lacked, "
+        "such as a real answer",
+        "",
+    ),
+    NOT_FOR_LANES: (
+        "lanes found the call, but start none that follows their loop, keeps state on a server, or may be a poll",
+        "",
+    ),
+    STORED: (
+        "only lanes can look ahead in this loop, and they start no request whose answer the provider stores",
+        "If nothing refers to the stored answers, send store=False.",
+    ),
+    NO_FORK: (
+        "only lanes can look ahead in this loop, and the script could not be forked for them, as happens while it has "
+        "another call open or is inside a side effect",
+        "",
+    ),
+    QUICK: ("only lanes can look ahead in this loop, and its calls were too quick to be worth a fork", ""),
+    UNKNOWN: ("the cause is not known: nothing that was recorded accounts for it", ""),
     NO_ROOM: ("the call was found, but as many early results or processes as a run may hold were waiting", ""),
     HELD: ("the call was found, but the gateway held it back for its server's limit or prompt cache", ""),
 }

@@ -18,7 +18,7 @@ from lookahead.core.nodes import Bundle, FilePiece, FilePieceKept
 from lookahead.core.sealing import Seal
 from lookahead.gateway.packs import MOST_HELD
 from lookahead.store.files import Files
-from lookahead.store.packs import Packs
+from lookahead.store.packs import NoRoom, Packs
 from lookahead.store.parts import Parts
 from lookahead.store.postgres import PostgresStore
 
@@ -91,6 +91,8 @@ class Bundles:
         try:
             data = self._seal.close(kept.piece_name(*receipt), piece.data) if channel.mark else piece.data
             await self._files.put(piece.run, piece.attempt, piece.number, data)
+        except NoRoom:
+            return
         finally:
             self._keeping.discard(receipt)
         channel.send(receipt)

@@ -10,7 +10,7 @@ from lookahead.core.channel import Channel
 from lookahead.core.nodes import TRYOUT
 from lookahead.core.packs import MOST_IN_FLIGHT, PACK_BYTES, PackAnswer, PackRequest
 from lookahead.store.objects import Unavailable
-from lookahead.store.packs import Packs
+from lookahead.store.packs import NoRoom, Packs
 
 log = logging.getLogger(__name__)
 
@@ -40,6 +40,8 @@ class PackServer:
                 if attempt != TRYOUT:
                     await self._packs.put(run, attempt, key, data)
                 channel.send(answer)
+        except NoRoom:
+            pass  # With no answer, the runner sends it again.
         except Unavailable as error:
             log.warning("run %s waits for a part of its folder: %s", run, error)
         except Refused as error:

@@ -35,7 +35,7 @@ HEADINGS = {
     "quota": "Waits for quota",
     "local": "Local work and sleeps, which run in order",
     "order": "Calls that had to keep their place",
-    "unrecorded": "Late calls whose cause is not on record",
+    "unrecorded": "Late calls whose cause is not known",
     "effect": "Side effects, which always run in order",
     "chain": "Calls that came first, needed an earlier result, or lay behind an unlikely branch",
 }
@@ -44,9 +44,12 @@ _CALL_TIME = ("wrong", "ahead", "cut", "failed", "cache")
 """The kinds whose seconds the script did not wait for."""
 _KINDS = {
     **dict.fromkeys((misses.FIRST, misses.CHAIN, misses.UNLIKELY, misses.EFFECT, misses.COMPUTING), "chain"),
+    **dict.fromkeys((misses.TIED, misses.CARRIED, misses.NO_SAMPLE), "chain"),
+    **dict.fromkeys((misses.VARIES, misses.LANES_WRONG, misses.NOT_FOR_LANES, misses.LANES_BEHIND), "stop"),
+    **dict.fromkeys((misses.UNKNOWN, misses.UNFORESEEN), "unrecorded"),
     **dict.fromkeys((misses.PACED, misses.WRITE, misses.SERVER), "order"),
-    **dict.fromkeys((misses.UNKNOWABLE, misses.LIBRARY, misses.MISMATCH, misses.UNFORESEEN), "stop"),
-    **dict.fromkeys((misses.WINDOW, misses.LANES, misses.NO_ROOM, misses.HELD), "limit"),
+    **dict.fromkeys((misses.UNKNOWABLE, misses.LIBRARY, misses.MISMATCH), "stop"),
+    **dict.fromkeys((misses.WINDOW, misses.LANES, misses.NO_ROOM, misses.HELD, misses.NARROW, misses.QUICK), "limit"),
 }
 """The kind of finding for each cause of a late call. Any other cause is of the kind "absent"."""
 
@@ -59,9 +62,11 @@ _WRITING = re.compile(
     r"hook|callback|(?<![a-z])(notify|send|create|update|delete|remove|cancel|submit|publish|upload|trigger)(?![a-z])"
 )
 _READING = re.compile(
-    r"completions|embed|rerank|generate|predict|infer|classif|moderat|translat|search|query|lookup|retriev"
-    r"|/v1/(messages|responses)$|/(chat|converse|ask)$"
+    r"[/:_](completions|embed|embeddings|rerank|(stream)?generatecontent|predict|infer|classify|moderations|translate"
+    r"|search|lookup|retrieve|converse|ask)/?$|^/(v1/(messages|responses)|(api/|v[12]/)?(chat|generate))$"
 )
+"""The ends of paths to which a POST only asks. A "query" may be SQL that writes, and "/search/index" stores."""
+_READING_NAME = re.compile(r"(ask|get|fetch|read|search|look_?up|find|list|retrieve|embed|classify|llm)(_(?!or_)|$)")
 _FOR_THE_SHADOW = ".early"  # Ends the key of a read whose result the script never gets.
 _SLOW_SECONDS = 0.05
 _LEAST_QUEUED_SECONDS = 1.0
@@ -100,7 +105,7 @@ def findings(
     if not resumed:  # The pause between two attempts would pass for work.
         cpu = notes.get("script_cpu")
         work = None if cpu is None else cpu + notes.get("adopted", 0.0)  # The script may wait for a fork's work.
-        found += [*_local_work(spans), *_unseen(spans, *times, work)]
+        found += [*_local_work(spans, work), *_unseen(spans, *times, work)]
     if settings and settings.sequential:
         seconds, waited = _waits(missed)
         found.append(Finding("stop", "", seconds, f"it ran with --sequential; {waited}", "Leave that out."))
@@ -157,7 +162,7 @@ def _unseen(spans: Sequence[Span], began: float, ended: float, cpu: float | None
             f"for {seconds:.1f} s the script was in no call: it {'was queued, computed, ' * (cpu is None)}slept, or "
             "waited for a core, or for a process or a connection whose traffic lookahead cannot see, as a tool server's"
         )
-        remedy = "If it made calls there, put @tool(prefetch=True) on a function that opens its own connection."
+        remedy = "If it made calls there, make them over HTTP from the script's own process."
         yield Finding("unseen", "", seconds, what, remedy)
 
 
@@ -191,9 +196,12 @@ def _late_calls(
             yield _as_recorded(miss, there)._replace(remedy="")  # Most of its calls were early all the same.
         else:
             yield _as_recorded(miss, there)
-    writes = {s.line for s in spans if s.effect and _ROUTE.fullmatch(s.tool) and not _looks_like_read(s.tool)}
+    requests = {(span.line, span.tool) for span in spans if span.effect and _ROUTE.fullmatch(span.tool)}
+    writes = {line for line, tool in requests if not _looks_like_read(tool)}
+    reads = {line for line, _ in requests} - writes
     for (line, reason, remedy), hidden in hidden_by.items():
-        stop = line, reason, "" if line in writes else remedy
+        is_safe = line in reads if "prefetch=True" in remedy else line not in writes
+        stop = line, reason, remedy if is_safe else ""
         seconds, lines = sum(miss.seconds or 0.0 for miss in hidden), " and ".join(miss.line for miss in hidden)
         yield _stop(stop, seconds, f"; {_waited(seconds, sum(miss.calls for miss in hidden))} behind it, at {lines}")
 
@@ -293,7 +301,8 @@ def _effects(spans: Sequence[Span], settings: Settings | None) -> Iterator[Findi
             )
             yield Finding("unmarked", first.line, seconds, f"{first.tool}: {waited}", remedy)
         else:
-            remedy = "" if first.writes else f"If {first.tool} changes nothing, mark it @tool(prefetch=True)."
+            may_mark = not first.writes and _is_named_as_read(first.tool)
+            remedy = f"If {first.tool} changes nothing, mark it @tool(prefetch=True)." if may_mark else ""
             yield Finding("effect", first.line, seconds, f"{first.tool}: {waited}", remedy)
 
 
@@ -306,7 +315,13 @@ def _looks_like_read(route: str) -> bool:
     return method in ("get", "head") or (method == "post" and bool(_READING.search(f"/{path}")))
 
 
-def _local_work(spans: Sequence[Span]) -> Iterator[Finding]:
+def _is_named_as_read(tool: str) -> bool:
+    """Tell whether to suggest `prefetch=True` for a function, whose author has marked it as a side effect."""
+    name = tool.lower().rpartition(".")[2]
+    return bool(_READING_NAME.match(name)) and not (_WRITING.search(name) or "_and_" in name)
+
+
+def _local_work(spans: Sequence[Span], cpu: float | None) -> Iterator[Finding]:
     """The time in which the script waited for no call, charged to the call that it made next."""
     reached = sorted((span for span in spans if used(span)), key=reached_at)
     if not reached:
@@ -321,7 +336,10 @@ def _local_work(spans: Sequence[Span]) -> Iterator[Finding]:
     for (line, tool), group in gaps.items():
         if (seconds := sum(group)) >= max(1.0, _NOTABLE_SHARE * (free - first)):
             what = f"{tool}: the script spent {seconds:.1f} s on its way to {plural(len(group), 'call')}"
-            yield Finding("local", line, seconds, what, remedy)
+            if cpu is not None and cpu < seconds / 2:
+                yield Finding("local", line, seconds, f"{what}, mostly asleep or waiting, and not computing")
+            else:
+                yield Finding("local", line, seconds, what, remedy)
 
 
 def _waste(spans: Sequence[Span], whole: bool) -> Iterator[Finding]:

@@ -27,6 +27,16 @@ _FIND = """
     SELECT packs.object FROM packs JOIN runs ON id = run
     WHERE run = %(run)s AND key = %(key)s AND base < coalesce(%(attempt)s, base + 1)
 """
+_SMALL_SLICES = 2000  # About 8 MB. A run may save this much even when the disks are nearly full.
+_MUST_WAIT = f"""
+    SELECT 1 FROM version
+    WHERE short_of_room_until > now() AND (SELECT sum(slices) FROM packs WHERE run = %s) >= {_SMALL_SLICES}
+"""
+_WARNING_SECONDS = 60.0
+
+
+class NoRoom(Exception):
+    """The rest of the store's disks is kept for runs' records. The pack can be sent again later."""
 
 
 class NoPack(Refused):
@@ -39,17 +49,35 @@ class Packs:
         self.lane = Lane(store.primary, pool=store.primary.for_runs)  # One connection, and none of those for saves.
         self._table = TableObjects(self.lane)
         self._avoids_bucket_until = 0.0
+        self._warned_of: set[str] = set()  # The runs that have lately been said to wait for room.
         self._stashes: dict[tuple[str, int, str], str | None] = {}
 
     async def put(self, run: str, attempt: int, key: str, data: bytes) -> None:
-        """Save a pack for good. It goes to PostgreSQL if the bucket fails, so that an outage there stops no run."""
+        """Save a pack for good. It goes to PostgreSQL if the bucket fails, so that an outage there stops no run.
+
+        Raises `NoRoom` if PostgreSQL's disks are nearly full, and the run has saved much there already.
+        """
         if self._bucket and time.monotonic() >= self._avoids_bucket_until:
             try:
                 return await self._put(self._bucket, run, attempt, key, data)
             except (Unavailable, TimeoutError) as error:
                 log.warning("runs' folders are saved in PostgreSQL for now: %s", str(error) or "the bucket is slow")
                 self._avoids_bucket_until = time.monotonic() + _AVOID_SECONDS
+        await self._check_room(run)
         await self._put(self._table, run, attempt, key, data)
+
+    async def _check_room(self, run: str) -> None:
+        if not await self.lane.run(_MUST_WAIT, [run], barrier=False):
+            return
+        if run not in self._warned_of:
+            self._warned_of.add(run)
+            asyncio.get_running_loop().call_later(_WARNING_SECONDS, self._warned_of.discard, run)
+            log.warning(
+                "run %s waits to save its large files, since a disk of the store is nearly full: "
+                "delete runs, enlarge the disk, or give the cluster a bucket that works",
+                run,
+            )
+        raise NoRoom
 
     async def get(self, run: str, key: str, attempt: int | None = None) -> bytes:
         """Return a pack. An `attempt` at a deleted run gets none of a later run with the same id.

@@ -11,12 +11,14 @@ from lookahead.agent.causes import is_link_of_chain
 from lookahead.agent.guesses import FIRST_CALL_SECONDS, Guesses
 from lookahead.agent.kin import Kin
 from lookahead.agent.knowledge import Knowledge, size_of
+from lookahead.agent.lanes.course import Course
 from lookahead.agent.lanes.samples import Sample, StandIns
 from lookahead.agent.lanes.sweep import FIRST_WIDTH, MISSES_PER_HIT, MOST_MEGABYTES, Limits, Sweep
 from lookahead.agent.peers import Door, Peer, Send
+from lookahead.core import misses
 from lookahead.core.identity import follows_job, follows_wait, is_lookup_key, is_stored
 from lookahead.core.messages import Call, Need, Part, Request, Snapshot, error_of
-from lookahead.shadow.lanes.protocol import EARLY_KEEPER, KEEPER, Asked
+from lookahead.shadow.lanes.protocol import EARLY_KEEPER, KEEPER, Asked, Halted
 from lookahead.shadow.processes.filters import compile_filters
 from lookahead.shadow.processes.protocol import (
     CHAIN,
@@ -63,6 +65,11 @@ class Lanes:
         self._fickle = frozenset[int]()
         self.sweeps = self.hits = self._misses = 0
         self.cpu = 0.0
+        self._course: Course | None = None  # Of the latest sweep.
+        self._line = ""  # Of the script's latest call.
+        self._unforked = False  # A fork had been asked for before that call already.
+        self._swept_lines: set[str] = set()  # Those from which it has called during that sweep.
+        self._refusal: str | None = None  # Why there has been no fork since, as one of `core/misses.py`.
 
     @property
     def are_running(self) -> bool:
@@ -80,17 +87,32 @@ class Lanes:
         """Whether lanes may take over a loop that passes are in."""
         return len(self._slow_passes) > 1
 
+    def why_late(self, key: str, line: str, is_timely: bool) -> misses.Cause | None:
+        """Tell what kept lanes from starting this call sooner, or return None if they have nothing to say of it."""
+        course = self._course if self._sweep or line in self._swept_lines else None
+        if is_timely:
+            return misses.NARROW if course and course.why_held(key) == misses.NARROW else None
+        if is_stored(key):
+            return misses.STORED
+        if self._is_asked and self._unforked:
+            return misses.NO_FORK
+        if course:
+            return course.why_late(key) or self._refusal
+        return self._refusal or (misses.NO_SAMPLE if self._is_asked else None)
+
     def reached(self, key: str, call: Call, request: Request | None) -> None:
         """The real thread has come to a call that may be prefetched."""
         need = Need(key, call, request)
         self._lines.update({(call.tool, call.line), (call.tool, "")})  # A fork of a library's thread knows no line.
         self._unanswered.add(key)
+        self._line, self._unforked = call.line, self._is_asked
         self._awaited = (need, time.monotonic()) if len(self._unanswered) == 1 else None
         if parts := self._knowledge.all.results.get(need.key):
             self._keep_sample(need, parts)
             self._unanswered.discard(key)
             self._awaited, self._late = None, 0
         if self._sweep:
+            self._swept_lines.add(call.line)
             self._sweep.reached(need.key)
             self._end_if_over()
 
@@ -122,12 +144,14 @@ class Lanes:
         (need, since), self._awaited = self._awaited, None
         self._keep_sample(need, parts)
         if self._sweep and self._sweep.is_early and not self._sweep.has_begun:
+            self._sweep.course.end(misses.LANES_BEHIND)
             self._end(self._sweep)  # Another may do better, now that there is a sample.
         if is_lookup_key(key) or is_stored(key):
             return
         if (waited := time.monotonic() - since) < self._least_wait():
-            self._late = 0
+            self._late, self._refusal = 0, misses.QUICK if self._guesses.policy.typical < LEAST_WAIT else None
             return
+        self._refusal = None
         self._late, self._waits, self._waited = self._late + 1, self._waits + 1, self._waited + waited
         if self._waits >= 2**self._failures // 2 and self._are_passes_blind(key, report, self._late):
             self._ask_for_fork(self._waited)
@@ -176,6 +200,10 @@ class Lanes:
             return  # It is all one conversation so far, and no stand-in would end it.
         is_wasteful = self._guesses.starved or self._misses > FIRST_WIDTH + MISSES_PER_HIT * self.hits
         is_cheap = self._budget.price() * SWEEP_CPU < waited / 2**self._failures
+        if is_wasteful or not is_cheap:
+            self._refusal = (
+                misses.HELD if self._guesses.starved else misses.LANES_WRONG if is_wasteful else misses.CROWDED
+            )
         if is_cheap and not (self._sweep or self._is_asked or self._is_closed or is_wasteful):
             self._door, self._is_asked = self._door or Door(self._from_process, self._kin), not during
             megabytes = min(MOST_MEGABYTES, MEGABYTES_PER_SECOND * waited)
@@ -213,6 +241,7 @@ class Lanes:
             if message.role == KEEPER and not sweep:
                 self._begin(peer, message.megabytes, is_early=False)
             else:
+                self._refusal = None if message.role == KEEPER else misses.TOO_LARGE
                 peer.close()
         elif not sweep or peer.snapshot != sweep.keeper.snapshot:
             peer.close()
@@ -221,6 +250,10 @@ class Lanes:
         elif type(message) is Asked and self._is_worth(message.cpu):
             sweep.asked(peer, message)
         else:
+            if type(message) is Halted:
+                sweep.halted(peer, (message.line or self._line, message.reason, ""))
+            else:
+                sweep.halted(peer, misses.CROWDED if message else (self._line, "lanes ended, and did not say why", ""))
             peer.close()
             sweep.gone(peer)
         self._end_if_over()
@@ -231,6 +264,8 @@ class Lanes:
         reach = min(LONGEST_REACH, FIRST_REACH + 2 * len(self._samples))
         limits = Limits(self._may_start, reach, megabytes, is_early, self._fickle)
         self._sweep = Sweep(keeper, self._guesses, stand_ins, self._knowledge.all.results, limits)
+        self._course, self._swept_lines, self._refusal = self._sweep.course, {self._line}, None
+        self._unforked = False
         if self._awaited:  # The script may have gone on since the fork.
             self._sweep.reached(self._awaited[0].key)
         if not is_early:

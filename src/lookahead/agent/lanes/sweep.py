@@ -8,10 +8,13 @@ from dataclasses import dataclass
 from typing import NamedTuple
 
 from lookahead.agent.guesses import Guesses
+from lookahead.agent.lanes.course import Course
 from lookahead.agent.lanes.samples import StandIns, quotes
 from lookahead.agent.peers import Peer
+from lookahead.core import misses
 from lookahead.core.identity import fences_of
 from lookahead.core.messages import Part, Request, error_of
+from lookahead.core.misses import Cause
 from lookahead.shadow.lanes.protocol import CHECKER, LEADER, Answered, Asked, OpenLane
 from lookahead.shadow.processes.protocol import MADE_UP
 
@@ -57,6 +60,7 @@ class _Lane:
     peer: Peer | None = None
     asked: Asked | None = None  # A request at which it waits for the leader.
     calls: int = 1
+    answered: str = ""  # The key of that answer.
 
 
 class Limits(NamedTuple):
@@ -76,10 +80,12 @@ class Sweep:
         self._may_start, self._reach, megabytes, self.is_early, fickle = limits
         self.fickle = set(fickle)
         self._chained: set[int] = set()  # Places at which the leader's requests have quoted a stand-in.
+        self.course = Course()
         self.place = 0  # Of the script's own request.
         self._last_asked = ""  # The digest of the last request that the leader has gone past.
         self._leader, self._checker = _Walker(), _Walker()
         self._walkers = {LEADER: self._leader, CHECKER: self._checker}
+        self._checker_stop: Cause | None = None
         self._checked: dict[str, int] = {}  # The keys that the checker has come to, each with its turn.
         self._lanes: dict[str, _Lane] = {}  # By role.
         self._lane_megabytes = max(1.0, megabytes / 4)
@@ -127,6 +133,7 @@ class Sweep:
 
     def reached(self, key: str) -> None:
         self._seen.add(key)
+        self.course.script_reached(key)
         self._unforeseen += 1
         if place := self.open.pop(key, None):
             self._hits[not place[1]] += 1
@@ -160,10 +167,21 @@ class Sweep:
             walker.asked = asked
             if walker is self._checker:
                 self._checked[asked.key] = walker.turns
+            else:
+                self.course.leader_asked(asked.key)
         elif lane := self._lanes.get(peer.role):
             lane.asked, self._lane_megabytes = asked, max(self._lane_megabytes, asked.megabytes)
             self._end_lanes(list(self._lanes.values())[self._most_lanes() :].__contains__)
         self._advance()
+
+    def halted(self, peer: Peer, cause: Cause) -> None:
+        """Note why a process is about to end."""
+        if lane := self._lanes.get(peer.role):
+            self.course.lane_stopped(lane.answered, cause)
+        elif peer.role == CHECKER:
+            self._checker_stop = self._checker_stop or cause
+        elif peer.role == LEADER or peer is self.keeper:
+            self.course.end(cause)
 
     def gone(self, peer: Peer) -> None:
         if walker := self._walkers.get(LEADER if peer is self.keeper else peer.role):
@@ -176,6 +194,7 @@ class Sweep:
     def _advance(self) -> None:
         leader, checker = self._leader, self._checker
         if self._left_to_passes > (self._reach if self.has_begun else _LEAD) or not self._is_trusted(first_calls=True):
+            self.course.end(misses.NOT_FOR_LANES if self._is_trusted(first_calls=True) else misses.LANES_WRONG)
             leader.end()
         if leader.asked:
             self._judge(leader.asked)
@@ -196,18 +215,24 @@ class Sweep:
             return self._pass(leader)
         if self._is_nonsense(asked):
             self._chained.add(asked.place)
+            self.course.held(key, misses.CARRIED)
             return self._pass(leader)
         if key not in self._checked:
             if checker.has_ended or (checker.asked and checker.lead >= self._reach):
                 self.fickle.add(asked.place)
+                stop = self._checker_stop if checker.lead <= leader.lead else None
+                self.course.held(key, stop or misses.VARIES)
                 self._pass(leader)
             return None
         if self._may_be_fallback(asked):
+            self.course.held(key, misses.NO_SAMPLE)
+            self.course.end(misses.NO_SAMPLE)
             return leader.end()
         self._longest_item = max(self._longest_item, leader.lead)
         self._group += leader.lead > 1
         leader.agreed_at, checker.agreed_at = leader.turns, self._checked[key]
         if key in self._seen or not self._may_start(asked, True):
+            self.course.held(key, misses.NOT_FOR_LANES)
             self._left_to_passes += key not in self._seen
             self._seen.add(key)  # No lane is to take it on either.
             return self._pass(leader)
@@ -217,6 +242,7 @@ class Sweep:
         has_lane = wants_lane and len(self._lanes) < self._most_lanes()
         awaits_lane = wants_lane and not has_lane and self._longest_item > 1 and self._lanes
         if awaits_lane or not self._has_room(key) or not self._start(asked, (item := len(self._groups), 0)):
+            self.course.held(key, misses.NARROW if awaits_lane or not self._has_room(key) else misses.NOT_FOR_LANES)
             return None
         is_first = self._group != (self._groups[-1] if item else 0)
         self._groups.append(self._group)
@@ -230,6 +256,7 @@ class Sweep:
         assert asked and walker.peer
         parts = self._stand_ins.choose(asked.call.tool, asked.request, walker is self._leader, walker.lead > _LOST)
         if not parts or (walker is self._leader and walker.lead >= self._reach):
+            self.halted(walker.peer, (parts and self.course.why_held(asked.key)) or misses.NO_SAMPLE)
             return walker.end()
         if lane:
             self._lanes[asked.key] = lane
@@ -259,6 +286,7 @@ class Sweep:
 
     def _deliver(self, lane: _Lane) -> None:
         if lane.peer and lane.awaits in self._answers:
+            lane.answered = lane.awaits
             lane.answer, lane.awaits = self._answers[lane.awaits], ""
             lane.peer.send(Answered(lane.answer))
 
@@ -277,6 +305,7 @@ class Sweep:
             self._deliver(lane)
         elif self._is_nonsense(asked):
             self._stranded.add(lane.item)
+            self.course.lane_stopped(lane.answered, misses.CARRIED)
             self._end_lanes(lambda other: other is lane)
         elif self._may_go_on(lane, asked) and self._start(asked, (lane.item, lane.calls)):
             lane.awaits, lane.calls, lane.request = key, lane.calls + 1, asked.request

@@ -7,6 +7,9 @@ run was stalled. If it was, the run parks before its next side effect.
 
 That goes for the strands that supervise the side effect: the main one, and those that started the one that waits. What
 any other does, such as a heartbeat or the next worker of a pool, counts only against its own side effects.
+
+A stall, a move or a folder's transfer may also have used the deadline up beforehand. So a request that looks like a
+second try parks if any of those has come since the script first read a clock: see `second_tries`.
 """
 
 from __future__ import annotations
@@ -17,7 +20,7 @@ from time import monotonic
 
 from lookahead.process.threads import RLock
 from lookahead.record import trail
-from lookahead.script.boundary import stalls
+from lookahead.script.boundary import second_tries, stalls, transfers
 
 TYPE_CHECKING = False
 if TYPE_CHECKING:
@@ -42,7 +45,7 @@ _current: ContextVar[_Effect | None] = ContextVar("lookahead.effect", default=No
 """The step that this thread or task has last come to, if that is a new side effect."""
 
 waiting: set[_Effect] = set()
-"""The side effects that are waiting for the cluster. While there is none, a clock need not say who reads it."""
+"""The side effects that are waiting for the cluster. While there is none, a busy clock need not say who reads it."""
 
 
 class _Equals:
@@ -61,6 +64,7 @@ class _Effect:
         self.began = 0.0  # Its present wait.
         self.supervisors = {_MAIN, strand.name, *strand.lineage}
         self.first_looks: dict[int, float] = {}  # When each other strand first read a clock.
+        self.deadline_from: float | None = None  # If it may be a second try: see `SecondTries.reach`.
 
     @property
     def has_company(self) -> bool:
@@ -82,7 +86,9 @@ class Overdue:
     def __init__(self, gateway: stalls.Gateway, watch_clocks: Callable[[], None]) -> None:
         """`watch_clocks` makes the clocks call `read_clock` again, if a busy loop has had them stop."""
         self._gateway, self._watch_clocks, self._lock = gateway, watch_clocks, RLock()
+        self.hears_clocks = not gateway.is_local
         gateway.on_timer = self.timer_rang
+        self._tries = second_tries.SecondTries(gateway.steps)
         self._answered_at = -_NEVER
         # These are by the name of the strand whose side effects are in doubt. The main one stands for all.
         self._questions: dict[int, list[tuple[stalls.Question, _Effect]]] = {}
@@ -97,6 +103,7 @@ class Overdue:
             effect.began = began
             waiting.add(effect)
             self._watch_clocks()
+        self._tries.note_wait(is_waiting=True)
         try:
             block(*args)
         except BaseException:  # A signal's handler, or a timeout of gevent's.
@@ -104,6 +111,7 @@ class Overdue:
                 self.gave_up(effect.step)
             raise
         finally:
+            self._tries.note_wait(is_waiting=False)
             if effect:
                 waiting.discard(effect)
             if (now := monotonic()) - began > _QUIET:
@@ -115,6 +123,9 @@ class Overdue:
 
     def read_clock(self) -> None:
         """The script's own code has read a clock. A worker that times its own call does not keep looking."""
+        self._tries.read_clock()
+        if not waiting:
+            return None
         strand, now = self._gateway.steps.strands.current(), monotonic()
         for effect in self._unanswered():
             if strand.name in effect.supervisors:
@@ -132,6 +143,7 @@ class Overdue:
 
     def gave_up(self, request: trail.Step) -> None:
         """The script has stopped waiting for this step."""
+        self._tries.gave_up(request)
         for effect in self._unanswered():
             if effect.step.asked == request.asked:
                 self._ask(_MAIN, effect)
@@ -141,13 +153,16 @@ class Overdue:
         gateway = self._gateway
         if gateway.is_local:
             return
+        with self._lock:
+            deadline_from = self._tries.reach(step, is_new)
         if not (step.write and is_new):
             _current.set(None)
             return
         tool = next((body.tool.name for body in gateway.steps.bodies() if not body.tool.prefetch), "")
         strand = gateway.steps.strands.current()
         with self._lock:
-            _current.set(_Effect(step, tool, strand, self._equals_of(step.asked)))
+            _current.set(new := _Effect(step, tool, strand, self._equals_of(step.asked)))
+        new.deadline_from = deadline_from
         if not (waiting or self._questions or self._stalled):
             return
         for effect in self._unanswered():
@@ -172,14 +187,36 @@ class Overdue:
         return equals
 
     def blames(self) -> bool:
-        """Tell whether a stall may have led to the request that this strand is at. If so, the caller parks."""
+        """Tell whether lost time may have led to the request that this strand is at. If so, the caller parks."""
         if not (self._stalled and (stalled := self._stalled_for(self._gateway.steps.strands.current()))):
-            return False
+            return self._is_hasty_retry()
         self._let_it_end(stalled)
         # Another thread may still be saving the doubt, which would then park the run a second time.
         self._gateway.link.wait(lambda: self._doubt or not self._has_doubted, monotonic() + _PATIENCE)
         self._gateway.steps.doubts.withdraw(self._doubt)
         return True
+
+    def _is_hasty_retry(self) -> bool:
+        """Tell whether this strand's request is a second try whose deadline may have counted the runtime's own time."""
+        effect = _current.get()
+        if not effect or effect.deadline_from is None or not self._has_lost_time(effect.deadline_from):
+            return False
+        self._gateway.link.wait(bool, monotonic() + _QUIET)  # The first try may be only about to leave.
+        for other in waiting.copy():
+            if other.step.name == effect.step.name:
+                self._let_it_end(other)
+        return True
+
+    def _has_lost_time(self, since: float) -> bool:
+        """Tell whether the run has been restarted, has transferred a large folder or has stalled since that time."""
+        if since == second_tries.EARLIER_ATTEMPT or transfers.any_since(since):
+            return True
+        question = stalls.Question(self._gateway, monotonic() - since)
+        try:
+            self._gateway.link.wait(question.is_answered)
+        finally:
+            owed = question.close()
+        return bool(owed)
 
     # Asking the gateway.
 

@@ -76,8 +76,9 @@ _HANGS_UP_AT_LAST = 8.0  # Seconds that the script is taken to have waited, if t
 _LOOK_SECONDS = 0.05
 _LONGEST_BATCH = 0.6  # Seconds for which the gateway may hold data that has come.
 _RETRY = (
-    "has not been sent. The script went on while a stall of the cluster held up an earlier side effect, so this may be "
-    "a retry that would repeat it. If so, settle this one as the first turned out"
+    "has not been sent. The script went on while an earlier side effect had no answer, and a stall of the cluster, "
+    "a restart, a move or a folder's transfer may have used up its deadline. So this may be a retry that would repeat "
+    "it. If so, settle this one as the first turned out, and otherwise as not done"
 )
 _LOOPBACK = ("localhost", "127.", "[::1]", "0.0.0.0")
 _OPTIONAL_CODINGS = {"br": "brotli", "zstd": "zstandard"}  # And the package that a client needs for each.

@@ -32,6 +32,11 @@ def under_way() -> Iterator[None]:
             _spans.pop()
 
 
+def any_since(since: float) -> bool:
+    """Tell whether a transfer has been under way since that time."""
+    return any(ended > since and monotonic() - began >= _SHORTEST for began, ended in _spans.copy())
+
+
 def time_owed(seconds: float, since: float) -> float:
     """Return for how much longer a timer of this length has to run, if it was set at the time `since`."""
     if not _spans or seconds <= 0:

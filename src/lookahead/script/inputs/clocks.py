@@ -123,7 +123,8 @@ class _Clock:
             return self._real()
         if series is self._loop and not _is_scripts(sys._getframe(depth).f_back):
             return self._real() + self._offset  # The loop's deadlines have to go by the clock that the script sees.
-        if overdue.waiting and series in (self._script, self._loop) and self._name not in _CPU_CLOCKS:
+        is_heard = self._recorder.overdue.hears_clocks and self.thread is not None
+        if is_heard and series in (self._script, self._loop) and self._name not in _CPU_CLOCKS:
             self._recorder.overdue.read_clock()
         if get_ident() != self.thread:
             return self._read_elsewhere(series)

@@ -5,18 +5,22 @@ from __future__ import annotations
 import _signal
 import _socket
 import array
+import contextlib
 import gc
 import os
 import resource
 import sys
 import threading
+from collections.abc import Iterable
+from traceback import walk_tb
+from types import FrameType, TracebackType
 from typing import Any, NoReturn
 
 from lookahead.core import marks
 from lookahead.core.messages import Call, Part, Request
 from lookahead.shadow.lanes import descriptors, world
 from lookahead.shadow.lanes.loops import Stacks
-from lookahead.shadow.lanes.protocol import CHECKER, EARLY_KEEPER, KEEPER, LEADER, Answered, Asked
+from lookahead.shadow.lanes.protocol import CHECKER, EARLY_KEEPER, KEEPER, LEADER, Answered, Asked, Halted
 from lookahead.shadow.lanes.runtime import LaneRuntime, frames
 from lookahead.shadow.lanes.start import keeping_event_loop
 from lookahead.shadow.processes import forking, sandbox
@@ -24,6 +28,7 @@ from lookahead.shadow.processes.doorkeeper import Doorkeeper
 from lookahead.shadow.processes.fork import Scene, connect
 from lookahead.shadow.processes.links import receive, send
 from lookahead.shadow.processes.protocol import Filters, Joined
+from lookahead.shadow.source import package_of
 from lookahead.shadow.state import cpu_time
 
 _CPU_SECONDS = 20
@@ -73,10 +78,10 @@ class _Walker:
     def take_over(self, scene: Scene) -> None:
         """Put this process in the place of the script's runtime."""
         marks.runtime = LaneRuntime(scene, self.ask)
-        world.end_at_the_unknown(self.end)
+        world.end_at_the_unknown(lambda reason: self._halt(reason, ((one, one.f_lineno) for one in frames())))
         before_exit_handlers: Any = vars(threading)["_register_atexit"]
-        before_exit_handlers(self.end)
-        sys.excepthook = lambda *_: self.end()
+        before_exit_handlers(self._halt, "on stand-in answers, lanes came to the script's end and met no more calls")
+        sys.excepthook = self._halt_at_error
         _signal.signal(_signal.SIGCHLD, _signal.SIG_IGN)  # The kernel then reaps the lanes.
         gc.enable()
 
@@ -100,6 +105,19 @@ class _Walker:
                 os.wait()  # With SIGCHLD ignored, this lasts until all have ended.
         finally:
             os._exit(0)
+
+    def _halt(self, reason: str, stack: Iterable[tuple[FrameType, int]] = ()) -> NoReturn:
+        """Tell the agent why and where this process stops, and end it. The stack has its innermost frame first."""
+        with contextlib.suppress(Exception):
+            places = ((frame.f_code.co_filename, line) for frame, line in stack)
+            lines = (f"{os.path.basename(file)}:{line}" for file, line in places if package_of(file) is not None)
+            send(self._link, Halted(next(lines, ""), reason))
+        self.end()
+
+    def _halt_at_error(self, kind: type[BaseException], _: BaseException, traceback: TracebackType | None) -> NoReturn:
+        """Name only the error's type, since its text may hold a secret."""
+        reason = f"lanes stopped at {kind.__name__}, which a stand-in answer or the sandbox may have caused"
+        self._halt(reason, reversed(list(walk_tb(traceback))))
 
     def _use(self, link: int) -> None:
         self._link, self._answers, self._spent = link, receive(link), 0.0

@@ -27,6 +27,14 @@ class Asked(NamedTuple):
 
 
 @record
+class Halted(NamedTuple):
+    """From a process that can run no more of the script."""
+
+    line: str  # FILE:LINE, if it is known.
+    reason: str
+
+
+@record
 class Answered(NamedTuple):
     """To that process: go on with this answer."""
 

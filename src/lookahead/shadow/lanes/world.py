@@ -62,14 +62,14 @@ def install(scene: Scene, reading: dict[int, int]) -> None:
         processor.from_subprocess = staticmethod(lambda: "")
 
 
-def end_at_the_unknown(end: Callable[[], NoReturn]) -> None:
-    """Have `end` called when the script does something that has no stand-in here."""
+def end_at_the_unknown(end: Callable[[str], NoReturn]) -> None:
+    """Have `end` called, with the reason, when the script does something that has no stand-in here."""
 
     def audit(event: str, args: tuple[Any, ...]) -> None:
         if event in _UNKNOWN and forks.unnoticed.thread is None:
-            end()
+            end(f"lanes stopped at {event}, which only the real script may do")
 
-    S.finish = lambda _: end()
+    S.finish = lambda _: end("lanes stopped at something that only the real script can do or wait for")
     sys.addaudithook(audit)
 
 

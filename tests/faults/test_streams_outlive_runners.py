@@ -1,0 +1,109 @@
+"""A runner dies in the middle of a model's stream, which its script has begun to use."""
+
+import signal
+import threading
+import time
+from contextlib import suppress
+from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
+
+import pytest
+from support.waiting import wait_until
+
+SCRIPT = """
+@tool(prefetch=True)
+def words(prompt):
+    body = dict(model="m", messages=[dict(role="user", content=prompt)], stream=True)
+    with http.stream("POST", "{url}/v1/chat/completions", json=body) as response:
+        yield from response.iter_lines()
+
+for prompt in {prompts}:
+    for word in words(prompt):
+        if prompt == "used":
+            {use}
+        seen(word)
+"""
+PRINT = "print(word, flush=True)"
+UNFORESEEN = pytest.mark.xfail(raises=AssertionError, reason="the runner has sent it, so it dies with the runner")
+
+
+class Model(BaseHTTPRequestHandler):
+    """It sends a word once the script has seen the one before. Its first answer to "used" stops after two."""
+
+    protocol_version = "HTTP/1.1"
+
+    def do_POST(self):
+        server = self.server
+        prompt = "used" if b"used" in self.rfile.read(int(self.headers["Content-Length"])) else "gathered"
+        server.heard.append(prompt)
+        take = server.heard.count(prompt)
+        with suppress(OSError):
+            self.wfile.write(b"HTTP/1.1 200 OK\r\nTransfer-Encoding: chunked\r\n\r\n")
+            for word in (f"{prompt}{take}.{number}" for number in range(3)):
+                self.wfile.write(f"{len(word) + 1:x}\r\n{word}\n\r\n".encode())
+                wait_until(lambda word=word: word in str(server.place.seen()))
+                if word == "used1.1":
+                    server.goes_on.wait()
+            time.sleep(0.5)  # A stream that ends at once shows nothing of its reader.
+            self.wfile.write(b"0\r\n\r\n")
+
+    def log_message(self, *_):
+        pass
+
+
+@pytest.fixture
+def model(clustered):
+    with ThreadingHTTPServer(("127.0.0.1", 0), Model) as server:
+        server.heard, server.goes_on, server.place = [], threading.Event(), clustered
+        threading.Thread(target=server.serve_forever, daemon=True).start()
+        yield server
+        server.goes_on.set()
+        server.shutdown()
+
+
+def start(model, prompts, use):
+    model.place.options = ["--sequential"]
+    model.place.start(SCRIPT.format(url=f"http://127.0.0.1:{model.server_port}", prompts=prompts, use=use))
+    wait_until(lambda: "used1.1" in str(model.place.seen()))
+
+
+def finish_after_runners_death(model):
+    model.place.crash()
+    model.goes_on.set()
+    model.place.resume()
+    return model.place.finish()
+
+
+def test_a_first_stream_that_is_printed_goes_on_at_the_gateway(model):
+    start(model, ["used"], PRINT)
+    assert finish_after_runners_death(model) == "used1.0\nused1.1\nused1.2\n"
+
+
+@pytest.mark.parametrize("prompts", [["used"], ["gathered", "used"]], ids=" ".join)
+def test_what_is_printed_is_saved_at_once_and_outlives_a_cancel(clustered, model, prompts):
+    start(model, prompts, PRINT)
+    wait_until(lambda: "used1.1" in clustered.cli("logs").stdout)
+    clustered.cli("cancel")
+    assert "used1.0\nused1.1\n" in clustered.cli("logs").stdout
+
+
+@UNFORESEEN
+@pytest.mark.parametrize("use", [PRINT, f"{PRINT}, print(word, file=__import__('sys').stderr)"], ids=["out", "both"])
+def test_a_stream_that_is_printed_where_others_were_gathered_is_asked_again(model, use):
+    start(model, ["gathered", "used"], use)
+    assert finish_after_runners_death(model) == "used2.0\nused2.1\nused2.2\n"
+    assert "used1" not in model.place.stderr
+
+
+def test_such_a_stream_lives_through_its_gateways_death(clustered, model):
+    start(model, ["gathered", "used"], PRINT)
+    clustered.nodes.signal(gateways := clustered.nodes.named("gateway"), signal.SIGKILL)
+    model.goes_on.set()
+    clustered.nodes.start(gateways, wait=True)
+    assert clustered.finish() == "used1.0\nused1.1\nused1.2\n"
+
+
+@pytest.mark.parametrize("prompts", [["used"], pytest.param(["gathered", "used"], marks=UNFORESEEN)], ids=" ".join)
+def test_a_stream_that_is_acted_on_outlives_its_runner(clustered, model, prompts):
+    start(model, prompts, "notify(word)")
+    finish_after_runners_death(model)
+    assert len(clustered.calls("notify")) == 3 and model.heard == prompts

@@ -1,0 +1,118 @@
+"""`explain` hears the request itself and the lanes, as well as the passes, and says so if none of them knows."""
+
+import json
+
+import pytest
+
+from lookahead.agent import causes as causes_module
+from lookahead.agent.causes import Causes, View
+from lookahead.agent.lanes.course import Course
+from lookahead.agent.quotations import is_quoted
+from lookahead.core import misses
+from lookahead.core.messages import Call, Head, Part, Request
+from lookahead.report.explain import findings
+from lookahead.shadow.processes.protocol import UNNAMED, Findings
+from lookahead.store.record import Span
+
+CALL = Call("ask", "model", "a.py:5")
+SAID = 'Die Brücke ist "alt".\nSie steht.'
+SOCKET = "lib.py:3", "lanes stopped at socket.connect", ""
+
+
+def answer(*pieces):
+    data = "".join(f"data: {json.dumps({'content': piece})}\n\n" for piece in pieces)
+    return (Part("", 0, data.encode(), True, Head(200, "OK", ())),)
+
+
+def body(text, **options):
+    return json.dumps({"messages": [{"content": text}]}, **options).encode()
+
+
+@pytest.mark.parametrize("is_ascii", [True, False])
+@pytest.mark.parametrize("pieces", [[SAID], list(SAID)])
+def test_a_quotation_is_found_however_it_is_streamed_or_escaped(pieces, is_ascii):
+    later = body(f"Check this: {SAID}", ensure_ascii=is_ascii)
+    assert is_quoted(answer(*pieces), body("Describe it."), later)
+    assert not is_quoted(answer(*pieces), later, later), "the answer only repeated its prompt"
+
+
+def test_a_label_or_a_broken_answer_is_no_quotation():
+    assert not is_quoted(answer("yes"), body("Is it?"), body("Say yes or no."))
+    assert not is_quoted((Part("", 0, b'{"text": "\xff\\x a long, broken text"}', True),), b"", b"a long, broken text")
+
+
+def play(prompts, of_lanes=None, absence=None, is_chain=False):
+    """Return the causes of all calls but the first. Call N is answered with "This is answer N."."""
+    view = [View(0.0)]
+    causes = Causes(lambda: view[0], lambda *_: of_lanes)
+    for number, prompt in enumerate(prompts):
+        key = f"{number}.0.0.0"
+        causes.reached(key, CALL, None, False, Request("POST", "http://localhost/", (), body(prompt)))
+        path = {"wanted": {}, "reached": (key, UNNAMED), "places": {key: ""}, "names": (key,), "wakes": (b"\x01",)}
+        report = Findings(*[()] * len(Findings._fields))._replace(**path)
+        view[0] = View(number + 1.0, report if is_chain else None, absence)
+        causes.ended(key, 0.0, answer(f"This is answer {number}."))
+    return [row[1] for row in causes.rows() if row[1] != misses.FIRST]
+
+
+@pytest.mark.parametrize(
+    ("prompt", "state", "cause"),
+    [
+        ("Judge: This is answer 0.", {"absence": misses.BEHIND, "of_lanes": misses.VARIES}, misses.CHAIN),
+        ("Next.", {"absence": misses.BEHIND, "of_lanes": misses.VARIES}, misses.VARIES),
+        ("Next.", {"absence": misses.CROWDED, "of_lanes": misses.VARIES}, misses.CROWDED),
+        ("Next.", {"is_chain": True}, misses.TIED),
+        ("Next.", {"absence": misses.LANES}, misses.UNKNOWN),
+        ("Next.", {}, misses.UNKNOWN),
+    ],
+)
+def test_the_best_witness_is_believed(prompt, state, cause):
+    assert play(["First.", prompt], **state) == [cause]
+
+
+def test_a_long_chain_is_not_searched_for_quotations(monkeypatch):
+    searches = []
+    monkeypatch.setattr(causes_module, "is_quoted", lambda *given: searches.append(given) or is_quoted(*given))
+    assert play([f"This is answer {number - 1}." for number in range(100)], is_chain=True) == [misses.CHAIN]
+    assert len(searches) == 8
+
+
+def test_the_script_is_followed_along_the_leaders_steps():
+    course, found = Course(), []
+    for key in "first", "quoting", "second", "never made":
+        course.leader_asked(key)
+    course.held("quoting", misses.CARRIED)
+    course.held("second", misses.NARROW)
+    course.end(SOCKET)
+    course.script_reached("first")
+    for key in "its real form", "second", "another", "last":
+        found.append(course.why_late(key))
+        course.script_reached(key)
+    assert found == [misses.CARRIED, misses.NARROW, misses.LANES_WRONG, SOCKET]
+
+
+def span(tool, effect=True, started=0.0):
+    return Span("k.0.0.0", tool, CALL.line, None, effect, 1.0, started, started + 2, started, "needed", 0.0, False, 0.0)
+
+
+@pytest.mark.parametrize(
+    ("tool", "is_suggested"),
+    [
+        ("fetch_page", True),
+        ("charge_card", False),
+        ("get_or_make_user", False),
+        ("fetch_and_store", False),
+        ("POST https://db.example/query", False),
+        ("POST https://api.example/invoices/generate", False),
+        ("POST https://api.example/search/index", False),
+        ("POST https://api.example/rooms/7/chat", False),
+        ("POST http://localhost:11434/api/generate", True),
+    ],
+)
+def test_a_mark_is_suggested_only_for_what_is_named_as_a_read(tool, is_suggested):
+    assert any("prefetch" in found.remedy for found in findings([span(tool)], {})) == is_suggested
+
+
+def test_a_sleep_is_not_told_to_be_pure():
+    found = findings([span("ask", False), span("ask", False, 9.0)], {"script_cpu": 0.3})[0]
+    assert "asleep" in found.what and not found.remedy
