@@ -16,7 +16,7 @@ from lookahead.core.messages import Adopted, Worked
 from lookahead.purity import workers
 from lookahead.purity.unmarked import inputs_of
 from lookahead.script.adoption import Adoption
-from lookahead.shadow.processes import links, offers, seal
+from lookahead.shadow.processes import addresses, links, offers, seal
 from lookahead.shadow.processes.filters import compile_filters
 
 PRELUDE = """
@@ -360,6 +360,23 @@ def test_a_value_is_saved_for_a_resume_only_if_it_used_no_address(tmp_path, monk
     exec(compile(f"{PRELUDE}\ndef work(t):\n    return {expression}", module.__file__, "exec"), vars(module))
     *_, last, refusal = in_a_worker(offering(module.work))
     assert (refusal, last.is_lasting) == ("", is_lasting)
+
+
+def test_garbage_from_before_the_work_is_no_use_of_an_address():
+    class Cycle:
+        def __del__(self):
+            hash(Cycle)
+
+    def work(link):
+        gc.disable()
+        garbage = Cycle()
+        garbage.me = garbage
+        del garbage
+        with addresses.uses_noted(types.SimpleNamespace(is_marked=False, addresses=(), classes=())) as uses:
+            gc.collect()
+            links.send(link, " ".join(uses))
+
+    assert list(in_a_worker(work)) == [""]
 
 
 def test_a_saved_value_is_tied_to_the_hashes_in_a_set_display():

@@ -7,6 +7,7 @@ Only a value that owes nothing to them is saved for a resume.
 
 from __future__ import annotations
 
+import gc
 import sys
 import types
 from collections.abc import Callable, Iterator
@@ -41,6 +42,7 @@ def uses_noted(inputs: Inputs) -> Iterator[set[str]]:
             uses.clear()
         elif inputs.addresses or inputs.classes:  # Later versions keep their built-in classes out of reach.
             uses.add("unknown")
+        gc.freeze()  # Older garbage is none of the block's doing, and to free a class of ctypes hashes another.
         yield uses
 
 
