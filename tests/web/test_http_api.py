@@ -248,10 +248,11 @@ def test_a_gateway_removes_the_uploads_that_it_was_killed_with(start_cluster, tm
     assert not list(uploads.iterdir())
     os.killpg(cluster.nodes("gateway")[0]["pid"], signal.SIGKILL)
     wait_until(lambda: not cluster.nodes("gateway")[0]["pid"])
-    (left := uploads / "left").mkdir()
+    (left := uploads / "lookahead-upload-left").mkdir()
     (left / ".env").write_text("KEY=private")
+    (foreign := uploads / "photos").mkdir()
     cluster.command("start", "gateway1")
-    assert not left.exists()
+    assert not left.exists() and foreign.exists()
 
 
 def test_schemathesis_finds_no_fault(start_cluster, tmp_path):

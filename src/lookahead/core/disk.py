@@ -1,9 +1,10 @@
-"""Makes files outlast a power cut, and opens those in folders that others control. These functions block."""
+"""Makes files outlast a power cut, and works in folders that others use too. These functions block."""
 
 from __future__ import annotations
 
 import errno
 import os
+import shutil
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
@@ -26,6 +27,12 @@ def sync_tree(folder: Path) -> None:
     paths = (path for path in folder.rglob("*") if not path.is_symlink() and (path.is_file() or path.is_dir()))
     with ThreadPoolExecutor(_AT_ONCE) as pool:
         list(pool.map(sync, [folder, *paths]))
+
+
+def clear_leftovers(parent: Path, prefix: str) -> None:
+    """Delete the folders that were made with a prefix which no other program uses, and nothing beside them."""
+    for folder in parent.glob(f"{prefix}*"):
+        shutil.rmtree(folder, ignore_errors=True)
 
 
 def open_exactly(path: Path | str, flags: int = os.O_RDONLY) -> int:

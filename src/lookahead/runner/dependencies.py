@@ -30,6 +30,7 @@ UNUSED_SECONDS = 7 * 24 * 3600.0  # What no script has used for this long is del
 _ANSWERS = 10_000  # So many are remembered.
 _NOWHERE = "/"  # Where uv takes no settings from a project around the cluster's folder.
 _LIBRARIES = "site-packages"  # By this name the runtime tells libraries from the user's code.
+_UNFINISHED = "lookahead-install-"  # Begins the name of one that is being made or deleted.
 _BLOCK = re.compile(r"(?m)^# /// script$\s(?P<content>(^#(| .*)$\s)+)^# ///$")  # As PEP 723 gives it.
 
 
@@ -139,7 +140,7 @@ class Installer:
         if target.exists():
             return target
         self._folder.mkdir(0o700, exist_ok=True)
-        unfinished = tempfile.mkdtemp(prefix="partial-", dir=self._folder)
+        unfinished = tempfile.mkdtemp(prefix=_UNFINISHED, dir=self._folder)
         try:
             # uv's own cache would give the last build of a folder whose pyproject.toml has not changed.
             options = _afresh("--reinstall", [text for text in requirements if sources.address_of(text)])
@@ -165,9 +166,11 @@ class Installer:
 def prune(folder: Path) -> None:
     """Delete the installs in an `Installer`'s folder that no script has used for long. It blocks."""
     for path in list(folder.glob("*")):
-        with suppress(FileNotFoundError):
-            if time.time() - path.stat().st_mtime > UNUSED_SECONDS:
-                shutil.rmtree(path.rename(path.with_name(f"old-{path.name}")), ignore_errors=True)
+        is_install = re.fullmatch("[0-9a-f]{32}", path.name) and os.path.isdir(path / _LIBRARIES)
+        if is_install or path.name.startswith(_UNFINISHED):  # The folder may have other programs' things too.
+            with suppress(FileNotFoundError):
+                if time.time() - path.stat().st_mtime > UNUSED_SECONDS:
+                    shutil.rmtree(path.rename(folder / (_UNFINISHED + os.urandom(8).hex())), ignore_errors=True)
 
 
 async def _contents(requirements: list[str], uv: RunUv, builder: Builder) -> str:

@@ -252,7 +252,8 @@ def _modules_in(folder: str) -> list[str]:
 
 
 def _newest_first(folder: Path) -> list[tuple[os.stat_result, Path]]:
-    return sorted(((path.stat(), path) for path in folder.glob("*")), key=lambda item: -item[0].st_mtime)
+    cached = folder.glob("[0-9a-f]" * 64 + "*")  # The folder may have other programs' files too.
+    return sorted(((path.stat(), path) for path in cached), key=lambda item: -item[0].st_mtime)
 
 
 def _pipe(ours: ExitStack, theirs: ExitStack) -> tuple[int, int]:

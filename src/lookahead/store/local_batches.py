@@ -8,6 +8,7 @@ from __future__ import annotations
 
 import fcntl
 import os
+import re
 import shutil
 import sqlite3
 import time
@@ -71,7 +72,7 @@ def folder_of(name: str) -> str:
 def folders() -> list[str]:
     """Those of all batches, and of any that are being made or removed."""
     with suppress(FileNotFoundError), os.scandir(os.path.join(state_folder(), "batches")) as entries:
-        return [entry.path for entry in entries]
+        return [entry.path for entry in entries if re.fullmatch(r"[0-9a-f]{32}(\.[0-9a-f]{16})?", entry.name)]
     return []
 
 

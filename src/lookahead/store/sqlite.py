@@ -33,6 +33,7 @@ _FILE = "record.db"
 # results are large, that waits for a lull, unless the log grows to this many pages.
 _LARGE_BYTES, _LULL_SECONDS, _LONGEST_LOG = 2 << 20, 0.05, 8192
 _DONE = "done"  # An empty file in the folder of a run that has exited, which spares opening its record.
+_DELETED = "lookahead-deleted-"  # The state folder may be one that other programs use too.
 _STEPS = migrations.steps("local")
 
 
@@ -408,13 +409,24 @@ def _may_go_on(ending: Ending) -> bool:
 
 def _has_exited(folder: str) -> bool:
     adopt(folder)
-    run = _run_in(folder, idle=True)
-    return run is None or (run.state == "finished" and not (run.ending and _may_go_on(run.ending)))
+    if (run := _run_in(folder, idle=True)) is None:
+        return _was_launched(folder)
+    return run.state == "finished" and not (run.ending and _may_go_on(run.ending))
+
+
+def _was_launched(folder: str) -> bool:
+    """Tell a run's folder that has no record from another program's folder."""
+    try:
+        return run_folder(read_launch(folder)[3].run_id) == folder
+    except Exception:  # Whatever a stranger's file of that name holds.
+        return False
 
 
 def delete(folder: str, is_due: Callable[[str], bool] = lambda folder: True) -> bool:
     """Delete a run's folder unless the run is going. `is_due` is asked while no attempt can start."""
-    import shutil  # It loads every compression library, which no other path here needs.
+    from pathlib import Path
+
+    from lookahead.core import disk  # Its shutil loads every compression library, which no other path here needs.
 
     with _unless_running(folder) as free:
         if not (free and is_due(folder)):
@@ -423,7 +435,6 @@ def delete(folder: str, is_due: Callable[[str], bool] = lambda folder: True) -> 
         trash = os.path.join(state_folder(), "deleted")
         os.makedirs(trash, 0o700, exist_ok=True)
         with contextlib.suppress(FileNotFoundError):
-            os.rename(folder, os.path.join(trash, os.urandom(8).hex()))
-    for name in os.listdir(trash):
-        shutil.rmtree(os.path.join(trash, name), ignore_errors=True)
+            os.rename(folder, os.path.join(trash, _DELETED + os.urandom(8).hex()))
+    disk.clear_leftovers(Path(trash), _DELETED)
     return True

@@ -6,17 +6,17 @@ import asyncio
 import json
 import os
 import pickle
-import shutil
 import sys
 import tempfile
 import threading
 from collections.abc import Callable
 from concurrent.futures import Future
+from pathlib import Path
 from subprocess import PIPE
 from typing import Any, NamedTuple, TypeVar
 
 from lookahead.client.client import Client
-from lookahead.core import tls
+from lookahead.core import disk, tls
 from lookahead.core.callers import Caller
 from lookahead.core.config import Config, Node
 from lookahead.core.login import Login
@@ -30,6 +30,7 @@ from lookahead.web.api.submitter import Upload
 _T = TypeVar("_T")
 _THREADS, _PROCESSES = 64, 4
 _SUBMITTER = "-P", "-c", "from lookahead.web.api.submitter import main; main()"
+_UPLOAD = "lookahead-upload-"
 
 
 class Service:
@@ -41,7 +42,7 @@ class Service:
         self._threads, self._processes = asyncio.Semaphore(_THREADS), Places(_PROCESSES)
         self._batch_retries = Places(_PROCESSES)  # They can take long, and must not keep submits waiting.
         self._uploads = os.path.join(gateway.data, "uploads")
-        shutil.rmtree(self._uploads, ignore_errors=True)  # What a killed gateway has left there is not encrypted.
+        disk.clear_leftovers(Path(self._uploads), _UPLOAD)  # What a killed gateway has left there is not encrypted.
 
     def _login(self, token: str) -> Login:
         """A team's request is carried out with its own token, so it can do no more than that team's commands can."""
@@ -69,7 +70,7 @@ class Service:
         places = self._batch_retries if upload.shape is BatchRetry else self._processes
         async with places.taken_by(team):
             os.makedirs(self._uploads, exist_ok=True)
-            with tempfile.TemporaryDirectory(dir=self._uploads) as folder:
+            with tempfile.TemporaryDirectory(prefix=_UPLOAD, dir=self._uploads) as folder:
                 process = await asyncio.create_subprocess_exec(
                     sys.executable, *_SUBMITTER, cwd=folder, stdin=PIPE, stdout=PIPE
                 )
